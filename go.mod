@@ -1,0 +1,3 @@
+module github.com/novellastream/chunkpay
+
+go 1.26.0
