@@ -1,0 +1,114 @@
+// Package wire defines the messages between viewers, gateways and brokers, and
+// the stable outcome codes.
+//
+// A frame is one binary WebSocket message that holds any number of messages:
+//
+//	type        1 byte
+//	request ID  4 bytes, little-endian; a reply repeats it; 0 if no reply is due
+//	body size   2 bytes, little-endian
+//	body
+//
+// The type selects the range: 1 is Error, 2 to 31 are handled by the gateway,
+// 32 to 63 are a viewer's ledger requests and their replies, which the gateway
+// forwards undecoded, and 64 and above pass between services only.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+)
+
+const (
+	// Version is the version of the viewer protocol.
+	Version = 1
+	// HeaderSize is the size of a message without its body.
+	HeaderSize = 7
+	// MaxFrameSize is the limit on a frame to or from a viewer, in bytes.
+	MaxFrameSize = 32 << 10
+)
+
+// Type identifies the body of a message.
+type Type uint8
+
+// TypeError is the type of Error.
+const TypeError Type = 1
+
+// Message is a message body.
+type Message interface {
+	codec.Value
+	Type() Type
+}
+
+// AppendMessage appends message to frame. The limits on the lists of every
+// message keep its body within the 65,535 bytes that the header can express.
+func AppendMessage(frame []byte, requestID uint32, message Message) []byte {
+	start := len(frame)
+	return FinishMessage(codec.Append(BeginMessage(frame, message.Type(), requestID), message), start)
+}
+
+// BeginMessage appends a header to frame. The caller appends the body and then
+// calls FinishMessage, which unlike AppendMessage allocates nothing.
+func BeginMessage(frame []byte, messageType Type, requestID uint32) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(frame, byte(messageType)), requestID), 0, 0)
+}
+
+// FinishMessage sets the body size of the message that begins at frame[start].
+func FinishMessage(frame []byte, start int) []byte {
+	binary.LittleEndian.PutUint16(frame[start+5:], uint16(len(frame)-start-HeaderSize))
+	return frame
+}
+
+// RawMessage is one encoded message with a complete header.
+type RawMessage []byte
+
+// SplitMessage returns the first message of frame and the bytes after it.
+func SplitMessage(frame []byte) (message RawMessage, rest []byte, err *Error) {
+	size := HeaderSize
+	if len(frame) >= HeaderSize {
+		size += int(binary.LittleEndian.Uint16(frame[5:]))
+	}
+	if len(frame) < size {
+		return nil, nil, Errorf(CodeMalformed, "message needs %d bytes, but the frame has %d left", size, len(frame))
+	}
+	return frame[:size:size], frame[size:], nil
+}
+
+// Type returns the type of the body.
+func (m RawMessage) Type() Type { return Type(m[0]) }
+
+// RequestID returns the ID that relates a reply to its request.
+func (m RawMessage) RequestID() uint32 { return binary.LittleEndian.Uint32(m[1:]) }
+
+// Body returns the encoded body.
+func (m RawMessage) Body() []byte { return m[HeaderSize:] }
+
+// Decode decodes the body into message. If m is an Error and message is not,
+// Decode returns that Error. Byte slices in message alias m.
+func (m RawMessage) Decode(message Message) *Error {
+	switch m.Type() {
+	case message.Type():
+		return ClassifyDecodeError(m.Type(), codec.Decode(m.Body(), message))
+	case TypeError:
+		refusal := new(Error)
+		if err := m.Decode(refusal); err != nil {
+			return err
+		}
+		return refusal
+	default:
+		return Errorf(CodeMalformed, "message has type %d, expected %d", m.Type(), message.Type())
+	}
+}
+
+// ClassifyDecodeError converts an error from package codec, or nil, to a refusal.
+func ClassifyDecodeError(messageType Type, err error) *Error {
+	if err == nil {
+		return nil
+	}
+	code := CodeMalformed
+	if errors.Is(err, codec.ErrLimit) {
+		code = CodeTooLarge
+	}
+	return Errorf(code, "message of type %d: %v", messageType, err)
+}

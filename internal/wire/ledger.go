@@ -1,0 +1,274 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Ledger message types. A request has an even type and its reply the next one.
+const (
+	TypeStartSession Type = iota + 32
+	TypeSessionStarted
+	TypeOpen
+	TypeOpened
+	TypeRedeem
+	TypeRedeemed
+	TypeGetBalance
+	TypeBalance
+	TypeSpend
+	TypeSpent
+)
+
+// Limits on the lists of ledger messages.
+const (
+	MaxChainsPerOpen        = 8
+	MaxRedemptionsPerRedeem = 64
+)
+
+// StartSession asks the ledger for a session, which opens and spends need.
+type StartSession struct{}
+
+// Type implements Message.
+func (*StartSession) Type() Type { return TypeStartSession }
+
+// Code implements Message.
+func (*StartSession) Code(*codec.Codec) {}
+
+// SessionStarted answers StartSession. The first sequence of a session is 1.
+type SessionStarted struct {
+	Session payword.SessionID `json:"session"`
+	Balance Balance           `json:"balance"`
+}
+
+// Type implements Message.
+func (*SessionStarted) Type() Type { return TypeSessionStarted }
+
+// Code implements Message.
+func (m *SessionStarted) Code(c *codec.Codec) {
+	m.Session.Code(c)
+	m.Balance.Code(c)
+}
+
+// Open asks for commitments on chains. A session has one Open or Spend in
+// flight, and each uses a higher sequence than the last. A retry repeats the
+// request unchanged and receives the same terms.
+type Open struct {
+	Session  payword.SessionID `json:"session"`
+	Sequence uint32            `json:"sequence"`
+	// UseCash lets cash fund a chain when allowance and promo cannot.
+	UseCash bool `json:"use_cash"`
+	// Urgent marks a viewer's first commitments, which overload refuses last.
+	Urgent bool           `json:"urgent"`
+	Chains []ChainRequest `json:"chains"`
+}
+
+// ChainRequest describes one chain of an Open. Its salt is
+// payword.DeriveSalt(Session, Sequence, position in Chains).
+type ChainRequest struct {
+	Payee  payword.Handle `json:"payee"`
+	Root   payword.Token  `json:"root"`
+	Length uint16         `json:"length"`
+}
+
+// Type implements Message.
+func (*Open) Type() Type { return TypeOpen }
+
+// Code implements Message.
+func (m *Open) Code(c *codec.Codec) {
+	m.Session.Code(c)
+	c.Uint32(&m.Sequence)
+	c.Bool(&m.UseCash)
+	c.Bool(&m.Urgent)
+	for index := range codec.List(c, "chains", &m.Chains, MaxChainsPerOpen) {
+		chain := &m.Chains[index]
+		chain.Payee.Code(c)
+		c.Array(chain.Root[:])
+		c.Uint16(&chain.Length)
+	}
+}
+
+// Opened answers Open with one result for each requested chain.
+type Opened struct {
+	Results []OpenResult `json:"results"`
+	Balance Balance      `json:"balance"`
+}
+
+// OpenResult holds a Commitment if Code is CodeOK.
+type OpenResult struct {
+	Code       Code               `json:"code"`
+	Commitment payword.Commitment `json:"commitment,omitzero"`
+}
+
+// Type implements Message.
+func (*Opened) Type() Type { return TypeOpened }
+
+// Code implements Message.
+func (m *Opened) Code(c *codec.Codec) {
+	for index := range codec.List(c, "results", &m.Results, MaxChainsPerOpen) {
+		result := &m.Results[index]
+		c.Uint8((*uint8)(&result.Code))
+		if result.Code == CodeOK {
+			result.Commitment.Code(c)
+		}
+	}
+	m.Balance.Code(c)
+}
+
+// Redeem submits redemptions that all have the same payee account. The sender
+// is that payee, or the payer of each chain, who cannot set Final.
+type Redeem struct {
+	// Shard is the payee's shard. It is the first field so that a gateway can
+	// route the message without decoding the rest.
+	Shard       uint16               `json:"-"`
+	Redemptions []payword.Redemption `json:"redemptions"`
+}
+
+// Type implements Message.
+func (*Redeem) Type() Type { return TypeRedeem }
+
+// Code implements Message.
+func (m *Redeem) Code(c *codec.Codec) {
+	c.Uint16(&m.Shard)
+	for index := range codec.List(c, "redemptions", &m.Redemptions, MaxRedemptionsPerRedeem) {
+		m.Redemptions[index].Code(c)
+	}
+}
+
+// Redeemed answers Redeem with one result for each redemption.
+type Redeemed struct {
+	Results []RedeemResult `json:"results"`
+	// HasBalance is false if the sender is not the payee.
+	HasBalance bool    `json:"-"`
+	Balance    Balance `json:"balance,omitzero"`
+}
+
+// RedeemResult is the outcome of one redemption.
+type RedeemResult struct {
+	Code Code `json:"code"`
+	// CreditedCount is the number of tokens that this redemption credited.
+	CreditedCount uint16 `json:"credited_count"`
+	// ReceiptTag, with the redemption's index and token, is the next anchor.
+	// It is zero for a final or refused redemption.
+	ReceiptTag payword.Tag `json:"receipt_tag,omitzero"`
+}
+
+// Type implements Message.
+func (*Redeemed) Type() Type { return TypeRedeemed }
+
+// Code implements Message.
+func (m *Redeemed) Code(c *codec.Codec) {
+	for index := range codec.List(c, "results", &m.Results, MaxRedemptionsPerRedeem) {
+		result := &m.Results[index]
+		c.Uint8((*uint8)(&result.Code))
+		c.Uint16(&result.CreditedCount)
+		c.Array(result.ReceiptTag[:])
+	}
+	c.Bool(&m.HasBalance)
+	if m.HasBalance {
+		m.Balance.Code(c)
+	}
+}
+
+// GetBalance asks for a linearizable read of the sender's balance.
+type GetBalance struct{}
+
+// Type implements Message.
+func (*GetBalance) Type() Type { return TypeGetBalance }
+
+// Code implements Message.
+func (*GetBalance) Code(*codec.Codec) {}
+
+// Balance is the state of an account, in micro-credits. It answers GetBalance
+// and is part of the other replies.
+type Balance struct {
+	Cash      int64 `json:"cash"`
+	Allowance int64 `json:"allowance"`
+	Promo     int64 `json:"promo"`
+	// Escrow is the full value of the account's chains that are not yet settled.
+	Escrow int64 `json:"escrow"`
+	Debt   int64 `json:"debt"`
+	// Earned is the sum of all redemptions, net of fees. It never decreases.
+	Earned int64 `json:"earned"`
+}
+
+// Type implements Message.
+func (*Balance) Type() Type { return TypeBalance }
+
+// Code implements Message.
+func (m *Balance) Code(c *codec.Codec) {
+	c.Int64(&m.Cash)
+	c.Int64(&m.Allowance)
+	c.Int64(&m.Promo)
+	c.Int64(&m.Escrow)
+	c.Int64(&m.Debt)
+	c.Int64(&m.Earned)
+}
+
+// Purpose is what a Spend buys.
+type Purpose uint8
+
+// The purposes of a Spend.
+const (
+	PurposeQuality Purpose = iota + 1
+	PurposeBill
+)
+
+func (p Purpose) String() string {
+	switch p {
+	case PurposeQuality:
+		return "quality"
+	case PurposeBill:
+		return "bill"
+	}
+	return fmt.Sprintf("purpose(%d)", uint8(p))
+}
+
+// MarshalText returns the name of the purpose.
+func (p Purpose) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText parses the name of a purpose.
+func (p *Purpose) UnmarshalText(text []byte) error {
+	for _, purpose := range []Purpose{PurposeQuality, PurposeBill} {
+		if purpose.String() == string(text) {
+			*p = purpose
+			return nil
+		}
+	}
+	return fmt.Errorf("purpose %q is not quality or bill", text)
+}
+
+// Spend pays Amount micro-credits of cash. It is deduplicated like Open.
+type Spend struct {
+	Session  payword.SessionID `json:"session"`
+	Sequence uint32            `json:"sequence"`
+	Purpose  Purpose           `json:"purpose"`
+	Amount   int64             `json:"amount"`
+}
+
+// Type implements Message.
+func (*Spend) Type() Type { return TypeSpend }
+
+// Code implements Message.
+func (m *Spend) Code(c *codec.Codec) {
+	m.Session.Code(c)
+	c.Uint32(&m.Sequence)
+	c.Uint8((*uint8)(&m.Purpose))
+	c.Int64(&m.Amount)
+}
+
+// Spent answers Spend. Entitlement is zero unless the purpose was quality.
+type Spent struct {
+	Entitlement payword.Entitlement `json:"entitlement,omitzero"`
+	Balance     Balance             `json:"balance"`
+}
+
+// Type implements Message.
+func (*Spent) Type() Type { return TypeSpent }
+
+// Code implements Message.
+func (m *Spent) Code(c *codec.Codec) {
+	m.Entitlement.Code(c)
+	m.Balance.Code(c)
+}

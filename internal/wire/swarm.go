@@ -1,0 +1,216 @@
+package wire
+
+import (
+	"crypto/ed25519"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Types of the messages that a gateway handles itself.
+const (
+	TypeHello Type = iota + 2
+	TypeWelcome
+	TypeAnnounce
+	TypeFindPeers
+	TypePeers
+	TypeSignal
+)
+
+// Limits on the fields of gateway messages.
+const (
+	MaxLoginTokenSize = 4096
+	MaxTitleLength    = 128
+	MaxPublicKeys     = 16
+	MaxPeersPerReply  = 24
+	MaxSignalSize     = 8192
+)
+
+// Hello is the first message of a connection, and ledger requests may follow
+// it in the same frame. A later Hello refreshes the login of the same account.
+type Hello struct {
+	Version    uint16
+	LoginToken string
+}
+
+// Type implements Message.
+func (*Hello) Type() Type { return TypeHello }
+
+// Code implements Message.
+func (m *Hello) Code(c *codec.Codec) {
+	c.Uint16(&m.Version)
+	c.String("login token", &m.LoginToken, MaxLoginTokenSize)
+}
+
+// Welcome answers Hello. The gateway repeats it, with request ID 0, when its
+// contents change.
+type Welcome struct {
+	Account payword.AccountID
+	// PeersEnabled is false while the rollout excludes the account.
+	PeersEnabled bool
+	Parameters   Parameters
+}
+
+// Type implements Message.
+func (*Welcome) Type() Type { return TypeWelcome }
+
+// Code implements Message.
+func (m *Welcome) Code(c *codec.Codec) {
+	c.Array(m.Account[:])
+	c.Bool(&m.PeersEnabled)
+	m.Parameters.Code(c)
+}
+
+// Parameters are the cluster settings with which a payee checks a commitment.
+type Parameters struct {
+	ShardCount uint16 `json:"shard_count"`
+	// Price and Fee are in micro-credits per token, for new chains.
+	Price uint32 `json:"price"`
+	Fee   uint32 `json:"fee"`
+	// SpendWindowSeconds is the maximum age of a handle that accepts tokens.
+	SpendWindowSeconds uint32      `json:"spend_window_s"`
+	PublicKeys         []PublicKey `json:"public_keys"`
+}
+
+// PublicKey verifies the commitments and entitlements with key ID ID.
+type PublicKey struct {
+	ID  uint16            `json:"id"`
+	Key ed25519.PublicKey `json:"key"`
+}
+
+// FindPublicKey returns the key with the given ID, or nil.
+func (p *Parameters) FindPublicKey(id uint16) ed25519.PublicKey {
+	for _, key := range p.PublicKeys {
+		if key.ID == id {
+			return key.Key
+		}
+	}
+	return nil
+}
+
+// Code implements the binary encoding.
+func (p *Parameters) Code(c *codec.Codec) {
+	c.Uint16(&p.ShardCount)
+	c.Uint32(&p.Price)
+	c.Uint32(&p.Fee)
+	c.Uint32(&p.SpendWindowSeconds)
+	for index := range codec.List(c, "public keys", &p.PublicKeys, MaxPublicKeys) {
+		key := &p.PublicKeys[index]
+		if c.Decoding() {
+			key.Key = make(ed25519.PublicKey, ed25519.PublicKeySize)
+		}
+		c.Uint16(&key.ID)
+		c.Array(key.Key)
+	}
+}
+
+// Announce tells the tracker what a viewer plays and what it can upload. It has
+// no reply unless it is refused. An empty Title leaves the swarm.
+type Announce struct {
+	Title     string
+	Rendition uint16
+	// Position is the chunk being played. The tracker advances it by
+	// ChunksPerMinute until the next Announce.
+	Position        uint32
+	ChunksPerMinute uint16
+	// HeldBehind and HeldAhead count the contiguous cached chunks on each side of Position.
+	HeldBehind, HeldAhead uint32
+	// SpareKbps is the unused upload capacity. With 0, the tracker does not list the viewer.
+	SpareKbps uint32
+	// Network is an opaque label of the viewer's network, or 0.
+	Network uint32
+	// Transports is a bit set that package peer defines; peers must share a bit.
+	Transports uint8
+	// Nonce completes the viewer's current handle.
+	Nonce payword.Nonce
+}
+
+// Type implements Message.
+func (*Announce) Type() Type { return TypeAnnounce }
+
+// Code implements Message.
+func (m *Announce) Code(c *codec.Codec) {
+	c.String("title", &m.Title, MaxTitleLength)
+	c.Uint16(&m.Rendition)
+	c.Uint32(&m.Position)
+	c.Uint16(&m.ChunksPerMinute)
+	c.Uint32(&m.HeldBehind)
+	c.Uint32(&m.HeldAhead)
+	c.Uint32(&m.SpareKbps)
+	c.Uint32(&m.Network)
+	c.Uint8(&m.Transports)
+	c.Array(m.Nonce[:])
+}
+
+// FindPeers asks for up to Count uploaders that suit the last Announce.
+type FindPeers struct{ Count uint8 }
+
+// Type implements Message.
+func (*FindPeers) Type() Type { return TypeFindPeers }
+
+// Code implements Message.
+func (m *FindPeers) Code(c *codec.Codec) { c.Uint8(&m.Count) }
+
+// PeerID addresses one connection of one gateway process. It is never reused.
+type PeerID uint64
+
+// Candidate is an uploader that the tracker introduces.
+type Candidate struct {
+	Peer      PeerID
+	Handle    payword.Handle
+	Position  uint32
+	SpareKbps uint32
+}
+
+// Peers answers FindPeers, best candidate first.
+type Peers struct{ Candidates []Candidate }
+
+// Type implements Message.
+func (*Peers) Type() Type { return TypePeers }
+
+// Code implements Message.
+func (m *Peers) Code(c *codec.Codec) {
+	for index := range codec.List(c, "candidates", &m.Candidates, MaxPeersPerReply) {
+		candidate := &m.Candidates[index]
+		c.Uint64((*uint64)(&candidate.Peer))
+		candidate.Handle.Code(c)
+		c.Uint32(&candidate.Position)
+		c.Uint32(&candidate.SpareKbps)
+	}
+}
+
+// SignalKind tells the receiver of a Signal how to read its payload.
+type SignalKind uint8
+
+// The kinds of Signal.
+const (
+	// SignalOffer asks an uploader for a connection. It counts as an introduction.
+	SignalOffer SignalKind = iota + 1
+	SignalAnswer
+	SignalDecline
+	// SignalRelease carries an unused commitment for its payee to finalize.
+	SignalRelease
+	// SignalGone comes from the gateway: the addressed peer is not connected.
+	SignalGone
+)
+
+// Signal is relayed between two viewers of one gateway.
+type Signal struct {
+	// Peer is the receiver on the way to the gateway, and the sender on the way from it.
+	Peer PeerID
+	// Account is set by the gateway to the authenticated account of the sender.
+	Account payword.AccountID
+	Kind    SignalKind
+	Payload []byte
+}
+
+// Type implements Message.
+func (*Signal) Type() Type { return TypeSignal }
+
+// Code implements Message.
+func (m *Signal) Code(c *codec.Codec) {
+	c.Uint64((*uint64)(&m.Peer))
+	c.Array(m.Account[:])
+	c.Uint8((*uint8)(&m.Kind))
+	c.Bytes("signal payload", &m.Payload, MaxSignalSize)
+}

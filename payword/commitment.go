@@ -1,0 +1,138 @@
+package payword
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"math/bits"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+)
+
+const (
+	// maxProofLength is the depth of the largest Merkle tree under one signature.
+	maxProofLength = 7
+
+	leafPrefix, nodePrefix = 0, 1
+	commitmentDomain       = "chunkpay commitment 1"
+)
+
+// Digest is a node of a Merkle tree.
+type Digest [sha256.Size]byte
+
+// MarshalText encodes the digest in hexadecimal.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText decodes 64 hexadecimal digits.
+func (d *Digest) UnmarshalText(text []byte) error { return decodeHex("digest", d[:], text) }
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// MarshalText encodes the signature in hexadecimal.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText decodes 128 hexadecimal digits.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
+
+// Commitment is the broker's signed statement that a chain is fully escrowed.
+// One signature covers the Merkle root of a batch of commitments.
+type Commitment struct {
+	Terms Terms `json:"terms"`
+	// Anchor holds the root of the chain, at index 0.
+	Anchor Anchor `json:"anchor"`
+	// LeafIndex is the position of the commitment in its batch.
+	LeafIndex uint8 `json:"leaf_index"`
+	// Proof lists the sibling nodes from the leaf upwards.
+	Proof     []Digest  `json:"proof"`
+	Signature Signature `json:"signature"`
+}
+
+// Code implements the binary encoding.
+func (m *Commitment) Code(c *codec.Codec) {
+	m.Terms.Code(c)
+	m.Anchor.Code(c)
+	c.Uint8(&m.LeafIndex)
+	for index := range codec.List(c, "proof", &m.Proof, maxProofLength) {
+		c.Array(m.Proof[index][:])
+	}
+	c.Array(m.Signature[:])
+}
+
+// MarshalBinary returns the encoding that peers exchange.
+func (m *Commitment) MarshalBinary() ([]byte, error) { return codec.Append(nil, m), nil }
+
+// UnmarshalBinary decodes the result of MarshalBinary.
+func (m *Commitment) UnmarshalBinary(data []byte) error { return codec.Decode(data, m) }
+
+// Verify checks the signature against the public key that Terms.KeyID names.
+// The payee must also check the handle, class, price and fee in Terms.
+func (m *Commitment) Verify(publicKey ed25519.PublicKey) error {
+	if len(publicKey) != ed25519.PublicKeySize || len(m.Proof) > maxProofLength || m.LeafIndex>>len(m.Proof) != 0 {
+		return ErrBadSignature
+	}
+	node := m.hashLeaf()
+	for level := range m.Proof {
+		if m.LeafIndex>>level&1 == 0 {
+			node = hashNode(&node, &m.Proof[level])
+		} else {
+			node = hashNode(&m.Proof[level], &node)
+		}
+	}
+	if !ed25519.Verify(publicKey, append([]byte(commitmentDomain), node[:]...), m.Signature[:]) {
+		return ErrBadSignature
+	}
+	return nil
+}
+
+// SignCommitments sets LeafIndex, Proof and Signature of each commitment, with
+// one signature for every 128 commitments. It reuses the capacity of Proof.
+func SignCommitments(privateKey ed25519.PrivateKey, commitments []Commitment) {
+	for batch := range slices.Chunk(commitments, 1<<maxProofLength) {
+		signBatch(privateKey, batch)
+	}
+}
+
+func signBatch(privateKey ed25519.PrivateKey, batch []Commitment) {
+	var storage [1 << maxProofLength]Digest
+	nodes := storage[:len(batch)]
+	depth := bits.Len(uint(len(batch) - 1))
+	for index := range batch {
+		nodes[index] = batch[index].hashLeaf()
+		batch[index].LeafIndex = uint8(index)
+		batch[index].Proof = slices.Grow(batch[index].Proof[:0], depth)[:depth]
+	}
+	for level := range depth {
+		if len(nodes)%2 == 1 {
+			// The zero digest has no known preimage, so it proves no commitment.
+			nodes = append(nodes, Digest{})
+		}
+		for index := range batch {
+			batch[index].Proof[level] = nodes[index>>level^1]
+		}
+		for parent := range len(nodes) / 2 {
+			nodes[parent] = hashNode(&nodes[2*parent], &nodes[2*parent+1])
+		}
+		nodes = nodes[:len(nodes)/2]
+	}
+	signature := Signature(ed25519.Sign(privateKey, append([]byte(commitmentDomain), nodes[0][:]...)))
+	for index := range batch {
+		batch[index].Signature = signature
+	}
+}
+
+func (m *Commitment) hashLeaf() Digest {
+	var buffer [160]byte
+	c := codec.NewEncoder(append(buffer[:0], leafPrefix))
+	m.Terms.Code(&c)
+	m.Anchor.Code(&c)
+	return sha256.Sum256(c.Buffer())
+}
+
+func hashNode(left, right *Digest) Digest {
+	input := [1 + 2*sha256.Size]byte{nodePrefix}
+	copy(input[1:], left[:])
+	copy(input[1+sha256.Size:], right[:])
+	return sha256.Sum256(input[:])
+}

@@ -1,0 +1,157 @@
+package payword
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+)
+
+// AccountID is the opaque name under which the ledger and peers know an account.
+type AccountID [16]byte
+
+// DeriveAccountID returns the ID of a login subject. The cluster's accountKey
+// keeps peers from testing guesses of the subject behind an ID.
+func DeriveAccountID(accountKey []byte, subject string) AccountID {
+	mac := hmac.New(sha256.New, accountKey)
+	mac.Write([]byte(subject))
+	return AccountID(mac.Sum(nil))
+}
+
+// Shard returns the account's home shard among shardCount shards.
+func (a AccountID) Shard(shardCount uint16) uint16 {
+	return uint16(binary.LittleEndian.Uint32(a[:]) % uint32(shardCount))
+}
+
+func (a AccountID) String() string { return hex.EncodeToString(a[:]) }
+
+// MarshalText encodes the ID in hexadecimal.
+func (a AccountID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
+
+// UnmarshalText decodes 32 hexadecimal digits.
+func (a *AccountID) UnmarshalText(text []byte) error { return decodeHex("account ID", a[:], text) }
+
+// Nonce distinguishes the handles of one account.
+type Nonce [8]byte
+
+// MarshalText encodes the nonce in hexadecimal.
+func (n Nonce) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, n[:]), nil }
+
+// UnmarshalText decodes 16 hexadecimal digits.
+func (n *Nonce) UnmarshalText(text []byte) error { return decodeHex("nonce", n[:], text) }
+
+// Handle names one process of a payee. Only the process that created a handle
+// accepts chains under it, which defeats replay after a restart and across the
+// devices of an account.
+type Handle struct {
+	Account AccountID `json:"account"`
+	Nonce   Nonce     `json:"nonce"`
+}
+
+// NewHandle returns a handle of account with a random nonce.
+func NewHandle(account AccountID) Handle {
+	handle := Handle{Account: account}
+	rand.Read(handle.Nonce[:])
+	return handle
+}
+
+// Code implements the binary encoding.
+func (h *Handle) Code(c *codec.Codec) {
+	c.Array(h.Account[:])
+	c.Array(h.Nonce[:])
+}
+
+// ChainID identifies a chain. The payer's shard assigns consecutive sequences
+// for each payee shard.
+type ChainID struct {
+	PayerShard uint16 `json:"payer_shard"`
+	// Generation is the generation of the payer's shard.
+	Generation uint16 `json:"generation"`
+	PayeeShard uint16 `json:"payee_shard"`
+	Sequence   uint64 `json:"sequence"`
+}
+
+func (id ChainID) String() string {
+	return fmt.Sprintf("%d.%d-%d-%d", id.PayerShard, id.Generation, id.PayeeShard, id.Sequence)
+}
+
+// Code implements the binary encoding.
+func (id *ChainID) Code(c *codec.Codec) {
+	c.Uint16(&id.PayerShard)
+	c.Uint16(&id.Generation)
+	c.Uint16(&id.PayeeShard)
+	c.Uint64(&id.Sequence)
+}
+
+// SessionID identifies the sequence of opens and spends of one device. The
+// ledger issues it and never reuses it. The zero value is no session.
+type SessionID struct {
+	Shard      uint16 `json:"shard"`
+	Generation uint16 `json:"generation"`
+	Number     uint64 `json:"number"`
+}
+
+// Code implements the binary encoding.
+func (id *SessionID) Code(c *codec.Codec) {
+	c.Uint16(&id.Shard)
+	c.Uint16(&id.Generation)
+	c.Uint64(&id.Number)
+}
+
+// Class is a class of credit. The zero value is no class.
+type Class uint8
+
+// The credit classes, in the order in which they pay for chunks.
+const (
+	Allowance Class = iota + 1
+	Promo
+	Cash
+)
+
+var classNames = []string{"", "allowance", "promo", "cash"}
+
+// Valid reports whether c is one of the three classes.
+func (c Class) Valid() bool { return c >= Allowance && c <= Cash }
+
+// Earned returns the class that the payee of a chain of class c earns.
+func (c Class) Earned() Class {
+	if c == Promo {
+		return Promo
+	}
+	return Cash
+}
+
+func (c Class) String() string {
+	if int(c) >= len(classNames) {
+		return fmt.Sprintf("class(%d)", uint8(c))
+	}
+	return classNames[c]
+}
+
+// MarshalText returns the name of the class.
+func (c Class) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText parses the name of a class.
+func (c *Class) UnmarshalText(text []byte) error {
+	index := slices.Index(classNames, string(text))
+	if index < 1 {
+		return fmt.Errorf("credit class %q is not allowance, promo or cash", text)
+	}
+	*c = Class(index)
+	return nil
+}
+
+func decodeHex(name string, output, text []byte) error {
+	if len(text) != 2*len(output) {
+		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", name, len(text), 2*len(output))
+	}
+	if _, err := hex.Decode(output, text); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
