@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -15,6 +16,22 @@ const (
 	TypeFindPeers
 	TypePeers
 	TypeSignal
+	TypePing
+	TypePong
+	TypeReport
+)
+
+// Timing of a connection. The gateway drives heartbeats, because browsers
+// throttle the timers of hidden tabs.
+const (
+	// LoginTimeout is the time from accept to a valid Hello.
+	LoginTimeout = 10 * time.Second
+	// HeartbeatInterval is the silence, in either direction, after which the
+	// gateway sends a Ping. A connection with regular requests sees none.
+	HeartbeatInterval = 60 * time.Second
+	// IdleTimeout is the time without a received frame after which either side
+	// closes the connection.
+	IdleTimeout = 90 * time.Second
 )
 
 // Limits on the fields of gateway messages.
@@ -123,6 +140,11 @@ type Announce struct {
 	Transports uint8
 	// Nonce completes the viewer's current handle.
 	Nonce payword.Nonce
+	// Premium is the manifest's mark on Rendition. Premium and other viewers never
+	// share a swarm, so a false value gives no access to honest uploaders.
+	Premium bool
+	// Entitlement is encoded only if Premium is set, and must then be valid.
+	Entitlement payword.Entitlement
 }
 
 // Type implements Message.
@@ -140,6 +162,10 @@ func (m *Announce) Code(c *codec.Codec) {
 	c.Uint32(&m.Network)
 	c.Uint8(&m.Transports)
 	c.Array(m.Nonce[:])
+	c.Bool(&m.Premium)
+	if m.Premium {
+		m.Entitlement.Code(c)
+	}
 }
 
 // FindPeers asks for up to Count uploaders that suit the last Announce.
@@ -213,4 +239,44 @@ func (m *Signal) Code(c *codec.Codec) {
 	c.Array(m.Account[:])
 	c.Uint8((*uint8)(&m.Kind))
 	c.Bytes("signal payload", &m.Payload, MaxSignalSize)
+}
+
+// Ping comes from the gateway, with request ID 0. The viewer answers at once
+// with any frame, which holds a Pong if nothing else is due.
+type Ping struct{}
+
+// Type implements Message.
+func (*Ping) Type() Type { return TypePing }
+
+// Code implements Message.
+func (*Ping) Code(*codec.Codec) {}
+
+// Pong answers Ping. It has no reply.
+type Pong struct{}
+
+// Type implements Message.
+func (*Pong) Type() Type { return TypePong }
+
+// Code implements Message.
+func (*Pong) Code(*codec.Codec) {}
+
+// Report carries a player's statistics since its previous Report. It has no
+// reply. The values feed metrics only, since nothing can verify them.
+type Report struct {
+	PeerKiB, OriginKiB         uint32
+	PlayMillis, RebufferMillis uint32
+	// StartupMillis is the delay of a start or seek in the period, or 0.
+	StartupMillis uint32
+}
+
+// Type implements Message.
+func (*Report) Type() Type { return TypeReport }
+
+// Code implements Message.
+func (m *Report) Code(c *codec.Codec) {
+	c.Uint32(&m.PeerKiB)
+	c.Uint32(&m.OriginKiB)
+	c.Uint32(&m.PlayMillis)
+	c.Uint32(&m.RebufferMillis)
+	c.Uint32(&m.StartupMillis)
 }
