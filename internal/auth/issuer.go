@@ -1,0 +1,50 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// Issuer signs tokens with Ed25519. It is safe for concurrent use.
+type Issuer struct {
+	key              ed25519.PrivateKey
+	issuer, audience string
+}
+
+// NewIssuer returns an Issuer whose tokens name issuer and audience.
+func NewIssuer(key ed25519.PrivateKey, issuer, audience string) *Issuer {
+	return &Issuer{key: key, issuer: issuer, audience: audience}
+}
+
+// IssueToken returns a token for subject that expires after lifetime. It takes
+// Titles and Roles from claims.
+func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claims) (string, error) {
+	if err := ValidateSubject(subject); err != nil {
+		return "", err
+	}
+	claims.RegisteredClaims = jwt.RegisteredClaims{
+		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
+		ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
+	}
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims)
+	token.Header[jwkset.HeaderKID] = formatKeyID(i.key.Public().(ed25519.PublicKey))
+	return token.SignedString(i.key)
+}
+
+// MarshalKeySet returns the JWKS document that verifies the tokens of an Issuer.
+func MarshalKeySet(publicKey ed25519.PublicKey) ([]byte, error) {
+	key, err := jwkset.NewJWKFromKey(publicKey, jwkset.JWKOptions{
+		Metadata: jwkset.JWKMetadataOptions{KID: formatKeyID(publicKey)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.MarshalIndent(jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{key.Marshal()}}, "", "  ")
+}
+
+func formatKeyID(publicKey ed25519.PublicKey) string { return hex.EncodeToString(publicKey[:4]) }

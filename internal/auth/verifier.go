@@ -1,0 +1,69 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/MicahParks/keyfunc/v3"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// Verifier checks tokens against a JSON Web Key Set. It accepts RS256, ES256
+// and EdDSA, and is safe for concurrent use.
+type Verifier struct {
+	keys   keyfunc.Keyfunc
+	parser *jwt.Parser
+}
+
+// NewFileVerifier returns a Verifier for the key set in the file at path.
+func NewFileVerifier(path, issuer, audience string) (*Verifier, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := keyfunc.NewJWKSetJSON(data)
+	if err != nil {
+		return nil, fmt.Errorf("key set %s: %w", path, err)
+	}
+	return newVerifier(keys, issuer, audience), nil
+}
+
+// NewRemoteVerifier returns a Verifier for the key set at url, which it
+// refreshes every minute until ctx ends.
+func NewRemoteVerifier(ctx context.Context, url, issuer, audience string) (*Verifier, error) {
+	// With the default RateLimitWaitMax, a token with an unknown key ID would block for up to a minute.
+	keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{url},
+		keyfunc.Override{RefreshInterval: time.Minute, RateLimitWaitMax: time.Second})
+	if err != nil {
+		return nil, fmt.Errorf("key set %s: %w", url, err)
+	}
+	return newVerifier(keys, issuer, audience), nil
+}
+
+func newVerifier(keys keyfunc.Keyfunc, issuer, audience string) *Verifier {
+	return &Verifier{keys: keys, parser: jwt.NewParser(
+		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
+		jwt.WithIssuer(issuer), jwt.WithAudience(audience),
+	)}
+}
+
+// VerifyToken returns the claims of token, or a refusal that names the cause.
+func (v *Verifier) VerifyToken(token string) (*Claims, *wire.Error) {
+	if len(token) > wire.MaxLoginTokenSize {
+		return nil, wire.Errorf(wire.CodeTooLarge, "token has %d bytes, maximum %d", len(token), wire.MaxLoginTokenSize)
+	}
+	claims := new(Claims)
+	_, err := v.parser.ParseWithClaims(token, claims, v.keys.Keyfunc)
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return nil, wire.Errorf(wire.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
+	case err != nil:
+		return nil, wire.Errorf(wire.CodeUnauthenticated, "%v", err)
+	}
+	return claims, nil
+}

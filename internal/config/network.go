@@ -1,0 +1,135 @@
+package config
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+// ProxyVariable names the environment variable that holds the host:port of a
+// SOCKS5 proxy for connections to brokers. The local launcher sets it to
+// partition the network.
+const ProxyVariable = "CHUNKPAY_SOCKS_PROXY"
+
+const handshakeTimeout = 10 * time.Second
+
+// Role is the kind of a service.
+type Role string
+
+// The roles that hold a node certificate.
+const (
+	RoleBroker  Role = "broker"
+	RoleGateway Role = "gateway"
+)
+
+// Identity names a node. Its text form, such as "broker-2", is the common name
+// of the node's certificate.
+type Identity struct {
+	Role Role
+	ID   uint16
+}
+
+func (i Identity) String() string { return fmt.Sprintf("%s-%d", i.Role, i.ID) }
+
+func (i Identity) formatServerName() string { return i.String() + ".chunkpay.internal" }
+
+// ParseIdentity parses the text form of an Identity.
+func ParseIdentity(text string) (Identity, error) {
+	role, number, _ := strings.Cut(text, "-")
+	id, err := strconv.ParseUint(number, 10, 16)
+	if err != nil || (Role(role) != RoleBroker && Role(role) != RoleGateway) {
+		return Identity{}, fmt.Errorf("node name %q is not broker-ID or gateway-ID", text)
+	}
+	return Identity{Role(role), uint16(id)}, nil
+}
+
+// Network makes the mutual-TLS connections of one node.
+type Network struct {
+	Identity Identity
+	tls      *tls.Config
+	dialer   proxy.ContextDialer
+}
+
+// LoadNetwork reads the certificate of the node with the given identity.
+func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
+	certificate, err := c.loadCertificate(identity.String())
+	if err != nil {
+		return nil, err
+	}
+	settings, err := c.LoadAdminTLS()
+	if err != nil {
+		return nil, err
+	}
+	settings.Certificates = []tls.Certificate{certificate}
+	settings.ClientCAs, settings.ClientAuth = settings.RootCAs, tls.RequireAndVerifyClientCert
+	// Services send batches, for which small initial records only add system calls.
+	settings.DynamicRecordSizingDisabled = true
+	settings.SessionTicketsDisabled = true
+	network := &Network{Identity: identity, tls: settings, dialer: &net.Dialer{}}
+	if address := os.Getenv(ProxyVariable); address != "" {
+		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
+		if err != nil {
+			return nil, fmt.Errorf("%s=%s: %w", ProxyVariable, address, err)
+		}
+		network.dialer = dialer.(proxy.ContextDialer)
+	}
+	return network, nil
+}
+
+// DialBroker connects to a broker and verifies its identity. The ALPN name
+// protocol selects one of the services on the broker's port.
+func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) (*tls.Conn, error) {
+	identity := Identity{RoleBroker, broker.ID}
+	raw, err := n.dialer.DialContext(ctx, "tcp", broker.Address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v: %w", identity, err)
+	}
+	settings := n.tls.Clone()
+	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}
+	connection := tls.Client(raw, settings)
+	if err := completeHandshake(ctx, connection); err != nil {
+		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
+	}
+	return connection, nil
+}
+
+// AcceptNode completes the server handshake on raw, and returns the verified
+// identity of the other node. The connection's NegotiatedProtocol is one of
+// protocols, or empty if the other node named none. On an error, raw is closed.
+func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, Identity, error) {
+	settings := n.tls.Clone()
+	settings.NextProtos = protocols
+	connection := tls.Server(raw, settings)
+	if err := completeHandshake(ctx, connection); err != nil {
+		return nil, Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
+	}
+	identity, err := ParseIdentity(connection.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	if err != nil {
+		raw.Close()
+		return nil, Identity{}, err
+	}
+	return connection, identity, nil
+}
+
+// AdminServerTLS returns the TLS configuration of the node's admin address,
+// whose clients authenticate by token instead of by certificate.
+func (n *Network) AdminServerTLS() *tls.Config {
+	return &tls.Config{Certificates: n.tls.Certificates, MinVersion: tls.VersionTLS13}
+}
+
+func completeHandshake(ctx context.Context, connection *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err := connection.HandshakeContext(ctx)
+	if err != nil {
+		connection.NetConn().Close()
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+func (c *Cluster) validate(unknownKeys []toml.Key) error {
+	switch {
+	case c.Version != fileVersion:
+		return fmt.Errorf("version %d is not supported; this release reads version %d", c.Version, fileVersion)
+	case len(unknownKeys) > 0:
+		return fmt.Errorf("unknown setting %q", unknownKeys[0].String())
+	case c.ID == "":
+		return errors.New("id is missing")
+	case c.ShardCount < 1 || c.ShardCount > MaxShardCount:
+		return fmt.Errorf("shard_count is %d, expected 1 to %d", c.ShardCount, MaxShardCount)
+	case c.ReplicaCount != 1 && c.ReplicaCount != 3 && c.ReplicaCount != 5:
+		return fmt.Errorf("replica_count is %d, expected 1, 3 or 5", c.ReplicaCount)
+	case len(c.Brokers) < c.ReplicaCount:
+		return fmt.Errorf("replica_count is %d, but only %d brokers are listed", c.ReplicaCount, len(c.Brokers))
+	case c.Login.Issuer == "" || c.Login.Audience == "" || c.Login.JWKS == "":
+		return errors.New("login.issuer, login.audience and login.jwks must not be empty")
+	}
+	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate())
+}
+
+func (p *Payments) validate() error {
+	switch {
+	case p.Fee >= p.Price:
+		return fmt.Errorf("payments.fee is %d, expected less than payments.price (%d)", p.Fee, p.Price)
+	case p.QualityPricePerHour < 1:
+		return fmt.Errorf("payments.quality_price_per_hour is %d, expected at least 1", p.QualityPricePerHour)
+	case min(p.SpendWindow, p.RedemptionWindow, p.EpochLength) < time.Second:
+		return fmt.Errorf(`payments.spend_window (%v), redemption_window (%v) and epoch_length (%v) must each be at least "1s"`,
+			p.SpendWindow, p.RedemptionWindow, p.EpochLength)
+	}
+	return nil
+}
+
+func (c *Cluster) validateNodes() error {
+	owners := map[string]string{}
+	claimAddress := func(name, address string) error {
+		host, port, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = strconv.ParseUint(port, 10, 16)
+		}
+		if err != nil || host == "" {
+			return fmt.Errorf("%s is %q, expected host:port", name, address)
+		}
+		if owner, exists := owners[address]; exists {
+			return fmt.Errorf("%s repeats %s (%s)", name, owner, address)
+		}
+		owners[address] = name
+		return nil
+	}
+	errs := []error{claimAddress("origin.address", c.Origin.Address)}
+	for _, role := range []Role{RoleBroker, RoleGateway} {
+		seen := map[uint16]bool{}
+		for _, node := range c.Nodes(role) {
+			if node.ID == 0 || seen[node.ID] {
+				return fmt.Errorf("%s id %d is zero or repeated", role, node.ID)
+			}
+			seen[node.ID] = true
+			name := Identity{role, node.ID}.String()
+			errs = append(errs, claimAddress(name+" address", node.Address), claimAddress(name+" admin_address", node.AdminAddress))
+		}
+	}
+	return errors.Join(errs...)
+}
