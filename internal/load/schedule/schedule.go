@@ -1,0 +1,110 @@
+// Package schedule expands a workload into the timed actions of its viewers.
+//
+// The result depends only on the workload, its seed and the number of generator
+// processes, so every process builds it alone and keeps its own Part. A swarm
+// cell is the viewers of one title in one part; peers meet only inside a cell,
+// so both ends of every chain are in one process.
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+// Viewer is one account. It watches one title, in one or more sessions.
+type Viewer struct {
+	// Index is unique among the viewers of all parts.
+	Index int32
+	Title int32
+	// Ring numbers the ring, over all parts, of a viewer whose Behavior is workload.Ring.
+	Ring int32
+	// Class indexes Workload.UploadClasses.
+	Class uint8
+	// Initial marks a viewer that is already watching at second 0.
+	Initial bool
+	// LowBalance marks an honest viewer that is funded for about 30 s.
+	LowBalance bool
+	Behavior   workload.Behavior
+}
+
+// Kind is the type of an Action.
+type Kind uint8
+
+// The kinds of Action. A viewer's sessions never overlap.
+const (
+	// Resume begins the session of an initial viewer, before second 0.
+	Resume Kind = iota
+	// Arrive begins the first session of a later viewer.
+	Arrive
+	// Return begins a session with the wallet that an Abort left.
+	Return
+	Seek
+	// Leave ends a session with a last redemption.
+	Leave
+	// Abort ends a session with no message.
+	Abort
+	// Disconnect cuts a viewer off from all gateways, until its Reconnect.
+	// Either may occur between sessions.
+	Disconnect
+	Reconnect
+)
+
+// Action is one step of one viewer.
+type Action struct {
+	At time.Duration
+	// Viewer indexes the Viewers of the same Schedule or Part.
+	Viewer int32
+	// Position is the chunk at which a session begins or a Seek lands.
+	Position uint32
+	Kind     Kind
+}
+
+// Schedule is the whole audience of a run.
+type Schedule struct {
+	workload *workload.Workload
+	// Viewers are in order of first arrival. Only their Index, Title and Initial are set.
+	Viewers []Viewer
+	// Actions are in order of At, which is less than the workload's duration.
+	Actions []Action
+	// PeakCount is the largest number of simultaneous sessions.
+	PeakCount int
+}
+
+// Part is the share of a Schedule that one generator process runs.
+type Part struct {
+	Viewers []Viewer
+	Actions []Action
+}
+
+// Independent random streams of one seed.
+const (
+	audienceStream = iota
+	roleStream
+)
+
+func newRandom(seed int64, stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(seed), stream))
+}
+
+// ExtractPart returns part partIndex of partCount, with classes and behaviors assigned.
+func (s *Schedule) ExtractPart(partIndex, partCount int) *Part {
+	partOf := s.assignParts(partCount)
+	viewers := s.assignRoles(partOf, partCount)
+	part := new(Part)
+	localIndexes := make([]int32, len(viewers))
+	for index, viewer := range viewers {
+		if int(partOf[index]) == partIndex {
+			localIndexes[index] = int32(len(part.Viewers))
+			part.Viewers = append(part.Viewers, viewer)
+		}
+	}
+	for _, action := range s.Actions {
+		if int(partOf[action.Viewer]) == partIndex {
+			action.Viewer = localIndexes[action.Viewer]
+			part.Actions = append(part.Actions, action)
+		}
+	}
+	return part
+}
