@@ -1,0 +1,50 @@
+package manifest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+)
+
+// ErrForbidden is wrapped by the error of a Source whose origin denies access,
+// as it does for a premium track without an entitlement. Like fs.ErrNotExist,
+// it means that repeating the same read is useless.
+var ErrForbidden = fs.ErrPermission
+
+// FileSource is a Source that reads a title's directory. The files of FS must
+// implement io.ReaderAt.
+type FileSource struct{ FS fs.FS }
+
+// ReadRange implements Source.
+func (s FileSource) ReadRange(_ context.Context, path string, offset int64, buffer []byte) (int, error) {
+	file, err := s.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	reader, ok := file.(io.ReaderAt)
+	if !ok {
+		return 0, fmt.Errorf("file %s of type %T does not implement io.ReaderAt", path, file)
+	}
+	size, err := reader.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return size, err
+}
+
+// CheckHTTPStatus returns the error with which a Source reports the HTTP status
+// of a range request, or nil for 200 and 206.
+func CheckHTTPStatus(status int) error {
+	switch status {
+	case 200, 206:
+		return nil
+	case 401, 403:
+		return fmt.Errorf("HTTP status %d: %w", status, ErrForbidden)
+	case 404, 410:
+		return fmt.Errorf("HTTP status %d: %w", status, fs.ErrNotExist)
+	}
+	return fmt.Errorf("HTTP status %d", status)
+}
