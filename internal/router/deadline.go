@@ -1,0 +1,108 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// sweepInterval is the resolution of deadlines, and the delay before a batch
+	// that a broker redirected is sent again.
+	sweepInterval = 100 * time.Millisecond
+	// suspicionDelay is how long a broker may be silent with a batch in flight
+	// before it receives a ping. Until it answers, new batches are held, so
+	// they can still go to its successor.
+	suspicionDelay = 300 * time.Millisecond
+	// supersededDelay is how long a broker has to answer that ping, once another
+	// broker serves the shard, before its batches end as unknown.
+	supersededDelay = 150 * time.Millisecond
+	// silenceTimeout is how long a broker has to answer before it is redialled.
+	silenceTimeout = 3 * time.Second
+)
+
+func (r *Router) startSweepingLocked() {
+	if !r.sweeping {
+		r.sweeping = true
+		select {
+		case r.sweepSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// enforceDeadlines polls while requests or pings are outstanding, and otherwise sleeps.
+func (r *Router) enforceDeadlines() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.lifetime.Done():
+			return
+		case <-r.sweepSignal:
+			ticker.Reset(sweepInterval)
+		case <-ticker.C:
+			if !r.sweep(time.Now()) {
+				ticker.Stop()
+			}
+		}
+	}
+}
+
+// sweep ends overdue batches and reports whether another sweep is needed.
+func (r *Router) sweep(now time.Time) bool {
+	var unanswered []*batch
+	r.mutex.Lock()
+	// A batch that is about to time out is refused, since sending it would only
+	// turn a definite outcome into an unknown one.
+	unsent := r.removeUnsentLocked(nil, func(b *batch) bool { return b.deadline.Sub(now) < sweepInterval })
+	anySuspected := false
+	for _, l := range r.links {
+		l.checkSilenceLocked(now)
+		anySuspected = anySuspected || l.suspected
+		unresponsive := l.suspected && now.Sub(l.suspectedAt) >= supersededDelay
+		unanswered = l.removeInFlightLocked(unanswered, func(b *batch) bool {
+			return now.After(b.deadline) || unresponsive && r.findLeaderLocked(b.shard) != nil
+		})
+	}
+	for shard := range r.options.ShardCount {
+		r.sendHeldLocked(shard)
+	}
+	r.sweeping = r.queuedBytes > 0 || anySuspected
+	sweeping := r.sweeping
+	r.mutex.Unlock()
+
+	r.failBatches(unsent, wire.CodeUnavailable)
+	r.failBatches(unanswered, wire.CodeUnknown)
+	return sweeping
+}
+
+// removeUnsentLocked moves the open and held batches that match to removed.
+func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool) []*batch {
+	remove := func(b *batch) bool {
+		if !matches(b) {
+			return false
+		}
+		r.queuedBytes -= b.requestBytes()
+		removed = append(removed, b)
+		return true
+	}
+	for shard := range r.shards {
+		state := &r.shards[shard]
+		state.held = slices.DeleteFunc(state.held, remove)
+		if state.open != nil && remove(state.open) {
+			state.open = nil
+		}
+	}
+	return removed
+}
+
+func (l *link) checkSilenceLocked(now time.Time) {
+	switch {
+	case l.suspected && now.Sub(l.suspectedAt) > silenceTimeout:
+		l.disconnect()
+	case len(l.inFlight) > 0 && now.Sub(l.silentSince) > suspicionDelay:
+		l.suspectLocked(now)
+	}
+}

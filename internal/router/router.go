@@ -1,0 +1,281 @@
+// Package router is the batching client of the brokers. It keeps one connection
+// to each broker, collects requests into one batch per shard, and sends each
+// batch to the broker that serves the shard.
+//
+// Every accepted request receives exactly one reply within the timeout. The
+// router sends a batch again only after a broker has stated that it had no
+// effect. A batch that may have had an effect ends as wire.CodeUnknown, so a
+// refusal always means that nothing happened.
+package router
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Defaults of Options.
+const (
+	DefaultTimeout        = 1400 * time.Millisecond
+	DefaultMaxQueuedBytes = 32 << 20
+)
+
+// Options configures a Router.
+type Options struct {
+	ShardCount uint16
+	// Addresses lists the brokers. SetAddresses changes the list.
+	Addresses []string
+	// Dial returns an authenticated connection to a broker.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Deliver receives the replies to Submit. It is called from the router's
+	// goroutines, possibly concurrently, and never from inside Submit or Flush.
+	// It must not block, and the replies are valid only until it returns.
+	Deliver func(replies []Reply)
+	// OnMetadata, if set, receives each newer revision of the metadata, in order.
+	OnMetadata func(*wire.Metadata)
+	// FlushDelay is the longest time that a request waits for others to join
+	// its batch. With 0, the caller must call Flush after Submit.
+	FlushDelay time.Duration
+	// Timeout limits the time from Submit to the reply.
+	Timeout time.Duration
+	// MaxQueuedBytes limits the size of all unanswered requests.
+	MaxQueuedBytes int
+	Logger         *slog.Logger
+}
+
+// Reply is the answer to the request that was submitted with Tag. Message has
+// the request ID of that request, and is a wire.Error if the request failed.
+type Reply struct {
+	Tag     uint64
+	Message wire.RawMessage
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	options Options
+	// lifetime ends at Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// sweepSignal wakes the goroutine that enforces deadlines.
+	sweepSignal chan struct{}
+	flushTimer  *time.Timer
+	batchPool   sync.Pool
+
+	// metadataMutex orders the calls of OnMetadata. It is never held with mutex.
+	metadataMutex sync.Mutex
+	metadata      atomic.Pointer[wire.Metadata]
+
+	mutex  sync.Mutex
+	closed bool
+	links  []*link
+	shards []shardState
+	// Invariant: queuedBytes is the size of all batches that are open, held or in flight.
+	queuedBytes    int
+	lastBatchID    uint32
+	lastClaim      uint64
+	flushScheduled bool
+	// sweeping is true while the deadline goroutine polls.
+	sweeping bool
+}
+
+// shardState holds the batches of one shard that no broker has.
+type shardState struct {
+	// open accepts further requests, or is nil.
+	open *batch
+	// held batches are complete and wait for a leader, oldest first.
+	held []*batch
+}
+
+// New starts a Router. It connects in the background.
+func New(options Options) *Router {
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	r := &Router{options: options, sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount)}
+	r.lifetime, r.cancel = context.WithCancel(context.Background())
+	r.flushTimer = time.AfterFunc(time.Hour, r.Flush)
+	r.flushTimer.Stop()
+	r.SetAddresses(options.Addresses)
+	r.goroutines.Go(r.enforceDeadlines)
+	return r
+}
+
+// SetAddresses connects to new brokers and disconnects from those not listed.
+func (r *Router) SetAddresses(addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return
+	}
+	r.links = slices.DeleteFunc(r.links, func(l *link) bool {
+		removed := !slices.Contains(addresses, l.address)
+		if removed {
+			l.cancel()
+		}
+		return removed
+	})
+	for _, address := range addresses {
+		if !slices.ContainsFunc(r.links, func(l *link) bool { return l.address == address }) {
+			r.links = append(r.links, r.startLink(address))
+		}
+	}
+}
+
+// Metadata returns the newest metadata that any broker has sent, or nil before
+// the first. The value is immutable, and stays available while brokers are down.
+func (r *Router) Metadata() *wire.Metadata { return r.metadata.Load() }
+
+// CountServedShards returns the number of shards with a responsive leader.
+func (r *Router) CountServedShards() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := 0
+	for shard := range r.options.ShardCount {
+		if r.findLeaderLocked(shard) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Submit copies a request of account into the batch of shard. If it returns nil,
+// Options.Deliver receives exactly one reply with tag. It never blocks.
+func (r *Router) Submit(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {
+	return r.enqueue(shard, account, message, recipient{tag: tag})
+}
+
+// Call sends one request without waiting for Flush, and decodes the answer into
+// reply. If ctx ends first, the outcome is unknown.
+func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply wire.Message) *wire.Error {
+	answer := make(chan wire.RawMessage, 1)
+	if err := r.enqueue(shard, account, wire.AppendMessage(nil, 1, request), recipient{answer: answer}); err != nil {
+		return err
+	}
+	if r.options.FlushDelay == 0 {
+		r.Flush()
+	}
+	select {
+	case message := <-answer:
+		return message.Decode(reply)
+	case <-ctx.Done():
+		return wire.Errorf(wire.CodeUnknown, "request to shard %d was abandoned: %v", shard, context.Cause(ctx))
+	}
+}
+
+func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.RawMessage, to recipient) *wire.Error {
+	if shard >= r.options.ShardCount {
+		return wire.Errorf(wire.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, r.options.ShardCount)
+	}
+	size := len(account) + len(message)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return newFailure(wire.CodeUnavailable)
+	}
+	if r.queuedBytes+size > r.options.MaxQueuedBytes {
+		return newFailure(wire.CodeOverloaded)
+	}
+	state := &r.shards[shard]
+	if state.open != nil && !state.open.hasCapacity(size) {
+		r.dispatchLocked(shard)
+	}
+	if state.open == nil {
+		state.open = r.newBatchLocked(shard)
+		r.startSweepingLocked()
+		if r.options.FlushDelay > 0 && !r.flushScheduled {
+			r.flushScheduled = true
+			r.flushTimer.Reset(r.options.FlushDelay)
+		}
+	}
+	state.open.add(account, message, to)
+	r.queuedBytes += size
+	return nil
+}
+
+// Flush sends all submitted requests, with one write per broker. It never blocks.
+func (r *Router) Flush() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flushScheduled = false
+	for shard := range r.options.ShardCount {
+		if r.shards[shard].open != nil {
+			r.dispatchLocked(shard)
+		}
+	}
+}
+
+// dispatchLocked completes the open batch of shard, and sends it if it can.
+func (r *Router) dispatchLocked(shard uint16) {
+	state := &r.shards[shard]
+	wire.FinishPacket(state.open.packet, 0)
+	state.held, state.open = append(state.held, state.open), nil
+	r.sendHeldLocked(shard)
+}
+
+// sendHeldLocked passes the held batches of shard to its leader, if it has one.
+func (r *Router) sendHeldLocked(shard uint16) {
+	state := &r.shards[shard]
+	if len(state.held) == 0 {
+		return
+	}
+	leader := r.findLeaderLocked(shard)
+	if leader == nil {
+		return
+	}
+	for _, held := range state.held {
+		leader.sendLocked(held)
+	}
+	clear(state.held)
+	state.held = state.held[:0]
+}
+
+// findLeaderLocked returns the broker with the most recent claim to serve shard,
+// or nil if there is none or that broker is unresponsive.
+func (r *Router) findLeaderLocked(shard uint16) *link {
+	var leader *link
+	for _, l := range r.links {
+		if l.claims[shard] != 0 && (leader == nil || l.claims[shard] > leader.claims[shard]) {
+			leader = l
+		}
+	}
+	if leader == nil || leader.suspected {
+		return nil
+	}
+	return leader
+}
+
+func (r *Router) updateMetadata(metadata *wire.Metadata) {
+	r.metadataMutex.Lock()
+	defer r.metadataMutex.Unlock()
+	if current := r.metadata.Load(); current != nil && current.Revision >= metadata.Revision {
+		return
+	}
+	r.metadata.Store(metadata)
+	if r.options.OnMetadata != nil {
+		r.options.OnMetadata(metadata)
+	}
+}
+
+// Close answers every outstanding request and disconnects.
+func (r *Router) Close() {
+	r.mutex.Lock()
+	r.closed = true
+	r.mutex.Unlock()
+	r.cancel()
+	r.goroutines.Wait()
+	r.flushTimer.Stop()
+
+	r.mutex.Lock()
+	unsent := r.removeUnsentLocked(nil, func(*batch) bool { return true })
+	r.mutex.Unlock()
+	r.failBatches(unsent, wire.CodeUnavailable)
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Metadata is the part of the cluster settings that gateways need.
+type Metadata struct {
+	// Revision increases with every change of the settings.
+	Revision   uint64     `json:"revision"`
+	Parameters Parameters `json:"parameters"`
+	// RolloutPercent is the share of accounts that may use peers, from 0 to 100.
+	RolloutPercent uint8     `json:"rollout_percent"`
+	Directory      Directory `json:"directory"`
+}
+
+// Code implements the binary encoding.
+func (m *Metadata) Code(c *codec.Codec) {
+	c.Uint64(&m.Revision)
+	m.Parameters.Code(c)
+	c.Uint8(&m.RolloutPercent)
+	m.Directory.Code(c)
+}
+
+// PeersEnabled reports whether the rollout includes account. Raising the
+// percentage excludes no account that was included.
+func (m *Metadata) PeersEnabled(account payword.AccountID) bool {
+	// The first four bytes select the shard; the rollout is independent of it.
+	return binary.LittleEndian.Uint64(account[8:])%100 < uint64(m.RolloutPercent)
+}
+
+// RouteRequest returns the shard that serves a viewer's ledger request. It
+// refuses every other type of message.
+func RouteRequest(message RawMessage, account payword.AccountID, shardCount uint16) (uint16, *Error) {
+	switch message.Type() {
+	case TypeStartSession, TypeOpen, TypeGetBalance, TypeSpend:
+		return account.Shard(shardCount), nil
+	case TypeRedeem:
+		if len(message.Body()) < 2 {
+			return 0, ClassifyDecodeError(TypeRedeem, codec.ErrTruncated)
+		}
+		shard := binary.LittleEndian.Uint16(message.Body())
+		if shard >= shardCount {
+			return 0, Errorf(CodeInvalidArgument, "shard %d is not below the shard count %d", shard, shardCount)
+		}
+		return shard, nil
+	}
+	return 0, Errorf(CodeMalformed, "message type %d is not a ledger request", message.Type())
+}
