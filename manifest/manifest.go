@@ -121,14 +121,20 @@ func (c *Chunk) Verify(data []byte) error {
 
 func (c *Chunk) validate() error {
 	switch {
-	case len(c.Path) > MaxPathLength || c.Path == "." || !fs.ValidPath(c.Path) || strings.Contains(c.Path, `\`):
-		return fmt.Errorf("chunk path %q is not a relative path of at most %d bytes inside the title", c.Path, MaxPathLength)
 	case c.Size <= 0 || c.Size > ChunkSize:
 		return fmt.Errorf("chunk of %s has size %d, expected 1 to %d", c.Path, c.Size, ChunkSize)
 	case c.FileSize < 0 || c.FileSize > maxFileSize || c.Offset < 0 || c.Offset > c.FileSize-int64(c.Size):
 		return fmt.Errorf("chunk of %d bytes at offset %d is outside %s, which has %d bytes", c.Size, c.Offset, c.Path, c.FileSize)
 	case c.Start < 0 || c.Duration < 0 || c.Start > MaxPlayTime-c.Duration:
 		return fmt.Errorf("chunk of %s plays for %v from %v, outside 0 to %v", c.Path, c.Duration, c.Start, MaxPlayTime)
+	}
+	return ValidatePath(c.Path)
+}
+
+// ValidatePath checks that path is the canonical form of a path inside a title.
+func ValidatePath(path string) error {
+	if len(path) > MaxPathLength || path == "." || !fs.ValidPath(path) || strings.Contains(path, `\`) {
+		return fmt.Errorf("%q is not a relative path of at most %d bytes inside the title", path, MaxPathLength)
 	}
 	return nil
 }

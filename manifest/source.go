@@ -8,6 +8,10 @@ import (
 	"io/fs"
 )
 
+// EntitlementParameter is the query parameter in which a viewer sends the text
+// form of its entitlement to an HTTP origin.
+const EntitlementParameter = "entitlement"
+
 // ErrForbidden is wrapped by the error of a Source whose origin denies access,
 // as it does for a premium track without an entitlement. Like fs.ErrNotExist,
 // it means that repeating the same read is useless.
