@@ -14,7 +14,6 @@ const (
 	stepSeek stepKind = iota
 	stepExit
 	stepReturn
-	stepReconnect
 	stepEvent
 )
 
@@ -42,12 +41,11 @@ func (q *stepQueue) Pop() any {
 // viewerState is what the simulation remembers of a viewer. A watching viewer
 // has at most one pending stepSeek or stepExit.
 type viewerState struct {
-	exitAt workload.Seconds
+	exitAt, offlineUntil workload.Seconds
 	// position is where a returning viewer resumes, and while the viewer is
 	// watching, its position minus the current time.
 	position   workload.Seconds
 	isWatching bool
-	isOffline  bool
 	// isReplaced is set once a replacement has arrived, so that an exit after a
 	// return does not grow the audience again.
 	isReplaced bool
@@ -119,9 +117,6 @@ func (s *simulation) runStep(current step) {
 		s.runEvent(current)
 	case stepReturn:
 		s.beginSession(Return, viewer, s.states[viewer].position)
-	case stepReconnect:
-		s.states[viewer].isOffline = false
-		s.emit(Reconnect, viewer, 0)
 	case stepSeek:
 		if s.states[viewer].isWatching {
 			s.play(Seek, viewer, s.drawPosition())
@@ -225,11 +220,10 @@ func (s *simulation) runEvent(current step) {
 func (s *simulation) disconnectViewers(event *workload.Event) {
 	remainingCount := event.Count
 	for _, viewer := range s.random.Perm(len(s.states)) {
-		if state := &s.states[viewer]; remainingCount > 0 && state.isWatching && !state.isOffline {
+		if state := &s.states[viewer]; remainingCount > 0 && state.isWatching && state.offlineUntil <= s.now {
 			remainingCount--
-			state.isOffline = true
-			s.emit(Disconnect, int32(viewer), 0)
-			s.enqueue(step{at: s.now + event.For, kind: stepReconnect, subject: int32(viewer)})
+			state.offlineUntil = s.now + event.For
+			s.Actions = append(s.Actions, Action{At: s.now.Duration(), For: event.For.Duration(), Viewer: int32(viewer), Kind: Disconnect})
 		}
 	}
 }

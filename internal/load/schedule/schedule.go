@@ -45,15 +45,15 @@ const (
 	Leave
 	// Abort ends a session with no message.
 	Abort
-	// Disconnect cuts a viewer off from all gateways, until its Reconnect.
-	// Either may occur between sessions.
+	// Disconnect cuts a session off from all gateways.
 	Disconnect
-	Reconnect
 )
 
 // Action is one step of one viewer.
 type Action struct {
 	At time.Duration
+	// For is the length of a Disconnect.
+	For time.Duration
 	// Viewer indexes the Viewers of the same Schedule or Part.
 	Viewer int32
 	// Position is the chunk at which a session begins or a Seek lands.

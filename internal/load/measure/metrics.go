@@ -1,0 +1,103 @@
+package measure
+
+// Counter names a sum. Amounts are in micro-credits.
+type Counter string
+
+// Gauges, which are added once in each second.
+const (
+	ConnectedViewers   Counter = "connected_viewers"
+	WatchingViewers    Counter = "watching_viewers"
+	UploadCapacityKbps Counter = "upload_capacity_kbps"
+	ServiceRSSBytes    Counter = "service_rss_bytes"
+	GatewayRSSBytes    Counter = "gateway_rss_bytes"
+	GeneratorRSSBytes  Counter = "generator_rss_bytes"
+)
+
+// Processor time, in microseconds. Service includes Gateway.
+const (
+	ServiceCPU   Counter = "service_cpu_us"
+	GatewayCPU   Counter = "gateway_cpu_us"
+	GeneratorCPU Counter = "generator_cpu_us"
+)
+
+// Counters of the harness.
+const (
+	ChainsOpened            Counter = "chains_opened"
+	OpensRefused            Counter = "opens_refused"
+	Payments                Counter = "payments"
+	SignallingMessages      Counter = "signalling_messages"
+	RedemptionsAcknowledged Counter = "redemptions_acknowledged"
+	RedemptionsRefused      Counter = "redemptions_refused"
+	RedemptionsPending      Counter = "redemptions_pending"
+	HonestTokensCredited    Counter = "honest_tokens_credited"
+	FundedViewers           Counter = "funded_viewers"
+	EscrowRefusedViewers    Counter = "escrow_refused_viewers"
+	CheckedAccounts         Counter = "checked_accounts"
+	UnearnedCredit          Counter = "unearned_credit"
+)
+
+// Counters of both drivers.
+const (
+	// HonestBytesServed counts the bytes of whole chunks that honest uploaders
+	// delivered, paid for or not, from set-up on.
+	HonestBytesServed Counter = "honest_bytes_served"
+	HonestBanned      Counter = "honest_banned"
+)
+
+// Counters of the bench driver, for funded and connected viewers.
+const (
+	PaymentsDue  Counter = "payments_due"
+	PaymentsMade Counter = "payments_made"
+	PairsDue     Counter = "pairs_due"
+	PairsFormed  Counter = "pairs_formed"
+)
+
+// Counters of the sim driver. The report takes PlayedBytes and PeerBytes from
+// second 30 on, and the others from second 0 to the end of the drain.
+const (
+	PlayedBytes  Counter = "played_bytes"
+	PeerBytes    Counter = "peer_bytes"
+	FetchedBytes Counter = "fetched_bytes"
+	WastedBytes  Counter = "wasted_bytes"
+	// WatchMillis includes StallMillis, and neither includes start-up.
+	WatchMillis Counter = "watch_ms"
+	StallMillis Counter = "stall_ms"
+)
+
+// Violations of the promises.
+const (
+	Lost            Counter = "lost"
+	Reversed        Counter = "reversed"
+	DoubleCredited  Counter = "double_credited"
+	Overdrafts      Counter = "overdrafts"
+	StaleReads      Counter = "stale_reads"
+	Dropped         Counter = "dropped"
+	ValidRefused    Counter = "valid_refused"
+	BadChunksPlayed Counter = "bad_chunks_played"
+	Unbalanced      Counter = "unbalanced"
+)
+
+// Violations lists every kind of violation.
+var Violations = []Counter{Lost, Reversed, DoubleCredited, Overdrafts, StaleReads, Dropped, ValidRefused, BadChunksPlayed, Unbalanced}
+
+// Distribution names a histogram.
+type Distribution string
+
+// The distributions.
+const (
+	FirstCommitmentLatency Distribution = "first_commitment"
+	OpenLatency            Distribution = "open"
+	RedeemLatency          Distribution = "redeem"
+	BalanceLatency         Distribution = "balance"
+	// ReconnectLatency runs from the end of a disconnect event to the new login.
+	ReconnectLatency Distribution = "reconnect"
+	// DeferredLatency is that of requests that a disconnect event held back,
+	// from the end of the event.
+	DeferredLatency Distribution = "deferred"
+	UnredeemedAge   Distribution = "unredeemed_age"
+	GeneratorLag    Distribution = "generator_lag"
+	StartupTime     Distribution = "startup"
+)
+
+// Latencies lists the distributions of request latency.
+var Latencies = []Distribution{FirstCommitmentLatency, OpenLatency, RedeemLatency, BalanceLatency, ReconnectLatency, DeferredLatency}

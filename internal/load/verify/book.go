@@ -1,0 +1,287 @@
+// Package verify keeps the viewers' own record of every account and chain, and
+// checks the ledger's answers against it. It shares no code with the ledger.
+//
+// A request whose reply was lost may or may not have taken effect, so the
+// record gives a lower and an upper bound for each figure. The bounds are equal
+// for accounts whose counterparties all learned every outcome.
+package verify
+
+import (
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Book is the record of one generator. Both ends of each chain must be in the
+// same Book. Its methods, and those of its accounts, are safe for concurrent use.
+type Book struct {
+	recorder *measure.Recorder
+	// spendWindow is the age from which the ledger may close a chain unasked.
+	spendWindow time.Duration
+	// epoch is the origin of the offsets in the records, which keeps them small.
+	epoch time.Time
+
+	mutex    sync.Mutex
+	accounts map[payword.AccountID]*Account
+	chains   map[payword.ChainID]*chain
+}
+
+// Account is the record of one account.
+type Account struct {
+	book     *Book
+	id       payword.AccountID
+	behavior workload.Behavior
+	ring     int32
+	// deposited is the sum of all deposits, of which promoDeposited is a part.
+	deposited, promoDeposited int64
+	// spent was acknowledged, and spentUnknown has no known outcome.
+	spent, spentUnknown int64
+	// payerChains and payeeChains are the chains that the account pays and earns.
+	payerChains, payeeChains []*chain
+	// Invariant: observations increases strictly in earned, and is in order of time.
+	observations []observation
+	// isUncertain is set once a request of the account may have lost its reply.
+	isUncertain bool
+	// walletCount is the number of redemptions that the last session left in the wallet.
+	walletCount int
+	// offlineUntil is the end of the account's last scheduled outage or absence.
+	offlineUntil time.Duration
+}
+
+// observation is a value of Balance.Earned and when a reply first showed it.
+type observation struct {
+	at     time.Duration
+	earned int64
+}
+
+// chain is the record of one chain.
+//
+// Invariant in a correct system: creditedCount <= acknowledgedIndex <= sentIndex <= length.
+type chain struct {
+	id payword.ChainID
+	// payee is nil if the account is not in the Book.
+	payer, payee *Account
+	salt         payword.Salt
+	openedAt     time.Duration
+	// acceptedAt holds the time of each accepted token that is not yet acknowledged,
+	// for the indexes up to acceptedIndex.
+	acceptedAt    []time.Duration
+	price, fee    uint32
+	creditedCount uint32
+	length        uint16
+	// sentIndex, acceptedIndex and acknowledgedIndex are the highest token that the
+	// payer revealed, that the payee accepted and that the ledger acknowledged.
+	sentIndex, acceptedIndex, acknowledgedIndex uint16
+	class                                       payword.Class
+	// isClosed is set once the ledger has acknowledged a final redemption.
+	isClosed bool
+	// isExcused is set if the payee was refused for good or crashed, so that its
+	// unacknowledged tokens are not silently dropped ones.
+	isExcused bool
+}
+
+// NewBook returns an empty Book that reports to recorder.
+func NewBook(recorder *measure.Recorder, spendWindow time.Duration) *Book {
+	return &Book{
+		recorder: recorder, spendWindow: spendWindow, epoch: time.Now(),
+		accounts: map[payword.AccountID]*Account{}, chains: map[payword.ChainID]*chain{},
+	}
+}
+
+// AddAccount starts the record of an account whose only deposit is amount of
+// class. The value of ring matters only if behavior is workload.Ring.
+func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring int32, class payword.Class, amount int64) *Account {
+	account := &Account{book: b, id: id, behavior: behavior, ring: ring, deposited: amount}
+	if class == payword.Promo {
+		account.promoDeposited = amount
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.accounts[id] = account
+	return account
+}
+
+// ID returns the account's ID.
+func (a *Account) ID() payword.AccountID { return a.id }
+
+// RecordOpened records a commitment that its payer received. It must precede
+// every other record of the chain, and may be repeated.
+func (b *Book) RecordOpened(terms *payword.Terms) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if known := b.chains[terms.Chain]; known != nil {
+		if known.salt != terms.Salt || known.length != terms.Length {
+			b.recorder.AddViolation(measure.Lost, "chain %v was committed twice, with salts %x and %x and lengths %d and %d",
+				terms.Chain, known.salt, terms.Salt, known.length, terms.Length)
+		}
+		return
+	}
+	opened := &chain{
+		id: terms.Chain, payer: b.accounts[terms.Payer], payee: b.accounts[terms.Payee.Account], salt: terms.Salt,
+		openedAt: time.Since(b.epoch), price: terms.Price, fee: terms.Fee, length: terms.Length, class: terms.Class,
+	}
+	b.chains[terms.Chain] = opened
+	if opened.payer != nil {
+		opened.payer.payerChains = append(opened.payer.payerChains, opened)
+	}
+	if opened.payee != nil {
+		opened.payee.payeeChains = append(opened.payee.payeeChains, opened)
+	}
+}
+
+// RecordPaymentSent records that a payer revealed the token at index. It must
+// precede any redemption of that token.
+func (b *Book) RecordPaymentSent(id payword.ChainID, index uint16) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if paid := b.chains[id]; paid != nil {
+		paid.sentIndex = max(paid.sentIndex, index)
+	}
+}
+
+// RecordPaymentAccepted records that a payee's client accepted the token at
+// index, and counts the new tokens as payments.
+func (b *Book) RecordPaymentAccepted(id payword.ChainID, index uint16) {
+	now := time.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	paid := b.chains[id]
+	if paid == nil || index <= paid.acceptedIndex {
+		return
+	}
+	b.recorder.AddCountAt(now, measure.Payments, int64(index-paid.acceptedIndex))
+	for range int(index) - int(max(paid.acceptedIndex, paid.acknowledgedIndex)) {
+		paid.acceptedAt = append(paid.acceptedAt, now.Sub(b.epoch))
+	}
+	paid.acceptedIndex = index
+}
+
+// Redemption is a redemption with its known outcome.
+type Redemption struct {
+	Chain payword.ChainID
+	Index uint16
+	Final bool
+	// IsValid marks a token that the payee's unmodified client submitted.
+	IsValid       bool
+	Code          wire.Code
+	CreditedCount uint16
+}
+
+// RecordRedemption records an acknowledgement or a refusal.
+func (b *Book) RecordRedemption(redemption Redemption) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	redeemed := b.chains[redemption.Chain]
+	switch {
+	case redeemed == nil || redemption.Code.Retryable():
+	case redemption.Code == wire.CodeOK:
+		redeemed.creditedCount += uint32(redemption.CreditedCount)
+		b.acknowledgeLocked(redeemed, redemption.Index, redemption.Final)
+	case !redemption.IsValid:
+	case redemption.Code == wire.CodeAlreadyFinal:
+		// The payee's own final redemption took effect, and its reply was lost. If
+		// the token was not credited, the account's final check finds it lost.
+		b.acknowledgeLocked(redeemed, redemption.Index, true)
+	case redemption.Index > redeemed.acknowledgedIndex:
+		redeemed.isExcused = true
+		b.recorder.AddViolation(measure.ValidRefused, "token %d of chain %v was refused with %v", redemption.Index, redeemed.id, redemption.Code)
+	}
+}
+
+func (b *Book) acknowledgeLocked(redeemed *chain, index uint16, isFinal bool) {
+	now := time.Now()
+	redeemed.isClosed = redeemed.isClosed || isFinal
+	redeemed.acknowledgedIndex = max(redeemed.acknowledgedIndex, index)
+	remainingCount := max(int(redeemed.acceptedIndex)-int(redeemed.acknowledgedIndex), 0)
+	acknowledgedCount := len(redeemed.acceptedAt) - remainingCount
+	for _, acceptedAt := range redeemed.acceptedAt[:acknowledgedCount] {
+		if redeemed.payee != nil && acceptedAt >= redeemed.payee.offlineUntil {
+			b.recorder.AddSample(now, measure.UnredeemedAge, now.Sub(b.epoch)-acceptedAt)
+		}
+	}
+	redeemed.acceptedAt = append([]time.Duration(nil), redeemed.acceptedAt[acknowledgedCount:]...)
+}
+
+// RecordBalance checks and records the balance in a reply to a request that was
+// first sent at requestedAt. isRead distinguishes a read from a write's reply.
+func (a *Account) RecordBalance(balance wire.Balance, requestedAt time.Time, isRead bool) {
+	b := a.book
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if hasNegativePart(balance) {
+		b.recorder.AddViolation(measure.Overdrafts, "account %v has balance %+v", a.id, balance)
+	}
+	if floor := a.findEarnedFloor(requestedAt.Sub(b.epoch)); balance.Earned < floor {
+		violation := measure.Reversed
+		if isRead {
+			violation = measure.StaleReads
+		}
+		b.recorder.AddViolation(violation, "account %v was told that it earned %d, and by a later request %d", a.id, floor, balance.Earned)
+	}
+	if now := time.Since(b.epoch); balance.Earned > a.findEarnedFloor(now+1) {
+		a.observations = append(a.observations, observation{at: now, earned: balance.Earned})
+	}
+}
+
+// findEarnedFloor returns the highest earnings that a reply showed before limit.
+func (a *Account) findEarnedFloor(limit time.Duration) int64 {
+	for index := len(a.observations) - 1; index >= 0; index-- {
+		if a.observations[index].at < limit {
+			return a.observations[index].earned
+		}
+	}
+	return 0
+}
+
+func hasNegativePart(balance wire.Balance) bool {
+	return min(balance.Cash, balance.Allowance, balance.Promo, balance.Escrow) < 0
+}
+
+// RecordSpend records a spend that was acknowledged, or whose outcome is unknown.
+func (a *Account) RecordSpend(amount int64, isAcknowledged bool) {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	if isAcknowledged {
+		a.spent += amount
+	} else {
+		a.spentUnknown += amount
+	}
+}
+
+// RecordUnknownOutcome records that a redemption by the account got no answer.
+func (a *Account) RecordUnknownOutcome() {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	a.isUncertain = true
+}
+
+// RecordOutage excludes the tokens that the account accepts before end from the
+// unredeemed age, which is defined for connected uploaders.
+func (a *Account) RecordOutage(end time.Time) {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	a.offlineUntil = max(a.offlineUntil, end.Sub(a.book.epoch))
+}
+
+// RecordCrash records an abrupt exit, which may lose replies and unsaved tokens.
+func (a *Account) RecordCrash() {
+	a.RecordOutage(time.Now())
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	a.isUncertain = true
+	for _, earning := range a.payeeChains {
+		earning.isExcused = true
+	}
+}
+
+// RecordExit records an orderly exit that left walletCount redemptions in the wallet.
+func (a *Account) RecordExit(walletCount int) {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	a.walletCount = walletCount
+	a.isUncertain = a.isUncertain || walletCount > 0
+}

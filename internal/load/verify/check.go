@@ -1,0 +1,149 @@
+package verify
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// bounds is a closed range of micro-credits.
+type bounds struct{ low, high int64 }
+
+func (b bounds) contains(value int64) bool { return value >= b.low && value <= b.high }
+
+// expectation is what the record implies about an account's final balance.
+type expectation struct {
+	// earned is the credit for tokens: at least the acknowledged ones, and at
+	// most those that their payers revealed.
+	earned bounds
+	// settled is what the account paid on closed chains.
+	settled bounds
+	// escrow is the value of the account's chains that are certainly open.
+	escrow int64
+}
+
+func (a *Account) computeExpectation() (expected expectation) {
+	for _, earning := range a.payeeChains {
+		credit := int64(earning.price - earning.fee)
+		expected.earned.low += int64(min(earning.acknowledgedIndex, earning.sentIndex)) * credit
+		expected.earned.high += int64(earning.sentIndex) * credit
+	}
+	sealableBefore := time.Since(a.book.epoch) - a.book.spendWindow
+	for _, paying := range a.payerChains {
+		price := int64(paying.price)
+		switch {
+		case paying.isClosed:
+			expected.settled.low += int64(paying.acknowledgedIndex) * price
+			expected.settled.high += int64(paying.sentIndex) * price
+		case paying.payee != nil && paying.payee.isUncertain, paying.openedAt < sealableBefore:
+			expected.settled.high += int64(paying.sentIndex) * price
+		default:
+			expected.escrow += int64(paying.length) * price
+		}
+	}
+	return expected
+}
+
+// computeOutflow returns what has left the account according to balance, and
+// the bounds on that according to the record.
+func (a *Account) computeOutflow(balance wire.Balance, expected expectation) (int64, bounds) {
+	held := balance.Cash + balance.Allowance + balance.Promo + balance.Escrow - balance.Debt
+	return a.deposited + balance.Earned - held, bounds{a.spent + expected.settled.low, a.spent + a.spentUnknown + expected.settled.high}
+}
+
+// IsSettled reports whether balance reflects every chain of the account that
+// was closed. Settlement is asynchronous, so the caller may read again if not.
+func (a *Account) IsSettled(balance wire.Balance) bool {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	outflow, expectedOutflow := a.computeOutflow(balance, a.computeExpectation())
+	return outflow >= expectedOutflow.low
+}
+
+// CheckFinalBalances checks the balances that the ledger reports once all
+// viewers have stopped, and records the violations and each cheater's gain.
+func (b *Book) CheckFinalBalances(balances map[payword.AccountID]wire.Balance) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	ringGains := map[int32]int64{}
+	for id, account := range b.accounts {
+		account.checkBalance(balances[id])
+		account.checkEarningChains()
+		if account.behavior == workload.Ring {
+			ringGains[account.ring] += account.computeRingGain(balances[id])
+		}
+	}
+	for _, gain := range ringGains {
+		b.recorder.Merge(&measure.Measurements{MaxRingGain: &gain})
+		b.recorder.AddCheaterResult(workload.Ring, measure.CheaterResult{Gain: gain})
+	}
+	b.recorder.AddCount(measure.CheckedAccounts, int64(len(b.accounts)))
+}
+
+func (a *Account) checkBalance(balance wire.Balance) {
+	recorder, expected := a.book.recorder, a.computeExpectation()
+	if balance.Earned < expected.earned.low {
+		recorder.AddViolation(measure.Lost, "account %v earned %d, but %d was acknowledged", a.id, balance.Earned, expected.earned.low)
+	}
+	if floor := a.findEarnedFloor(time.Since(a.book.epoch) + 1); balance.Earned < floor {
+		recorder.AddViolation(measure.Reversed, "account %v was told that it earned %d, and finally %d", a.id, floor, balance.Earned)
+	}
+	if excess := balance.Earned - expected.earned.high; excess > 0 {
+		recorder.AddViolation(measure.DoubleCredited, "account %v earned %d, but its payers revealed only %d", a.id, balance.Earned, expected.earned.high)
+		a.addUnearnedCredit(excess)
+	}
+	committed, funded := a.spent+expected.settled.low+expected.escrow, a.deposited+balance.Earned
+	if committed > funded || hasNegativePart(balance) || balance.Debt != 0 {
+		recorder.AddViolation(measure.Overdrafts, "account %v committed %d of %d, and has balance %+v", a.id, committed, funded, balance)
+		a.addUnearnedCredit(max(committed-funded, 0))
+	}
+	if outflow, expectedOutflow := a.computeOutflow(balance, expected); !expectedOutflow.contains(outflow) || balance.Escrow < expected.escrow {
+		recorder.AddViolation(measure.Unbalanced, "account %v paid out %d, expected %d to %d, and has escrow %d, expected at least %d",
+			a.id, outflow, expectedOutflow.low, expectedOutflow.high, balance.Escrow, expected.escrow)
+	}
+	if a.behavior == workload.Honest && len(a.payeeChains) > 0 {
+		// A run has one price, so any chain gives the credit for a token.
+		recorder.AddCount(measure.HonestTokensCredited, balance.Earned/max(int64(a.payeeChains[0].price-a.payeeChains[0].fee), 1))
+	}
+}
+
+func (a *Account) addUnearnedCredit(amount int64) {
+	a.book.recorder.AddCount(measure.UnearnedCredit, amount)
+	if a.behavior != workload.Honest {
+		a.book.recorder.AddCheaterResult(a.behavior, measure.CheaterResult{Gain: amount})
+	}
+}
+
+func (a *Account) checkEarningChains() {
+	var unresolved []*chain
+	for _, earning := range a.payeeChains {
+		if earning.creditedCount > uint32(min(earning.acknowledgedIndex, earning.sentIndex)) || earning.acknowledgedIndex > earning.sentIndex {
+			a.book.recorder.AddViolation(measure.DoubleCredited, "replies credited %d tokens of chain %v up to index %d, and its payer revealed %d",
+				earning.creditedCount, earning.id, earning.acknowledgedIndex, earning.sentIndex)
+		}
+		if earning.acceptedIndex > earning.acknowledgedIndex && !earning.isExcused {
+			unresolved = append(unresolved, earning)
+		}
+	}
+	for _, earning := range unresolved[min(a.walletCount, len(unresolved)):] {
+		a.book.recorder.AddViolation(measure.Dropped, "account %v accepted token %d of chain %v, which is acknowledged to %d, not refused and not in the wallet",
+			a.id, earning.acceptedIndex, earning.id, earning.acknowledgedIndex)
+	}
+}
+
+// computeRingGain returns the account's share of its ring's gain: what it spent
+// or still holds as cash, less its paid deposit and the cash that accounts
+// outside the ring paid it.
+func (a *Account) computeRingGain(balance wire.Balance) int64 {
+	gain := a.spent + a.spentUnknown + balance.Cash - (a.deposited - a.promoDeposited)
+	for _, earning := range a.payeeChains {
+		isMember := earning.payer != nil && earning.payer.behavior == workload.Ring && earning.payer.ring == a.ring
+		if !isMember && earning.class != payword.Promo {
+			gain -= int64(earning.sentIndex) * int64(earning.price)
+		}
+	}
+	return gain
+}
