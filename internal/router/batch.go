@@ -33,8 +33,8 @@ type batch struct {
 // recipient says where the reply to one request goes.
 type recipient struct {
 	tag uint64
-	// answer is set for Call, and has capacity for the reply.
-	answer    chan wire.RawMessage
+	// call is nil for Submit. Otherwise tag is the index of the request in it.
+	call      *call
 	requestID uint32
 }
 
@@ -98,8 +98,8 @@ func (r *Router) failBatches(batches []*batch, code wire.Code) {
 func (r *Router) completeBatch(b *batch) {
 	tagged := b.replies[:0]
 	for index, to := range b.recipients {
-		if to.answer != nil {
-			to.answer <- bytes.Clone(b.replies[index].Message)
+		if to.call != nil {
+			to.call.setReply(to.tag, bytes.Clone(b.replies[index].Message))
 		} else {
 			tagged = append(tagged, b.replies[index])
 		}

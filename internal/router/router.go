@@ -69,8 +69,10 @@ type Router struct {
 	sweepSignal chan struct{}
 	flushTimer  *time.Timer
 	batchPool   sync.Pool
+	// followBrokers, if set, receives the broker list of each new metadata.
+	followBrokers func(*Router, []wire.BrokerAddress)
 
-	// metadataMutex orders the calls of OnMetadata. It is never held with mutex.
+	// metadataMutex orders the calls of OnMetadata. It is locked before mutex.
 	metadataMutex sync.Mutex
 	metadata      atomic.Pointer[wire.Metadata]
 
@@ -96,11 +98,16 @@ type shardState struct {
 }
 
 // New starts a Router. It connects in the background.
-func New(options Options) *Router {
+func New(options Options) *Router { return start(options, nil) }
+
+func start(options Options, followBrokers func(*Router, []wire.BrokerAddress)) *Router {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	r := &Router{options: options, sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount)}
+	r := &Router{
+		options: options, followBrokers: followBrokers,
+		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
+	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer = time.AfterFunc(time.Hour, r.Flush)
 	r.flushTimer.Stop()
@@ -151,24 +158,6 @@ func (r *Router) CountServedShards() int {
 // Options.Deliver receives exactly one reply with tag. It never blocks.
 func (r *Router) Submit(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {
 	return r.enqueue(shard, account, message, recipient{tag: tag})
-}
-
-// Call sends one request without waiting for Flush, and decodes the answer into
-// reply. If ctx ends first, the outcome is unknown.
-func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply wire.Message) *wire.Error {
-	answer := make(chan wire.RawMessage, 1)
-	if err := r.enqueue(shard, account, wire.AppendMessage(nil, 1, request), recipient{answer: answer}); err != nil {
-		return err
-	}
-	if r.options.FlushDelay == 0 {
-		r.Flush()
-	}
-	select {
-	case message := <-answer:
-		return message.Decode(reply)
-	case <-ctx.Done():
-		return wire.Errorf(wire.CodeUnknown, "request to shard %d was abandoned: %v", shard, context.Cause(ctx))
-	}
 }
 
 func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.RawMessage, to recipient) *wire.Error {
@@ -260,6 +249,9 @@ func (r *Router) updateMetadata(metadata *wire.Metadata) {
 		return
 	}
 	r.metadata.Store(metadata)
+	if r.followBrokers != nil {
+		r.followBrokers(r, metadata.Brokers)
+	}
 	if r.options.OnMetadata != nil {
 		r.options.OnMetadata(metadata)
 	}

@@ -18,6 +18,9 @@ import (
 //	payload
 const BatchVersion = 1
 
+// BatchProtocol is the ALPN name of the batch protocol on a broker's port.
+const BatchProtocol = "chunkpay-batch"
+
 // PacketKind identifies the payload of a packet.
 type PacketKind uint8
 

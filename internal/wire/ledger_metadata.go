@@ -15,6 +15,17 @@ type Metadata struct {
 	// RolloutPercent is the share of accounts that may use peers, from 0 to 100.
 	RolloutPercent uint8     `json:"rollout_percent"`
 	Directory      Directory `json:"directory"`
+	// Brokers tells a running router about brokers that were added.
+	Brokers []BrokerAddress `json:"brokers"`
+}
+
+// MaxBrokers is the limit on Metadata.Brokers.
+const MaxBrokers = 1024
+
+// BrokerAddress is where services reach the broker with the given ID.
+type BrokerAddress struct {
+	ID      uint16 `json:"id"`
+	Address string `json:"address"`
 }
 
 // Code implements the binary encoding.
@@ -23,6 +34,10 @@ func (m *Metadata) Code(c *codec.Codec) {
 	m.Parameters.Code(c)
 	c.Uint8(&m.RolloutPercent)
 	m.Directory.Code(c)
+	for index := range codec.List(c, "brokers", &m.Brokers, MaxBrokers) {
+		c.Uint16(&m.Brokers[index].ID)
+		c.String("broker address", &m.Brokers[index].Address, MaxAddressLength)
+	}
 }
 
 // PeersEnabled reports whether the rollout includes account. Raising the

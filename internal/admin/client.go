@@ -1,0 +1,272 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os/user"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// DefaultRetryTimeout is the default of Client.RetryTimeout.
+	DefaultRetryTimeout = 30 * time.Second
+
+	connectTimeout     = 1500 * time.Millisecond
+	attemptTimeout     = 20 * time.Second
+	retryDelay         = 200 * time.Millisecond
+	bulkConcurrency    = 6
+	localTokenLifetime = 7 * 24 * time.Hour
+)
+
+// Client calls the admin API. After a network error or a retryable code, it
+// repeats the request at the next broker. It is safe for concurrent use.
+//
+// Errors from a server are of type *wire.Error. The bulk methods accept any
+// number of items, and return one result for each.
+type Client struct {
+	// RetryTimeout is the time after which no further attempt starts, once each
+	// broker has been tried. Set it before the first call.
+	RetryTimeout time.Duration
+
+	addresses []string
+	token     string
+	http      *http.Client
+	// preferred is the index of the address that answered last.
+	preferred atomic.Int64
+}
+
+// NewClient returns a Client for the brokers of cluster. If token is empty, it
+// signs one with all roles, for the local user, with the cluster's admin key.
+func NewClient(cluster *config.Cluster, token string) (*Client, error) {
+	tlsConfig, err := cluster.LoadAdminTLS()
+	if err != nil {
+		return nil, err
+	}
+	if token == "" {
+		if token, err = issueLocalToken(cluster); err != nil {
+			return nil, err
+		}
+	}
+	client := &Client{RetryTimeout: DefaultRetryTimeout, token: token, http: &http.Client{
+		Timeout: attemptTimeout,
+		Transport: &http.Transport{
+			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
+			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			// A new handshake for each request detects a paused broker within
+			// connectTimeout, and before the request is sent to it.
+			DisableKeepAlives: true,
+		},
+	}}
+	for _, broker := range cluster.Brokers {
+		client.addresses = append(client.addresses, broker.AdminAddress)
+	}
+	client.preferred.Store(rand.Int64N(int64(len(client.addresses))))
+	return client, nil
+}
+
+func issueLocalToken(cluster *config.Cluster) (string, error) {
+	issuer, err := cluster.LoadAdminIssuer()
+	if err != nil {
+		return "", fmt.Errorf("no admin token was given, and none can be signed: %w", err)
+	}
+	actor := "local"
+	if current, err := user.Current(); err == nil {
+		actor += ":" + current.Username
+	}
+	roles := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
+	return issuer.IssueToken(actor, localTokenLifetime, auth.Claims{Roles: roles})
+}
+
+// GetStatus returns the state of every broker and shard.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return Call[Status](ctx, c, http.MethodGet, pathStatus, nil)
+}
+
+// RunAudit checks conservation and compares the replicas' state hashes.
+func (c *Client) RunAudit(ctx context.Context) (*Audit, error) {
+	return Call[Audit](ctx, c, http.MethodPost, pathAudit, nil)
+}
+
+// GetSettings returns the current settings.
+func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
+	return Call[Settings](ctx, c, http.MethodGet, pathSettings, nil)
+}
+
+// UpdateSettings applies change to the current settings and returns the result.
+// It fails with wire.CodeConflict if they are changed concurrently.
+func (c *Client) UpdateSettings(ctx context.Context, change func(*Settings)) (*Settings, error) {
+	settings, err := c.GetSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change(settings)
+	return Call[Settings](ctx, c, http.MethodPut, pathSettings, settings)
+}
+
+// GetAccount reads one account.
+func (c *Client) GetAccount(ctx context.Context, subject string) (*Account, error) {
+	// Unescaped, the subjects "." and ".." would be removed from the path.
+	escaped := url.PathEscape(subject)
+	if subject == "." || subject == ".." {
+		escaped = "%2E" + subject[1:]
+	}
+	return Call[Account](ctx, c, http.MethodGet, pathAccounts+escaped, nil)
+}
+
+// GetBalances reads the balance of each subject, linearizably.
+func (c *Client) GetBalances(ctx context.Context, subjects []string) ([]wire.Balance, error) {
+	return callInBulk[wire.Balance](ctx, c, pathBalances, subjects)
+}
+
+// Deposit applies deposits, allowances included.
+func (c *Client) Deposit(ctx context.Context, deposits []Deposit) ([]Result, error) {
+	return callInBulk[Result](ctx, c, pathDeposits, deposits)
+}
+
+// SetBillAmounts sets what accounts may spend on their bills.
+func (c *Client) SetBillAmounts(ctx context.Context, amounts []BillAmount) ([]Result, error) {
+	return callInBulk[Result](ctx, c, pathBillAmounts, amounts)
+}
+
+// ChargeBack reverses disputable deposits.
+func (c *Client) ChargeBack(ctx context.Context, chargebacks []Chargeback) ([]Result, error) {
+	return callInBulk[Result](ctx, c, pathChargebacks, chargebacks)
+}
+
+// SetFrozen freezes or unfreezes accounts.
+func (c *Client) SetFrozen(ctx context.Context, freezes []Freeze) ([]Result, error) {
+	return callInBulk[Result](ctx, c, pathFreezes, freezes)
+}
+
+// SetBroker adds the broker with the given ID, or changes its settings.
+func (c *Client) SetBroker(ctx context.Context, id uint16, change BrokerChange) error {
+	_, err := Call[struct{}](ctx, c, http.MethodPut, pathBrokers+strconv.Itoa(int(id)), change)
+	return err
+}
+
+// RemoveBroker removes a broker that hosts no replica.
+func (c *Client) RemoveBroker(ctx context.Context, id uint16) error {
+	_, err := Call[struct{}](ctx, c, http.MethodDelete, pathBrokers+strconv.Itoa(int(id)), nil)
+	return err
+}
+
+// OverrideShard forces a shard that waits for lost replicas to serve again.
+func (c *Client) OverrideShard(ctx context.Context, override Override) (*OverrideResult, error) {
+	return Call[OverrideResult](ctx, c, http.MethodPost, pathOverrides, override)
+}
+
+func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, items []Item) ([]Output, error) {
+	outputs := make([]Output, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkConcurrency)
+	start := 0
+	for chunk := range slices.Chunk(items, MaxItemsPerRequest) {
+		offset := start
+		start += len(chunk)
+		group.Go(func() error {
+			response, err := Call[resultList[Output]](ctx, c, http.MethodPost, path, itemList[Item]{chunk})
+			if err == nil && len(response.Results) != len(chunk) {
+				err = fmt.Errorf("%s returned %d results for %d items", path, len(response.Results), len(chunk))
+			}
+			if err != nil && len(chunk) < len(items) {
+				return fmt.Errorf("request with items %d to %d: %w", offset, offset+len(chunk)-1, err)
+			}
+			if err == nil {
+				copy(outputs[offset:], response.Results)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return outputs, nil
+}
+
+// Call sends request, unless it is nil, as JSON and decodes the response. If it
+// gives up after any attempt that may have had an effect, the code of its
+// error is wire.CodeUnknown.
+func Call[Response any](ctx context.Context, c *Client, method, path string, request any) (*Response, error) {
+	var body []byte
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return nil, err
+		}
+	}
+	deadline := time.Now().Add(c.RetryTimeout)
+	first, outcomeUnknown := int(c.preferred.Load()), false
+	for attempt := 0; ; attempt++ {
+		index := (first + attempt) % len(c.addresses)
+		response := new(Response)
+		failure := c.send(ctx, method, "https://"+c.addresses[index]+path, body, response)
+		if failure == nil {
+			c.preferred.Store(int64(index))
+			return response, nil
+		}
+		if !failure.Reason.Retryable() || failure.Reason == wire.CodeLoginExpired {
+			return nil, failure
+		}
+		outcomeUnknown = outcomeUnknown || failure.Reason == wire.CodeUnknown
+		triedAll := (attempt+1)%len(c.addresses) == 0
+		if ctx.Err() != nil || triedAll && (time.Now().After(deadline) || !sleep(ctx, retryDelay+rand.N(retryDelay))) {
+			if outcomeUnknown {
+				failure.Reason = wire.CodeUnknown
+			}
+			return nil, failure
+		}
+	}
+}
+
+func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *wire.Error {
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.http.Do(request)
+	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
+		return wire.Errorf(wire.CodeUnavailable, "%v", err)
+	}
+	if err != nil {
+		return wire.Errorf(wire.CodeUnknown, "%v", err)
+	}
+	defer response.Body.Close()
+	var failure *wire.Error
+	if response.StatusCode != http.StatusOK {
+		failure = new(wire.Error)
+		output = failure
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodySize)).Decode(output); err != nil {
+		return wire.Errorf(wire.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
+	}
+	return failure
+}
+
+// sleep waits for duration, and returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// Settings are the replicated settings of the cluster. Until the first change,
+// they follow the configuration file.
+type Settings struct {
+	// Revision counts the changes. A change names the revision that it replaces.
+	Revision uint64 `json:"revision"`
+	// Price and Fee are per token, and apply to new chains.
+	Price uint32 `json:"price"`
+	Fee   uint32 `json:"fee"`
+	// QualityPrice is the price of one hour of premium quality.
+	QualityPrice uint32 `json:"quality_price"`
+	// KeyID selects the key of new commitments, among PublicKeys.
+	KeyID uint16 `json:"key_id"`
+	// PublicKeys are the ledger keys that viewers accept.
+	PublicKeys []wire.PublicKey `json:"public_keys"`
+	// RolloutPercent is the share of accounts that may use peers.
+	RolloutPercent uint8 `json:"rollout_percent"`
+	// Gateways holds the host:port of each gateway that viewers may choose.
+	Gateways []string `json:"gateways"`
+	// TitleWidths spreads the audience of a title over several gateways.
+	TitleWidths []wire.TitleWidth `json:"title_widths"`
+	// Brokers tells running services where brokers are that their
+	// configuration files do not list.
+	Brokers []wire.BrokerAddress `json:"brokers"`
+}
+
+// Validate returns an error that names each field out of range.
+func (s *Settings) Validate() error {
+	var errs []error
+	require := func(condition bool, format string, arguments ...any) {
+		if !condition {
+			errs = append(errs, fmt.Errorf(format, arguments...))
+		}
+	}
+	requireAddress := func(name, address string) {
+		_, _, err := net.SplitHostPort(address)
+		require(err == nil && len(address) <= wire.MaxAddressLength, "%s %q is not host:port", name, address)
+	}
+	require(s.Fee < s.Price, "fee %d is not less than price %d", s.Fee, s.Price)
+	require(s.RolloutPercent <= 100, "rollout_percent %d exceeds 100", s.RolloutPercent)
+	require(len(s.PublicKeys) <= wire.MaxPublicKeys, "public_keys has %d keys, maximum %d", len(s.PublicKeys), wire.MaxPublicKeys)
+	require(slices.ContainsFunc(s.PublicKeys, func(key wire.PublicKey) bool { return key.ID == s.KeyID }),
+		"key_id %d is not in public_keys", s.KeyID)
+	require(len(s.Gateways) <= wire.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), wire.MaxDirectoryGateways)
+	require(len(s.TitleWidths) <= wire.MaxDirectoryTitles, "title_widths has %d titles, maximum %d", len(s.TitleWidths), wire.MaxDirectoryTitles)
+	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
+	for _, address := range s.Gateways {
+		requireAddress("gateway", address)
+	}
+	for _, broker := range s.Brokers {
+		require(broker.ID != 0, "broker at %q has ID 0", broker.Address)
+		requireAddress("broker address", broker.Address)
+	}
+	for _, entry := range s.TitleWidths {
+		require(entry.Title != "" && len(entry.Title) <= wire.MaxTitleLength, "title %q does not have 1 to %d bytes", entry.Title, wire.MaxTitleLength)
+		require(entry.Width > 0, "title %q has width 0", entry.Title)
+	}
+	return errors.Join(errs...)
+}

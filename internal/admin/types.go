@@ -1,0 +1,202 @@
+// Package admin is the HTTPS and JSON API for billing, support and operators:
+// its types, its server, which every broker runs, and a Go client.
+//
+// Accounts are named by their login subject, and amounts are in micro-credits.
+// Every write is idempotent, so a request whose outcome is unknown can be repeated.
+package admin
+
+import (
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Limits of the API.
+const (
+	// MaxItemsPerRequest is the limit on the list in one request.
+	MaxItemsPerRequest = 10_000
+	// MaxReferenceLength is the limit on a billing reference, in bytes.
+	MaxReferenceLength = 255
+	maxBodySize        = 16 << 20
+)
+
+// Paths of the API.
+const (
+	pathStatus      = "/v1/status"
+	pathAudit       = "/v1/audit"
+	pathSettings    = "/v1/settings"
+	pathDeposits    = "/v1/deposits"
+	pathBillAmounts = "/v1/bill-amounts"
+	pathChargebacks = "/v1/chargebacks"
+	pathFreezes     = "/v1/freezes"
+	pathBalances    = "/v1/balances"
+	pathAccounts    = "/v1/accounts/"
+	pathBrokers     = "/v1/brokers/"
+	pathOverrides   = "/v1/overrides"
+)
+
+// itemList is the body of a bulk request.
+type itemList[Item any] struct {
+	Items []Item `json:"items"`
+}
+
+// resultList answers a bulk request, with one result for each item, in order.
+type resultList[Item any] struct {
+	Results []Item `json:"results"`
+}
+
+// Deposit credits an account once for each Reference.
+type Deposit struct {
+	Account string `json:"account"`
+	// Amount is added to cash or promo. For the class allowance, it is the level
+	// to which the allowance is topped up.
+	Amount int64         `json:"amount"`
+	Class  payword.Class `json:"class"`
+	// Reference is unique in the cluster.
+	Reference string `json:"reference"`
+	// Disputable marks a payment that may be charged back.
+	Disputable bool `json:"disputable,omitempty"`
+}
+
+// BillAmount sets the most that an account may spend on its bill in a period.
+type BillAmount struct {
+	Account string `json:"account"`
+	Amount  int64  `json:"amount"`
+	// Period must be the open period, or 0 to select it.
+	Period uint32 `json:"period,omitempty"`
+}
+
+// Chargeback reverses the disputable deposit with Reference.
+type Chargeback struct {
+	Account   string `json:"account"`
+	Reference string `json:"reference"`
+}
+
+// Freeze stops or resumes the opens and spends of an account.
+type Freeze struct {
+	Account string `json:"account"`
+	Frozen  bool   `json:"frozen"`
+}
+
+// Result is the outcome of one write.
+type Result struct {
+	Code wire.Code `json:"code"`
+	// Amount is what the deposit credited, or the chargeback reversed.
+	Amount int64 `json:"amount,omitempty"`
+	// Duplicate reports that an earlier attempt already had the effect.
+	Duplicate bool `json:"duplicate,omitempty"`
+}
+
+// Err returns nil if the write was acknowledged, and otherwise a *wire.Error.
+func (r Result) Err() error {
+	if r.Code == wire.CodeOK {
+		return nil
+	}
+	return wire.NewError(r.Code)
+}
+
+// Account is the result of a linearizable read of one account.
+type Account struct {
+	Account string            `json:"account"`
+	ID      payword.AccountID `json:"id"`
+	Shard   uint16            `json:"shard"`
+	// Exists is false if the ledger holds nothing for the account.
+	Exists bool `json:"exists"`
+	wire.Balance
+	Frozen     bool  `json:"frozen"`
+	BillAmount int64 `json:"bill_amount"`
+	BillSpent  int64 `json:"bill_spent"`
+	// QualityExpiresAt is in Unix seconds, or 0.
+	QualityExpiresAt int64 `json:"quality_expires_at"`
+}
+
+// Status describes the cluster as one broker sees it.
+type Status struct {
+	// Serving reports whether every shard has a serving leader.
+	Serving bool           `json:"serving"`
+	Brokers []BrokerStatus `json:"brokers"`
+	Shards  []ShardStatus  `json:"shards"`
+}
+
+// BrokerStatus describes one broker.
+type BrokerStatus struct {
+	ID      uint16 `json:"id"`
+	Address string `json:"address"`
+	Member
+	Reachable bool `json:"reachable"`
+	// Error says why the broker is not reachable.
+	Error        string `json:"error,omitempty"`
+	LeaderCount  int    `json:"leader_count"`
+	ReplicaCount int    `json:"replica_count"`
+	// KeyIDs lists the ledger keys that are installed on the broker.
+	KeyIDs []uint16 `json:"key_ids"`
+}
+
+// Member holds the settings that decide which replicas a broker hosts.
+type Member struct {
+	Zone string `json:"zone,omitempty"`
+	// Spare brokers host replicas only while too few others are available.
+	Spare bool `json:"spare,omitempty"`
+	// Draining brokers give up all their replicas.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// BrokerChange adds a broker or changes its Member settings.
+type BrokerChange struct {
+	// Address is required for a broker that the cluster does not know.
+	Address string `json:"address,omitempty"`
+	Member
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	Shard   uint16 `json:"shard"`
+	Serving bool   `json:"serving"`
+	// Leader is the ID of the serving broker, or 0.
+	Leader uint16 `json:"leader"`
+	// WaitReason says why the shard is not serving.
+	WaitReason string          `json:"wait_reason,omitempty"`
+	Replicas   []ReplicaStatus `json:"replicas"`
+	// The remaining fields come from the leader.
+	Generation     uint16 `json:"generation"`
+	Period         uint32 `json:"period"`
+	AccountCount   int    `json:"account_count"`
+	OpenChainCount int    `json:"open_chain_count"`
+	// OutboxLength counts the settlement items that are not yet acknowledged.
+	OutboxLength int `json:"outbox_length"`
+}
+
+// ReplicaStatus describes one replica of a shard.
+type ReplicaStatus struct {
+	Broker uint16 `json:"broker"`
+	// Role is leader, follower, candidate, learner, recovering, absent or unreachable.
+	Role         string `json:"role"`
+	WaitReason   string `json:"wait_reason,omitempty"`
+	Term         uint64 `json:"term"`
+	LastIndex    uint64 `json:"last_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+}
+
+// Audit is the result of the online audit.
+type Audit struct {
+	// Balanced is true if credit is conserved and the compared replicas agree.
+	Balanced     bool     `json:"balanced"`
+	Violations   []string `json:"violations"`
+	AccountCount int      `json:"account_count"`
+	// ComparedReplicaCount counts the replicas, of all shards, whose state
+	// hashes were compared. Unreachable and lagging replicas are left out.
+	ComparedReplicaCount int `json:"compared_replica_count"`
+}
+
+// Override makes one surviving replica the only voter of a shard, and starts a
+// new generation. Acknowledged writes that this replica lacks are lost.
+type Override struct {
+	Shard  uint16 `json:"shard"`
+	Broker uint16 `json:"broker"`
+	// AcceptDataLoss must be true.
+	AcceptDataLoss bool `json:"accept_data_loss"`
+}
+
+// OverrideResult answers Override.
+type OverrideResult struct {
+	Generation uint16 `json:"generation"`
+}
