@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+// Each node takes two consecutive ports: its address and its admin address.
+const (
+	firstBrokerPort  = 7100
+	firstGatewayPort = 7200
+)
+
+func init() { registerCommand(newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	settings := config.NewCluster()
+	var brokerHosts, gatewayHosts []string
+	var listenHost string
+	command := &cobra.Command{
+		Use:     "init",
+		GroupID: groupCluster,
+		Short:   "Create a cluster's configuration, keys and certificates",
+		Long: "Create a cluster's configuration, keys and certificates, and format each broker's disk directory.\n\n" +
+			"On each host, brokers take ports from 7100 and gateways from 7200, two for each process.\n" +
+			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
+		Example: "  chunkpay init\n" +
+			"  chunkpay init --dir prod --brokers db1,db2,db3 --gateways edge1,edge1,edge2,edge2 --origin edge1:7080",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings.Brokers = assignPorts(brokerHosts, firstBrokerPort, listenHost)
+			settings.Gateways = assignPorts(gatewayHosts, firstGatewayPort, listenHost)
+			for index, host := range brokerHosts {
+				settings.Brokers[index].Zone = host
+			}
+			if listenHost != "" {
+				settings.Origin.Listen = config.Node{Address: settings.Origin.Address, ListenHost: listenHost}.ListenAddress()
+			}
+			if err := cluster.Initialize(settings, getDirectory(command)); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created %s: %d brokers, %d gateways, %d shards of %d replicas.\n",
+				settings.ResolvePath(config.FileName), len(brokerHosts), len(gatewayHosts), settings.ShardCount, settings.ReplicaCount)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&brokerHosts, "brokers", []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, "host of each broker")
+	flags.StringSliceVar(&gatewayHosts, "gateways", []string{"127.0.0.1", "127.0.0.1"}, "host of each gateway")
+	flags.StringVar(&settings.Origin.Address, "origin", "127.0.0.1:7080", "address of the bundled origin")
+	flags.StringVar(&listenHost, "listen-host", "", "host that every process binds, such as 0.0.0.0 (default: its own host)")
+	flags.Uint16Var(&settings.ShardCount, "shards", settings.ShardCount, "number of shards, which cannot change later")
+	flags.IntVar(&settings.ReplicaCount, "replicas", settings.ReplicaCount, "replicas of each shard: 1, 3 or 5")
+	return command
+}
+
+func assignPorts(hosts []string, firstPort int, listenHost string) []config.Node {
+	nodes := make([]config.Node, len(hosts))
+	processCounts := map[string]int{}
+	for index, host := range hosts {
+		port := firstPort + 2*processCounts[host]
+		processCounts[host]++
+		nodes[index] = config.Node{
+			ID:           uint16(index + 1),
+			Address:      net.JoinHostPort(host, strconv.Itoa(port)),
+			AdminAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
+			ListenHost:   listenHost,
+		}
+	}
+	return nodes
+}
