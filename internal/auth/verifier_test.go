@@ -1,0 +1,101 @@
+package auth_test
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func createVerifier(t *testing.T, keySet []byte) *auth.Verifier {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "keys.jwks")
+	if err := os.WriteFile(path, keySet, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return must(auth.NewFileVerifier(path, "issuer", "audience"))
+}
+
+func TestVerifyToken(t *testing.T) {
+	edKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	ecKey, rsaKey := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), must(rsa.GenerateKey(rand.Reader, 2048))
+	var keySet jwkset.JWKSMarshal
+	for keyID, key := range map[string]crypto.Signer{"ed": edKey, "ec": ecKey, "rsa": rsaKey} {
+		options := jwkset.JWKOptions{Metadata: jwkset.JWKMetadataOptions{KID: keyID}}
+		keySet.Keys = append(keySet.Keys, must(jwkset.NewJWKFromKey(key.Public(), options)).Marshal())
+	}
+	verifier := createVerifier(t, must(json.Marshal(keySet)))
+	signToken := func(method jwt.SigningMethod, keyID string, key any, claim string, value any) string {
+		claims := jwt.MapClaims{"iss": "issuer", "aud": "audience", "sub": "viewer", "exp": time.Now().Add(time.Hour).Unix()}
+		if claims[claim] = value; value == nil {
+			delete(claims, claim)
+		}
+		token := jwt.NewWithClaims(method, claims)
+		token.Header["kid"] = keyID
+		return must(token.SignedString(key))
+	}
+	signWithClaim := func(claim string, value any) string {
+		return signToken(jwt.SigningMethodEdDSA, "ed", edKey, claim, value)
+	}
+	for _, testCase := range []struct {
+		name, token  string
+		expectedCode wire.Code
+	}{
+		{"EdDSA", signWithClaim("", nil), wire.CodeOK},
+		{"ES256", signToken(jwt.SigningMethodES256, "ec", ecKey, "", nil), wire.CodeOK},
+		{"RS256", signToken(jwt.SigningMethodRS256, "rsa", rsaKey, "", nil), wire.CodeOK},
+		{"expired", signWithClaim("exp", 1), wire.CodeLoginExpired},
+		{"no expiry", signWithClaim("exp", nil), wire.CodeUnauthenticated},
+		{"no subject", signWithClaim("sub", nil), wire.CodeUnauthenticated},
+		{"other issuer", signWithClaim("iss", "other"), wire.CodeUnauthenticated},
+		{"other audience", signWithClaim("aud", "other"), wire.CodeUnauthenticated},
+		{"other key", signToken(jwt.SigningMethodES256, "ec", must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "", nil), wire.CodeUnauthenticated},
+		{"HMAC with the public key", signToken(jwt.SigningMethodHS256, "ed", []byte(edKey.Public().(ed25519.PublicKey)), "", nil), wire.CodeUnauthenticated},
+		{"unsigned", signToken(jwt.SigningMethodNone, "ed", jwt.UnsafeAllowNoneSignatureType, "", nil), wire.CodeUnauthenticated},
+		{"oversized", strings.Repeat("a", wire.MaxLoginTokenSize+1), wire.CodeTooLarge},
+	} {
+		code := wire.CodeOK
+		if _, refusal := verifier.VerifyToken(testCase.token); refusal != nil {
+			code = refusal.Reason
+		}
+		if code != testCase.expectedCode {
+			t.Errorf("%s: code is %v, expected %v", testCase.name, code, testCase.expectedCode)
+		}
+	}
+}
+
+func TestTitleClaim(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	verifier := createVerifier(t, must(auth.MarshalKeySet(key.Public().(ed25519.PublicKey))))
+	for _, testCase := range []struct {
+		titles   []string
+		expected bool
+	}{{nil, true}, {[]string{}, false}, {[]string{"pilot"}, false}, {[]string{"pilot", "finale"}, true}} {
+		token := must(auth.NewIssuer(key, "issuer", "audience").IssueToken("viewer", time.Hour, auth.Claims{Titles: testCase.titles}))
+		claims, refusal := verifier.VerifyToken(token)
+		if refusal != nil || claims.AllowsTitle("finale") != testCase.expected {
+			t.Errorf("titles %#v: (%+v, %v), expected AllowsTitle = %t", testCase.titles, claims, refusal, testCase.expected)
+		}
+	}
+}
