@@ -1,0 +1,182 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// peerShareStartSecond is the first second that counts towards the peer share.
+	peerShareStartSecond = 30
+	// faultRecoverySeconds extends the span of a Fault, to cover the node's return.
+	faultRecoverySeconds = 5
+	streamKbps           = workload.ChunksPerSecond * payword.ChunkSize * 8 / 1000.0
+)
+
+// Build computes the report of run from its measurements.
+func Build(run Run, measurements *measure.Measurements) *Report {
+	r := &Report{Version: Version, Run: run, Measurements: measurements, Faults: []Fault{}}
+	seconds := measurements.Seconds
+	during := measure.SumIntervals(seconds...)
+	withDrain := measure.SumIntervals(during, measurements.Drain)
+	whole := measure.SumIntervals(measurements.SetUp, withDrain)
+
+	r.Viewers.Mean = divideCount(during, measure.ConnectedViewers, float64(len(seconds)))
+	r.Viewers.Peak = findPeak(seconds, measure.ConnectedViewers)
+	r.Accounts.Count = measurements.AccountCount
+	r.Accounts.Checked = findCount(whole, measure.CheckedAccounts)
+	r.Load.PaymentFraction = computeRatio(during, measure.PaymentsMade, measure.PaymentsDue)
+	r.Load.PairFraction = computeRatio(during, measure.PairsFormed, measure.PairsDue)
+
+	r.Service.CPUSeconds = divideCount(during, measure.ServiceCPU, 1e6)
+	r.Service.PeakRSSBytes = findPeak(seconds, measure.ServiceRSSBytes)
+	// Processor microseconds per viewer-second equal cores per million viewers.
+	r.Service.CoresPerMillionViewers = divideCount(during, measure.ServiceCPU, float64(during.Counters[measure.ConnectedViewers]))
+	r.Service.GatewayCPUSeconds = divideCount(during, measure.GatewayCPU, 1e6)
+	r.Service.GatewayPeakRSSBytes = findPeak(seconds, measure.GatewayRSSBytes)
+	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
+	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
+	r.Generator.PeakRSSBytes = findPeak(seconds, measure.GeneratorRSSBytes)
+
+	r.LatencyMillis = map[measure.Distribution]Latency{}
+	for _, distribution := range measure.Latencies {
+		r.LatencyMillis[distribution] = summarizeLatency(during.Histograms[distribution])
+	}
+	r.UnredeemedAge.P99 = findQuantile(withDrain.Histograms[measure.UnredeemedAge], 0.99, time.Second)
+	r.Counts = findCounts(during, measure.ChainsOpened, measure.OpensRefused, measure.Payments,
+		measure.SignallingMessages, measure.RedemptionsAcknowledged, measure.RedemptionsRefused)
+	r.Counts[measure.RedemptionsPending] = findCount(whole, measure.RedemptionsPending)
+	r.Violations = findCounts(whole, measure.Violations...)
+
+	r.Economy = Economy{
+		HonestPaidFraction:           divideCount(whole, measure.HonestTokensCredited, float64(whole.Counters[measure.HonestBytesServed])/payword.ChunkSize),
+		MaxRingGain:                  measurements.MaxRingGain,
+		UnearnedCredit:               findCount(whole, measure.UnearnedCredit),
+		HonestBanned:                 findCount(whole, measure.HonestBanned),
+		RefusedWhileEscrowedFraction: computeRatio(whole, measure.EscrowRefusedViewers, measure.FundedViewers),
+		Cheaters:                     measurements.Cheaters,
+	}
+	r.Playback = buildPlayback(seconds, withDrain)
+	for index, second := range seconds {
+		r.Timeline = append(r.Timeline, BuildSecond(index, second))
+	}
+	if run.Workload != nil {
+		for _, event := range run.Workload.Events {
+			if event.Type == workload.Fault {
+				r.Faults = append(r.Faults, buildFault(event, seconds))
+			}
+		}
+	}
+	return r
+}
+
+// BuildSecond computes the timeline row of one second.
+func BuildSecond(index int, second measure.Interval) Second {
+	row := Second{
+		Second:       index,
+		Viewers:      findCount(second, measure.ConnectedViewers),
+		Opens:        second.Counters[measure.ChainsOpened],
+		Redemptions:  second.Counters[measure.RedemptionsAcknowledged],
+		Payments:     second.Counters[measure.Payments],
+		P99Millis:    map[measure.Distribution]*float64{},
+		ServiceCores: divideCount(second, measure.ServiceCPU, 1e6),
+		PeerShare:    computeRatio(second, measure.PeerBytes, measure.PlayedBytes),
+	}
+	for _, distribution := range measure.Latencies {
+		row.P99Millis[distribution] = findQuantile(second.Histograms[distribution], 0.99, time.Millisecond)
+	}
+	return row
+}
+
+func buildPlayback(seconds []measure.Interval, withDrain measure.Interval) Playback {
+	steady := measure.SumIntervals(seconds[min(peerShareStartSecond, len(seconds)):]...)
+	playback := Playback{
+		PeerShare:         computeRatio(steady, measure.PeerBytes, measure.PlayedBytes),
+		StartupP95Seconds: findQuantile(withDrain.Histograms[measure.StartupTime], 0.95, time.Second),
+		RebufferFraction:  computeRatio(withDrain, measure.StallMillis, measure.WatchMillis),
+		WastedFraction:    computeRatio(withDrain, measure.WastedBytes, measure.FetchedBytes),
+	}
+	bound := divideCount(steady, measure.UploadCapacityKbps, float64(steady.Counters[measure.WatchingViewers])*streamKbps)
+	if playback.PeerShare != nil && bound != nil {
+		playback.PeerShareBound = new(min(*bound, 1))
+	}
+	return playback
+}
+
+func buildFault(event workload.Event, seconds []measure.Interval) Fault {
+	end := min(int(event.At+event.For)+faultRecoverySeconds, len(seconds))
+	span := measure.SumIntervals(seconds[min(int(event.At), end):end]...)
+	var requests measure.Histogram
+	for _, distribution := range []measure.Distribution{measure.OpenLatency, measure.RedeemLatency, measure.BalanceLatency} {
+		requests.Merge(span.Histograms[distribution])
+	}
+	latency := summarizeLatency(requests)
+	return Fault{Event: event, P99Millis: latency.P99, StallMillis: latency.Max}
+}
+
+func summarizeLatency(histogram measure.Histogram) Latency {
+	return Latency{
+		Count: histogram.CountSamples(),
+		P50:   findQuantile(histogram, 0.5, time.Millisecond),
+		P99:   findQuantile(histogram, 0.99, time.Millisecond),
+		P999:  findQuantile(histogram, 0.999, time.Millisecond),
+		Max:   findQuantile(histogram, 1, time.Millisecond),
+	}
+}
+
+func findQuantile(histogram measure.Histogram, quantile float64, unit time.Duration) *float64 {
+	if len(histogram.Buckets) == 0 {
+		return nil
+	}
+	return new(float64(histogram.FindQuantile(quantile).Round(time.Microsecond)) / float64(unit))
+}
+
+func findCount(interval measure.Interval, counter measure.Counter) *int64 {
+	if count, isMeasured := interval.Counters[counter]; isMeasured {
+		return &count
+	}
+	return nil
+}
+
+func findCounts(interval measure.Interval, counters ...measure.Counter) map[measure.Counter]*int64 {
+	counts := make(map[measure.Counter]*int64, len(counters))
+	for _, counter := range counters {
+		counts[counter] = findCount(interval, counter)
+	}
+	return counts
+}
+
+func findPeak(seconds []measure.Interval, gauge measure.Counter) *int64 {
+	var values []int64
+	for _, second := range seconds {
+		if value := findCount(second, gauge); value != nil {
+			values = append(values, *value)
+		}
+	}
+	if len(values) == 0 {
+		return nil
+	}
+	return new(slices.Max(values))
+}
+
+// divideCount returns nil if counter was not measured or divisor is 0.
+func divideCount(interval measure.Interval, counter measure.Counter, divisor float64) *float64 {
+	count := findCount(interval, counter)
+	if count == nil || divisor == 0 {
+		return nil
+	}
+	return new(float64(*count) / divisor)
+}
+
+// computeRatio returns nil if nothing was counted in denominator, which implies
+// that numerator was measured.
+func computeRatio(interval measure.Interval, numerator, denominator measure.Counter) *float64 {
+	if interval.Counters[denominator] == 0 {
+		return nil
+	}
+	return new(float64(interval.Counters[numerator]) / float64(interval.Counters[denominator]))
+}
