@@ -1,8 +1,61 @@
 package config
 
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxGatewayConnections is the limit on GatewaySettings.MaxConnections.
+const MaxGatewayConnections = 1 << 20
+
 // GatewaySettings is the [gateway] table, which applies to every gateway.
-type GatewaySettings struct{}
+type GatewaySettings struct {
+	// MaxConnections lowers the limit that a gateway derives from its open-file limit.
+	MaxConnections int `toml:"max_connections"`
+	// MaxAccountConnections limits the WebSockets of one account on one gateway.
+	MaxAccountConnections int `toml:"max_account_connections"`
+	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
+	LedgerRequests Rate `toml:"ledger_requests"`
+	// SwarmMessages limits an account's logins and its tracker and signalling messages.
+	SwarmMessages Rate `toml:"swarm_messages"`
+	// Offers limits an account's introductions, each of which may yield one unpaid chunk.
+	Offers Rate `toml:"offers"`
+}
 
-func newGatewaySettings() GatewaySettings { return GatewaySettings{} }
+// Rate is a token bucket that holds Burst tokens and gains PerMinute a minute.
+type Rate struct {
+	PerMinute int `toml:"per_minute"`
+	Burst     int `toml:"burst"`
+}
 
-func (s *GatewaySettings) validate() error { return nil }
+func newGatewaySettings() GatewaySettings {
+	return GatewaySettings{
+		MaxConnections:        100_000,
+		MaxAccountConnections: 16,
+		LedgerRequests:        Rate{PerMinute: 1200, Burst: 200},
+		SwarmMessages:         Rate{PerMinute: 1200, Burst: 200},
+		Offers:                Rate{PerMinute: 30, Burst: 48},
+	}
+}
+
+func (s *GatewaySettings) validate() error {
+	return errors.Join(
+		validateGatewayRange("max_connections", s.MaxConnections, MaxGatewayConnections),
+		validateGatewayRange("max_account_connections", s.MaxAccountConnections, MaxGatewayConnections),
+		s.LedgerRequests.validate("ledger_requests"), s.SwarmMessages.validate("swarm_messages"), s.Offers.validate("offers"),
+	)
+}
+
+func (r Rate) validate(name string) error {
+	return errors.Join(
+		validateGatewayRange(name+".per_minute", r.PerMinute, 1_000_000_000),
+		validateGatewayRange(name+".burst", r.Burst, 1_000_000),
+	)
+}
+
+func validateGatewayRange(name string, value, maximum int) error {
+	if value < 1 || value > maximum {
+		return fmt.Errorf("gateway.%s is %d, expected 1 to %d", name, value, maximum)
+	}
+	return nil
+}

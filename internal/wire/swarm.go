@@ -182,10 +182,11 @@ type PeerID uint64
 
 // Candidate is an uploader that the tracker introduces.
 type Candidate struct {
-	Peer      PeerID
-	Handle    payword.Handle
-	Position  uint32
-	SpareKbps uint32
+	Peer       PeerID
+	Handle     payword.Handle
+	Position   uint32
+	SpareKbps  uint32
+	Transports uint8
 }
 
 // Peers answers FindPeers, best candidate first.
@@ -202,6 +203,7 @@ func (m *Peers) Code(c *codec.Codec) {
 		candidate.Handle.Code(c)
 		c.Uint32(&candidate.Position)
 		c.Uint32(&candidate.SpareKbps)
+		c.Uint8(&candidate.Transports)
 	}
 }
 

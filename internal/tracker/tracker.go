@@ -1,0 +1,175 @@
+// Package tracker matches the viewers of one gateway with uploaders that hold
+// the chunks they need next. Its state is soft: viewers rebuild it by announcing.
+//
+// Every operation takes time independent of the size of the swarm. The package
+// reads no clock; now is the time since any fixed instant. Its types are not
+// safe for concurrent use.
+package tracker
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// RefreshInterval is how often the caller must pass each member to
+	// [Tracker.Refresh] for the position index to stay accurate.
+	RefreshInterval = 8 * time.Second
+	// bucketChunks is the width of a bucket of the position index. It is the
+	// distance that a viewer plays in RefreshInterval at four chunks a second.
+	bucketChunks = 32
+	// minCacheChunks is the cache size that the tracker assumes when it
+	// extrapolates the held range of an uploader whose cache is still filling.
+	minCacheChunks = 128
+)
+
+// Tracker holds the swarms of one gateway.
+type Tracker struct {
+	// Invariant: every swarm has at least one member.
+	swarms        map[swarmKey]*swarm
+	uploaderCount int
+	random        *rand.Rand
+	// search is reused by FindCandidates, which therefore allocates nothing.
+	search search
+}
+
+// New returns an empty Tracker whose random choices are fixed by seed.
+func New(seed uint64) *Tracker {
+	return &Tracker{swarms: make(map[swarmKey]*swarm), random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// SwarmCount returns the number of swarms.
+func (t *Tracker) SwarmCount() int { return len(t.swarms) }
+
+// UploaderCount returns the number of members that can be introduced.
+func (t *Tracker) UploaderCount() int { return t.uploaderCount }
+
+// Member is the tracker's state for one connection. The caller sets Peer and
+// Handle.Account, and does not copy a Member that has announced.
+type Member struct {
+	Peer   wire.PeerID
+	Handle payword.Handle
+
+	// swarm is nil outside a swarm.
+	swarm       *swarm
+	announcedAt time.Duration
+	// introducedUntil is a leaky bucket: each recent introduction moves it
+	// introductionDecay further past the present.
+	introducedUntil time.Duration
+	// lastSearch is the number of the last search that examined the member.
+	lastSearch                      uint32
+	position, heldBehind, heldAhead uint32
+	spareKbps, network              uint32
+	chunksPerMinute                 uint16
+	transports                      uint8
+	// listed is true while the member is in the indexes of swarm, under bucket.
+	listed bool
+	bucket uint32
+	// slots holds the member's index in each list that contains it.
+	slots [listKindCount]int32
+}
+
+// estimateRange extrapolates the last announcement to now. The member plays
+// chunk position and holds the chunks in [first, end).
+func (m *Member) estimateRange(now time.Duration) (first, position, end int64) {
+	advance := (now - m.announcedAt).Milliseconds() * int64(m.chunksPerMinute) / time.Minute.Milliseconds()
+	position = int64(m.position) + advance
+	behind := max(int64(m.heldBehind), min(int64(m.heldBehind)+advance, minCacheChunks))
+	return position - behind, position, position + int64(m.heldAhead)
+}
+
+// findBucket returns the bucket of the end of the held range at now.
+func (m *Member) findBucket(now time.Duration) uint32 {
+	_, _, end := m.estimateRange(now)
+	return uint32(end / bucketChunks)
+}
+
+// CanReach reports whether m may ask uploader for a connection: both watch the
+// same title, and m has proved an entitlement if the uploader's rendition needs one.
+func (m *Member) CanReach(uploader *Member) bool {
+	if m == uploader || m.swarm == nil || uploader.swarm == nil {
+		return false
+	}
+	own, other := &m.swarm.key, &uploader.swarm.key
+	return own.title == other.title && (own.premium || !other.premium)
+}
+
+// Title returns the title that m watches, or "" outside a swarm.
+func (m *Member) Title() string {
+	if m.swarm == nil {
+		return ""
+	}
+	return m.swarm.key.title
+}
+
+// Premium reports whether m is in the swarm of a premium rendition.
+func (m *Member) Premium() bool { return m.swarm != nil && m.swarm.key.premium }
+
+// Announce records the state of member, moving it between swarms if necessary.
+// The caller has checked the member's access to the title and rendition.
+func (t *Tracker) Announce(member *Member, announce *wire.Announce, now time.Duration) {
+	key := swarmKey{title: announce.Title, rendition: announce.Rendition, premium: announce.Premium}
+	if member.swarm == nil || member.swarm.key != key {
+		t.Remove(member)
+		if key.title == "" {
+			return
+		}
+		t.joinSwarm(member, key)
+	}
+	if announce.SpareKbps == 0 || announce.Network != member.network {
+		t.Unlist(member)
+	}
+	member.Handle.Nonce = announce.Nonce
+	member.announcedAt = now
+	member.position, member.chunksPerMinute = announce.Position, announce.ChunksPerMinute
+	member.heldBehind, member.heldAhead = announce.HeldBehind, announce.HeldAhead
+	member.spareKbps, member.network, member.transports = announce.SpareKbps, announce.Network, announce.Transports
+	t.Refresh(member, now)
+}
+
+func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
+	member.swarm = t.swarms[key]
+	if member.swarm == nil {
+		member.swarm = &swarm{key: key, buckets: make(map[bucketKey][]*Member)}
+		t.swarms[key] = member.swarm
+	}
+	member.swarm.memberCount++
+}
+
+// Refresh lists member under its extrapolated position, if it has spare upload.
+func (t *Tracker) Refresh(member *Member, now time.Duration) {
+	if member.swarm == nil || member.spareKbps == 0 {
+		return
+	}
+	if bucket := member.findBucket(now); !member.listed {
+		member.swarm.addUploader(member, bucket)
+		t.uploaderCount++
+	} else if bucket != member.bucket {
+		member.swarm.removeFromBuckets(member)
+		member.swarm.addToBuckets(member, bucket)
+	}
+}
+
+// Unlist stops introducing member until the next Announce or Refresh.
+func (t *Tracker) Unlist(member *Member) {
+	if member.listed {
+		member.swarm.removeUploader(member)
+		t.uploaderCount--
+	}
+}
+
+// Remove takes member out of its swarm, if it is in one.
+func (t *Tracker) Remove(member *Member) {
+	if member.swarm == nil {
+		return
+	}
+	t.Unlist(member)
+	member.swarm.memberCount--
+	if member.swarm.memberCount == 0 {
+		delete(t.swarms, member.swarm.key)
+	}
+	member.swarm = nil
+}

@@ -1,0 +1,228 @@
+package tracker
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// fixture creates members with distinct accounts and peer IDs.
+type fixture struct {
+	*Tracker
+	members []*Member
+}
+
+func newFixture() *fixture { return &fixture{Tracker: New(1)} }
+
+func newAnnounce(position, spareKbps uint32) wire.Announce {
+	return wire.Announce{
+		Title: "finale", Position: position, ChunksPerMinute: 240,
+		HeldBehind: min(position, 1000), HeldAhead: 10, SpareKbps: spareKbps, Transports: 1,
+	}
+}
+
+func (f *fixture) addMember(announce wire.Announce) *Member {
+	member := &Member{Peer: wire.PeerID(len(f.members))}
+	binary.LittleEndian.PutUint64(member.Handle.Account[:], uint64(member.Peer))
+	f.members = append(f.members, member)
+	f.Announce(member, &announce, 0)
+	return member
+}
+
+func (f *fixture) findPeers(asker *Member, count int, now time.Duration) []wire.PeerID {
+	var peers []wire.PeerID
+	for _, candidate := range f.FindCandidates(nil, asker, count, now) {
+		peers = append(peers, candidate.Peer)
+	}
+	return peers
+}
+
+func TestFindCandidatesExcludesUnusableUploaders(t *testing.T) {
+	for name, modify := range map[string]func(*wire.Announce){
+		"other title":     func(a *wire.Announce) { a.Title = "pilot" },
+		"other rendition": func(a *wire.Announce) { a.Rendition = 1 },
+		"premium":         func(a *wire.Announce) { a.Premium = true },
+		"no spare upload": func(a *wire.Announce) { a.SpareKbps = 0 },
+		"other transport": func(a *wire.Announce) { a.Transports = 2 },
+		"left the swarm":  func(a *wire.Announce) { a.Title = "" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			announce := newAnnounce(200, 5000)
+			uploader, asker := f.addMember(announce), f.addMember(newAnnounce(100, 5000))
+			if peers := f.findPeers(asker, 4, 0); !slices.Equal(peers, []wire.PeerID{uploader.Peer}) {
+				t.Fatalf("candidates before the change = %v, expected only peer %d", peers, uploader.Peer)
+			}
+			modify(&announce)
+			f.Announce(uploader, &announce, 0)
+			if peers := f.findPeers(asker, 4, 0); len(peers) != 0 {
+				t.Errorf("candidates after the change = %v, expected none", peers)
+			}
+		})
+	}
+}
+
+func TestFindCandidatesOrdersByRangeNetworkAndCapacity(t *testing.T) {
+	f := newFixture()
+	local, request := newAnnounce(2200, 5000), newAnnounce(2000, 0)
+	local.Network, request.Network = 7, 7
+	expected := []wire.PeerID{
+		f.addMember(local).Peer,
+		f.addMember(newAnnounce(2200, 20000)).Peer,
+		f.addMember(newAnnounce(2200, 5000)).Peer,
+		f.addMember(newAnnounce(1990, 50000)).Peer, // 10 chunks behind the asker
+		f.addMember(newAnnounce(9000, 50000)).Peer, // has evicted the asker's chunks
+	}
+	if peers := f.findPeers(f.addMember(request), 8, 0); !slices.Equal(peers, expected) {
+		t.Errorf("candidates = %v, expected %v", peers, expected)
+	}
+}
+
+func TestLargeSwarmYieldsHoldersAfterPositionsAdvance(t *testing.T) {
+	f := newFixture()
+	for position := range uint32(10_000) {
+		f.addMember(newAnnounce(position, 5000))
+	}
+	const now = 20 * time.Minute
+	for _, member := range f.members {
+		f.Refresh(member, now)
+	}
+	asker, request := f.addMember(newAnnounce(0, 0)), newAnnounce(12_000, 0)
+	f.Announce(asker, &request, now)
+	candidates := f.FindCandidates(nil, asker, 8, now)
+	if len(candidates) != 8 {
+		t.Fatalf("found %d candidates, expected 8", len(candidates))
+	}
+	for _, candidate := range candidates {
+		if candidate.Position <= 12_000 || candidate.Position > 13_010 {
+			t.Errorf("candidate at position %d does not hold chunk 12010", candidate.Position)
+		}
+	}
+}
+
+func TestLargeSwarmYieldsSameNetworkFirst(t *testing.T) {
+	f := newFixture()
+	for index := range uint32(20_000) {
+		announce := newAnnounce(1000+index/200, 5000)
+		announce.Network = 1 + index%1000
+		f.addMember(announce)
+	}
+	request := newAnnounce(900, 0)
+	request.Network = 42
+	peers := f.findPeers(f.addMember(request), 4, 0)
+	if len(peers) != 4 || slices.ContainsFunc(peers, func(peer wire.PeerID) bool { return f.members[peer].network != 42 }) {
+		t.Errorf("candidates = %v, expected 4 with network label 42", peers)
+	}
+}
+
+func TestJoinerGetsCandidatesWhenNoUploaderHoldsItsChunks(t *testing.T) {
+	f := newFixture()
+	for range 500 {
+		f.addMember(newAnnounce(9000, 5000))
+	}
+	if peers := f.findPeers(f.addMember(newAnnounce(0, 0)), 6, 0); len(peers) != 6 {
+		t.Errorf("found %d candidates, expected 6", len(peers))
+	}
+}
+
+func TestFlashCrowdSpreadsOverUploaders(t *testing.T) {
+	for _, uploaderCount := range []int{20, 400} {
+		f := newFixture()
+		for index := range uploaderCount {
+			f.addMember(newAnnounce(uint32(25+index%25), 5000))
+		}
+		introductionCounts := make([]int, uploaderCount)
+		// Each uploader's even share is 12 introductions.
+		for range 3 * uploaderCount {
+			for _, peer := range f.findPeers(f.addMember(newAnnounce(0, 0)), 4, 0) {
+				introductionCounts[peer]++
+			}
+		}
+		if low, high := slices.Min(introductionCounts), slices.Max(introductionCounts); low < 4 || high > 24 {
+			t.Errorf("%d uploaders got %d to %d introductions each, expected 4 to 24", uploaderCount, low, high)
+		}
+	}
+}
+
+func TestCanReachRequiresTitleAndEntitlement(t *testing.T) {
+	f := newFixture()
+	premiumAnnounce, otherAnnounce := newAnnounce(0, 1), newAnnounce(0, 1)
+	premiumAnnounce.Premium, otherAnnounce.Title = true, "pilot"
+	basic, premium, other := f.addMember(newAnnounce(0, 1)), f.addMember(premiumAnnounce), f.addMember(otherAnnounce)
+	outside := f.addMember(wire.Announce{})
+	for _, asker := range f.members {
+		for _, uploader := range f.members {
+			if expected := asker == premium && uploader == basic; asker.CanReach(uploader) != expected {
+				t.Errorf("peer %d CanReach peer %d = %t (other title: %d, no swarm: %d)",
+					asker.Peer, uploader.Peer, !expected, other.Peer, outside.Peer)
+			}
+		}
+	}
+}
+
+// TestRandomOperationsKeepIndexesConsistent compares the tracker with a map of
+// the last announcements.
+func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
+	const seed = 20
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	f := newFixture()
+	for range 400 {
+		f.addMember(wire.Announce{})
+	}
+	model := make(map[wire.PeerID]wire.Announce)
+	for step := range 50_000 {
+		now := time.Duration(step) * 50 * time.Millisecond
+		member := f.members[random.IntN(len(f.members))]
+		switch random.IntN(6) {
+		case 0:
+			f.Remove(member)
+			delete(model, member.Peer)
+		case 1:
+			f.Refresh(member, now)
+		case 2:
+			peers := f.findPeers(member, 8, now)
+			for index, peer := range peers {
+				if found := model[peer]; found.Title != model[member.Peer].Title || found.SpareKbps == 0 ||
+					peer == member.Peer || slices.Contains(peers[:index], peer) {
+					t.Fatalf("step %d: peer %d got candidates %v, where %d announced %+v", step, member.Peer, peers, peer, found)
+				}
+			}
+		default:
+			announce := newAnnounce(random.Uint32()>>random.IntN(32), random.Uint32N(3))
+			announce.Title, announce.Network = fmt.Sprint(random.IntN(3)), random.Uint32N(3)
+			f.Announce(member, &announce, now)
+			model[member.Peer] = announce
+		}
+	}
+	for _, member := range f.members {
+		current := member.swarm
+		f.Remove(member)
+		if current != nil && current.memberCount == 0 && len(current.buckets)+len(current.uploaders) != 0 {
+			t.Errorf("empty swarm has %d buckets and %d uploaders", len(current.buckets), len(current.uploaders))
+		}
+	}
+	if f.SwarmCount() != 0 || f.UploaderCount() != 0 {
+		t.Errorf("%d swarms and %d uploaders remain, expected none", f.SwarmCount(), f.UploaderCount())
+	}
+}
+
+func BenchmarkFindCandidates(b *testing.B) {
+	for _, swarmSize := range []int{20, 1000, 20_000, 1_000_000} {
+		b.Run(fmt.Sprint("uploaders=", swarmSize), func(b *testing.B) {
+			f := newFixture()
+			for range swarmSize {
+				f.addMember(newAnnounce(f.random.Uint32N(10_800), 5000))
+			}
+			var candidates []wire.Candidate
+			for b.Loop() {
+				candidates = f.FindCandidates(candidates[:0], f.members[f.random.IntN(swarmSize)], 8, 0)
+			}
+		})
+	}
+}
