@@ -3,7 +3,6 @@ package config
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -30,8 +29,11 @@ func (c *Cluster) Create(directory string) (err error) {
 	}
 	errs := []error{
 		c.createAuthority(), c.issuePublicCertificate(), c.CreateLedgerKey(1),
-		c.createSecret(accountKeyName, secretSize), c.createSecret(ticketKeyName, secretSize),
 		c.createTokenKey(loginKeyName), c.createTokenKey(adminKeyName), c.createPublisherKey(),
+	}
+	for _, name := range []string{accountKeyName, ticketKeyName} {
+		_, err := c.createSecret(name, secretSize)
+		errs = append(errs, err)
 	}
 	for _, role := range []Role{RoleBroker, RoleGateway} {
 		for _, node := range c.Nodes(role) {
@@ -69,9 +71,5 @@ func (c *Cluster) createPublisherKey() error {
 	if err != nil {
 		return err
 	}
-	data, err := x509.MarshalPKIXPublicKey(publicKey)
-	if err != nil {
-		return err
-	}
-	return c.writePEM(publisherKeyName+".pub", "PUBLIC KEY", data)
+	return c.writePublicKey(publisherKeyName, publicKey)
 }

@@ -61,7 +61,18 @@ func (c *Cluster) LoadLedgerKeys() ([]LedgerKey, error) {
 
 // CreateLedgerKey generates the ledger key with the given ID. The first has ID 1.
 func (c *Cluster) CreateLedgerKey(id uint16) error {
-	return c.createSecret(formatLedgerKeyName(id), ed25519.SeedSize+secretSize)
+	name := formatLedgerKeyName(id)
+	secret, err := c.createSecret(name, ed25519.SeedSize+secretSize)
+	if err != nil {
+		return err
+	}
+	return c.writePublicKey(name, ed25519.NewKeyFromSeed(secret[:ed25519.SeedSize]).Public())
+}
+
+// LoadLedgerPublicKey returns the key that verifies the commitments and
+// entitlements with the given key ID.
+func (c *Cluster) LoadLedgerPublicKey(id uint16) (ed25519.PublicKey, error) {
+	return c.readPublicKey(formatLedgerKeyName(id))
 }
 
 func formatLedgerKeyName(id uint16) string { return fmt.Sprintf("ledger-%d", id) }
@@ -79,7 +90,19 @@ func (c *Cluster) LoadPublisherKey() (ed25519.PrivateKey, error) {
 
 // LoadPublisherPublicKey returns the key that verifies manifests.
 func (c *Cluster) LoadPublisherPublicKey() (ed25519.PublicKey, error) {
-	return readKey[ed25519.PublicKey](c.resolveKeyPath(publisherKeyName+".pub"), x509.ParsePKIXPublicKey)
+	return c.readPublicKey(publisherKeyName)
+}
+
+func (c *Cluster) readPublicKey(name string) (ed25519.PublicKey, error) {
+	return readKey[ed25519.PublicKey](c.resolveKeyPath(name+".pub"), x509.ParsePKIXPublicKey)
+}
+
+func (c *Cluster) writePublicKey(name string, key crypto.PublicKey) error {
+	data, err := x509.MarshalPKIXPublicKey(key)
+	if err != nil {
+		return err
+	}
+	return c.writePEM(name+".pub", "PUBLIC KEY", data)
 }
 
 func (c *Cluster) resolveKeyPath(fileName string) string {
@@ -121,10 +144,10 @@ func readPEM(path string) ([]byte, error) {
 	return block.Bytes, nil
 }
 
-func (c *Cluster) createSecret(name string, size int) error {
+func (c *Cluster) createSecret(name string, size int) ([]byte, error) {
 	secret := make([]byte, size)
 	rand.Read(secret)
-	return c.writePEM(name+".key", "CHUNKPAY SECRET", secret)
+	return secret, c.writePEM(name+".key", "CHUNKPAY SECRET", secret)
 }
 
 func (c *Cluster) readSecret(name string, size int) ([]byte, error) {

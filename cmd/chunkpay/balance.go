@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func init() { registerCommand(newBalanceCommand) }
+
+func newBalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "balance ACCOUNT",
+		GroupID: groupMoney,
+		Short:   "Show an account's balance in micro-credits",
+		Example: "  chunkpay balance alice\n  chunkpay balance alice --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		account, err := client.GetAccount(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, account, func(output io.Writer) {
+			printBalance(output, account.Balance)
+			if account.Frozen {
+				fmt.Fprintln(output, "The account is frozen.")
+			}
+			if !account.Exists {
+				fmt.Fprintf(output, "The ledger has no record of %q.\n", account.Account)
+			}
+		})
+	})
+}
+
+func printBalance(output io.Writer, balance wire.Balance) {
+	fmt.Fprintf(output, "cash       %14d\nallowance  %14d\npromo      %14d\nescrow     %14d\n",
+		balance.Cash, balance.Allowance, balance.Promo, balance.Escrow)
+	if balance.Debt != 0 {
+		fmt.Fprintf(output, "debt       %14d\n", balance.Debt)
+	}
+}

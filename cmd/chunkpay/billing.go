@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/depositcsv"
+)
+
+func init() {
+	registerCommand(newBillAmountCommand)
+	registerCommand(newChargebackCommand)
+	registerCommand(newFreezeCommand)
+}
+
+func newBillAmountCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "bill-amount ACCOUNT AMOUNT",
+		GroupID: groupMoney,
+		Short:   "Set the most that an account may spend on its bill in this period",
+		Example: "  chunkpay bill-amount alice 9990000",
+		Args:    cobra.ExactArgs(2),
+	}
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		amount, err := depositcsv.ParseAmount(arguments[1])
+		if err != nil {
+			return err
+		}
+		return writeItem(command, admin.BillAmount{Account: arguments[0], Amount: amount}, client.SetBillAmounts, func(admin.Result) string {
+			return fmt.Sprintf("%s may spend up to %d on the bill in this period.", arguments[0], amount)
+		})
+	})
+}
+
+func newChargebackCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "chargeback ACCOUNT REFERENCE",
+		GroupID: groupMoney,
+		Short:   "Reverse a disputable deposit; what the balance does not cover becomes debt",
+		Example: "  chunkpay chargeback alice card-7733",
+		Args:    cobra.ExactArgs(2),
+	}
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		chargeback := admin.Chargeback{Account: arguments[0], Reference: arguments[1]}
+		return writeItem(command, chargeback, client.ChargeBack, func(result admin.Result) string {
+			if result.Duplicate {
+				return fmt.Sprintf("Reference %s was charged back before; nothing changed.", chargeback.Reference)
+			}
+			return fmt.Sprintf("Charged back %d from %s.", result.Amount, chargeback.Account)
+		})
+	})
+}
+
+func newFreezeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "freeze ACCOUNT",
+		GroupID: groupMoney,
+		Short:   "Stop an account's opens and spends; its open chains stay redeemable",
+		Example: "  chunkpay freeze alice\n  chunkpay freeze alice --undo",
+		Args:    cobra.ExactArgs(1),
+	}
+	undo := command.Flags().Bool("undo", false, "unfreeze the account")
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		return writeItem(command, admin.Freeze{Account: arguments[0], Frozen: !*undo}, client.SetFrozen, func(admin.Result) string {
+			if *undo {
+				return arguments[0] + " is not frozen."
+			}
+			return arguments[0] + " is frozen."
+		})
+	})
+}
