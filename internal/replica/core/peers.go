@@ -1,0 +1,156 @@
+package core
+
+const (
+	reportIntervalTicks = 10
+	// peerTimeoutTicks is the silence after which a peer's report is disregarded.
+	peerTimeoutTicks = 2*reportIntervalTicks + 4
+)
+
+// peer is another node, as seen from this one.
+type peer struct {
+	id NodeID
+	// silentTicks counts from the last message, or from when the peer became known.
+	silentTicks int
+	// report is the last one received, or nil. It has one element per group.
+	report *report
+	outbox []Message
+	// flushDue is set if outbox must not wait for the next tick.
+	flushDue bool
+}
+
+func (c *Core) getPeer(id NodeID) *peer {
+	for _, p := range c.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	p := &peer{id: id}
+	c.peers = append(c.peers, p)
+	return p
+}
+
+// addPeers starts contact with each node that the group's membership names.
+func (g *group) addPeers() {
+	addPeer := func(id NodeID) {
+		if id != g.core.config.ID {
+			g.core.getPeer(id)
+		}
+	}
+	for _, member := range g.membership.Members {
+		addPeer(member.ID)
+	}
+	for _, replica := range g.membership.Replicas {
+		addPeer(replica.ID.Node())
+	}
+}
+
+// getLiveReport returns the report of a peer that was heard recently, or nil.
+func (c *Core) getLiveReport(id NodeID) *report {
+	if p := c.getPeer(id); p.silentTicks < peerTimeoutTicks {
+		return p.report
+	}
+	return nil
+}
+
+// isDead reports whether the replicas of node id should be rebuilt elsewhere.
+func (c *Core) isDead(id NodeID) bool {
+	return id != c.config.ID && c.getPeer(id).silentTicks > max(int(c.config.RebuildDelay/TickInterval), peerTimeoutTicks)
+}
+
+// send queues message for the end of the current Flush. A deferrable message
+// waits for the next other message or tick, which saves a frame and a wake-up.
+func (c *Core) send(to NodeID, message Message, deferrable bool) {
+	p := c.getPeer(to)
+	p.outbox = append(p.outbox, message)
+	p.flushDue = p.flushDue || !deferrable
+}
+
+func (c *Core) tickPeers() {
+	for _, p := range c.peers {
+		p.silentTicks++
+		p.flushDue = len(p.outbox) > 0
+	}
+	c.reportDue = c.reportDue || c.tickCount%reportIntervalTicks == 0
+}
+
+func (c *Core) flushPeers() {
+	if c.unsyncedOverrideCount > 0 {
+		for _, p := range c.peers {
+			p.outbox, p.flushDue = nil, false
+		}
+		return
+	}
+	var ownReport *report
+	if c.reportDue {
+		ownReport, c.reportDue = c.buildReport(), false
+	}
+	for _, p := range c.peers {
+		if ownReport != nil && c.needsReports(p) {
+			// The report goes first, because it may create the replica that
+			// the other messages address.
+			p.outbox, p.flushDue = append([]Message{ownReport}, p.outbox...), true
+		}
+		if p.flushDue {
+			c.host.Send(p.id, p.outbox)
+			p.outbox, p.flushDue = nil, false
+		}
+	}
+}
+
+// needsReports is false for a node that has left the cluster and is silent.
+func (c *Core) needsReports(p *peer) bool {
+	if p.silentTicks < peerTimeoutTicks || findMember(c.members(), p.id) >= 0 {
+		return true
+	}
+	return c.countReplicas(p.id) > 0
+}
+
+// countReplicas returns the number of groups in which node has a replica.
+func (c *Core) countReplicas(node NodeID) int {
+	count := 0
+	for _, g := range c.groups {
+		if g.membership.findReplica(node).ID != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Core) buildReport() *report {
+	result := &report{bootNonce: c.bootNonce, health: c.getHealth(), groups: make([]groupReport, len(c.groups))}
+	for index, g := range c.groups {
+		entry := &result.groups[index]
+		entry.membership = g.membership
+		if r := g.replica; r != nil && !r.needsRebuild() {
+			entry.replica, entry.current = r.state.ID, r.isCurrent()
+			if r.leadership.isServing() {
+				entry.servingTerm = r.state.Term
+			}
+		}
+	}
+	return result
+}
+
+func (c *Core) receiveReport(sender *peer, received *report) {
+	if len(received.groups) != len(c.groups) {
+		return
+	}
+	// A peer that has just started learns the state of the cluster at once.
+	c.reportDue = c.reportDue || sender.report == nil || sender.report.bootNonce != received.bootNonce
+	sender.report = received
+	for index, g := range c.groups {
+		g.learnMembership(&received.groups[index].membership)
+		g.markChanged()
+	}
+}
+
+// ReportDisconnect tells the Core that a connection from a peer was closed.
+// Followers of that peer then skip most of the election timeout. A false alarm
+// is harmless, because replicas that still hear the leader refuse the pre-vote.
+func (c *Core) ReportDisconnect(id NodeID) {
+	for _, g := range c.groups {
+		if r := g.replica; r != nil && r.leader.Node() == id {
+			r.expireLeaderLease()
+		}
+	}
+}

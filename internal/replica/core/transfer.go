@@ -1,0 +1,85 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// transferTimeoutTicks exceeds Raft's own limit of electionTicks.
+	transferTimeoutTicks = electionTicks + 2
+	// transferRetryTicks is the delay after a transfer that timed out.
+	transferRetryTicks = 40
+)
+
+// isCaughtUp reports whether follower replicates without lag and could serve.
+func (l *leadership) isCaughtUp(follower ReplicaID) bool {
+	report := l.core.getLiveReport(follower.Node())
+	if report == nil || l.core.getPeer(follower.Node()).silentTicks > 2*heartbeatTicks {
+		return false
+	}
+	if entry := &report.groups[l.group.id]; entry.replica != follower || !entry.current {
+		return false
+	}
+	caughtUp := false
+	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == uint64(follower) {
+			caughtUp = progress.State == tracker.StateReplicate && progress.Match >= max(l.recentCommitIndex, l.firstIndex)
+		}
+	})
+	return caughtUp
+}
+
+// getTargetMembers returns the members that should host the group now, in
+// order of preference for leadership.
+func (l *leadership) getTargetMembers() []Member {
+	return substituteDeadMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
+}
+
+// chooseSuccessor returns the voter that is fitter to lead than this replica,
+// by health and then by placement rank, or 0.
+func (l *leadership) chooseSuccessor() ReplicaID {
+	targets := l.getTargetMembers()
+	var best ReplicaID
+	bestHealth, bestRank := l.core.getHealth(), getRank(targets, l.core.config.ID)
+	for _, other := range l.group.membership.Replicas {
+		if other.Learner || other.ID == l.state.ID {
+			continue
+		}
+		report := l.core.getLiveReport(other.ID.Node())
+		if report == nil || report.health == failed {
+			continue
+		}
+		rank := getRank(targets, other.ID.Node())
+		if (report.health < bestHealth || report.health == bestHealth && rank < bestRank) && l.isCaughtUp(other.ID) {
+			best, bestHealth, bestRank = other.ID, report.health, rank
+		}
+	}
+	return best
+}
+
+func (l *leadership) tickTransfer(isMaintenanceTick bool) {
+	if l.transferTicks > 0 {
+		if l.transferTicks--; l.transferTicks == 0 && l.transferTarget != 0 {
+			l.transferTarget, l.transferStarted, l.transferTicks = 0, false, transferRetryTicks
+		}
+		return
+	}
+	if l.core.getHealth() == failed || isMaintenanceTick && l.isServing() && l.change == nil {
+		if l.transferTarget = l.chooseSuccessor(); l.transferTarget != 0 {
+			l.transferTicks = transferTimeoutTicks
+		}
+	}
+}
+
+// startDrainedTransfer hands over once the accepted requests are complete, so
+// that none ends as unknown. With a hung disk they cannot complete.
+func (l *leadership) startDrainedTransfer() {
+	if l.transferTarget == 0 || l.transferStarted {
+		return
+	}
+	if l.pendingProposalCount+l.pendingReadCount == 0 && l.change == nil || !l.core.writer.isUsable() {
+		l.transferStarted, l.transferTicks = true, transferTimeoutTicks
+		l.node.TransferLeader(uint64(l.transferTarget))
+	}
+}
