@@ -1,0 +1,291 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// connectTimeout limits each of the directory fetch, the login and one dial.
+	connectTimeout = 8 * time.Second
+	// replyTimeout ends a connection that leaves a request unanswered. A gateway
+	// answers sooner even when the ledger does not, so silence means a failure.
+	replyTimeout = 10 * time.Second
+	// fallbacksPerRound limits the gateways that one round tries after the first.
+	fallbacksPerRound = 3
+	// stableConnectionAge is the age at which a connection resets the back-off.
+	stableConnectionAge = 10 * time.Second
+)
+
+// reconnectBackoff spreads an audience that lost its gateways over 8 s.
+var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
+
+var (
+	errTitleMoved = errors.New("client: the new title is on another gateway")
+	errSuspended  = errors.New("client: Disconnect was called")
+)
+
+// Dialer opens the WebSocket of the gateway at a host:port address.
+type Dialer interface {
+	Dial(ctx context.Context, address string) (Conn, error)
+}
+
+// Conn carries frames. ReadFrame and WriteFrame each have one caller at a time.
+type Conn interface {
+	// ReadFrame returns the next frame, which the caller then owns.
+	ReadFrame() ([]byte, error)
+	// WriteFrame sends frame, and may modify it.
+	WriteFrame(frame []byte) error
+	// Close interrupts both without blocking.
+	Close() error
+}
+
+// link is the state that ends with one connection.
+type link struct {
+	conn      Conn
+	address   string
+	directory *Directory
+	openedAt  time.Time
+	// receivedAt is the time of the last frame from the gateway.
+	receivedAt time.Time
+	// helloID is the request ID of the last Hello.
+	helloID                     uint32
+	helloDue, pongDue, loggedIn bool
+	refreshingLogin             bool
+	// writing is set while a frame is being written with mutex released.
+	writing bool
+	// leaving ends the connection after the next frame.
+	leaving bool
+	// signals holds encoded messages for the next frame.
+	signals [][]byte
+}
+
+type connectionState struct {
+	// link is nil between connections.
+	link *link
+	// connectionErr is why the last attempt failed, or nil after a login.
+	connectionErr error
+	loginToken    string
+	title         string
+	gatewaySeed   uint64
+	// avoidedAddress is tried last in the next round.
+	avoidedAddress string
+	// connectNotBefore follows from Disconnect or from a gateway's retry time.
+	connectNotBefore time.Time
+}
+
+// Disconnect simulates the loss of the service: it drops the connection and
+// reconnects after duration. Pairs continue meanwhile.
+func (c *Client) Disconnect(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connectNotBefore = time.Now().Add(duration)
+	c.dropLink(errSuspended)
+}
+
+func (c *Client) isLoggedIn() bool { return c.link != nil && c.link.loggedIn }
+
+// maintainConnection connects and reads until the client stops. It acquires mutex.
+func (c *Client) maintainConnection() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for failureCount := 0; !c.isStopped(); {
+		if delay := time.Until(c.connectNotBefore); delay > 0 {
+			c.sleep(delay)
+			continue
+		}
+		if link := c.connect(failureCount); link != nil {
+			c.readFrames(link)
+			if link.loggedIn && time.Since(link.openedAt) >= stableConnectionAge {
+				failureCount = 0
+			}
+		}
+		c.dispatch()
+		if err := c.connectionErr; !errors.Is(err, errTitleMoved) && !errors.Is(err, errSuspended) {
+			c.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
+			failureCount++
+			var retryAfter time.Duration
+			if refusal, ok := errors.AsType[*Error](err); ok {
+				retryAfter = refusal.RetryAfter()
+			}
+			c.sleep(reconnectBackoff.drawDelay(failureCount, retryAfter))
+		}
+	}
+}
+
+// sleep releases mutex for duration, or until the client stops.
+func (c *Client) sleep(duration time.Duration) {
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	select {
+	case <-time.After(duration):
+	case <-c.lifetime.Done():
+	}
+}
+
+// connect makes one round of attempts with mutex released. It returns the new
+// link, or sets connectionErr.
+func (c *Client) connect(failureCount int) *link {
+	attempt := dialRound{
+		config: &c.config, title: c.title, seed: c.gatewaySeed,
+		avoidedAddress: c.avoidedAddress, failureCount: failureCount, loginToken: c.loginToken,
+	}
+	c.mutex.Unlock()
+	// A handshake needs a deep stack, which the long-lived reader should not keep.
+	result := make(chan error)
+	go func() { result <- attempt.dialGateway(c.lifetime) }()
+	err := <-result
+	c.mutex.Lock()
+
+	now := time.Now()
+	c.loginToken, c.avoidedAddress = attempt.loginToken, ""
+	if err != nil {
+		c.connectionErr = err
+		return nil
+	}
+	link := attempt.link
+	link.openedAt, link.receivedAt, link.helloDue = now, now, true
+	c.link = link
+	switch {
+	case c.isStopped() || now.Before(c.connectNotBefore):
+		c.dropLink(errSuspended)
+	case c.title != attempt.title && !c.servesTitle(link):
+		c.dropLink(errTitleMoved)
+	default:
+		c.stats.Connections++
+		c.announceAgain(now)
+		c.sendDueFrame(now)
+		c.dispatch()
+	}
+	return link
+}
+
+// servesTitle reports whether link is the first choice for the current title.
+func (c *Client) servesTitle(link *link) bool {
+	return link.directory.OrderGateways(c.title, c.gatewaySeed)[0] == link.address
+}
+
+// dialRound is one round of connection attempts. Its methods need no lock.
+type dialRound struct {
+	config                *Config
+	title, avoidedAddress string
+	seed                  uint64
+	failureCount          int
+	// loginToken is fetched if it is empty.
+	loginToken string
+	link       *link
+}
+
+func (r *dialRound) dialGateway(ctx context.Context) error {
+	var err error
+	if r.loginToken == "" {
+		if r.loginToken, err = fetchLoginToken(ctx, r.config); err != nil {
+			return err
+		}
+	}
+	directory, err := callWithTimeout(ctx, r.config.Directory)
+	if err != nil {
+		return fmt.Errorf("client: directory: %w", err)
+	}
+	err = errors.New("client: the directory lists no gateway")
+	for _, address := range r.selectAddresses(directory) {
+		var conn Conn
+		conn, err = callWithTimeout(ctx, func(ctx context.Context) (Conn, error) { return r.config.Dialer.Dial(ctx, address) })
+		if err == nil {
+			r.link = &link{conn: conn, address: address, directory: directory}
+			return nil
+		}
+		err = fmt.Errorf("client: gateway %s: %w", address, err)
+	}
+	return err
+}
+
+// selectAddresses returns the title's gateway and a few fallbacks. Consecutive
+// failed rounds move through all fallbacks, so none dials the whole directory.
+func (r *dialRound) selectAddresses(directory *Directory) []string {
+	order := directory.OrderGateways(r.title, r.seed)
+	if index := slices.Index(order, r.avoidedAddress); index >= 0 {
+		order = append(slices.Delete(order, index, index+1), r.avoidedAddress)
+	}
+	if len(order) <= 1+fallbacksPerRound {
+		return order
+	}
+	selected, fallbacks := order[:1:1], order[1:]
+	// The first failure is usually the loss of a connection, not a failed round.
+	offset := max(r.failureCount-1, 0) * fallbacksPerRound
+	for index := range fallbacksPerRound {
+		selected = append(selected, fallbacks[(offset+index)%len(fallbacks)])
+	}
+	return selected
+}
+
+func callWithTimeout[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func fetchLoginToken(ctx context.Context, config *Config) (string, error) {
+	token, err := callWithTimeout(ctx, config.Login)
+	if err != nil {
+		return "", fmt.Errorf("client: login: %w", err)
+	}
+	if len(token) > wire.MaxLoginTokenSize {
+		return "", wire.Errorf(wire.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), wire.MaxLoginTokenSize)
+	}
+	return token, nil
+}
+
+// refreshLogin fetches a new token in the background and sends it on the current
+// connection.
+func (c *Client) refreshLogin() {
+	link := c.link
+	if link.refreshingLogin {
+		return
+	}
+	link.refreshingLogin, c.loginToken = true, ""
+	go func() {
+		token, err := fetchLoginToken(c.lifetime, &c.config)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.link != link {
+			return
+		}
+		if err != nil {
+			c.dropLink(err)
+			return
+		}
+		c.loginToken, link.helloDue = token, true
+		c.schedule(time.Now())
+	}()
+}
+
+// findLinkDeadline returns when the silence of the gateway ends the link, or zero.
+func (c *Client) findLinkDeadline() time.Time {
+	if c.link == nil {
+		return time.Time{}
+	}
+	if !c.link.loggedIn {
+		return c.link.openedAt.Add(replyTimeout)
+	}
+	return findEarliest(c.link.receivedAt.Add(wire.IdleTimeout), c.findReplyDeadline())
+}
+
+// dropLink closes the connection, if there is one, because of cause.
+func (c *Client) dropLink(cause error) {
+	link := c.link
+	if link == nil {
+		return
+	}
+	c.link, c.connectionErr = nil, cause
+	_ = link.conn.Close() // The connection is discarded in either case.
+	c.requeueRequests(time.Now())
+	if link.loggedIn && !c.isStopped() {
+		queueCallback(c, c.config.Handlers.Disconnected, cause)
+	}
+}

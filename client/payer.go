@@ -1,0 +1,277 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// ErrUnfunded reports bytes that the commitments of a pair do not cover.
+var ErrUnfunded = errors.New("client: the pair has too few funded tokens")
+
+const (
+	// minRateInterval keeps the first chunks of a pair from dominating its rate.
+	minRateInterval = 15 * time.Second
+	// maxRetiredChains limits the finished chains that a Payer keeps for Abandon.
+	maxRetiredChains = 2
+)
+
+// Payment reveals the token at Index of a chain, and so every token below it.
+type Payment struct {
+	Chain payword.ChainID
+	Index uint16
+	Token payword.Token
+}
+
+// Code implements the binary encoding.
+func (p *Payment) Code(c *codec.Codec) {
+	p.Chain.Code(c)
+	c.Uint16(&p.Index)
+	c.Array(p.Token[:])
+}
+
+// MarshalBinary returns the encoding that peers exchange.
+func (p *Payment) MarshalBinary() ([]byte, error) { return codec.Append(nil, p), nil }
+
+// UnmarshalBinary decodes the result of MarshalBinary.
+func (p *Payment) UnmarshalBinary(data []byte) error { return codec.Decode(data, p) }
+
+// payerChain is a committed chain. Its tokens never leave memory unrevealed, so
+// no copy of a wallet can spend them.
+type payerChain struct {
+	tokens     *payword.Chain
+	commitment *payword.Commitment
+	// Invariant: revealedIndex <= commitment.Terms.Length, and is 0 unless taken.
+	revealedIndex uint16
+	taken         bool
+	// expiring marks a chain whose handle the payee has replaced twice.
+	expiring bool
+}
+
+func (c *payerChain) countRemaining() int { return int(c.commitment.Terms.Length - c.revealedIndex) }
+
+// Payer is the paying side of one pair.
+type Payer struct {
+	client    *Client
+	peer      PeerID
+	payee     payword.Handle
+	notify    func()
+	createdAt time.Time
+
+	// chains are spent in order, and each has tokens left.
+	chains, retiredChains []*payerChain
+	paidTokenCount        int
+	// prepaidBytes is the unused part of the last token.
+	prepaidBytes int
+
+	// openDueAt is when the next chain must be requested, or zero.
+	openDueAt time.Time
+	opening   bool
+	// shortLength is the length of the last chain if a limit shortened it, else 0.
+	shortLength  int
+	refusal      *Error
+	refusalCount int
+	closed       bool
+}
+
+// NewPayer starts the paying side of a pair and requests its first chain. The
+// client calls notify, which may be nil, when TakeCommitments or Err has a new
+// result. Client.Offer does the same and also signals the candidate.
+func (c *Client) NewPayer(candidate Candidate, notify func()) *Payer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	payer := c.newPayer(candidate, notify, now)
+	c.schedule(now)
+	return payer
+}
+
+func (c *Client) newPayer(candidate Candidate, notify func(), now time.Time) *Payer {
+	payer := &Payer{
+		client: c, peer: candidate.Peer, payee: candidate.Handle, notify: notify,
+		createdAt: now, openDueAt: now, closed: c.closing,
+	}
+	if !payer.closed {
+		c.payers = append(c.payers, payer)
+	}
+	return payer
+}
+
+// TakeCommitments returns the commitments that no earlier call returned. Call it
+// only while the peer connection is up, and send them before any later Payment.
+func (p *Payer) TakeCommitments() []*payword.Commitment {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	var commitments []*payword.Commitment
+	for _, chain := range p.chains {
+		if !chain.taken {
+			chain.taken = true
+			commitments = append(commitments, chain.commitment)
+		}
+	}
+	for len(commitments) > 0 && len(p.chains) > 1 && p.chains[0].expiring {
+		p.retireChain()
+	}
+	return commitments
+}
+
+// FundedBytes returns the number of bytes that the taken commitments still cover.
+func (p *Payer) FundedBytes() int64 {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	return p.countFundedBytes()
+}
+
+func (p *Payer) countFundedBytes() int64 {
+	byteCount := int64(p.prepaidBytes)
+	for _, chain := range p.chains {
+		if chain.taken {
+			byteCount += int64(chain.countRemaining()) * payword.ChunkSize
+		}
+	}
+	return byteCount
+}
+
+// Err returns why the last request for a chain was refused, or nil if it was
+// not. The Payer repeats the request with back-off until it is closed.
+func (p *Payer) Err() error {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	if p.refusal == nil {
+		return nil
+	}
+	return p.refusal
+}
+
+// Pay accounts for bytes that were received and verified against the manifest,
+// and returns the payments now owed: one token for each started 256 KiB of the
+// pair's total. It pays nothing and returns ErrUnfunded beyond FundedBytes.
+func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	if p.closed {
+		return nil, ErrClosed
+	}
+	if fundedBytes := p.countFundedBytes(); verifiedBytes < 0 || int64(verifiedBytes) > fundedBytes {
+		return nil, fmt.Errorf("%w: %d bytes verified, %d funded", ErrUnfunded, verifiedBytes, fundedBytes)
+	}
+	var payments []Payment
+	for p.prepaidBytes -= verifiedBytes; p.prepaidBytes < 0; {
+		chain := p.chains[0]
+		tokenCount := min(countTokens(int64(-p.prepaidBytes)), chain.countRemaining())
+		chain.revealedIndex += uint16(tokenCount)
+		p.paidTokenCount += tokenCount
+		p.prepaidBytes += tokenCount * payword.ChunkSize
+		payments = append(payments, Payment{
+			Chain: chain.commitment.Terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
+		})
+		if chain.countRemaining() == 0 {
+			p.retireChain()
+		}
+	}
+	p.requestChainIfLow(time.Now())
+	return payments, nil
+}
+
+// countTokens returns the number of tokens that pay for byteCount bytes.
+func countTokens(byteCount int64) int {
+	return int((byteCount + payword.ChunkSize - 1) / payword.ChunkSize)
+}
+
+func (p *Payer) retireChain() {
+	if len(p.retiredChains) == maxRetiredChains {
+		p.retiredChains = slices.Delete(p.retiredChains, 0, 1)
+	}
+	p.retiredChains = append(p.retiredChains, p.chains[0])
+	p.chains = slices.Delete(p.chains, 0, 1)
+}
+
+// estimateTokens returns the tokens that the pair spends in duration at its mean rate.
+func (p *Payer) estimateTokens(duration time.Duration, now time.Time) int {
+	return int(float64(p.paidTokenCount) * float64(duration) / float64(max(now.Sub(p.createdAt), minRateInterval)))
+}
+
+// requestChainIfLow makes the next chain due if the current one would not last
+// through an outage. A pair has at most two usable chains.
+func (p *Payer) requestChainIfLow(now time.Time) {
+	if p.opening || !p.openDueAt.IsZero() {
+		return
+	}
+	chainCount, remainingCount := 0, 0
+	for _, chain := range p.chains {
+		if !chain.expiring {
+			chainCount++
+			remainingCount += chain.countRemaining()
+		}
+	}
+	policy := &p.client.config.Policy
+	reserveCount := max(p.estimateTokens(policy.OutageReserve, now), policy.MaxUnpaidChunks)
+	if p.shortLength > 0 {
+		// Funds are scarce, and a full reserve would withhold them from other pairs.
+		reserveCount = min(reserveCount, p.shortLength/2)
+	}
+	if chainCount < 2 && remainingCount <= reserveCount {
+		p.openDueAt = now
+		p.client.schedule(now)
+	}
+}
+
+// SetPayee records the current handle of the payee, under which later chains are
+// opened. A chain survives one change of handle, and is replaced after the next.
+// A handle of another account is ignored.
+func (p *Payer) SetPayee(handle payword.Handle) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	if p.closed || handle == p.payee || handle.Account != p.payee.Account {
+		return
+	}
+	for _, chain := range p.chains {
+		// An unused chain is kept, or a payee could escrow ever more of the payer's
+		// funds by changing its handle.
+		chain.expiring = chain.expiring || chain.commitment.Terms.Payee != p.payee && chain.revealedIndex > 0
+	}
+	p.payee = handle
+	p.requestChainIfLow(time.Now())
+}
+
+// Close ends a pair whose payee knows of the end, or that never connected. It
+// releases the commitments that were not taken.
+func (p *Payer) Close() { p.lockAndClose(false) }
+
+// Abandon ends a pair whose connection failed. It releases all unused
+// commitments, and submits the last revealed tokens on the payee's behalf.
+func (p *Payer) Abandon() { p.lockAndClose(true) }
+
+func (p *Payer) lockAndClose(abandoned bool) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	now := time.Now()
+	p.close(now, abandoned)
+	p.client.schedule(now)
+}
+
+func (p *Payer) close(now time.Time, abandoned bool) {
+	if p.closed {
+		return
+	}
+	c := p.client
+	for _, chain := range slices.Concat(p.retiredChains, p.chains) {
+		if !chain.taken || abandoned && chain.revealedIndex == 0 {
+			c.releaseCommitment(p.peer, chain.commitment, now)
+		} else if abandoned {
+			c.addPayerClaim(payword.Redemption{
+				Terms: chain.commitment.Terms, Anchor: chain.commitment.Anchor,
+				Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
+			}, now)
+		}
+	}
+	if abandoned {
+		c.rememberAbandonedPayee(p.payee.Account)
+	}
+	p.closed, p.chains, p.retiredChains, p.prepaidBytes = true, nil, nil, 0
+	c.payers = removeElement(c.payers, p)
+}

@@ -1,0 +1,104 @@
+//go:build !js
+
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/gofrs/flock"
+)
+
+// FileStore is a Store in one file. It also uses the same path with the suffixes
+// ".lock" and ".tmp". The operating system releases the lock when a process dies.
+type FileStore struct {
+	path       string
+	lock       *flock.Flock
+	fileSystem fileSystem
+}
+
+// NewFileStore returns the Store at path, whose directory must exist.
+func NewFileStore(path string) *FileStore {
+	return &FileStore{path: path, lock: flock.New(path + ".lock"), fileSystem: osFileSystem{}}
+}
+
+// Open implements Store.
+func (s *FileStore) Open() ([]byte, error) {
+	if s.lock.Locked() {
+		return nil, fmt.Errorf("%w: %s", ErrWalletLocked, s.path)
+	}
+	locked, err := s.lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("client: lock wallet: %w", err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("%w: %s", ErrWalletLocked, s.path)
+	}
+	data, err := s.fileSystem.ReadFile(s.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(fmt.Errorf("client: read wallet: %w", err), s.Close())
+	}
+	return data, nil
+}
+
+// Save implements Store. A crash at any point leaves the old or the new contents.
+func (s *FileStore) Save(data []byte) error {
+	temporaryPath := s.path + ".tmp"
+	file, err := s.fileSystem.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := s.fileSystem.Rename(temporaryPath, s.path); err != nil {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(filepath.Dir(s.path))
+}
+
+// Close implements Store.
+func (s *FileStore) Close() error { return s.lock.Unlock() }
+
+// fileSystem lets tests simulate a power loss at each operation of Save.
+type fileSystem interface {
+	ReadFile(path string) ([]byte, error)
+	Create(path string) (syncedFile, error)
+	Rename(oldPath, newPath string) error
+	SyncDirectory(path string) error
+}
+
+type syncedFile interface {
+	io.WriteCloser
+	Sync() error
+}
+
+type osFileSystem struct{}
+
+func (osFileSystem) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
+
+func (osFileSystem) Create(path string) (syncedFile, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+func (osFileSystem) SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		// Windows cannot sync a directory.
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

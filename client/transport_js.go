@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall/js"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// maxQueuedFrames limits the received frames that wait for ReadFrame. A browser
+// offers no flow control, so an overflow ends the connection.
+const maxQueuedFrames = 256
+
+// browserDialer uses the host's WebSocket, which resumes TLS sessions by itself.
+type browserDialer struct{}
+
+func newDefaultDialer() Dialer { return browserDialer{} }
+
+type browserSocket struct {
+	socket    js.Value
+	listener  js.Func
+	opened    chan struct{}
+	frames    chan []byte
+	closed    chan struct{}
+	closeOnce sync.Once
+	// closeErr is set before closed is closed.
+	closeErr error
+}
+
+var socketHandlerNames = []string{"onopen", "onmessage", "onclose"}
+
+func (browserDialer) Dial(ctx context.Context, address string) (Conn, error) {
+	s := &browserSocket{opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}
+	if err := catchException(func() { s.socket = js.Global().Get("WebSocket").New("wss://" + address + wire.ConnectPath) }); err != nil {
+		return nil, err
+	}
+	s.socket.Set("binaryType", "arraybuffer")
+	s.listener = js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+		s.handleEvent(arguments[0])
+		return nil
+	})
+	for _, name := range socketHandlerNames {
+		s.socket.Set(name, s.listener)
+	}
+	select {
+	case <-s.opened:
+		return s, nil
+	case <-s.closed:
+	case <-ctx.Done():
+		s.closeWithError(ctx.Err())
+	}
+	return nil, s.closeErr
+}
+
+// catchException returns the JavaScript exception that call throws, or nil.
+func catchException(call func()) (err error) {
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case js.Error:
+			err = recovered
+		default:
+			panic(recovered)
+		}
+	}()
+	call()
+	return nil
+}
+
+// handleEvent runs in the event loop, so it must not block.
+func (s *browserSocket) handleEvent(event js.Value) {
+	switch event.Get("type").String() {
+	case "open":
+		close(s.opened)
+	case "close":
+		s.closeWithError(fmt.Errorf("the WebSocket closed with status %d", event.Get("code").Int()))
+	case "message":
+		data := event.Get("data")
+		if data.Type() != js.TypeObject || data.Get("byteLength").Int() > wire.MaxFrameSize {
+			s.closeWithError(fmt.Errorf("WebSocket message is text, or exceeds %d bytes", wire.MaxFrameSize))
+			return
+		}
+		frame := make([]byte, data.Get("byteLength").Int())
+		js.CopyBytesToGo(frame, js.Global().Get("Uint8Array").New(data))
+		select {
+		case s.frames <- frame:
+		default:
+			s.closeWithError(fmt.Errorf("more than %d received frames are waiting", maxQueuedFrames))
+		}
+	}
+}
+
+func (s *browserSocket) ReadFrame() ([]byte, error) {
+	select {
+	case frame := <-s.frames:
+		return frame, nil
+	case <-s.closed:
+		// The last frame may state why the gateway closed the connection.
+		if len(s.frames) > 0 {
+			return <-s.frames, nil
+		}
+		return nil, s.closeErr
+	}
+}
+
+func (s *browserSocket) WriteFrame(frame []byte) error {
+	data := js.Global().Get("Uint8Array").New(len(frame))
+	js.CopyBytesToJS(data, frame)
+	return catchException(func() { s.socket.Call("send", data) })
+}
+
+func (s *browserSocket) Close() error {
+	s.closeWithError(errors.New("the WebSocket is closed"))
+	return nil
+}
+
+func (s *browserSocket) closeWithError(err error) {
+	s.closeOnce.Do(func() {
+		for _, name := range socketHandlerNames {
+			s.socket.Set(name, js.Null())
+		}
+		s.listener.Release()
+		s.socket.Call("close")
+		s.closeErr = err
+		close(s.closed)
+	})
+}

@@ -1,0 +1,179 @@
+//go:build !js
+
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// sessionCacheSize is the number of host names whose TLS session is kept.
+	sessionCacheSize = 4
+	// maxDirectorySize exceeds the encoding of the largest directory.
+	maxDirectorySize = 2 << 20
+)
+
+// TLSDialer dials gateways over TCP, TLS and WebSocket, and resumes TLS sessions.
+// Use one for each viewer. The zero value trusts the system's roots.
+type TLSDialer struct {
+	// TLS may be nil, and may be shared. Unless it has a ClientSessionCache, the
+	// dialer keeps its own.
+	TLS *tls.Config
+	// DialTCP defaults to the DialContext method of a net.Dialer.
+	DialTCP func(ctx context.Context, network, address string) (net.Conn, error)
+
+	once         sync.Once
+	sessionCache tls.ClientSessionCache
+}
+
+func newDefaultDialer() Dialer { return new(TLSDialer) }
+
+// Dial implements Dialer.
+func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	dialTCP := d.DialTCP
+	if dialTCP == nil {
+		// The gateway's heartbeat detects dead connections; probes would only wake it.
+		dialTCP = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	socket, err := dialTCP(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &webSocket{socket: socket, stream: tls.Client(socket, d.buildTLSConfig(host))}
+	stopInterrupt := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = conn.upgrade(address)
+	if !stopInterrupt() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (d *TLSDialer) buildTLSConfig(host string) *tls.Config {
+	d.once.Do(func() { d.sessionCache = tls.NewLRUClientSessionCache(sessionCacheSize) })
+	config := d.TLS.Clone()
+	if config == nil {
+		config = &tls.Config{MinVersion: tls.VersionTLS13}
+	}
+	if config.ServerName == "" {
+		config.ServerName = host
+	}
+	if config.ClientSessionCache == nil {
+		config.ClientSessionCache = d.sessionCache
+	}
+	// Otherwise an early frame above 1.2 KB takes several records and writes.
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+// webSocket is the client side of a WebSocket. It holds no buffers of its own.
+type webSocket struct {
+	socket net.Conn
+	// stream serializes its writes, and each frame is one write.
+	stream *tls.Conn
+	reader io.Reader
+}
+
+func (w *webSocket) upgrade(address string) error {
+	buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: address, Path: wire.ConnectPath})
+	w.reader = w.stream
+	if buffered != nil {
+		early, _ := buffered.Peek(buffered.Buffered()) // Buffered bytes cannot fail.
+		w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
+		ws.PutReader(buffered)
+	}
+	return err
+}
+
+func (w *webSocket) ReadFrame() ([]byte, error) {
+	var frame []byte
+	for {
+		header, err := ws.ReadHeader(w.reader)
+		if err != nil {
+			return nil, err
+		}
+		if header.Masked || header.Length < 0 || header.Length > int64(wire.MaxFrameSize-len(frame)) {
+			return nil, fmt.Errorf("WebSocket frame is masked, or its %d bytes exceed the limit of %d", header.Length, wire.MaxFrameSize)
+		}
+		payload := make([]byte, header.Length)
+		if _, err := io.ReadFull(w.reader, payload); err != nil {
+			return nil, err
+		}
+		switch {
+		case header.OpCode == ws.OpClose:
+			status, reason := ws.ParseCloseFrameData(payload)
+			return nil, fmt.Errorf("the gateway closed the WebSocket with status %d %q", status, reason)
+		case header.OpCode == ws.OpPing:
+			if err := w.writeMasked(ws.NewPongFrame(payload)); err != nil {
+				return nil, err
+			}
+		case header.OpCode.IsControl():
+		case header.Fin && frame == nil:
+			return payload, nil
+		case header.Fin:
+			return append(frame, payload...), nil
+		default:
+			frame = append(frame, payload...)
+		}
+	}
+}
+
+func (w *webSocket) WriteFrame(frame []byte) error { return w.writeMasked(ws.NewBinaryFrame(frame)) }
+
+func (w *webSocket) writeMasked(frame ws.Frame) error {
+	output := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(frame.Payload)))
+	if err := ws.WriteFrame(output, ws.MaskFrameInPlace(frame)); err != nil {
+		return err
+	}
+	_, err := w.stream.Write(output.Bytes())
+	return err
+}
+
+// Close omits the closing handshakes of WebSocket and TLS, which could block.
+// Every message states its length, so a truncation is detected without them.
+func (w *webSocket) Close() error { return w.socket.Close() }
+
+// FetchDirectory returns a source that downloads the directory from baseURL, such
+// as "https://gateway.example.com". tlsConfig may be nil. See CacheDirectory.
+func FetchDirectory(baseURL string, tlsConfig *tls.Config) DirectorySource {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	directoryURL := baseURL + wire.BinaryDirectoryPath
+	return func(ctx context.Context) (*Directory, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, directoryURL, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = response.Body.Close() }()
+		if response.StatusCode != http.StatusOK {
+			return nil, fmt.Errorf("%s: HTTP status %d", directoryURL, response.StatusCode)
+		}
+		data, err := io.ReadAll(io.LimitReader(response.Body, maxDirectorySize))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", directoryURL, err)
+		}
+		return DecodeDirectory(data)
+	}
+}
