@@ -94,6 +94,10 @@ type Stats struct {
 	Connections                  int64
 	FramesSent, FramesReceived   int64
 	SignalsSent, SignalsReceived int64
+	// TokensPaid were revealed, at a cost of CreditPaid micro-credits.
+	TokensPaid, CreditPaid int64
+	// TokensEarned were accepted, and are worth CreditEarned after fees.
+	TokensEarned, CreditEarned int64
 	// UnredeemedTokens counts earned tokens that are not acknowledged.
 	UnredeemedTokens int
 	// PendingRedemptions counts chains with a redemption that is not acknowledged.

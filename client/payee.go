@@ -262,7 +262,10 @@ func (e *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 		return 0, fmt.Errorf("%w: %v", ErrUnknownChain, payment.Chain)
 	}
 	if newTokenCount, err = e.chains[index].acceptPayment(&payment, now); newTokenCount > 0 {
+		terms := &e.chains[index].redemption.Terms
 		e.paidTokenCount += newTokenCount
+		c.stats.TokensEarned += int64(newTokenCount)
+		c.stats.CreditEarned += int64(newTokenCount) * int64(terms.Price-terms.Fee)
 		c.markWalletChanged(now)
 		c.schedule(now)
 	}

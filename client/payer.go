@@ -165,6 +165,8 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 		tokenCount := min(countTokens(int64(-p.prepaidBytes)), chain.countRemaining())
 		chain.revealedIndex += uint16(tokenCount)
 		p.paidTokenCount += tokenCount
+		p.client.stats.TokensPaid += int64(tokenCount)
+		p.client.stats.CreditPaid += int64(tokenCount) * int64(chain.commitment.Terms.Price)
 		p.prepaidBytes += tokenCount * payword.ChunkSize
 		payments = append(payments, Payment{
 			Chain: chain.commitment.Terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
