@@ -86,6 +86,7 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 			Position:   uint32(min(found.position, math.MaxUint32)),
 			SpareKbps:  uploader.spareKbps,
 			Transports: uploader.transports,
+			HoldsNext:  found.score > 0,
 		})
 	}
 	// Stale pointers would keep closed connections from being collected.

@@ -51,8 +51,11 @@ func (s *swarm) addToBuckets(member *Member, bucket uint32) {
 func (s *swarm) removeFromBuckets(member *Member) { s.updateBuckets(member, removeMember) }
 
 // updateBuckets applies update to the position list of member, and to its
-// network list if it has a label.
+// network list if it has a label. A saturated member is in neither.
 func (s *swarm) updateBuckets(member *Member, update func([]*Member, listKind, *Member) []*Member) {
+	if member.isSaturated() {
+		return
+	}
 	key := bucketKey{bucket: member.bucket}
 	s.storeBucket(key, update(s.buckets[key], positionList, member))
 	if member.network != 0 {

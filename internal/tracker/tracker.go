@@ -24,6 +24,9 @@ const (
 	// minCacheChunks is the cache size that the tracker assumes when it
 	// extrapolates the held range of an uploader whose cache is still filling.
 	minCacheChunks = 128
+	// minIndexedKbps is the spare capacity below which an uploader is left out of the
+	// position index. Where upload is scarce, most are saturated and would hide the rest.
+	minIndexedKbps = 500
 )
 
 // Tracker holds the swarms of one gateway.
@@ -81,6 +84,8 @@ func (m *Member) estimateRange(now time.Duration) (first, position, end int64) {
 	return position - behind, position, position + int64(m.heldAhead)
 }
 
+func (m *Member) isSaturated() bool { return m.spareKbps < minIndexedKbps }
+
 // findBucket returns the bucket of the end of the held range at now.
 func (m *Member) findBucket(now time.Duration) uint32 {
 	_, _, end := m.estimateRange(now)
@@ -119,7 +124,7 @@ func (t *Tracker) Announce(member *Member, announce *wire.Announce, now time.Dur
 		}
 		t.joinSwarm(member, key)
 	}
-	if announce.SpareKbps == 0 || announce.Network != member.network {
+	if announce.SpareKbps == 0 || announce.Network != member.network || (announce.SpareKbps < minIndexedKbps) != member.isSaturated() {
 		t.Unlist(member)
 	}
 	member.Handle.Nonce = announce.Nonce

@@ -120,6 +120,21 @@ func TestLargeSwarmYieldsSameNetworkFirst(t *testing.T) {
 	}
 }
 
+func TestSaturatedUploadersDoNotHideThoseWithSpareCapacity(t *testing.T) {
+	f := newFixture()
+	for index := range uint32(5000) {
+		spareKbps := uint32(1)
+		if index%500 == 0 {
+			spareKbps = 5000
+		}
+		f.addMember(newAnnounce(1000+index/10, spareKbps))
+	}
+	candidates := f.FindCandidates(nil, f.addMember(newAnnounce(900, 0)), 4, 0)
+	if len(candidates) != 4 || slices.ContainsFunc(candidates, func(c wire.Candidate) bool { return c.SpareKbps != 5000 || !c.HoldsNext }) {
+		t.Errorf("candidates = %+v, expected 4 holders with 5000 kbit/s", candidates)
+	}
+}
+
 func TestJoinerGetsCandidatesWhenNoUploaderHoldsItsChunks(t *testing.T) {
 	f := newFixture()
 	for range 500 {
@@ -194,7 +209,7 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 				}
 			}
 		default:
-			announce := newAnnounce(random.Uint32()>>random.IntN(32), random.Uint32N(3))
+			announce := newAnnounce(random.Uint32()>>random.IntN(32), 300*random.Uint32N(3))
 			announce.Title, announce.Network = fmt.Sprint(random.IntN(3)), random.Uint32N(3)
 			f.Announce(member, &announce, now)
 			model[member.Peer] = announce

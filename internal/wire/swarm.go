@@ -187,6 +187,9 @@ type Candidate struct {
 	Position   uint32
 	SpareKbps  uint32
 	Transports uint8
+	// HoldsNext is true if the uploader holds the asker's next chunk, or plays
+	// just ahead of it. Other candidates only fill a reply that would be short.
+	HoldsNext bool
 }
 
 // Peers answers FindPeers, best candidate first.
@@ -204,6 +207,7 @@ func (m *Peers) Code(c *codec.Codec) {
 		c.Uint32(&candidate.Position)
 		c.Uint32(&candidate.SpareKbps)
 		c.Uint8(&candidate.Transports)
+		c.Bool(&candidate.HoldsNext)
 	}
 }
 

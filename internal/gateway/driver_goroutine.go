@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"sync"
+	"time"
+)
+
+const (
+	// goroutineFlushDelay is how long ledger requests wait for others to join their batch.
+	goroutineFlushDelay = 5 * time.Millisecond
+	// readBufferSize is small because every connection holds one.
+	readBufferSize = 1 << 10
+	// closeTimeout limits the last writes of a closed connection.
+	closeTimeout = 2 * time.Second
+)
+
+// goroutineDriver is the portable I/O layer. Each connection has a goroutine
+// that reads, and a second one for as long as it has data to write.
+type goroutineDriver struct {
+	hub        *hub
+	scratch    webSocketScratch
+	goroutines sync.WaitGroup
+}
+
+func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }
+
+func (d *goroutineDriver) attach(connection *tls.Conn, input []byte) {
+	c := &goroutineStream{connection: connection}
+	d.hub.update(func() {
+		c.webSocket.attach(d.hub, &d.scratch, c)
+		c.webSocket.receiveBytes(input)
+		if !c.webSocket.viewer.closed {
+			d.goroutines.Go(c.readInput)
+		}
+	})
+}
+
+func (d *goroutineDriver) stop() { d.goroutines.Wait() }
+
+// goroutineStream is a stream over a blocking connection.
+type goroutineStream struct {
+	connection *tls.Conn
+	webSocket  webSocket
+
+	mutex sync.Mutex
+	queue []byte
+	// queuedBytes includes the data of the write in progress.
+	queuedBytes int
+	// writing is true while the writing goroutine runs, and stays true once it has closed the connection.
+	writing bool
+	closed  bool
+}
+
+func (c *goroutineStream) readInput() {
+	h := c.webSocket.hub
+	buffer := make([]byte, readBufferSize)
+	for open := true; open; {
+		size, err := c.connection.Read(buffer)
+		open = err == nil
+		h.update(func() {
+			c.webSocket.receiveBytes(buffer[:size])
+			if !open {
+				h.removeViewer(c.webSocket.viewer, causeDisconnected)
+			}
+		})
+	}
+}
+
+func (c *goroutineStream) write(data []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed || c.queuedBytes+len(data) > maxQueuedBytes {
+		return false
+	}
+	c.queue = append(c.queue, data...)
+	c.queuedBytes += len(data)
+	c.startWritingLocked()
+	return true
+}
+
+func (c *goroutineStream) countQueuedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queuedBytes
+}
+
+func (c *goroutineStream) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closed = true
+	// The only error is that the connection is already closed.
+	_ = c.connection.SetWriteDeadline(time.Now().Add(closeTimeout))
+	c.startWritingLocked()
+}
+
+func (c *goroutineStream) startWritingLocked() {
+	if !c.writing {
+		c.writing = true
+		go c.writeQueue()
+	}
+}
+
+// writeQueue writes until the queue is empty, and then closes the connection if
+// it is marked as closed.
+func (c *goroutineStream) writeQueue() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.queue != nil {
+		data := c.queue
+		c.queue = nil
+		c.mutex.Unlock()
+		_, err := c.connection.Write(data)
+		c.mutex.Lock()
+		c.queuedBytes -= len(data)
+		if err != nil {
+			c.closed, c.queue = true, nil
+		}
+	}
+	if c.writing = c.closed; c.closed {
+		// The WebSocket close frame marks the end; a TLS alert could block.
+		c.connection.NetConn().Close()
+	}
+}

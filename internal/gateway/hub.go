@@ -1,0 +1,240 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/tracker"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// maxPendingLedgerRequests limits the unanswered ledger requests of a connection.
+	maxPendingLedgerRequests = 64
+	// maxRefusalsPerSweep limits the refusals of a connection in one cycle of sweeps.
+	maxRefusalsPerSweep = 1000
+	// maxDeferredInputSize limits the input that waits for the check of a Hello.
+	maxDeferredInputSize = 4 * wire.MaxFrameSize
+)
+
+// hubOptions holds what the hub needs from its environment.
+type hubOptions struct {
+	settings   *config.GatewaySettings
+	shardCount uint16
+	metrics    *metrics
+	readClock  func() time.Time
+	// verifyLogin may block. The hub calls it without its mutex.
+	verifyLogin func(token string) (login, *wire.Error)
+	// submitRequest has the contract of [router.Router.Submit].
+	submitRequest func(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error
+	// scheduleFlush is called, with the mutex held, at the end of each update. The
+	// I/O layer calls flushOutput then or soon after.
+	scheduleFlush func()
+	// holdTime is how long output may wait for other replies to the same viewer. If
+	// it is not 0, the I/O layer repeats flushOutput while dirtyViewers is not empty.
+	holdTime time.Duration
+}
+
+// hub is the message logic of a gateway. It performs no I/O of its own.
+//
+// One mutex guards all of its state, since a gateway at its open-file limit uses
+// a small part of one core. Methods that take it say so; all others need it held.
+// The lock order is the hub's mutex, then that of a link or of the router.
+type hub struct {
+	hubOptions
+
+	mutex     sync.Mutex
+	startTime time.Time
+	// wallTime and now, the monotonic time since startTime, are read once per lock.
+	wallTime time.Time
+	now      time.Duration
+	closed   bool
+	// metadata is nil until a broker has been reached.
+	metadata *wire.Metadata
+	viewers  viewerTable
+	accounts *accountTable
+	tracker  *tracker.Tracker
+	// dirtyViewers holds every viewer with output, and may hold others.
+	dirtyViewers []*viewer
+	freeBuffers  [][]byte
+	sweepCount   int
+	// candidates is reused between FindPeers requests.
+	candidates []wire.Candidate
+}
+
+func newHub(options hubOptions) *hub {
+	return &hub{
+		hubOptions: options,
+		startTime:  options.readClock(),
+		viewers:    viewerTable{counter: rand.Uint64()},
+		accounts:   newAccountTable(options.settings),
+		tracker:    tracker.New(rand.Uint64()),
+	}
+}
+
+// lock takes the mutex and reads the clock.
+func (h *hub) lock() {
+	h.mutex.Lock()
+	h.wallTime = h.readClock()
+	h.now = h.wallTime.Sub(h.startTime)
+}
+
+func (h *hub) unlock() { h.mutex.Unlock() }
+
+// update takes the mutex, calls change, and has the resulting output sent.
+func (h *hub) update(change func()) {
+	h.lock()
+	defer h.unlock()
+	change()
+	h.scheduleFlush()
+}
+
+// addViewer registers a new connection. If the hub is closed, so is the result.
+func (h *hub) addViewer(connection link) *viewer {
+	v := &viewer{link: connection, lastReceivedAt: h.now, lastSentAt: h.now}
+	h.viewers.addViewer(v)
+	if h.closed {
+		h.removeViewer(v, causeShutdown)
+	}
+	return v
+}
+
+// removeViewer closes the connection of v and discards its unsent output. It has
+// no effect on a closed viewer.
+func (h *hub) removeViewer(v *viewer, cause closeCause) {
+	if v.closed {
+		return
+	}
+	v.closed = true
+	h.releaseOutput(v)
+	h.tracker.Remove(&v.member)
+	h.viewers.removeViewer(v)
+	if v.account != nil {
+		h.accounts.removeConnection(v.account)
+	}
+	h.metrics.closes[cause].Inc()
+	v.link.close()
+}
+
+// rejectViewer sends refusal and closes the connection of v.
+func (h *hub) rejectViewer(v *viewer, requestID uint32, refusal *wire.Error) {
+	h.sendRefusal(v, requestID, refusal)
+	h.writeOutput(v)
+	h.removeViewer(v, causeRefused)
+}
+
+// close disconnects all viewers, now and in future.
+func (h *hub) close() {
+	h.closed = true
+	for _, v := range h.viewers.slots {
+		if v != nil {
+			h.writeOutput(v)
+			h.removeViewer(v, causeShutdown)
+		}
+	}
+}
+
+// receiveFrame handles the messages of one frame from v. It does not retain frame.
+func (h *hub) receiveFrame(v *viewer, frame []byte) {
+	h.metrics.receivedFrames.Inc()
+	if v.account != nil {
+		// Before the login, input does not postpone the timeout.
+		v.lastReceivedAt, v.pinged, v.offeredAt = h.now, false, 0
+	}
+	h.handleMessages(v, frame)
+}
+
+func (h *hub) handleMessages(v *viewer, input []byte) {
+	for len(input) > 0 && !v.closed {
+		message, rest, refusal := wire.SplitMessage(input)
+		switch {
+		case refusal != nil:
+			h.rejectViewer(v, 0, refusal)
+		case !v.verifying:
+			h.handleMessage(v, message)
+		case len(v.deferredInput)+len(message) > maxDeferredInputSize:
+			h.rejectViewer(v, 0, wire.Errorf(wire.CodeTooLarge, "more than %d bytes follow an unanswered Hello", maxDeferredInputSize))
+		default:
+			v.deferredInput = append(v.deferredInput, message...)
+		}
+		input = rest
+	}
+}
+
+func (h *hub) handleMessage(v *viewer, message wire.RawMessage) {
+	h.metrics.messages[message.Type()].Inc()
+	var refusal *wire.Error
+	switch {
+	case message.Type() == wire.TypeHello:
+		refusal = h.handleHello(v, message)
+	case v.account == nil:
+		refusal = wire.Errorf(wire.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), wire.TypeHello)
+	case message.Type() == wire.TypePong:
+	case h.hasLoginExpired(v):
+		refusal = wire.NewError(wire.CodeLoginExpired)
+	case message.Type() < wire.TypeStartSession:
+		refusal = h.handleSwarmMessage(v, message)
+	default:
+		refusal = h.forwardLedgerRequest(v, message)
+	}
+	if refusal != nil {
+		h.refuseRequest(v, message.RequestID(), refusal)
+	}
+}
+
+// refuseRequest sends refusal. It also ends a connection that has no login, or
+// that keeps sending requests regardless of refusals.
+func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *wire.Error) {
+	v.refusalCount++
+	if v.account == nil || v.refusalCount > maxRefusalsPerSweep {
+		h.rejectViewer(v, requestID, refusal)
+	} else {
+		h.sendRefusal(v, requestID, refusal)
+	}
+}
+
+// admitLedgerRequest applies the checks that WebSocket and HTTP requests share,
+// and returns the shard of the request.
+func (h *hub) admitLedgerRequest(sender *account, message wire.RawMessage) (uint16, *wire.Error) {
+	if refusal := h.accounts.takeTokens(sender, ledgerLimit, 1, h.now); refusal != nil {
+		return 0, refusal
+	}
+	return wire.RouteRequest(message, sender.id, h.shardCount)
+}
+
+func (h *hub) forwardLedgerRequest(v *viewer, message wire.RawMessage) *wire.Error {
+	if v.pendingLedgerCount >= maxPendingLedgerRequests {
+		return wire.Errorf(wire.CodeOverloaded, "the connection has %d unanswered ledger requests", maxPendingLedgerRequests)
+	}
+	shard, refusal := h.admitLedgerRequest(v.account, message)
+	if refusal == nil {
+		refusal = h.submitRequest(shard, v.account.id, message, uint64(v.member.Peer))
+	}
+	if refusal == nil {
+		h.beginHold(v)
+		v.pendingLedgerCount++
+	}
+	return refusal
+}
+
+// deliverReplies passes the brokers' replies to the viewers that are still
+// connected. It takes the mutex.
+func (h *hub) deliverReplies(replies []router.Reply) {
+	h.update(func() {
+		for _, reply := range replies {
+			v := h.viewers.findViewer(wire.PeerID(reply.Tag))
+			if v == nil {
+				continue
+			}
+			v.pendingLedgerCount--
+			if reply.Message.Type() == wire.TypeError && len(reply.Message.Body()) > 0 {
+				h.metrics.countRefusal(wire.Code(reply.Message.Body()[0]))
+			}
+			h.commitOutput(v, append(h.beginOutput(v), reply.Message...))
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// login is a verified login token.
+type login struct {
+	account payword.AccountID
+	claims  *auth.Claims
+}
+
+func newNoMetadataError() *wire.Error {
+	return &wire.Error{Reason: wire.CodeUnavailable, RetryAfterMillis: 1000, Message: "the gateway has not reached a broker since it started"}
+}
+
+// handleHello starts the check of a login token, which may need to fetch keys
+// and therefore runs in its own goroutine.
+func (h *hub) handleHello(v *viewer, message wire.RawMessage) *wire.Error {
+	// Another version may have other fields, so the version is read first.
+	if body := message.Body(); len(body) >= 2 && binary.LittleEndian.Uint16(body) != wire.Version {
+		return wire.Errorf(wire.CodeUnsupportedVersion, "protocol version is %d, expected %d", binary.LittleEndian.Uint16(body), wire.Version)
+	}
+	var hello wire.Hello
+	if refusal := message.Decode(&hello); refusal != nil {
+		return refusal
+	}
+	if v.account != nil {
+		if refusal := h.accounts.takeTokens(v.account, swarmLimit, signatureCost, h.now); refusal != nil {
+			return refusal
+		}
+	}
+	v.verifying = true
+	go h.completeHello(v, message.RequestID(), hello.LoginToken)
+	return nil
+}
+
+// completeHello verifies token, answers the Hello, and then handles the messages
+// that followed it. It takes the mutex.
+func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
+	verified, refusal := h.verifyLogin(token)
+	h.update(func() {
+		if v.closed {
+			return
+		}
+		if refusal == nil {
+			refusal = h.applyLogin(v, verified)
+		}
+		if refusal == nil {
+			h.sendWelcome(v, requestID)
+		} else {
+			h.refuseRequest(v, requestID, refusal)
+		}
+		input := v.deferredInput
+		v.verifying, v.deferredInput = false, nil
+		h.handleMessages(v, input)
+	})
+}
+
+func (h *hub) applyLogin(v *viewer, verified login) *wire.Error {
+	if v.account == nil {
+		if refusal := h.attachAccount(v, verified.account); refusal != nil {
+			return refusal
+		}
+	} else if v.account.id != verified.account {
+		return wire.Errorf(wire.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.account, v.account.id)
+	}
+	v.loginExpiresAt, v.expiryReported = verified.claims.ExpiresAt.Unix(), false
+	v.titleClaims = nil
+	if verified.claims.Titles != nil {
+		v.titleClaims = &auth.Claims{Titles: verified.claims.Titles}
+	}
+	if !v.allowsTitle(v.member.Title()) {
+		h.tracker.Remove(&v.member)
+	}
+	return nil
+}
+
+func (h *hub) attachAccount(v *viewer, id payword.AccountID) *wire.Error {
+	if h.metadata == nil {
+		return newNoMetadataError()
+	}
+	entry := h.accounts.findAccount(id)
+	if entry.connectionCount >= h.settings.MaxAccountConnections {
+		return wire.Errorf(wire.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.connectionCount)
+	}
+	h.accounts.addConnection(entry)
+	v.account, v.member.Handle.Account = entry, id
+	v.peersEnabled = h.metadata.PeersEnabled(id)
+	return nil
+}
+
+func (h *hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
+
+func (h *hub) sendWelcome(v *viewer, requestID uint32) {
+	h.sendMessage(v, requestID, &wire.Welcome{Account: v.account.id, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
+}
+
+// applyMetadata installs new cluster settings and tells the viewers that they
+// affect. It takes the mutex.
+func (h *hub) applyMetadata(metadata *wire.Metadata) {
+	h.update(func() {
+		parametersChanged := h.metadata == nil ||
+			!bytes.Equal(codec.Append(nil, &h.metadata.Parameters), codec.Append(nil, &metadata.Parameters))
+		h.metadata = metadata
+		for _, v := range h.viewers.slots {
+			if v == nil || v.account == nil {
+				continue
+			}
+			enabled := metadata.PeersEnabled(v.account.id)
+			if !enabled {
+				h.tracker.Remove(&v.member)
+			}
+			if parametersChanged || enabled != v.peersEnabled {
+				v.peersEnabled = enabled
+				h.sendWelcome(v, 0)
+				// Writing at once keeps a buffer from being held for every viewer.
+				h.writeOutput(v)
+			}
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// outputBufferSize holds a signalling message with a commitment and receipts.
+	outputBufferSize = 4 << 10
+	// maxFreeBuffers limits the memory that a past burst keeps.
+	maxFreeBuffers = 256
+)
+
+// beginOutput returns the next frame of v. The caller appends one message and
+// passes the result to commitOutput. An idle viewer holds no buffer.
+func (h *hub) beginOutput(v *viewer) []byte {
+	if v.output != nil {
+		return v.output
+	}
+	lastIndex := len(h.freeBuffers) - 1
+	if lastIndex < 0 {
+		return make([]byte, 0, outputBufferSize)
+	}
+	buffer := h.freeBuffers[lastIndex]
+	h.freeBuffers = h.freeBuffers[:lastIndex]
+	return buffer
+}
+
+// commitOutput completes beginOutput. If the new message does not fit the frame,
+// it sends the earlier ones first, which may close v.
+func (h *hub) commitOutput(v *viewer, output []byte) {
+	if previousSize := len(v.output); len(output) > wire.MaxFrameSize {
+		h.sendFrame(v, output[:previousSize])
+		output = append(output[:0], output[previousSize:]...)
+	}
+	if v.closed {
+		return
+	}
+	v.output = output
+	if !v.dirty {
+		v.dirty = true
+		h.dirtyViewers = append(h.dirtyViewers, v)
+	}
+}
+
+func (h *hub) sendMessage(v *viewer, requestID uint32, message wire.Message) {
+	h.commitOutput(v, wire.AppendMessage(h.beginOutput(v), requestID, message))
+}
+
+func (h *hub) sendRefusal(v *viewer, requestID uint32, refusal *wire.Error) {
+	h.metrics.countRefusal(refusal.Reason)
+	h.sendMessage(v, requestID, refusal)
+}
+
+func (h *hub) releaseOutput(v *viewer) {
+	if cap(v.output) == outputBufferSize && len(h.freeBuffers) < maxFreeBuffers {
+		h.freeBuffers = append(h.freeBuffers, v.output[:0])
+	}
+	v.output, v.held = nil, false
+}
+
+// sendFrame closes v if its link refuses frame.
+func (h *hub) sendFrame(v *viewer, frame []byte) {
+	v.lastSentAt = h.now
+	h.metrics.sentFrames.Inc()
+	if !v.link.sendFrame(frame) {
+		h.removeViewer(v, causeWriteFailed)
+	}
+}
+
+// writeOutput sends the output of v, if it has any.
+func (h *hub) writeOutput(v *viewer) {
+	if v.output != nil {
+		h.sendFrame(v, v.output)
+		h.releaseOutput(v)
+	}
+}
+
+// beginHold lets the output of v wait for the reply to the request being handled.
+// Output that is already waiting keeps its deadline, so no message waits longer
+// than holdTime.
+func (h *hub) beginHold(v *viewer) {
+	if h.now >= v.holdUntil {
+		v.pendingOfferCount = 0
+	}
+	if !v.held {
+		v.holdUntil = h.now + h.holdTime
+	}
+}
+
+// flushOutput sends one frame to each viewer with output, except those that
+// briefly wait for further replies.
+func (h *hub) flushOutput() {
+	held := h.dirtyViewers[:0]
+	for _, v := range h.dirtyViewers {
+		if v.output != nil && h.now < v.holdUntil && v.awaitsReplies() {
+			v.held = true
+			held = append(held, v)
+		} else {
+			v.dirty = false
+			h.writeOutput(v)
+		}
+	}
+	clear(h.dirtyViewers[len(held):])
+	h.dirtyViewers = held
+}

@@ -1,0 +1,240 @@
+// Package gateway terminates the connections of viewers. It authenticates them,
+// tracks their swarms, relays their signalling, and forwards their ledger requests
+// to the brokers in batches, without decoding them. It holds no money state and no
+// signing key, so losing a gateway loses nothing.
+//
+// The package has three layers. A driver moves bytes between sockets and webSocket
+// values; webSocket converts them to and from frames; and the hub holds all message
+// logic, with no I/O. The HTTP API shares the hub's checks.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// httpIdleTimeout frees the connection slots of idle HTTP clients.
+	httpIdleTimeout = 15 * time.Second
+	maxHeaderSize   = 16 << 10
+	// shutdownTimeout lets HTTP requests reach the router's timeout.
+	shutdownTimeout = 2 * time.Second
+)
+
+// driver is an I/O layer.
+type driver interface {
+	// attach takes over an upgraded connection, from which input has already been read.
+	attach(connection *tls.Conn, input []byte)
+	// scheduleFlush implements hubOptions.scheduleFlush.
+	scheduleFlush()
+	// stop returns once the driver has ended. The hub is closed first.
+	stop()
+}
+
+// Server is one gateway.
+type Server struct {
+	logger       *slog.Logger
+	shardCount   uint16
+	registry     *prometheus.Registry
+	metrics      *metrics
+	hub          *hub
+	driver       driver
+	router       *router.Router
+	publicTLS    *tls.Config
+	ticketSecret []byte
+
+	listener      *limitListener
+	adminListener net.Listener
+}
+
+// Run serves as the gateway with the given ID until ctx ends.
+func Run(ctx context.Context, cluster *config.Cluster, id uint16, logger *slog.Logger) error {
+	identity := config.Identity{Role: config.RoleGateway, ID: id}
+	node, err := cluster.FindNode(identity)
+	if err != nil {
+		return err
+	}
+	var listenConfig net.ListenConfig
+	// Heartbeats detect dead viewers, so TCP keep-alive would only add packets.
+	listenConfig.KeepAlive = -1
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", node.ListenAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	adminListener, err := listenConfig.Listen(ctx, "tcp", node.AdminListenAddress())
+	if err != nil {
+		return err
+	}
+	defer adminListener.Close()
+	server, err := newServer(ctx, cluster, identity, listener.(*net.TCPListener), adminListener, logger)
+	if err != nil {
+		return err
+	}
+	return server.serve(ctx)
+}
+
+// newServer loads the keys and connects to the brokers. The caller must call serve.
+func newServer(ctx context.Context, cluster *config.Cluster, identity config.Identity,
+	listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger,
+) (*Server, error) {
+	network, networkErr := cluster.LoadNetwork(identity)
+	certificate, certificateErr := cluster.LoadPublicCertificate()
+	ticketSecret, ticketErr := cluster.LoadTicketKey()
+	verifyLogin, loginErr := loadLoginVerifier(ctx, cluster)
+	fileLimit, limitErr := readFileLimit()
+	if err := errors.Join(networkErr, certificateErr, ticketErr, loginErr, limitErr); err != nil {
+		return nil, err
+	}
+	s := &Server{
+		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), ticketSecret: ticketSecret,
+		publicTLS: &tls.Config{
+			Certificates: []tls.Certificate{certificate},
+			MinVersion:   tls.VersionTLS13,
+			NextProtos:   []string{"http/1.1"},
+			// A frame is useful only when complete, so small records gain nothing.
+			DynamicRecordSizingDisabled: true,
+		},
+		adminListener: tls.NewListener(adminListener, network.AdminServerTLS()),
+	}
+	s.rotateTicketKeys()
+	s.metrics = newMetrics(s.registry)
+	s.listener = &limitListener{
+		TCPListener: listener, metrics: s.metrics,
+		limit: int64(computeConnectionLimit(cluster.Gateway.MaxConnections, fileLimit)),
+	}
+	s.hub = newHub(hubOptions{
+		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
+		readClock: time.Now, verifyLogin: verifyLogin,
+	})
+	s.driver = &goroutineDriver{hub: s.hub}
+	s.hub.scheduleFlush = s.driver.scheduleFlush
+	s.router = router.Connect(cluster, network, router.Options{
+		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: goroutineFlushDelay, Logger: logger,
+	})
+	s.hub.submitRequest = s.router.Submit
+	s.addGauges()
+	return s, nil
+}
+
+func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token string) (login, *wire.Error), error) {
+	accountKey, err := cluster.LoadAccountKey()
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := cluster.LoadLoginVerifier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return func(token string) (login, *wire.Error) {
+		claims, refusal := verifier.VerifyToken(token)
+		if refusal != nil {
+			return login{}, refusal
+		}
+		return login{account: payword.DeriveAccountID(accountKey, claims.Subject), claims: claims}, nil
+	}, nil
+}
+
+func (s *Server) rotateTicketKeys() {
+	s.publicTLS.SetSessionTicketKeys(deriveTicketKeys(s.ticketSecret, time.Now()))
+}
+
+func (s *Server) addGauges() {
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	addHubGauge := func(name, help string, read func() int) {
+		s.metrics.addGauge(name, help, func() int {
+			s.hub.lock()
+			defer s.hub.unlock()
+			return read()
+		})
+	}
+	addHubGauge("viewers", "Open WebSockets.", s.hub.viewers.countViewers)
+	addHubGauge("swarms", "Swarms with at least one member.", s.hub.tracker.SwarmCount)
+	addHubGauge("uploaders", "Viewers that the tracker can introduce.", s.hub.tracker.UploaderCount)
+	s.metrics.addGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
+	s.metrics.addGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
+	s.metrics.addGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
+}
+
+func (s *Server) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		// Without a ledger, a gateway still tracks swarms and relays signalling.
+		if s.router.Metadata() == nil {
+			http.Error(writer, newNoMetadataError().Message, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintf(writer, "ok: %d of %d shards have a leader\n", s.router.CountServedShards(), s.shardCount)
+	})
+	return mux
+}
+
+func (s *Server) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: wire.LoginTimeout, WriteTimeout: 2 * wire.LoginTimeout,
+		IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderSize,
+		// These are the failed handshakes of clients, which would flood the log.
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// serve runs the gateway until ctx ends or a listener fails, and then stops it.
+func (s *Server) serve(ctx context.Context) error {
+	s.logger.Info("gateway is listening", "address", s.listener.Addr(), "admin_address", s.adminListener.Addr(),
+		"connection_limit", s.listener.limit)
+	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return public.Serve(tls.NewListener(s.listener, s.publicTLS)) })
+	group.Go(func() error { return admin.Serve(s.adminListener) })
+	s.runTimers(ctx)
+
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	admin.Close()
+	if public.Shutdown(shutdownContext) != nil {
+		public.Close()
+	}
+	// Closing the router first gives every forwarded request an explicit answer.
+	s.router.Close()
+	s.hub.update(s.hub.close)
+	s.driver.stop()
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) runTimers(ctx context.Context) {
+	sweepTicker, keyTicker := time.NewTicker(sweepPeriod), time.NewTicker(time.Minute)
+	defer sweepTicker.Stop()
+	defer keyTicker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweepTicker.C:
+			s.hub.sweepViewers()
+		case <-keyTicker.C:
+			s.rotateTicketKeys()
+		}
+	}
+}

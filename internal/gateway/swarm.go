@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"math"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// maxSignalBacklog is the unsent output above which a viewer receives no signals.
+// It is far below maxQueuedBytes, so other viewers cannot get a slow one disconnected.
+const maxSignalBacklog = 2 * wire.MaxFrameSize
+
+// handleSwarmMessage handles the types that do not go to the ledger.
+func (h *hub) handleSwarmMessage(v *viewer, message wire.RawMessage) *wire.Error {
+	if refusal := h.accounts.takeTokens(v.account, swarmLimit, 1, h.now); refusal != nil {
+		return refusal
+	}
+	switch message.Type() {
+	case wire.TypeSignal:
+		return h.handleSignal(v, message)
+	case wire.TypeAnnounce:
+		return h.handleAnnounce(v, message)
+	case wire.TypeFindPeers:
+		return h.handleFindPeers(v, message)
+	case wire.TypeReport:
+		return h.handleReport(message)
+	default:
+		return wire.Errorf(wire.CodeMalformed, "message type %d is not a request", message.Type())
+	}
+}
+
+func (h *hub) handleAnnounce(v *viewer, message wire.RawMessage) *wire.Error {
+	var announce wire.Announce
+	decoder := codec.NewDecoder(message.Body())
+	announce.Code(&decoder)
+	refusal := wire.ClassifyDecodeError(wire.TypeAnnounce, decoder.Finish())
+	if refusal == nil && announce.Title != "" {
+		refusal = h.checkAccess(v, &announce)
+	}
+	if refusal != nil {
+		// The viewer no longer plays what it last announced.
+		h.tracker.Remove(&v.member)
+		return refusal
+	}
+	h.tracker.Announce(&v.member, &announce, h.now)
+	return nil
+}
+
+// checkAccess reports why v may not join the swarm that it announces, if so.
+func (h *hub) checkAccess(v *viewer, announce *wire.Announce) *wire.Error {
+	switch {
+	case !v.peersEnabled:
+		return wire.NewError(wire.CodeDisabled)
+	case !v.allowsTitle(announce.Title):
+		return wire.Errorf(wire.CodeForbidden, "the login token does not list title %q", announce.Title)
+	case !announce.Premium:
+		return nil
+	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !h.hasEntitlementExpired(v):
+		// The connection has already proved as much as this entitlement could.
+		return nil
+	}
+	return h.verifyEntitlement(v, announce.Entitlement)
+}
+
+func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *wire.Error {
+	if entitlement.Account != v.account.id {
+		return wire.Errorf(wire.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.id)
+	}
+	key := h.metadata.Parameters.FindPublicKey(entitlement.KeyID)
+	if key == nil {
+		return wire.Errorf(wire.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
+	}
+	if refusal := h.accounts.takeTokens(v.account, swarmLimit, signatureCost, h.now); refusal != nil {
+		return refusal
+	}
+	if err := entitlement.Verify(key, h.wallTime); err != nil {
+		return wire.Errorf(wire.CodeNotEntitled, "%v", err)
+	}
+	v.entitlementExpiresAt = entitlement.ExpiresAt
+	return nil
+}
+
+func (h *hub) hasEntitlementExpired(v *viewer) bool {
+	return h.wallTime.Unix() >= v.entitlementExpiresAt
+}
+
+func (h *hub) handleFindPeers(v *viewer, message wire.RawMessage) *wire.Error {
+	var request wire.FindPeers
+	decoder := codec.NewDecoder(message.Body())
+	request.Code(&decoder)
+	switch refusal := wire.ClassifyDecodeError(wire.TypeFindPeers, decoder.Finish()); {
+	case refusal != nil:
+		return refusal
+	case !v.peersEnabled:
+		return wire.NewError(wire.CodeDisabled)
+	case v.member.Title() == "":
+		return wire.Errorf(wire.CodeInvalidArgument, "FindPeers needs an accepted Announce with a title")
+	}
+	count := min(int(request.Count), wire.MaxPeersPerReply)
+	h.candidates = h.tracker.FindCandidates(h.candidates[:0], &v.member, count, h.now)
+	h.metrics.candidates.Add(float64(len(h.candidates)))
+
+	reply := wire.Peers{Candidates: h.candidates}
+	encoder := codec.NewEncoder(wire.BeginMessage(h.beginOutput(v), wire.TypePeers, message.RequestID()))
+	reply.Code(&encoder)
+	h.commitOutput(v, wire.FinishMessage(encoder.Buffer(), len(v.output)))
+	return nil
+}
+
+// handleSignal relays a signal under the sender's authenticated identity. If it
+// cannot, the sender receives SignalGone, which does not reveal the cause.
+func (h *hub) handleSignal(v *viewer, message wire.RawMessage) *wire.Error {
+	var signal wire.Signal
+	decoder := codec.NewDecoder(message.Body())
+	signal.Code(&decoder)
+	if refusal := wire.ClassifyDecodeError(wire.TypeSignal, decoder.Finish()); refusal != nil {
+		return refusal
+	}
+	if signal.Kind < wire.SignalOffer || signal.Kind >= wire.SignalGone {
+		return wire.Errorf(wire.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, wire.SignalOffer, wire.SignalGone-1)
+	}
+	receiver := h.viewers.findViewer(signal.Peer)
+	deliverable := receiver != nil && receiver != v && receiver.account != nil && !h.hasLoginExpired(receiver) &&
+		len(receiver.output)+receiver.link.countQueuedBytes() <= maxSignalBacklog
+	var refusal *wire.Error
+	if deliverable && signal.Kind == wire.SignalOffer {
+		deliverable, refusal = h.admitOffer(v, receiver)
+	}
+	if !deliverable {
+		h.metrics.signals[wire.SignalGone].Inc()
+		h.sendSignal(v, &wire.Signal{Peer: signal.Peer, Kind: wire.SignalGone})
+		return refusal
+	}
+	if (signal.Kind == wire.SignalAnswer || signal.Kind == wire.SignalDecline) && receiver.pendingOfferCount > 0 {
+		receiver.pendingOfferCount--
+	}
+	h.metrics.signals[signal.Kind].Inc()
+	signal.Peer, signal.Account = v.member.Peer, v.account.id
+	h.sendSignal(receiver, &signal)
+	return nil
+}
+
+// admitOffer checks the access and the limit of sender, and records the offer.
+func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *wire.Error) {
+	if !sender.member.CanReach(&receiver.member) {
+		return false, nil
+	}
+	if refusal := h.accounts.takeTokens(sender.account, offerLimit, 1, h.now); refusal != nil {
+		return false, refusal
+	}
+	h.beginHold(sender)
+	if sender.pendingOfferCount < math.MaxUint8 {
+		sender.pendingOfferCount++
+	}
+	if receiver.offeredAt == 0 {
+		receiver.offeredAt = h.now
+	}
+	return true, nil
+}
+
+// sendSignal is sendMessage without its allocations.
+func (h *hub) sendSignal(v *viewer, signal *wire.Signal) {
+	encoder := codec.NewEncoder(wire.BeginMessage(h.beginOutput(v), wire.TypeSignal, 0))
+	signal.Code(&encoder)
+	h.commitOutput(v, wire.FinishMessage(encoder.Buffer(), len(v.output)))
+}
+
+func (h *hub) handleReport(message wire.RawMessage) *wire.Error {
+	var report wire.Report
+	decoder := codec.NewDecoder(message.Body())
+	report.Code(&decoder)
+	if refusal := wire.ClassifyDecodeError(wire.TypeReport, decoder.Finish()); refusal != nil {
+		return refusal
+	}
+	h.metrics.recordReport(&report)
+	return nil
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/tracker"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// sweepPeriod is the time between calls of sweepViewers.
+	sweepPeriod = time.Second
+	// sweepsPerCycle is the number of calls that visit every viewer once.
+	sweepsPerCycle = int(tracker.RefreshInterval / sweepPeriod)
+	// offerTimeout is the silence after an offer that stops further introductions.
+	offerTimeout = 4 * time.Second
+	// loginGraceSeconds is how long a connection outlives its token, to refresh it.
+	loginGraceSeconds = 60
+)
+
+// sweepViewers enforces the timeouts of a part of the viewers. It replaces a
+// timer per connection. It takes the mutex.
+func (h *hub) sweepViewers() {
+	h.update(func() {
+		phase := h.sweepCount % sweepsPerCycle
+		h.sweepCount++
+		for slot := phase; slot < len(h.viewers.slots); slot += sweepsPerCycle {
+			if v := h.viewers.slots[slot]; v != nil {
+				h.checkViewer(v)
+			}
+		}
+		if phase == 0 {
+			h.accounts.removeIdleAccounts(h.now)
+		}
+	})
+}
+
+func (h *hub) checkViewer(v *viewer) {
+	v.refusalCount = 0
+	silence := h.now - v.lastReceivedAt
+	switch {
+	case v.account == nil:
+		if silence >= wire.LoginTimeout {
+			h.rejectViewer(v, 0, wire.Errorf(wire.CodeUnauthenticated, "no valid Hello within %v", wire.LoginTimeout))
+		}
+		return
+	case silence >= wire.IdleTimeout:
+		h.removeViewer(v, causeIdle)
+		return
+	case h.wallTime.Unix()-loginGraceSeconds >= v.loginExpiresAt:
+		h.rejectViewer(v, 0, wire.NewError(wire.CodeLoginExpired))
+		return
+	}
+
+	expired := h.hasLoginExpired(v)
+	if expired || (v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout) {
+		h.tracker.Unlist(&v.member)
+	} else {
+		h.tracker.Refresh(&v.member, h.now)
+	}
+	if expired && !v.expiryReported {
+		v.expiryReported = true
+		h.sendRefusal(v, 0, wire.NewError(wire.CodeLoginExpired))
+	}
+	if v.member.Premium() && h.hasEntitlementExpired(v) {
+		h.tracker.Remove(&v.member)
+		h.sendRefusal(v, 0, wire.Errorf(wire.CodeNotEntitled, "the entitlement has expired"))
+	}
+	if !v.pinged && max(silence, h.now-v.lastSentAt) >= wire.HeartbeatInterval {
+		v.pinged = true
+		h.sendMessage(v, 0, &wire.Ping{})
+	}
+}

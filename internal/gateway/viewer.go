@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/tracker"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// link is the hub's view of a connection. No method blocks or calls the hub.
+type link interface {
+	// sendFrame copies frame into the connection's queue. It returns false if the
+	// connection has failed or the queue is full.
+	sendFrame(frame []byte) bool
+	// countQueuedBytes returns the size of the data that the socket has not accepted.
+	countQueuedBytes() int
+	// close ends the connection after a bounded attempt to write its queue.
+	close()
+}
+
+// viewer is the hub's state for one connection.
+type viewer struct {
+	link link
+	// account is nil before the first login.
+	account *account
+	// output holds the messages of the next frame, or is nil.
+	output []byte
+
+	// lastReceivedAt starts as the time of the connection.
+	lastReceivedAt, lastSentAt time.Duration
+	// holdUntil ends the wait of output for further replies.
+	holdUntil time.Duration
+	// loginExpiresAt and entitlementExpiresAt are in seconds since the Unix epoch.
+	loginExpiresAt, entitlementExpiresAt int64
+	// offeredAt is the time of the oldest offer since the last received frame, or 0.
+	offeredAt time.Duration
+
+	// refusalCount counts the refused requests since the last sweep.
+	refusalCount       uint16
+	pendingLedgerCount uint8
+	// pendingOfferCount counts the unanswered offers sent since holdUntil last passed.
+	pendingOfferCount uint8
+	closed            bool
+	// dirty is true while the viewer is in hub.dirtyViewers.
+	dirty bool
+	// held is true if a flush has skipped output.
+	held bool
+	// verifying is true while a Hello is being checked. Later input waits in deferredInput.
+	verifying bool
+	// pinged is true if a Ping has been sent since the last received frame.
+	pinged         bool
+	expiryReported bool
+	peersEnabled   bool
+
+	member        tracker.Member
+	deferredInput []byte
+	// titleClaims is nil if the login allows every title.
+	titleClaims *auth.Claims
+}
+
+// awaitsReplies reports whether more output is expected soon.
+func (v *viewer) awaitsReplies() bool { return v.pendingLedgerCount > 0 || v.pendingOfferCount > 0 }
+
+func (v *viewer) allowsTitle(title string) bool {
+	return v.titleClaims == nil || v.titleClaims.AllowsTitle(title)
+}
+
+// slotMask selects the slot index in the low bits of a peer ID.
+const slotMask = config.MaxGatewayConnections - 1
+
+// viewerTable finds viewers by peer ID without hashing. The high bits of an ID
+// are a counter, so a stale ID does not address a later viewer of its slot.
+type viewerTable struct {
+	slots     []*viewer
+	freeSlots []uint32
+	// counter starts at a random value, so IDs also differ between processes.
+	counter uint64
+}
+
+// addViewer stores v and assigns its peer ID.
+func (t *viewerTable) addViewer(v *viewer) {
+	slot := uint32(len(t.slots))
+	if lastIndex := len(t.freeSlots) - 1; lastIndex >= 0 {
+		slot, t.freeSlots = t.freeSlots[lastIndex], t.freeSlots[:lastIndex]
+		t.slots[slot] = v
+	} else {
+		t.slots = append(t.slots, v)
+	}
+	t.counter++
+	v.member.Peer = wire.PeerID(t.counter*(slotMask+1) | uint64(slot))
+}
+
+func (t *viewerTable) removeViewer(v *viewer) {
+	slot := uint32(v.member.Peer & slotMask)
+	t.slots[slot] = nil
+	t.freeSlots = append(t.freeSlots, slot)
+}
+
+// findViewer returns the viewer with the given ID, or nil.
+func (t *viewerTable) findViewer(id wire.PeerID) *viewer {
+	if slot := int(id & slotMask); slot < len(t.slots) && t.slots[slot] != nil && t.slots[slot].member.Peer == id {
+		return t.slots[slot]
+	}
+	return nil
+}
+
+func (t *viewerTable) countViewers() int { return len(t.slots) - len(t.freeSlots) }

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// maxQueuedBytes limits the data of one connection that its socket has not accepted.
+const maxQueuedBytes = 256 << 10
+
+// stream is an established TLS connection. No method blocks or calls the hub.
+type stream interface {
+	// write sends or queues data. It returns false if the connection has failed or
+	// the queue would exceed maxQueuedBytes.
+	write(data []byte) bool
+	countQueuedBytes() int
+	// close ends the connection after a bounded attempt to write its queue.
+	close()
+}
+
+// webSocketScratch is the working memory that all the WebSockets of a hub share,
+// under its mutex.
+type webSocketScratch struct {
+	input  bytes.Reader
+	header [ws.MaxHeaderSize]byte
+	output []byte
+}
+
+// webSocket converts between the bytes of a stream and the frames of a viewer
+// (RFC 6455). Input is pushed into it, so it needs no goroutine, and between
+// messages it holds no buffer. The caller holds the hub's mutex.
+type webSocket struct {
+	stream
+	hub     *hub
+	scratch *webSocketScratch
+	viewer  *viewer
+	// partial is the start of a WebSocket frame whose end has not arrived.
+	partial []byte
+	// fragments is the start of a fragmented message, if fragmented is true.
+	fragments  []byte
+	fragmented bool
+}
+
+// attach makes w the link of a new viewer of h.
+func (w *webSocket) attach(h *hub, scratch *webSocketScratch, connection stream) {
+	w.stream, w.hub, w.scratch = connection, h, scratch
+	w.viewer = h.addViewer(w)
+}
+
+// receiveBytes handles the next bytes of the stream. It modifies data and does not retain it.
+func (w *webSocket) receiveBytes(data []byte) {
+	buffered := w.partial != nil
+	if buffered {
+		data = append(w.partial, data...)
+	}
+	for len(data) > 0 && !w.viewer.closed {
+		size, refusal := w.consumeFrame(data)
+		if refusal != nil {
+			w.hub.rejectViewer(w.viewer, 0, refusal)
+		}
+		if size == 0 {
+			break
+		}
+		data, buffered = data[size:], false
+	}
+	switch {
+	case len(data) == 0 || w.viewer.closed:
+		w.partial = nil
+	case buffered:
+		w.partial = data
+	default:
+		w.partial = bytes.Clone(data)
+	}
+}
+
+// consumeFrame handles the WebSocket frame at the start of data and returns its
+// size, or 0 if it is incomplete or invalid.
+func (w *webSocket) consumeFrame(data []byte) (int, *wire.Error) {
+	input := &w.scratch.input
+	input.Reset(data)
+	header, err := ws.ReadHeaderBuffer(input, w.scratch.header[:])
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return 0, nil
+	}
+	if err == nil {
+		state := ws.StateServerSide
+		if w.fragmented {
+			state |= ws.StateFragmented
+		}
+		err = ws.CheckHeader(header, state)
+	}
+	switch {
+	case err != nil:
+		return 0, wire.Errorf(wire.CodeMalformed, "WebSocket frame: %v", err)
+	case header.OpCode == ws.OpText:
+		return 0, wire.Errorf(wire.CodeMalformed, "WebSocket message is text, expected binary")
+	case header.OpCode.IsData() && header.Length > int64(wire.MaxFrameSize-len(w.fragments)):
+		return 0, wire.Errorf(wire.CodeTooLarge, "frame has at least %d bytes, maximum %d",
+			uint64(header.Length)+uint64(len(w.fragments)), wire.MaxFrameSize)
+	case header.Length > int64(input.Len()):
+		return 0, nil
+	}
+	start := len(data) - input.Len()
+	payload := data[start : start+int(header.Length)]
+	ws.Cipher(payload, header.Mask, 0)
+	w.handlePayload(header, payload)
+	return start + len(payload), nil
+}
+
+func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
+	switch {
+	case header.OpCode == ws.OpClose:
+		w.hub.removeViewer(w.viewer, causeDisconnected)
+	case header.OpCode == ws.OpPing:
+		if !w.writeMessage(ws.OpPong, payload) {
+			w.hub.removeViewer(w.viewer, causeWriteFailed)
+		}
+	case header.OpCode == ws.OpPong:
+	case !header.Fin:
+		w.fragments, w.fragmented = append(w.fragments, payload...), true
+	default:
+		if w.fragmented {
+			payload = append(w.fragments, payload...)
+			w.fragments, w.fragmented = nil, false
+		}
+		w.hub.receiveFrame(w.viewer, payload)
+	}
+}
+
+// writeMessage writes header and payload together, so that they share one TLS
+// record and one system call. The payload is shorter than 64 KiB.
+func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
+	const finalBit, length16 = 0x80, 126
+	output := append(w.scratch.output[:0], finalBit|byte(operation), byte(min(len(payload), length16)))
+	if len(payload) >= length16 {
+		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))
+	}
+	w.scratch.output = append(output, payload...)
+	return w.write(w.scratch.output)
+}
+
+func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBinary, frame) }
+
+var normalClosure = ws.NewCloseFrameBody(ws.StatusNormalClosure, "")
+
+func (w *webSocket) close() {
+	w.writeMessage(ws.OpClose, normalClosure)
+	w.stream.close()
+}
