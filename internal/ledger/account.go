@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// account is the part of an account that payments use. With its ID it takes 80 bytes.
+type account struct {
+	// Invariant: no element of available is negative.
+	available ClassAmounts
+	// Invariant: escrow is the full value of the account's unsettled chains,
+	// and allowanceEscrow is the part of it in that class.
+	escrow, allowanceEscrow int64
+	earned                  int64
+	// payeeCounters holds payeeBucketCount counters of 4 bits: the unsettled
+	// chains to the payees in each bucket.
+	payeeCounters uint64
+	// extensionNumber is the index of the accountExtension plus 1, or 0.
+	extensionNumber uint32
+	// recentChainCount estimates the unsettled chains that were opened in the
+	// spend window whose number, modulo 256, is spendWindow.
+	recentChainCount uint16
+	spendWindow      uint8
+	flags            uint8
+}
+
+const (
+	flagFrozen = 1 << iota
+	// Invariant: flagInDebt is set exactly if the debt is positive, and then
+	// the available cash and allowance are zero.
+	flagInDebt
+)
+
+// accountExtension holds the fields that only billing and spending use.
+type accountExtension struct {
+	debt             int64
+	qualityExpiresAt int64
+	// disputable holds the disputable deposits of the dispute window that began
+	// at disputeWindowStart, in Unix milliseconds, and of the one before.
+	disputable         [2]int64
+	disputeWindowStart int64
+	// bills is indexed by the parity of the period, so the last closed period
+	// stays exportable until the next close.
+	bills [2]bill
+}
+
+type bill struct{ period, amount, spent int64 }
+
+// AccountState is the result of reading an account.
+type AccountState struct {
+	Balance wire.Balance
+	// Exists is false if the ledger has never written to the account.
+	Exists bool
+	Frozen bool
+	// BillAmount is the most that the account may spend on its bill in the open
+	// period, and BillSpent is what it has spent.
+	BillAmount, BillSpent int64
+	// QualityExpiresAt is in Unix seconds, or 0.
+	QualityExpiresAt int64
+}
+
+// Account returns the state of the account id.
+func (s *Shard) Account(id payword.AccountID) AccountState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, found := s.accounts.findRow((*[16]byte)(&id))
+	if !found {
+		return AccountState{}
+	}
+	account := &s.accounts.readRow(index).value
+	result := AccountState{Balance: s.readBalance(account), Exists: true, Frozen: account.flags&flagFrozen != 0}
+	if account.extensionNumber != 0 {
+		extension := s.extensions.readRow(account.extensionNumber - 1)
+		result.QualityExpiresAt = extension.qualityExpiresAt
+		bill := extension.readBill(s.openPeriod())
+		result.BillAmount, result.BillSpent = bill.amount, bill.spent
+	}
+	return result
+}
+
+// Balance returns the balance of the account id, which is zero if it does not exist.
+func (s *Shard) Balance(id payword.AccountID) wire.Balance { return s.Account(id).Balance }
+
+func (s *state) readBalance(account *account) wire.Balance {
+	balance := wire.Balance{
+		Allowance: account.available.Allowance, Promo: account.available.Promo, Cash: account.available.Cash,
+		Escrow: account.escrow, Earned: account.earned,
+	}
+	if account.flags&flagInDebt != 0 {
+		balance.Debt = s.extensions.readRow(account.extensionNumber - 1).debt
+	}
+	return balance
+}
+
+// accountRow is an account with its ID as the key.
+type accountRow = keyedRow[account]
+
+// ensureAccount returns the account id for writing, and creates it if necessary.
+func (s *Shard) ensureAccount(id *payword.AccountID) (index uint32, row *accountRow) {
+	index, found := s.accounts.findRow((*[16]byte)(id))
+	if !found {
+		index = s.accounts.insertRow(&s.versions, (*[16]byte)(id))
+	}
+	return index, s.accounts.editRow(&s.versions, index)
+}
+
+// ensureExtension returns the extension of account for writing, and creates it
+// if necessary.
+func (s *Shard) ensureExtension(account *account) *accountExtension {
+	if account.extensionNumber == 0 {
+		account.extensionNumber = s.extensions.appendRow(&s.versions) + 1
+	}
+	return s.extensions.editRow(&s.versions, account.extensionNumber-1)
+}
+
+// addCredit adds amount to the available balance of class. Cash and allowance
+// repay debt first.
+func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
+	account := &row.value
+	if account.flags&flagInDebt != 0 && class != payword.Promo && amount > 0 {
+		extension := s.ensureExtension(account)
+		repaid := min(amount, extension.debt)
+		amount -= repaid
+		if extension.debt -= repaid; extension.debt == 0 {
+			account.flags &^= flagInDebt
+		}
+		*s.totals.DebtRepaid.Of(class) += repaid
+		s.emitMovement(EventDebtRepaid, row, class, repaid)
+	}
+	*account.available.Of(class) += amount
+}
+
+// checkStanding returns the code that keeps the account from opening and
+// spending, or wire.CodeOK.
+func (a *account) checkStanding() wire.Code {
+	switch {
+	case a.flags&flagFrozen != 0:
+		return wire.CodeFrozen
+	case a.flags&flagInDebt != 0:
+		return wire.CodeInDebt
+	}
+	return wire.CodeOK
+}
+
+func (s *Shard) setFrozen(op *operation, result *Result) wire.Code {
+	_, row := s.ensureAccount(&op.account)
+	row.value.flags &^= flagFrozen
+	if op.flag {
+		row.value.flags |= flagFrozen
+	}
+	result.Balance = s.readBalance(&row.value)
+	return wire.CodeOK
+}

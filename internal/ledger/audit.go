@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+)
+
+// Report holds a shard's counters together with sums that are computed from its
+// tables, so that [Audit] compares two independent records.
+type Report struct {
+	Shard      uint16 `json:"shard"`
+	Generation uint16 `json:"generation"`
+	Totals     Totals `json:"totals"`
+
+	AccountCount int64 `json:"account_count"`
+	// OverdrawnCount is the number of accounts with a negative amount.
+	OverdrawnCount int64        `json:"overdrawn_count"`
+	Available      ClassAmounts `json:"available"`
+	Debt           int64        `json:"debt"`
+	// AccountEscrow is summed over accounts, and ChainEscrow over open chains.
+	AccountEscrow  int64        `json:"account_escrow"`
+	ChainEscrow    ClassAmounts `json:"chain_escrow"`
+	OpenChainCount int64        `json:"open_chain_count"`
+	// Peers is indexed by shard.
+	Peers []PeerReport `json:"peers"`
+}
+
+// PeerReport describes the chains between the reporting shard and one peer.
+type PeerReport struct {
+	Flows
+	// OpenTokens is the sum of the high-water marks of the peer's open chains.
+	OpenTokens int64 `json:"open_tokens"`
+	// OutboxTokens is the sum of the marks that the peer has not acknowledged.
+	OutboxTokens int64 `json:"outbox_tokens"`
+}
+
+// Report scans all accounts and chains.
+func (s *Snapshot) Report() Report {
+	report := Report{Shard: s.id, Generation: s.generation, Totals: s.totals, AccountCount: int64(s.accounts.rowCount)}
+	for index := range s.accounts.rowCount {
+		account := &s.accounts.readRow(index).value
+		report.Available.Add(account.available)
+		report.AccountEscrow += account.escrow
+		if min(account.available.Allowance, account.available.Promo, account.available.Cash, account.escrow) < 0 {
+			report.OverdrawnCount++
+		}
+	}
+	for index := range s.extensions.rowCount {
+		report.Debt += s.extensions.readRow(index).debt
+	}
+	for index := range s.peers {
+		report.addPeer(&s.peers[index])
+	}
+	return report
+}
+
+func (r *Report) addPeer(peer *peer) {
+	for _, issued := range peer.issued {
+		for _, record := range issued.chains.listOpen(issued.sealed, issued.next) {
+			*r.ChainEscrow.Of(record.class) += record.value()
+			r.OpenChainCount++
+		}
+	}
+	peerReport := PeerReport{Flows: peer.flows}
+	for _, received := range peer.received {
+		for _, mark := range received.marks.listOpen(received.sealed, math.MaxUint64) {
+			peerReport.OpenTokens += int64(mark)
+		}
+	}
+	for _, item := range peer.outbox {
+		if item.kind == itemClosed {
+			peerReport.OutboxTokens += int64(item.value)
+		}
+	}
+	r.Peers = append(r.Peers, peerReport)
+}
+
+// AuditResult is the verdict of [Audit], with the sums of its second round.
+type AuditResult struct {
+	Balanced   bool     `json:"balanced"`
+	Violations []string `json:"violations"`
+
+	AccountCount   int64        `json:"account_count"`
+	OpenChainCount int64        `json:"open_chain_count"`
+	Totals         Totals       `json:"totals"`
+	Available      ClassAmounts `json:"available"`
+	Escrow         ClassAmounts `json:"escrow"`
+	Debt           int64        `json:"debt"`
+	// UnfundedCredit is credit whose escrow a restored payer's shard lost, and
+	// LostCredit is settled escrow whose credit a restored payee's shard lost.
+	// Both are final once the epochs from before the restore are sealed.
+	UnfundedCredit int64 `json:"unfunded_credit"`
+	LostCredit     int64 `json:"lost_credit"`
+}
+
+// Audit checks that no credit was created or lost. Each argument has one report
+// for each shard, in shard order, from linearizable reads, and every read of
+// second must begin after all reads of first have ended. The cluster may be
+// under load: across shards, Audit compares only counters that never decrease,
+// the smaller side from the first round with the larger side from the second.
+// On an idle cluster, or with first equal to second, those bounds are exact.
+func Audit(first, second []Report) AuditResult {
+	result := AuditResult{Violations: []string{}}
+	if !coversAllShards(first, len(second)) || !coversAllShards(second, len(second)) {
+		result.addViolation("%d and %d reports do not cover every shard in order", len(first), len(second))
+		return result
+	}
+	for index := range second {
+		report := &second[index]
+		result.checkShard(report)
+		for payee := range second {
+			result.checkPair(first, second, index, payee)
+		}
+		result.AccountCount += report.AccountCount
+		result.OpenChainCount += report.OpenChainCount
+		result.Totals.Add(report.Totals)
+		result.Available.Add(report.Available)
+		result.Escrow.Add(report.ChainEscrow)
+		result.Debt += report.Debt
+	}
+	result.Balanced = len(result.Violations) == 0
+	return result
+}
+
+func coversAllShards(reports []Report, shardCount int) bool {
+	for index := range reports {
+		if int(reports[index].Shard) != index || len(reports[index].Peers) != shardCount {
+			return false
+		}
+	}
+	return len(reports) == shardCount && shardCount > 0
+}
+
+func (r *AuditResult) addViolation(format string, arguments ...any) {
+	r.Violations = append(r.Violations, fmt.Sprintf(format, arguments...))
+}
+
+// checkShard checks the equalities that hold within one shard after every entry.
+func (r *AuditResult) checkShard(report *Report) {
+	checkEqual := func(name string, actual, expected int64) {
+		if actual != expected {
+			r.addViolation("shard %d: %s is %d, expected %d", report.Shard, name, actual, expected)
+		}
+	}
+	totals := &report.Totals
+	expected := totals.subtractOutflows(totals.Settled)
+	for _, class := range Classes {
+		checkEqual(class.String()+" in balances and escrow", *report.Available.Of(class)+*report.ChainEscrow.Of(class), *expected.Of(class))
+	}
+	var escrow, redeemed int64
+	for _, peer := range report.Peers {
+		escrow += peer.Escrowed - peer.Refunded - peer.Settled
+		redeemed += peer.Redeemed
+	}
+	checkEqual("the number of overdrawn accounts", report.OverdrawnCount, 0)
+	checkEqual("the escrow of accounts", report.AccountEscrow, report.ChainEscrow.Sum())
+	checkEqual("the escrow towards all shards", escrow, report.ChainEscrow.Sum())
+	checkEqual("the value redeemed from all shards", redeemed, totals.Redeemed.Sum())
+	checkEqual("earnings plus fees", totals.Earned.Sum()+totals.Fees, totals.Redeemed.Sum())
+	checkEqual("debt", report.Debt, totals.DebtIncurred-totals.DebtRepaid.Sum())
+}
+
+// checkPair checks the chains from the shard payer to the shard payee.
+func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
+	earlyPayer, latePayer := &first[payer].Peers[payee], &second[payer].Peers[payee]
+	earlyPayee, latePayee := &first[payee].Peers[payer], &second[payee].Peers[payer]
+	funded := latePayer.Escrowed - latePayer.Refunded
+	if payer != payee && (second[payer].Generation > 0 || second[payee].Generation > 0) {
+		r.UnfundedCredit += max(0, earlyPayee.Redeemed-funded)
+		r.LostCredit += max(0, earlyPayer.Settled-latePayee.Redeemed)
+		return
+	}
+	checkAtMost := func(name string, actual int64, limitName string, limit int64) {
+		if actual > limit {
+			r.addViolation("chains from shard %d to shard %d: %s %d exceeds %s %d", payer, payee, name, actual, limitName, limit)
+		}
+	}
+	checkAtMost("redeemed value", earlyPayee.Redeemed, "unrefunded escrow", funded)
+	checkAtMost("settled value", earlyPayer.Settled, "redeemed value", latePayee.Redeemed)
+	checkAtMost("settled token count", earlyPayer.SettledTokens, "closed token count", latePayee.RedeemedTokens-latePayee.OpenTokens)
+	checkAtMost("acknowledged token count", earlyPayee.RedeemedTokens-earlyPayee.OpenTokens-earlyPayee.OutboxTokens,
+		"settled token count", latePayer.SettledTokens)
+	if earlyPayer.SettledTokens == latePayee.RedeemedTokens {
+		checkAtMost("fully settled redeemed value", latePayee.Redeemed, "settled value", earlyPayer.Settled)
+	}
+}

@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestDepositIsIdempotent(t *testing.T) {
+	f := newFixture(t, 1)
+	deposit := Deposit{Account: payer, Reference: f.makeReference(), Amount: 500, Class: payword.Cash}
+	f.applyDeposit(deposit)
+	if retry := f.applyDeposit(deposit); !retry.Duplicate || retry.Amount != 500 {
+		t.Fatalf("retry returned %+v, expected a duplicate of amount 500", retry)
+	}
+	for name, testCase := range map[string]struct {
+		edit     func(*Deposit)
+		expected wire.Code
+	}{
+		"another amount":   {func(d *Deposit) { d.Amount++ }, wire.CodeConflict},
+		"another class":    {func(d *Deposit) { d.Class = payword.Promo }, wire.CodeConflict},
+		"another account":  {func(d *Deposit) { d.Account = payee }, wire.CodeConflict},
+		"negative amount":  {func(d *Deposit) { d.Amount = -1 }, wire.CodeInvalidArgument},
+		"no class":         {func(d *Deposit) { d.Class = 0 }, wire.CodeInvalidArgument},
+		"disputable promo": {func(d *Deposit) { d.Class, d.Disputable = payword.Promo, true }, wire.CodeInvalidArgument},
+		"oversized amount": {func(d *Deposit) { d.Reference, d.Amount = Reference{}, MaxAmount+1 }, wire.CodeOverflow},
+	} {
+		changed := deposit
+		testCase.edit(&changed)
+		expectEqual(t, "code for "+name, f.applyDeposit(changed).Code, testCase.expected)
+	}
+	expectEqual(t, "balance", f.getBalance(payer), wire.Balance{Cash: 500})
+}
+
+func TestDepositsCannotOverflow(t *testing.T) {
+	f := newFixture(t, 16)
+	code := wire.CodeOK
+	for attempt := 0; code == wire.CodeOK && attempt < 10_000; attempt++ {
+		code = f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: MaxAmount, Class: payword.Cash}).Code
+	}
+	expectEqual(t, "last code", code, wire.CodeOverflow)
+	f.expectBalanced()
+}
+
+func TestReferenceIsClaimedByOneAccount(t *testing.T) {
+	f := newFixture(t, 2)
+	reference := f.makeReference()
+	claim := func(account payword.AccountID) wire.Code {
+		return f.applyBatch(reference.Shard(2), func(b *Batch) { b.ClaimReference(reference, account) }).Code
+	}
+	expectEqual(t, "code of the first claim", claim(payer), wire.CodeOK)
+	expectEqual(t, "code of a retry", claim(payer), wire.CodeOK)
+	expectEqual(t, "code for another account", claim(payee), wire.CodeConflict)
+}
+
+func TestAllowanceDoesNotAccumulate(t *testing.T) {
+	d := newFundedDevice(t, payword.Allowance, 1_000_000)
+	d.redeemChain(d.openChain(payee, 100), 30, true)
+	d.drainOutboxes()
+	unused := d.openChain(payee, 100)
+	result := d.applyDeposit(Deposit{Account: payer, Reference: d.makeReference(), Amount: 1_000_000, Class: payword.Allowance})
+	expectEqual(t, "amount of the top-up", result.Amount, 3000)
+	d.redeemChain(unused, 0, true)
+	d.drainOutboxes()
+	expectEqual(t, "balance", d.getBalance(payer), wire.Balance{Allowance: 1_000_000})
+}
+
+func TestQualityExtendsTheEntitlement(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.fundAccount(payer, payword.Allowance, 1e9)
+	start := d.now.Unix()
+	expectEqual(t, "first expiry", d.spendCash(wire.PurposeQuality, 500_000).ExpiresAt, start+3600)
+	d.sequence--
+	d.now = d.now.Add(time.Minute)
+	expectEqual(t, "expiry of a retry", d.spendCash(wire.PurposeQuality, 500_000).ExpiresAt, start+3600)
+	expectEqual(t, "second expiry", d.spendCash(wire.PurposeQuality, 250_000).ExpiresAt, start+5400)
+	expectEqual(t, "code for less than a second", d.spendCash(wire.PurposeQuality, 1).Code, wire.CodeInvalidArgument)
+	expectEqual(t, "code above the cash balance", d.spendCash(wire.PurposeQuality, 250_001).Code, wire.CodeInsufficientFunds)
+	expectEqual(t, "cash", d.getBalance(payer).Cash, 250_000)
+}
+
+func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	setBillAmount := func(period uint32) wire.Code {
+		return d.applyBatch(0, func(b *Batch) { b.SetBillAmount(payer, period, 1000) }).Code
+	}
+	expectEqual(t, "code with no bill amount", d.spendCash(wire.PurposeBill, 1).Code, wire.CodeBillLimit)
+	setBillAmount(1)
+	expectEqual(t, "code within the amount", d.spendCash(wire.PurposeBill, 600).Code, wire.CodeOK)
+	setBillAmount(1)
+	expectEqual(t, "code beyond the amount", d.spendCash(wire.PurposeBill, 401).Code, wire.CodeBillLimit)
+
+	expectEqual(t, "open period after a repeated close", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(1); b.ClosePeriod(1) }).Number, 2)
+	expectEqual(t, "code for a future period", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(3) }).Code, wire.CodeConflict)
+	expectEqual(t, "code in the next period", d.spendCash(wire.PurposeBill, 1).Code, wire.CodeBillLimit)
+	expectEqual(t, "code of an amount for a closed period", setBillAmount(1), wire.CodeConflict)
+	setBillAmount(0)
+	expectEqual(t, "code within the new amount", d.spendCash(wire.PurposeBill, 1000).Code, wire.CodeOK)
+
+	snapshot := d.shards[0].Snapshot()
+	defer snapshot.Release()
+	credits := map[payword.AccountID]int64{}
+	visit := func(account payword.AccountID, amount int64) { credits[account] += amount }
+	if err := snapshot.VisitBillCredits(1, visit); err != nil || len(credits) != 1 || credits[payer] != 600 {
+		t.Fatalf("VisitBillCredits(1) gave %v and error %v, expected 600 for the payer", credits, err)
+	}
+	if snapshot.VisitBillCredits(2, visit) == nil {
+		t.Fatal("VisitBillCredits(2) succeeded for the open period")
+	}
+	expectEqual(t, "closing liability", snapshot.ClosedPeriods()[0].Totals.Liability(), ClassAmounts{Cash: 999_400})
+}
+
+func TestChargebackLeavesDebtAndKeepsEscrow(t *testing.T) {
+	d := newFixture(t, 2).startDevice(payer)
+	deposit := Deposit{Account: payer, Reference: d.makeReference(), Amount: 80_000, Class: payword.Cash, Disputable: true}
+	d.applyDeposit(deposit)
+	terms := d.openChain(payee, 100)
+	d.fundAccount(payer, payword.Allowance, 1000)
+	result := d.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference); b.ChargeBack(payer, deposit.Reference) })
+	expectEqual(t, "balance after the chargeback", result.Balance, wire.Balance{Escrow: 10_000, Debt: 9000})
+
+	d.fundAccount(payer, payword.Promo, 5000)
+	expectEqual(t, "code of a debtor's open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, wire.CodeInDebt)
+	expectEqual(t, "credit of the payee", d.redeemChain(terms, 40, true), Credit{TokenCount: 40})
+	d.drainOutboxes()
+	expectEqual(t, "balance after the refund", d.getBalance(payer), wire.Balance{Promo: 5000, Debt: 3000})
+	d.fundAccount(payer, payword.Cash, 3500)
+	expectEqual(t, "balance after repayment", d.getBalance(payer), wire.Balance{Promo: 5000, Cash: 500})
+	d.openChain(payee, 1)
+	d.expectBalanced()
+}
+
+func TestChargebackRequiresADisputableDeposit(t *testing.T) {
+	f := newFixture(t, 1)
+	deposit := Deposit{Account: payer, Reference: f.makeReference(), Amount: 1, Class: payword.Cash}
+	f.applyDeposit(deposit)
+	expectEqual(t, "code", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference) }).Code, wire.CodeForbidden)
+	expectEqual(t, "code for another account", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payee, deposit.Reference) }).Code, wire.CodeNotFound)
+}
+
+func TestDisputableDepositsAreCapped(t *testing.T) {
+	f := newFixture(t, 1)
+	policy := DefaultPolicy()
+	deposit := func(amount int64) wire.Code {
+		return f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash, Disputable: true}).Code
+	}
+	expectEqual(t, "code of the first deposit", deposit(1), wire.CodeOK)
+	f.now = f.now.Add(policy.DisputeWindow - time.Second)
+	expectEqual(t, "code at the limit", deposit(policy.DisputeLimit-1), wire.CodeOK)
+	f.now = f.now.Add(policy.DisputeWindow)
+	expectEqual(t, "code one window later", deposit(1), wire.CodeDisputeLimit)
+	f.now = f.now.Add(time.Second)
+	expectEqual(t, "code after the window", deposit(policy.DisputeLimit), wire.CodeOK)
+}
+
+func TestFrozenAccountStillPaysAndEarns(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	terms := d.openChain(payee, 10)
+	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, true) })
+	d.applyBatch(1, func(b *Batch) { b.SetFrozen(payee, true) })
+	expectEqual(t, "code of an open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, wire.CodeFrozen)
+	expectEqual(t, "code of a spend", d.spendCash(wire.PurposeQuality, 1000).Code, wire.CodeFrozen)
+	expectEqual(t, "credit", d.redeemChain(terms, 10, true), Credit{TokenCount: 10})
+	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, false) })
+	d.openChain(payee, 1)
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+const (
+	sequencesPerBlock = 1024
+	// smallBlockLength is the value count under which a block is compacted sooner.
+	smallBlockLength = 128
+)
+
+// chainTable maps the consecutive sequences of one stream of chains to a value.
+// A sequence starts open with the zero value and can be closed once. A closed
+// sequence costs about one bit, so a chain that stays open for a day does not
+// pin the memory of its neighbours.
+type chainTable[Value comparable] struct {
+	// blocks is sorted by number. All sequences of an absent block are open.
+	blocks []*chainBlock[Value]
+	// tombstone is the value of a closed sequence until its block is compacted.
+	tombstone Value
+}
+
+type chainBlock[Value comparable] struct {
+	number uint64
+	// present has a bit for each sequence that has an element in values, which
+	// is in sequence order. A sequence without an element is closed.
+	present [sequencesPerBlock / 64]uint64
+	values  []Value
+	version uint64
+	// openCount is the number of values that are not tombstones.
+	openCount int
+}
+
+// findBlock returns the position of the block with number, or where to insert it.
+func (t *chainTable[Value]) findBlock(number uint64) (position int, found bool) {
+	if len(t.blocks) == 0 {
+		return 0, false
+	}
+	// Recent blocks almost never have gaps between them.
+	last := len(t.blocks) - 1
+	if distance := t.blocks[last].number - number; distance <= uint64(last) && t.blocks[last-int(distance)].number == number {
+		return last - int(distance), true
+	}
+	return slices.BinarySearchFunc(t.blocks, number, func(block *chainBlock[Value], number uint64) int {
+		return cmp.Compare(block.number, number)
+	})
+}
+
+// findValue returns the index in values of the sequence at offset, or -1.
+func (b *chainBlock[Value]) findValue(offset uint64) int {
+	if len(b.values) == sequencesPerBlock {
+		return int(offset)
+	}
+	word, bit := offset/64, uint64(1)<<(offset%64)
+	if b.present[word]&bit == 0 {
+		return -1
+	}
+	return countBits(b.present[:word]) + bits.OnesCount64(b.present[word]&(bit-1))
+}
+
+func countBits(words []uint64) int {
+	count := 0
+	for _, word := range words {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// editChain returns the value of sequence for writing, or nil if the sequence is
+// closed, and its block. Both are valid until the next call on t.
+func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *chainBlock[Value]) {
+	position, found := t.findBlock(sequence / sequencesPerBlock)
+	if !found {
+		t.blocks = slices.Insert(t.blocks, position, newChainBlock[Value](v, sequence/sequencesPerBlock))
+	}
+	block := t.blocks[position]
+	index := block.findValue(sequence % sequencesPerBlock)
+	if index < 0 || block.values[index] == t.tombstone {
+		return nil, nil
+	}
+	if v.isShared(block.version) {
+		private := *block
+		private.values, private.version = slices.Clone(block.values), v.current
+		block, t.blocks[position] = &private, &private
+	}
+	return &block.values[index], block
+}
+
+func newChainBlock[Value comparable](v *versions, number uint64) *chainBlock[Value] {
+	block := &chainBlock[Value]{
+		number: number, values: make([]Value, sequencesPerBlock), version: v.current, openCount: sequencesPerBlock,
+	}
+	for word := range block.present {
+		block.present[word] = ^uint64(0)
+	}
+	return block
+}
+
+// closeChain closes the sequence for which editChain returned value and block.
+func (t *chainTable[Value]) closeChain(value *Value, block *chainBlock[Value]) {
+	*value = t.tombstone
+	block.openCount--
+	length := len(block.values)
+	if 2*block.openCount <= length || length <= smallBlockLength && 4*block.openCount <= 3*length {
+		block.dropTombstones(t.tombstone)
+	}
+}
+
+func (b *chainBlock[Value]) dropTombstones(tombstone Value) {
+	values, index := make([]Value, 0, b.openCount), 0
+	for word, remaining := range b.present {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			if b.values[index] == tombstone {
+				b.present[word] &^= remaining & -remaining
+			} else {
+				values = append(values, b.values[index])
+			}
+			index++
+		}
+	}
+	b.values = values
+}
+
+// listOpen yields, in order, the open sequences from start up to end that have
+// a value other than zero.
+func (t *chainTable[Value]) listOpen(start, end uint64) iter.Seq2[uint64, Value] {
+	return func(yield func(uint64, Value) bool) {
+		var zero Value
+		position, _ := t.findBlock(start / sequencesPerBlock)
+		for _, block := range t.blocks[position:] {
+			index := 0
+			for word, remaining := range block.present {
+				for ; remaining != 0; remaining &= remaining - 1 {
+					sequence := block.number*sequencesPerBlock + uint64(word*64+bits.TrailingZeros64(remaining))
+					value := block.values[index]
+					index++
+					if sequence >= end || sequence >= start && value != zero && value != t.tombstone && !yield(sequence, value) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// dropBefore frees the blocks that hold only sequences below end.
+func (t *chainTable[Value]) dropBefore(end uint64) {
+	position, _ := t.findBlock(end / sequencesPerBlock)
+	t.blocks = slices.Delete(t.blocks, 0, position)
+}

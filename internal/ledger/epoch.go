@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func (s *Shard) advanceServingTime(elapsed time.Duration) wire.Code {
+	if elapsed < 0 {
+		return wire.CodeInvalidArgument
+	}
+	s.servingTime += min(elapsed, MaxTick)
+	for payerShard := range s.shardCount {
+		for index := range s.peers[payerShard].received {
+			s.sealDueEpochs(payerShard, &s.peers[payerShard].received[index])
+		}
+	}
+	if s.servingTime-s.epochStart >= s.policy.EpochDuration {
+		s.endEpochs()
+	}
+	return wire.CodeOK
+}
+
+func (s *state) hasChainsInEpoch() bool {
+	return slices.ContainsFunc(s.peers, func(peer peer) bool {
+		return peer.currentIssued().next > peer.currentIssued().ended
+	})
+}
+
+// endEpochs ends the current epoch of the chains to every shard.
+func (s *Shard) endEpochs() {
+	for payeeShard := range s.shardCount {
+		if issued := s.peers[payeeShard].currentIssued(); issued.next > issued.ended {
+			issued.ended = issued.next
+			issued.epochs = append(issued.epochs, epoch{end: issued.ended, deadline: s.servingTime + s.epochSealDelay})
+			s.announceEpochEnd(payeeShard, issued)
+		}
+	}
+	s.epochStart, s.epochSealDelay = s.servingTime, s.policy.sealDelay()
+}
+
+func (s *Shard) announceEpochEnd(payeeShard uint16, issued *issuedChains) {
+	delaySeconds := uint32((s.epochSealDelay + time.Second - 1) / time.Second)
+	s.sendItem(payeeShard, settlementItem{kind: itemEnded, generation: issued.generation, sequence: issued.ended, value: delaySeconds})
+}
+
+// repeatEpochEnds announces all unsealed epochs to payeeShard again, after
+// either shard has lost state and with it an itemEnded or its itemSealed.
+func (s *Shard) repeatEpochEnds(payeeShard uint16) {
+	for index := range s.peers[payeeShard].issued {
+		if issued := &s.peers[payeeShard].issued[index]; issued.ended > issued.sealed {
+			s.announceEpochEnd(payeeShard, issued)
+		}
+	}
+}
+
+// sealDueEpochs closes, at their high-water marks, the chains of the epochs
+// whose deadline has passed.
+func (s *Shard) sealDueEpochs(payerShard uint16, received *receivedChains) {
+	// The wait starts with the first tick after the announcement, because that
+	// tick covers time from before it.
+	for index := len(received.epochs) - 1; index >= 0 && received.epochs[index].deadline < 0; index-- {
+		received.epochs[index].deadline = s.servingTime - received.epochs[index].deadline
+	}
+	for len(received.epochs) > 0 && received.epochs[0].deadline <= s.servingTime {
+		end := max(received.epochs[0].end, received.sealed)
+		received.epochs = slices.Delete(received.epochs, 0, 1)
+		for sequence, mark := range received.marks.listOpen(received.sealed, end) {
+			s.sendItem(payerShard, settlementItem{kind: itemClosed, generation: received.generation, sequence: sequence, value: uint32(mark)})
+		}
+		received.sealed = end
+		received.marks.dropBefore(end)
+		s.sendItem(payerShard, settlementItem{kind: itemSealed, generation: received.generation, sequence: end})
+	}
+}
+
+// refundSealedChains refunds in full the open chains below end.
+func (s *Shard) refundSealedChains(payeeShard uint16, issued *issuedChains, end uint64) {
+	if end <= issued.sealed {
+		return
+	}
+	for sequence, record := range issued.chains.listOpen(issued.sealed, end) {
+		s.settleChain(payeeShard, issued, sequence, record, 0)
+	}
+	issued.sealed, issued.ended = end, max(issued.ended, end)
+	issued.chains.dropBefore(end)
+	issued.epochs = slices.DeleteFunc(issued.epochs, func(epoch epoch) bool { return epoch.end <= end })
+}
+
+func (s *Shard) startGeneration(op *operation, result *Result) wire.Code {
+	if op.generation < s.generation {
+		return wire.CodeConflict
+	}
+	if result.Duplicate = op.generation == s.generation; result.Duplicate {
+		return wire.CodeOK
+	}
+	for payeeShard := range s.shardCount {
+		s.repeatEpochEnds(payeeShard)
+	}
+	s.endEpochs()
+	for payeeShard := range s.shardCount {
+		peer := &s.peers[payeeShard]
+		s.sendItem(payeeShard, settlementItem{
+			kind: itemSuperseded, generation: s.generation, sequence: peer.currentIssued().next, value: uint32(op.generation),
+		})
+		peer.issued = append(peer.issued, newIssuedChains(op.generation))
+	}
+	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0
+	return wire.CodeOK
+}

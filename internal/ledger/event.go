@@ -1,0 +1,64 @@
+package ledger
+
+import "github.com/novellastream/chunkpay/payword"
+
+// EventKind names a movement of credit.
+type EventKind string
+
+// The kinds of event. Together they explain every change of every balance.
+const (
+	// EventDeposited adds Amount to Class.
+	EventDeposited EventKind = "deposited"
+	// EventEscrowed moves Amount from Class into the escrow of Chain.
+	EventEscrowed EventKind = "escrowed"
+	// EventSettled ends the escrow of Chain: Amount is paid, and Refund returns to Class.
+	EventSettled EventKind = "settled"
+	// EventEarned adds Amount, which is net of Fee, to Class.Earned(). Class is that of Chain.
+	EventEarned EventKind = "earned"
+	// EventSpentQuality takes Amount from cash for quality.
+	EventSpentQuality EventKind = "spent_quality"
+	// EventSpentBill takes Amount from cash for the bill.
+	EventSpentBill EventKind = "spent_bill"
+	// EventChargedBack takes Amount from Class.
+	EventChargedBack EventKind = "charged_back"
+	// EventDebtIncurred adds Amount to the debt.
+	EventDebtIncurred EventKind = "debt_incurred"
+	// EventDebtRepaid takes Amount from both Class and the debt.
+	EventDebtRepaid EventKind = "debt_repaid"
+)
+
+// Event is one movement on one account, in micro-credits.
+type Event struct {
+	Kind EventKind `json:"kind"`
+	// TimeMillis is the wall time of the entry, in Unix milliseconds.
+	TimeMillis int64             `json:"time_ms"`
+	Account    payword.AccountID `json:"account"`
+	Class      payword.Class     `json:"class"`
+	Amount     int64             `json:"amount"`
+	Refund     int64             `json:"refund,omitempty"`
+	Fee        int64             `json:"fee,omitempty"`
+	Chain      payword.ChainID   `json:"chain,omitzero"`
+}
+
+// SetObserver makes Apply call observer for each event, in order. The observer
+// must neither keep its argument nor call the shard. Brokers set none: events
+// are derived by replaying archived entries.
+func (s *Shard) SetObserver(observer func(*Event)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observer = observer
+}
+
+// emitEvent requires an observer.
+func (s *Shard) emitEvent(event Event) {
+	s.event = event
+	s.event.TimeMillis = s.entry.wallMillis
+	s.observer(&s.event)
+}
+
+// emitMovement emits an event that concerns no chain, unless amount is 0.
+func (s *Shard) emitMovement(kind EventKind, row *accountRow, class payword.Class, amount int64) {
+	if s.observer != nil && amount != 0 {
+		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount})
+	}
+}

@@ -1,0 +1,189 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Escrow limits. A payee that never closes its chains locks their value until
+// the seal, so each chain gets only a share of what is available.
+const (
+	// chainShareShift makes that share 1/8.
+	chainShareShift = 3
+	// minChainLength is granted whatever the share, if the funds cover it.
+	minChainLength = 4
+	// The share halves for each unsettled chain beyond toleratedChainCount that
+	// the payer has with the payees in one bucket.
+	toleratedChainCount = 3
+	payeeBucketCount    = 16
+	maxPayeeCounter     = 15
+)
+
+// escrowRecord is the payer's side of an unsettled chain.
+type escrowRecord struct {
+	payerIndex uint32
+	price      uint32
+	length     uint16
+	class      payword.Class
+	// payeeBucket is the payer's counter that includes the chain, or
+	// payeeBucketCount if that counter was full.
+	payeeBucket uint8
+}
+
+func (r *escrowRecord) value() int64 { return int64(r.length) * int64(r.price) }
+
+func (s *Shard) openChains(op *operation, result *Result, results *Results) wire.Code {
+	if op.itemCount == 0 || op.itemCount > wire.MaxChainsPerOpen {
+		return wire.CodeInvalidArgument
+	}
+	session, row, code := s.beginRequest(op, result)
+	if code != wire.CodeOK {
+		return code
+	}
+	result.Grants = extendArena(&results.grants, op.itemCount)
+	for index := range result.Grants {
+		grant, request := &result.Grants[index], &s.entry.items.chains[op.itemOffset+index]
+		if result.Duplicate {
+			grant.unpack(session.outcomes[index])
+		} else {
+			grant.Code = s.escrowChain(session, row, request, op.flag, grant)
+			session.outcomes[index] = grant.pack()
+		}
+		if grant.Code == wire.CodeOK {
+			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.payeeShard
+		}
+	}
+	result.Balance = s.readBalance(&row.value)
+	return wire.CodeOK
+}
+
+// pack returns a refusal as its negated code, and a granted chain as 48 bits of
+// sequence, 13 of length and 2 of class.
+func (g *Grant) pack() int64 {
+	if g.Code != wire.CodeOK {
+		return -int64(g.Code)
+	}
+	return int64(g.Chain.Sequence)<<15 | int64(g.Length)<<2 | int64(g.Class)
+}
+
+func (g *Grant) unpack(packed int64) {
+	if packed < 0 {
+		g.Code = wire.Code(-packed)
+		return
+	}
+	g.Chain.Sequence, g.Length, g.Class = uint64(packed>>15), uint16(packed>>2&(1<<13-1)), payword.Class(packed&3)
+}
+
+// escrowChain moves the value of one chain into escrow, and sets the sequence,
+// length and class of grant.
+func (s *Shard) escrowChain(session *session, row *accountRow, request *chainRequest, useCash bool, grant *Grant) wire.Code {
+	payer := &row.value
+	if request.length == 0 || request.length > payword.MaxChainLength ||
+		request.payeeShard >= s.shardCount || request.payeeBucket >= payeeBucketCount {
+		return wire.CodeInvalidArgument
+	}
+	if code := payer.checkStanding(); code != wire.CodeOK {
+		return code
+	}
+	if window := uint8(s.servingTime / s.policy.SpendWindow); window != payer.spendWindow {
+		payer.spendWindow, payer.recentChainCount = window, 0
+	}
+	if payer.recentChainCount >= s.policy.MaxOpenChains {
+		return wire.CodeEscrowLimit
+	}
+	record := payer.sizeChain(request, session.price, useCash)
+	if record.length == 0 {
+		if payer.escrow > 0 {
+			return wire.CodeEscrowLimit
+		}
+		return wire.CodeInsufficientFunds
+	}
+	record.payerIndex = session.accountIndex
+	*payer.available.Of(record.class) -= record.value()
+	payer.addEscrow(&record)
+
+	peer := &s.peers[request.payeeShard]
+	issued := peer.currentIssued()
+	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
+	slot, _ := issued.chains.editChain(&s.versions, issued.next)
+	*slot = record
+	issued.next++
+	peer.openChainCount++
+	peer.flows.Escrowed += record.value()
+	if s.observer != nil {
+		s.emitEvent(Event{
+			Kind: EventEscrowed, Account: row.key, Class: record.class, Amount: record.value(),
+			Chain: s.identifyIssued(request.payeeShard, issued, grant.Chain.Sequence),
+		})
+	}
+	return wire.CodeOK
+}
+
+// sizeChain returns the longest chain that the escrow limits allow, in the first
+// class that funds a token. Its length is 0 if no class does.
+func (a *account) sizeChain(request *chainRequest, price uint32, useCash bool) escrowRecord {
+	record := escrowRecord{price: price, payeeBucket: request.payeeBucket}
+	usable := a.available
+	if !useCash {
+		usable.Cash = 0
+	}
+	unsettledCount := a.payeeCounters >> (4 * request.payeeBucket) & maxPayeeCounter
+	if unsettledCount == maxPayeeCounter {
+		record.payeeBucket = payeeBucketCount
+	}
+	share := usable.Sum() >> (chainShareShift + max(unsettledCount, toleratedChainCount) - toleratedChainCount)
+	for _, class := range Classes {
+		if funds := *usable.Of(class); funds >= int64(price) {
+			limit := min(funds, max(share, minChainLength*int64(price)))
+			record.class, record.length = class, uint16(min(int64(request.length), limit/int64(price)))
+			break
+		}
+	}
+	return record
+}
+
+func (a *account) addEscrow(record *escrowRecord) {
+	a.escrow += record.value()
+	if record.class == payword.Allowance {
+		a.allowanceEscrow += record.value()
+	}
+	// The shift is by 64, and adds nothing, for a chain that no counter includes.
+	a.payeeCounters += 1 << (4 * record.payeeBucket)
+	a.recentChainCount++
+}
+
+func (a *account) removeEscrow(record *escrowRecord) {
+	a.escrow -= record.value()
+	if record.class == payword.Allowance {
+		a.allowanceEscrow -= record.value()
+	}
+	a.payeeCounters -= 1 << (4 * record.payeeBucket)
+	a.recentChainCount -= min(a.recentChainCount, 1)
+}
+
+// settleChain consumes tokenCount tokens of the chain at sequence to payeeShard,
+// and refunds the rest. The caller removes record from issued.
+func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence uint64, record escrowRecord, tokenCount uint32) {
+	tokenCount = min(tokenCount, uint32(record.length))
+	consumed := int64(tokenCount) * int64(record.price)
+	refund := record.value() - consumed
+	row := s.accounts.editRow(&s.versions, record.payerIndex)
+	row.value.removeEscrow(&record)
+	*s.totals.Settled.Of(record.class) += consumed
+	peer := &s.peers[payeeShard]
+	peer.openChainCount--
+	peer.flows.Refunded += refund
+	peer.flows.Settled += consumed
+	peer.flows.SettledTokens += int64(tokenCount)
+	if s.observer != nil {
+		s.emitEvent(Event{
+			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund,
+			Chain: s.identifyIssued(payeeShard, issued, sequence),
+		})
+	}
+	s.addCredit(row, record.class, refund)
+}
+
+func (s *state) identifyIssued(payeeShard uint16, issued *issuedChains, sequence uint64) payword.ChainID {
+	return payword.ChainID{PayerShard: s.id, Generation: issued.generation, PayeeShard: payeeShard, Sequence: sequence}
+}

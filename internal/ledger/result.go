@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Result is the outcome of one operation. Each method of [Batch] names the
+// fields that its operation sets.
+type Result struct {
+	// Code refuses the operation as a whole unless it is wire.CodeOK.
+	Code wire.Code
+	// Duplicate reports that an earlier operation already had the effect.
+	Duplicate bool
+	// Tariff is that of the first attempt of an open or a spend.
+	Tariff  Tariff
+	Session payword.SessionID
+	// Balance is the balance of the account after the operation.
+	Balance wire.Balance
+	Grants  []Grant
+	Credits []Credit
+	// Amount is in micro-credits.
+	Amount int64
+	// ExpiresAt is the end of the quality entitlement, in Unix seconds.
+	ExpiresAt int64
+	Number    uint64
+	Cursor    Cursor
+}
+
+// Grant is the outcome of one chain of an open. If Code is wire.CodeOK, Length
+// tokens of Class are in escrow; Length may be less than was requested.
+type Grant struct {
+	Chain  payword.ChainID
+	Length uint16
+	Class  payword.Class
+	Code   wire.Code
+}
+
+// Credit is the outcome of one redemption.
+type Credit struct {
+	Code wire.Code
+	// TokenCount is the number of tokens that were not credited before.
+	TokenCount uint16
+}
+
+// Cursor is a position in the settlement stream from one shard to another.
+type Cursor struct {
+	// Generation is the generation of the sending shard.
+	Generation uint16
+	// Offset is the number of the first item that the receiver has not applied.
+	Offset uint64
+}
+
+// Results receives the outcomes of one entry. The zero value is ready for use.
+// [Shard.Apply] overwrites it and reuses its memory.
+type Results struct {
+	// Operations has one element for each operation of the batch.
+	Operations []Result
+
+	grants  []Grant
+	credits []Credit
+}

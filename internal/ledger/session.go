@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// reuseProbeCount is the number of rows that a new session examines for an
+// expired one before it grows the table. It keeps about 3/4 of the rows live.
+const reuseProbeCount = 4
+
+// session deduplicates the opens and spends of one device. A session number is
+// reuseCount in its upper half and the row index in its lower half, so no number
+// is issued twice in a generation.
+type session struct {
+	accountIndex uint32
+	reuseCount   uint32
+	lastUsed     time.Duration
+
+	// The remaining fields describe the last request. sequence is 0 before the first.
+	digest     [16]byte
+	sequence   uint32
+	price, fee uint32
+	keyID      uint16
+	code       wire.Code
+	_          uint8
+	// outcomes holds a packed Grant for each chain of an open, or the expiry of
+	// the entitlement of a spend.
+	outcomes [wire.MaxChainsPerOpen]int64
+}
+
+func (s *Shard) isExpired(session *session) bool {
+	return s.servingTime-session.lastUsed > s.policy.SessionTimeout
+}
+
+func (s *Shard) startSession(op *operation, result *Result) wire.Code {
+	accountIndex, row := s.ensureAccount(&op.account)
+	index := s.allocateSession()
+	slot := s.sessions.editRow(&s.versions, index)
+	*slot = session{accountIndex: accountIndex, reuseCount: slot.reuseCount + 1, lastUsed: s.servingTime}
+	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(slot.reuseCount)<<32 | uint64(index)}
+	result.Balance = s.readBalance(&row.value)
+	return wire.CodeOK
+}
+
+func (s *Shard) allocateSession() uint32 {
+	for range min(reuseProbeCount, s.sessions.rowCount) {
+		index := s.sessionCursor % s.sessions.rowCount
+		s.sessionCursor = index + 1
+		if s.isExpired(s.sessions.readRow(index)) {
+			return index
+		}
+	}
+	return s.sessions.appendRow(&s.versions)
+}
+
+// beginRequest checks the session and sequence of an open or a spend. If the
+// request is new, the session records it, and the caller must record its
+// outcome, a refusal included: otherwise a delayed copy of a refused request
+// could succeed. If it is a retry, result.Duplicate is set.
+func (s *Shard) beginRequest(op *operation, result *Result) (*session, *accountRow, wire.Code) {
+	index := uint32(op.session.Number)
+	if op.session.Shard != s.id || op.session.Generation != s.generation || index >= s.sessions.rowCount {
+		return nil, nil, wire.CodeUnknownSession
+	}
+	session := s.sessions.editRow(&s.versions, index)
+	row := s.accounts.editRow(&s.versions, session.accountIndex)
+	if session.reuseCount != uint32(op.session.Number>>32) || row.key != op.account || s.isExpired(session) {
+		return nil, nil, wire.CodeUnknownSession
+	}
+	tariff := &s.entry.tariff
+	switch {
+	case op.sequence == 0 || op.sequence < session.sequence:
+		return nil, nil, wire.CodeStaleSequence
+	case op.sequence == session.sequence && op.digest != session.digest:
+		return nil, nil, wire.CodeConflict
+	case op.sequence == session.sequence:
+		result.Duplicate = true
+	case tariff.Validate() != nil:
+		return nil, nil, wire.CodeUnavailable
+	default:
+		session.sequence, session.digest = op.sequence, op.digest
+		session.price, session.fee, session.keyID = tariff.Price, tariff.Fee, tariff.KeyID
+	}
+	session.lastUsed = s.servingTime
+	result.Tariff = Tariff{Price: session.price, Fee: session.fee, QualityPrice: tariff.QualityPrice, KeyID: session.keyID}
+	return session, row, wire.CodeOK
+}

@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// Settlement is one ordered stream of items from each shard to each other. Both
+// ends are replicated state, so the broker that carries messages keeps none.
+const (
+	settlementVersion  = 1
+	maxItemsPerMessage = 4096
+	// MaxSettlementSize is the limit on one settlement message, in bytes.
+	MaxSettlementSize = 32 + 15*maxItemsPerMessage
+)
+
+type itemKind uint8
+
+// The numbers are part of the log format.
+const (
+	// itemClosed tells the payer's shard that the chain at sequence is closed
+	// with value tokens credited.
+	itemClosed itemKind = iota + 1
+	// itemEnded tells the payee's shard to seal the chains below sequence after
+	// value seconds of its own serving time.
+	itemEnded
+	// itemSealed tells the payer's shard that no token was or will be credited
+	// on the chains below sequence that are still open.
+	itemSealed
+	// itemSuperseded tells the payee's shard that generation value replaced
+	// this one, of which only the chains below sequence survived.
+	itemSuperseded
+)
+
+type settlementItem struct {
+	sequence uint64
+	value    uint32
+	// generation is that of the payer's shard.
+	generation uint16
+	kind       itemKind
+}
+
+func codeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int) {
+	for index := range codec.List(c, "settlement items", items, limit) {
+		item := &(*items)[index]
+		c.Uint8((*uint8)(&item.kind))
+		c.Uint16(&item.generation)
+		c.Uint64(&item.sequence)
+		c.Uint32(&item.value)
+		if item.kind < itemClosed || item.kind > itemSuperseded {
+			c.Fail(fmt.Errorf("%w: settlement item kind %d", codec.ErrInvalid, item.kind))
+		}
+	}
+}
+
+type settlementMessage struct {
+	source, destination uint16
+	// start is the position of the first item.
+	start Cursor
+	// oldestOffset is the first offset that the source still holds.
+	oldestOffset uint64
+	items        []settlementItem
+}
+
+func (m *settlementMessage) code(c *codec.Codec) {
+	version := uint8(settlementVersion)
+	c.Uint8(&version)
+	if version != settlementVersion {
+		c.Fail(ErrUnsupportedVersion)
+	}
+	c.Uint16(&m.source)
+	c.Uint16(&m.destination)
+	m.start.Code(c)
+	c.Uint64(&m.oldestOffset)
+	codeSettlementItems(c, &m.items, maxItemsPerMessage)
+}
+
+// Code implements the binary encoding.
+func (m *Cursor) Code(c *codec.Codec) {
+	c.Uint16(&m.Generation)
+	c.Uint64(&m.Offset)
+}
+
+// AppendSettlement appends to output a message with the outbox items for
+// destination, beginning at from, and returns the number of items in it. If there
+// are none, it appends nothing. The cursor from is the last Result.Cursor that
+// destination returned, or the zero value.
+func (s *Shard) AppendSettlement(output []byte, destination uint16, from Cursor) (message []byte, itemCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	peer := &s.peers[destination]
+	skipCount := s.countItemsBefore(peer, from)
+	items := peer.outbox[skipCount:min(skipCount+maxItemsPerMessage, len(peer.outbox))]
+	if len(items) == 0 {
+		return output, 0
+	}
+	outgoing := settlementMessage{
+		source: s.id, destination: destination, items: items, oldestOffset: peer.outboxOffset,
+		start: Cursor{Generation: s.generation, Offset: peer.outboxOffset + uint64(skipCount)},
+	}
+	c := codec.NewEncoder(output)
+	outgoing.code(&c)
+	return c.Buffer(), len(items)
+}
+
+// countItemsBefore returns the number of outbox items before cursor, or 0 if
+// cursor is not a position in the outbox.
+func (s *state) countItemsBefore(peer *peer, cursor Cursor) int {
+	if count := cursor.Offset - peer.outboxOffset; cursor.Generation == s.generation && count <= uint64(len(peer.outbox)) {
+		return int(count)
+	}
+	return 0
+}
+
+func (s *Shard) acknowledgeItems(op *operation) wire.Code {
+	if op.peer >= s.shardCount {
+		return wire.CodeInvalidArgument
+	}
+	peer := &s.peers[op.peer]
+	count := s.countItemsBefore(peer, Cursor{Generation: op.generation, Offset: op.number})
+	peer.outboxOffset += uint64(count)
+	if len(peer.outbox) <= maxItemsPerMessage {
+		peer.outbox = slices.Delete(peer.outbox, 0, count)
+	} else {
+		// Moving a long backlog on every acknowledgement would be quadratic.
+		peer.outbox = peer.outbox[count:]
+	}
+	return wire.CodeOK
+}
+
+func (s *Shard) sendItem(destination uint16, item settlementItem) {
+	if destination == s.id {
+		s.applyItem(s.id, &item)
+	} else {
+		s.peers[destination].outbox = append(s.peers[destination].outbox, item)
+	}
+}
+
+func (s *Shard) deliverMessage(op *operation, result *Result) wire.Code {
+	message := &s.message
+	c := codec.NewDecoder(op.payload)
+	message.code(&c)
+	if c.Finish() != nil || message.destination != s.id || message.source == s.id || message.source >= s.shardCount {
+		return wire.CodeMalformed
+	}
+	cursor := &s.peers[message.source].inboxCursor
+	if message.start.Generation > cursor.Generation {
+		// The source lost state, and its offsets restart from what survived.
+		// Applying an item again has no effect.
+		*cursor = Cursor{Generation: message.start.Generation}
+		s.repeatEpochEnds(message.source)
+	}
+	if message.start.Generation == cursor.Generation {
+		// The source drops only acknowledged items, so this skips items only
+		// if one of the two shards has lost state.
+		cursor.Offset = max(cursor.Offset, message.oldestOffset)
+		if appliedCount := cursor.Offset - message.start.Offset; appliedCount < uint64(len(message.items)) {
+			for items := range slices.Chunk(message.items[appliedCount:], prefetchWindow) {
+				s.prefetchItems(message.source, items)
+				for index := range items {
+					s.applyItem(message.source, &items[index])
+				}
+				cursor.Offset += uint64(len(items))
+			}
+		}
+	}
+	result.Cursor = *cursor
+	return wire.CodeOK
+}
+
+func (s *Shard) applyItem(source uint16, item *settlementItem) {
+	peer := &s.peers[source]
+	switch item.kind {
+	case itemClosed:
+		issued := peer.findIssued(item.generation)
+		if issued == nil || item.sequence < issued.sealed || item.sequence >= issued.next {
+			return
+		}
+		if record, block := issued.chains.editChain(&s.versions, item.sequence); record != nil {
+			s.settleChain(source, issued, item.sequence, *record, item.value)
+			issued.chains.closeChain(record, block)
+		}
+	case itemEnded:
+		received := peer.ensureReceived(item.generation)
+		received.epochs = append(received.epochs, epoch{end: item.sequence, deadline: -time.Duration(item.value) * time.Second})
+	case itemSealed:
+		if issued := peer.findIssued(item.generation); issued != nil {
+			s.refundSealedChains(source, issued, min(item.sequence, issued.next))
+		}
+	case itemSuperseded:
+		received := peer.ensureReceived(item.generation)
+		received.successor, received.survivorCount = uint16(item.value), item.sequence
+	}
+}

@@ -1,0 +1,232 @@
+// Package ledger is the state machine of one shard: accounts, escrow,
+// redemption, settlement between shards and billing.
+//
+// It performs no I/O and reads no clock, so replicas that apply the same entries
+// reach the same state. A broker builds an entry with a [Batch], replicates it,
+// and passes it to [Shard.Apply]. It verifies tags and tokens beforehand; the
+// ledger decides everything that depends on state.
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// Shard is the state of one shard. Its methods are safe for concurrent use.
+type Shard struct {
+	// snapshotCount is the number of snapshots that are not released.
+	snapshotCount atomic.Int64
+
+	mutex sync.Mutex
+	state
+	versions versions
+	observer func(*Event)
+
+	// The remaining fields are scratch memory of Apply.
+	entry            decodedEntry
+	message          settlementMessage
+	discardedResults Results
+	event            Event
+	prefetchSum      uint64
+}
+
+// state is everything that a snapshot holds.
+type state struct {
+	id, shardCount uint16
+	generation     uint16
+	entryCount     uint64
+	policy         Policy
+
+	// servingTime is the sum of all ticks.
+	servingTime time.Duration
+	epochStart  time.Duration
+	// epochSealDelay is the longest seal delay of any policy since epochStart.
+	epochSealDelay time.Duration
+
+	totals Totals
+	// closedPeriods[n] is period n+1. It is append-only.
+	closedPeriods   []ClosedPeriod
+	metadataVersion uint64
+	// metadata is replaced, never modified.
+	metadata []byte
+
+	accounts   keyedTable[account]
+	extensions table[accountExtension]
+	deposits   keyedTable[depositRecord]
+	claims     keyedTable[referenceClaim]
+	sessions   table[session]
+	// sessionCursor is the next session row to examine for reuse.
+	sessionCursor uint32
+	// peers is indexed by shard, and includes this one.
+	peers []peer
+}
+
+// NewShard returns the empty shard id of a cluster of shardCount shards. It
+// panics unless id < shardCount <= MaxShardCount.
+func NewShard(id, shardCount uint16) *Shard {
+	if id >= shardCount || shardCount > MaxShardCount {
+		panic(fmt.Sprintf("ledger: shard %d of %d is invalid; the maximum count is %d", id, shardCount, MaxShardCount))
+	}
+	return &Shard{state: newState(id, shardCount)}
+}
+
+func newState(id, shardCount uint16) state {
+	s := state{id: id, shardCount: shardCount, policy: DefaultPolicy(), peers: make([]peer, shardCount)}
+	s.epochSealDelay = s.policy.sealDelay()
+	for index := range s.peers {
+		s.peers[index].issued = []issuedChains{newIssuedChains(0)}
+	}
+	return s
+}
+
+// Reset replaces the state with that of a new shard.
+func (s *Shard) Reset() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = newState(s.id, s.shardCount)
+}
+
+// Apply applies the entry that a [Batch] built, and writes the outcomes to
+// results unless that is nil. An error means that the entry cannot be decoded
+// and had no effect. Apply keeps no reference to entry.
+func (s *Shard) Apply(entry []byte, results *Results) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.entry.decode(entry); err != nil {
+		return err
+	}
+	if s.snapshotCount.Load() == 0 {
+		s.versions.firstPrivate = 0
+	}
+	if results == nil {
+		results = &s.discardedResults
+	}
+	results.Operations, results.grants, results.credits = results.Operations[:0], results.grants[:0], results.credits[:0]
+	operations := s.entry.operations
+	extendArena(&results.Operations, len(operations))
+	for index := range operations {
+		if index%prefetchWindow == 0 {
+			s.prefetchOperations(operations[index:min(index+prefetchWindow, len(operations))])
+		}
+		result := &results.Operations[index]
+		result.Code = s.applyOperation(&operations[index], result, results)
+		operations[index].payload = nil
+	}
+	s.entryCount++
+	return nil
+}
+
+func (s *Shard) applyOperation(op *operation, result *Result, results *Results) wire.Code {
+	if op.kind <= kindSetFrozen && op.kind != kindClaimReference && op.account.Shard(s.shardCount) != s.id {
+		return wire.CodeInvalidArgument
+	}
+	switch op.kind {
+	case kindStartSession:
+		return s.startSession(op, result)
+	case kindOpen:
+		return s.openChains(op, result, results)
+	case kindRedeem:
+		return s.redeemClaims(op, result, results)
+	case kindSpend:
+		return s.spendCash(op, result)
+	case kindClaimReference:
+		return s.claimReference(op, result)
+	case kindDeposit:
+		return s.depositCredit(op, result)
+	case kindChargeBack:
+		return s.chargeBackDeposit(op, result)
+	case kindSetBillAmount:
+		return s.setBillAmount(op, result)
+	case kindSetFrozen:
+		return s.setFrozen(op, result)
+	case kindClosePeriod:
+		return s.closePeriod(op, result)
+	case kindTick:
+		return s.advanceServingTime(time.Duration(op.amount))
+	case kindDeliver:
+		return s.deliverMessage(op, result)
+	case kindAcknowledge:
+		return s.acknowledgeItems(op)
+	case kindSetPolicy:
+		return s.setPolicy(op)
+	case kindSetMetadata:
+		return s.setMetadata(op, result)
+	case kindStartGeneration:
+		return s.startGeneration(op, result)
+	}
+	panic(fmt.Sprintf("ledger: operation kind %d is decoded but not applied", op.kind))
+}
+
+func (s *Shard) setPolicy(op *operation) wire.Code {
+	var policy Policy
+	if codec.Decode(op.payload, &policy) != nil || policy.Validate() != nil {
+		return wire.CodeInvalidArgument
+	}
+	s.policy = policy
+	if s.hasChainsInEpoch() {
+		s.epochSealDelay = max(s.epochSealDelay, policy.sealDelay())
+	} else {
+		s.epochSealDelay = policy.sealDelay()
+	}
+	return wire.CodeOK
+}
+
+func (s *Shard) setMetadata(op *operation, result *Result) wire.Code {
+	result.Number = s.metadataVersion
+	if len(op.payload) > MaxMetadataSize {
+		return wire.CodeTooLarge
+	}
+	if op.number != s.metadataVersion {
+		return wire.CodeConflict
+	}
+	s.metadata = bytes.Clone(op.payload)
+	s.metadataVersion++
+	result.Number = s.metadataVersion
+	return wire.CodeOK
+}
+
+// Metadata returns the record of [Batch.SetMetadata], which the caller must not
+// modify, and its version.
+func (s *Shard) Metadata() (version uint64, record []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.metadataVersion, s.metadata
+}
+
+// Status summarizes a shard.
+type Status struct {
+	Generation uint16
+	// Period is the open billing period.
+	Period      uint32
+	ServingTime time.Duration
+	Policy      Policy
+	// EntryCount is the number of entries that the shard has applied.
+	EntryCount   uint64
+	AccountCount int
+	// OpenChainCount is the number of chains that this shard holds in escrow.
+	OpenChainCount int
+	// OutboxLength is the number of settlement items that are not acknowledged.
+	OutboxLength int
+	Totals       Totals
+}
+
+// Status returns the current status. It scans no table.
+func (s *Shard) Status() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := Status{
+		Generation: s.generation, Period: s.openPeriod(), ServingTime: s.servingTime, Policy: s.policy,
+		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
+	}
+	for index := range s.peers {
+		status.OpenChainCount += int(s.peers[index].openChainCount)
+		status.OutboxLength += len(s.peers[index].outbox)
+	}
+	return status
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Snapshot is an immutable view of a shard. Its methods are safe for concurrent
+// use with each other and with the shard, until Release.
+type Snapshot struct {
+	state
+	release func()
+}
+
+// Snapshot captures the state by sharing its pages, which Apply then copies
+// before it writes to them. The caller must call Release.
+func (s *Shard) Snapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshotCount.Add(1)
+	s.versions.current++
+	s.versions.firstPrivate = s.versions.current
+
+	snapshot := &Snapshot{state: s.state, release: sync.OnceFunc(func() { s.snapshotCount.Add(-1) })}
+	snapshot.accounts = keyedTable[account]{table: s.accounts.clone()}
+	snapshot.deposits = keyedTable[depositRecord]{table: s.deposits.clone()}
+	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
+	snapshot.extensions, snapshot.sessions = s.extensions.clone(), s.sessions.clone()
+	snapshot.peers = make([]peer, len(s.peers))
+	for index := range s.peers {
+		snapshot.peers[index] = s.peers[index].clone()
+	}
+	return snapshot
+}
+
+// Release ends the use of the snapshot, so that Apply stops copying pages. A
+// second call has no effect.
+func (s *Snapshot) Release() { s.release() }
+
+// EntryCount returns the number of entries that the state includes.
+func (s *Snapshot) EntryCount() uint64 { return s.entryCount }
+
+// Hash returns a digest of the whole state. Replicas that applied the same
+// entries have the same hash, whichever snapshots they restored on the way.
+func (s *Snapshot) Hash() uint64 {
+	writer := newSnapshotWriter(io.Discard)
+	s.write(writer)
+	return writer.hasher.Sum64()
+}
+
+// Balances yields the balance of every account, in order of creation.
+func (s *Snapshot) Balances() iter.Seq2[payword.AccountID, wire.Balance] {
+	return func(yield func(payword.AccountID, wire.Balance) bool) {
+		for index := range s.accounts.rowCount {
+			if row := s.accounts.readRow(index); !yield(row.key, s.readBalance(&row.value)) {
+				return
+			}
+		}
+	}
+}
+
+// OpenChain is a chain whose value is in escrow.
+type OpenChain struct {
+	Chain  payword.ChainID `json:"chain"`
+	Class  payword.Class   `json:"class"`
+	Amount int64           `json:"amount"`
+	// ReleaseIn estimates the time until the seal, if the payee does not close
+	// the chain first. An outage of the payee's shard extends it.
+	ReleaseIn time.Duration `json:"release_in_ns"`
+}
+
+// ListOpenChains returns the unsettled chains of payer. It scans the shard's
+// accounts and chains.
+func (s *Snapshot) ListOpenChains(payer payword.AccountID) []OpenChain {
+	var payerIndex uint32
+	for payerIndex < s.accounts.rowCount && s.accounts.readRow(payerIndex).key != payer {
+		payerIndex++
+	}
+	var chains []OpenChain
+	for payeeShard := range s.shardCount {
+		for index := range s.peers[payeeShard].issued {
+			issued := &s.peers[payeeShard].issued[index]
+			for sequence, record := range issued.chains.listOpen(issued.sealed, issued.next) {
+				if record.payerIndex == payerIndex {
+					chains = append(chains, OpenChain{
+						Chain: s.identifyIssued(payeeShard, issued, sequence), Class: record.class, Amount: record.value(),
+						ReleaseIn: max(0, s.estimateSealTime(issued, sequence)-s.servingTime),
+					})
+				}
+			}
+		}
+	}
+	return chains
+}
+
+func (s *state) estimateSealTime(issued *issuedChains, sequence uint64) time.Duration {
+	for _, epoch := range issued.epochs {
+		if sequence < epoch.end {
+			return epoch.deadline
+		}
+	}
+	return s.epochStart + s.policy.EpochDuration + s.epochSealDelay
+}

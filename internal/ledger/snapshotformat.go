@@ -1,0 +1,327 @@
+package ledger
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+)
+
+// A snapshot is a magic string, a version, a header with the small fields, the
+// tables and chain blocks as little-endian memory images, and the XXH3 hash of
+// all that.
+const (
+	snapshotMagic      = "chunkpay ledger\n"
+	snapshotVersion    = 1
+	snapshotBufferSize = 256 << 10
+)
+
+// ErrCorruptSnapshot reports a snapshot that is damaged or belongs to another shard.
+var ErrCorruptSnapshot = errors.New("corrupt ledger snapshot")
+
+func init() {
+	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
+		panic("ledger: the snapshot format requires a little-endian processor")
+	}
+}
+
+// viewBytes returns the memory of rows, whose type has no pointers or padding.
+func viewBytes[Row any](rows []Row) []byte {
+	var row Row
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*int(unsafe.Sizeof(row)))
+}
+
+// Code implements the encoding of the snapshot's header.
+func (s *state) Code(c *codec.Codec) {
+	c.Uint16(&s.id)
+	c.Uint16(&s.shardCount)
+	c.Uint16(&s.generation)
+	c.Uint64(&s.entryCount)
+	s.policy.Code(c)
+	c.Int64((*int64)(&s.servingTime))
+	c.Int64((*int64)(&s.epochStart))
+	c.Int64((*int64)(&s.epochSealDelay))
+	s.totals.Code(c)
+	for index := range codec.List(c, "closed periods", &s.closedPeriods, math.MaxInt32) {
+		c.Int64(&s.closedPeriods[index].ClosedAtMillis)
+		s.closedPeriods[index].Totals.Code(c)
+	}
+	c.Uint64(&s.metadataVersion)
+	c.Bytes("metadata", &s.metadata, MaxMetadataSize)
+	c.Uint32(&s.sessionCursor)
+	for index := range codec.List(c, "peers", &s.peers, MaxShardCount) {
+		s.peers[index].code(c)
+	}
+}
+
+func (p *peer) code(c *codec.Codec) {
+	for index := range codec.List(c, "issued generations", &p.issued, math.MaxUint16+1) {
+		issued := &p.issued[index]
+		if c.Decoding() {
+			*issued = newIssuedChains(0)
+		}
+		issued.code(c)
+		c.Uint64(&issued.ended)
+		c.Uint64(&issued.next)
+	}
+	for index := range codec.List(c, "received generations", &p.received, math.MaxUint16+1) {
+		received := &p.received[index]
+		if c.Decoding() {
+			*received = newReceivedChains(0)
+		}
+		received.code(c)
+		c.Uint16(&received.successor)
+		c.Uint64(&received.survivorCount)
+	}
+	flows := &p.flows
+	for _, counter := range []*int64{
+		&p.openChainCount, &flows.Escrowed, &flows.Refunded, &flows.Settled, &flows.SettledTokens, &flows.Redeemed, &flows.RedeemedTokens,
+	} {
+		c.Int64(counter)
+	}
+	codeSettlementItems(c, &p.outbox, math.MaxInt32)
+	c.Uint64(&p.outboxOffset)
+	p.inboxCursor.Code(c)
+}
+
+func (p *sealProgress) code(c *codec.Codec) {
+	c.Uint16(&p.generation)
+	c.Uint64(&p.sealed)
+	for index := range codec.List(c, "epochs", &p.epochs, math.MaxInt32) {
+		c.Uint64(&p.epochs[index].end)
+		c.Int64((*int64)(&p.epochs[index].deadline))
+	}
+}
+
+// section is a part of the state that is stored as memory images.
+type section interface {
+	write(w *snapshotWriter)
+	read(r *snapshotReader)
+}
+
+func (s *state) listSections() []section {
+	sections := []section{&s.accounts.table, &s.extensions, &s.deposits.table, &s.claims.table, &s.sessions}
+	for peerIndex := range s.peers {
+		peer := &s.peers[peerIndex]
+		for index := range peer.issued {
+			sections = append(sections, &peer.issued[index].chains)
+		}
+		for index := range peer.received {
+			sections = append(sections, &peer.received[index].marks)
+		}
+	}
+	return sections
+}
+
+// snapshotWriter hashes what it writes. Its bufio.Writer keeps the first error.
+type snapshotWriter struct {
+	output *bufio.Writer
+	hasher *xxh3.Hasher
+	size   int64
+}
+
+func newSnapshotWriter(output io.Writer) *snapshotWriter {
+	return &snapshotWriter{output: bufio.NewWriterSize(output, snapshotBufferSize), hasher: xxh3.New()}
+}
+
+func (w *snapshotWriter) writeBytes(data []byte) {
+	_, _ = w.hasher.Write(data)
+	size, _ := w.output.Write(data)
+	w.size += int64(size)
+}
+
+func (w *snapshotWriter) writeNumber(number uint64) {
+	w.writeBytes(binary.LittleEndian.AppendUint64(w.output.AvailableBuffer(), number))
+}
+
+// WriteTo writes the snapshot in the format that [Shard.Restore] reads.
+func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
+	w := newSnapshotWriter(output)
+	s.write(w)
+	w.writeNumber(w.hasher.Sum64())
+	err := w.output.Flush()
+	return w.size - int64(w.output.Buffered()), err
+}
+
+func (s *state) write(w *snapshotWriter) {
+	w.writeBytes([]byte(snapshotMagic))
+	w.writeNumber(snapshotVersion)
+	header := codec.Append(nil, s)
+	w.writeNumber(uint64(len(header)))
+	w.writeBytes(header)
+	for _, section := range s.listSections() {
+		section.write(w)
+	}
+}
+
+func (t *table[Row]) write(w *snapshotWriter) {
+	w.writeNumber(uint64(t.rowCount))
+	for index, page := range t.pages {
+		w.writeBytes(viewBytes(page.rows[:t.countRowsInPage(index)]))
+	}
+}
+
+func (t *table[Row]) countRowsInPage(index int) int {
+	return min(rowsPerPage, int(t.rowCount)-index*rowsPerPage)
+}
+
+func (t *chainTable[Value]) write(w *snapshotWriter) {
+	w.writeNumber(uint64(len(t.blocks)))
+	for _, block := range t.blocks {
+		w.writeNumber(block.number)
+		w.writeBytes(viewBytes(block.present[:]))
+		w.writeBytes(viewBytes(block.values))
+	}
+}
+
+// snapshotReader hashes what it reads and keeps the first error. Its users
+// allocate only as data arrives, so a damaged count cannot exhaust memory.
+type snapshotReader struct {
+	input  io.Reader
+	hasher *xxh3.Hasher
+	number [8]byte
+	err    error
+}
+
+func (r *snapshotReader) readBytes(data []byte) {
+	if r.err != nil {
+		return
+	}
+	if _, r.err = io.ReadFull(r.input, data); errors.Is(r.err, io.EOF) || errors.Is(r.err, io.ErrUnexpectedEOF) {
+		r.err = fmt.Errorf("%w: %w", ErrCorruptSnapshot, io.ErrUnexpectedEOF)
+	}
+	_, _ = r.hasher.Write(data)
+}
+
+func (r *snapshotReader) readNumber() uint64 {
+	r.readBytes(r.number[:])
+	return binary.LittleEndian.Uint64(r.number[:])
+}
+
+func (r *snapshotReader) fail(format string, arguments ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w: %s", ErrCorruptSnapshot, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Restore replaces the state with the snapshot in input, which must be of the
+// same shard. After an error the state is unchanged.
+func (s *Shard) Restore(input io.Reader) error {
+	restored, err := readState(input)
+	if err != nil {
+		return fmt.Errorf("restore ledger shard: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if restored.id != s.id || restored.shardCount != s.shardCount {
+		return fmt.Errorf("%w: it holds shard %d of %d, expected shard %d of %d",
+			ErrCorruptSnapshot, restored.id, restored.shardCount, s.id, s.shardCount)
+	}
+	s.state = *restored
+	return nil
+}
+
+func readState(input io.Reader) (*state, error) {
+	r := &snapshotReader{input: bufio.NewReaderSize(input, snapshotBufferSize), hasher: xxh3.New()}
+	magic := make([]byte, len(snapshotMagic))
+	if r.readBytes(magic); string(magic) != snapshotMagic {
+		r.fail("magic is %q, expected %q", magic, snapshotMagic)
+	}
+	if version := r.readNumber(); r.err == nil && version != snapshotVersion {
+		return nil, fmt.Errorf("%w: snapshot version %d, expected %d", ErrUnsupportedVersion, version, snapshotVersion)
+	}
+	var header []byte
+	for size := r.readNumber(); r.err == nil && uint64(len(header)) < size; {
+		r.readBytes(extendArena(&header, int(min(size-uint64(len(header)), snapshotBufferSize))))
+	}
+	s := new(state)
+	if err := codec.Decode(header, s); err != nil {
+		r.fail("header: %v", err)
+	}
+	s.metadata = bytes.Clone(s.metadata)
+	for _, section := range s.listSections() {
+		section.read(r)
+	}
+	if computed, stored := r.hasher.Sum64(), r.readNumber(); computed != stored {
+		r.fail("checksum is %#x, expected %#x", computed, stored)
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	if err := s.checkStructure(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorruptSnapshot, err)
+	}
+	s.accounts.rebuildIndex()
+	s.deposits.rebuildIndex()
+	s.claims.rebuildIndex()
+	return s, nil
+}
+
+func (t *table[Row]) read(r *snapshotReader) {
+	t.rowCount = uint32(r.readNumber())
+	for r.err == nil && len(t.pages)*rowsPerPage < int(t.rowCount) {
+		rows := new([rowsPerPage]Row)
+		r.readBytes(viewBytes(rows[:t.countRowsInPage(len(t.pages))]))
+		t.pages = append(t.pages, page[Row]{rows: rows})
+	}
+}
+
+func (t *chainTable[Value]) read(r *snapshotReader) {
+	for blockCount := r.readNumber(); r.err == nil && uint64(len(t.blocks)) < blockCount; {
+		block := &chainBlock[Value]{number: r.readNumber()}
+		if block.number > math.MaxUint64/sequencesPerBlock || len(t.blocks) > 0 && block.number <= t.blocks[len(t.blocks)-1].number {
+			r.fail("chain block %d is out of order", block.number)
+		}
+		r.readBytes(viewBytes(block.present[:]))
+		block.values = make([]Value, countBits(block.present[:]))
+		r.readBytes(viewBytes(block.values))
+		for _, value := range block.values {
+			if value != t.tombstone {
+				block.openCount++
+			}
+		}
+		t.blocks = append(t.blocks, block)
+	}
+}
+
+// checkStructure verifies the references between tables, on which Apply relies.
+// Amounts are the subject of [Audit].
+func (s *state) checkStructure() error {
+	if len(s.peers) != int(s.shardCount) || slices.ContainsFunc(s.peers, func(peer peer) bool { return len(peer.issued) == 0 }) {
+		return fmt.Errorf("%d peers do not describe %d shards", len(s.peers), s.shardCount)
+	}
+	for index := range s.accounts.rowCount {
+		account := &s.accounts.readRow(index).value
+		if account.extensionNumber > s.extensions.rowCount || account.flags&flagInDebt != 0 && account.extensionNumber == 0 {
+			return fmt.Errorf("account %d has the invalid extension %d", index, account.extensionNumber)
+		}
+	}
+	var requiredCount uint64
+	require := func(accountIndex uint32) { requiredCount = max(requiredCount, uint64(accountIndex)+1) }
+	for index := range s.sessions.rowCount {
+		require(s.sessions.readRow(index).accountIndex)
+	}
+	for index := range s.deposits.rowCount {
+		require(s.deposits.readRow(index).value.accountIndex)
+	}
+	for peerIndex := range s.peers {
+		for _, issued := range s.peers[peerIndex].issued {
+			for _, record := range issued.chains.listOpen(0, math.MaxUint64) {
+				require(record.payerIndex)
+			}
+		}
+	}
+	if requiredCount > uint64(s.accounts.rowCount) {
+		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
+	}
+	return s.policy.Validate()
+}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+)
+
+// versions implements copy-on-write. Each page and block records the version
+// under which it was allocated, and a snapshot shares all that exist when it is taken.
+type versions struct {
+	current uint64
+	// firstPrivate is the lowest version that no live snapshot shares.
+	firstPrivate uint64
+}
+
+func (v *versions) isShared(version uint64) bool { return version < v.firstPrivate }
+
+// rowsPerPage keeps the copy of one page near 10 KiB.
+const rowsPerPage = 128
+
+// table is an append-only array of rows. Row holds no pointers, so the garbage
+// collector skips the pages, and no padding, so a page is its own encoding.
+type table[Row any] struct {
+	pages    []page[Row]
+	rowCount uint32
+}
+
+type page[Row any] struct {
+	rows    *[rowsPerPage]Row
+	version uint64
+}
+
+// readRow returns the row at index, which the caller must not modify.
+func (t *table[Row]) readRow(index uint32) *Row {
+	return &t.pages[index/rowsPerPage].rows[index%rowsPerPage]
+}
+
+// editRow returns the row at index for writing, valid until the next snapshot.
+func (t *table[Row]) editRow(v *versions, index uint32) *Row {
+	page := &t.pages[index/rowsPerPage]
+	if v.isShared(page.version) {
+		page.unshare(v)
+	}
+	return &page.rows[index%rowsPerPage]
+}
+
+func (p *page[Row]) unshare(v *versions) {
+	p.rows, p.version = (*[rowsPerPage]Row)(slices.Clone(p.rows[:])), v.current
+}
+
+// appendRow appends a zero row and returns its index.
+func (t *table[Row]) appendRow(v *versions) uint32 {
+	if t.rowCount%rowsPerPage == 0 {
+		t.pages = append(t.pages, page[Row]{rows: new([rowsPerPage]Row), version: v.current})
+	}
+	t.rowCount++
+	return t.rowCount - 1
+}
+
+// clone returns a table that shares the pages of t.
+func (t *table[Row]) clone() table[Row] {
+	return table[Row]{pages: slices.Clone(t.pages), rowCount: t.rowCount}
+}
+
+type keyedRow[Value any] struct {
+	key   [16]byte
+	value Value
+}
+
+// keyedTable is a table with a hash index on a 16-byte key.
+type keyedTable[Value any] struct {
+	table[keyedRow[Value]]
+	// slots is an open-addressing index with linear probing. A slot is zero, or
+	// holds the key's hash in its upper half and the row index plus 1 in its
+	// lower half. It is derived data: snapshots omit it, and the state never
+	// depends on its order.
+	slots []uint64
+}
+
+// keySeed is random because a payer chooses the IDs of its payees.
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key *[16]byte) uint32 { return uint32(maphash.Bytes(keySeed, key[:])) }
+
+// findHomeSlot maps hash to a slot monotonically, so that growing the index
+// reads and writes it in order.
+func findHomeSlot(hash uint32, slotCount int) int { return int(uint64(hash) * uint64(slotCount) >> 32) }
+
+// findRow returns the index of the row with key.
+func (t *keyedTable[Value]) findRow(key *[16]byte) (index uint32, found bool) {
+	if len(t.slots) == 0 {
+		return 0, false
+	}
+	hash := hashKey(key)
+	for position := findHomeSlot(hash, len(t.slots)); t.slots[position] != 0; position = (position + 1) & (len(t.slots) - 1) {
+		slot := t.slots[position]
+		if uint32(slot>>32) == hash && t.readRow(uint32(slot)-1).key == *key {
+			return uint32(slot) - 1, true
+		}
+	}
+	return 0, false
+}
+
+// insertRow appends a row for key, which must be absent, and returns its index.
+func (t *keyedTable[Value]) insertRow(v *versions, key *[16]byte) uint32 {
+	index := t.appendRow(v)
+	t.editRow(v, index).key = *key
+	if slotCount := countSlots(t.rowCount); slotCount > len(t.slots) {
+		oldSlots := t.slots
+		t.slots = make([]uint64, slotCount)
+		for _, slot := range oldSlots {
+			if slot != 0 {
+				insertSlot(t.slots, slot)
+			}
+		}
+	}
+	insertSlot(t.slots, t.buildSlot(index))
+	return index
+}
+
+// rebuildIndex derives the index from the rows.
+func (t *keyedTable[Value]) rebuildIndex() {
+	t.slots = make([]uint64, countSlots(t.rowCount))
+	// Hashing a page before inserting it lets the cache misses overlap.
+	pending := make([]uint64, 0, rowsPerPage)
+	for index := range t.rowCount {
+		pending = append(pending, t.buildSlot(index))
+		if len(pending) == cap(pending) || index == t.rowCount-1 {
+			for _, slot := range pending {
+				insertSlot(t.slots, slot)
+			}
+			pending = pending[:0]
+		}
+	}
+}
+
+func (t *keyedTable[Value]) buildSlot(index uint32) uint64 {
+	return uint64(hashKey(&t.readRow(index).key))<<32 | uint64(index+1)
+}
+
+// countSlots returns the power of two that keeps the load factor under 3/4.
+func countSlots(rowCount uint32) int { return 1 << bits.Len64(uint64(rowCount)*4/3+8) }
+
+func insertSlot(slots []uint64, slot uint64) {
+	position := findHomeSlot(uint32(slot>>32), len(slots))
+	for slots[position] != 0 {
+		position = (position + 1) & (len(slots) - 1)
+	}
+	slots[position] = slot
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Classes lists the credit classes in the order in which they pay for chunks.
+var Classes = [...]payword.Class{payword.Allowance, payword.Promo, payword.Cash}
+
+// ClassAmounts holds one amount of micro-credits for each credit class.
+type ClassAmounts struct {
+	Allowance int64 `json:"allowance"`
+	Promo     int64 `json:"promo"`
+	Cash      int64 `json:"cash"`
+}
+
+// Of returns the amount of class, which must be valid.
+func (a *ClassAmounts) Of(class payword.Class) *int64 {
+	switch class {
+	case payword.Allowance:
+		return &a.Allowance
+	case payword.Promo:
+		return &a.Promo
+	default:
+		return &a.Cash
+	}
+}
+
+// Sum returns the total of all classes.
+func (a ClassAmounts) Sum() int64 { return a.Allowance + a.Promo + a.Cash }
+
+// Add adds other to a, class by class.
+func (a *ClassAmounts) Add(other ClassAmounts) {
+	a.Allowance += other.Allowance
+	a.Promo += other.Promo
+	a.Cash += other.Cash
+}
+
+// Totals are the cumulative movements of a shard. No counter ever decreases.
+type Totals struct {
+	Deposited ClassAmounts `json:"deposited"`
+	// ChargedBack is what chargebacks took from balances. The rest of each
+	// chargeback is DebtIncurred.
+	ChargedBack  ClassAmounts `json:"charged_back"`
+	DebtIncurred int64        `json:"debt_incurred"`
+	DebtRepaid   ClassAmounts `json:"debt_repaid"`
+	// Redeemed is the price of the tokens that this shard credited, by the class
+	// of the chain. It equals Earned plus Fees.
+	Redeemed ClassAmounts `json:"redeemed"`
+	// Earned is by the class that the payee received.
+	Earned ClassAmounts `json:"earned"`
+	Fees   int64        `json:"fees"`
+	// Settled is the escrow of this shard's payers that settlement consumed.
+	Settled      ClassAmounts `json:"settled"`
+	SpentQuality int64        `json:"spent_quality"`
+	SpentBill    int64        `json:"spent_bill"`
+}
+
+func (t *Totals) listCounters() []*int64 {
+	counters := []*int64{&t.DebtIncurred, &t.Fees, &t.SpentQuality, &t.SpentBill}
+	for _, amounts := range []*ClassAmounts{&t.Deposited, &t.ChargedBack, &t.DebtRepaid, &t.Redeemed, &t.Earned, &t.Settled} {
+		counters = append(counters, &amounts.Allowance, &amounts.Promo, &amounts.Cash)
+	}
+	return counters
+}
+
+// Code implements the binary encoding.
+func (t *Totals) Code(c *codec.Codec) {
+	for _, counter := range t.listCounters() {
+		c.Int64(counter)
+	}
+}
+
+// Add adds each counter of other to t.
+func (t *Totals) Add(other Totals) { t.addMultiple(other, 1) }
+
+// Subtract subtracts each counter of other from t.
+func (t *Totals) Subtract(other Totals) { t.addMultiple(other, -1) }
+
+func (t *Totals) addMultiple(other Totals, factor int64) {
+	otherCounters := other.listCounters()
+	for index, counter := range t.listCounters() {
+		*counter += factor * *otherCounters[index]
+	}
+}
+
+// Liability returns, for the totals of all shards, what the ledger owes to
+// accounts: available balances plus escrow that no payee has redeemed. A payment
+// counts once, on the payee's shard, so the shards need no common cutoff.
+func (t *Totals) Liability() ClassAmounts { return t.subtractOutflows(t.Redeemed) }
+
+// subtractOutflows returns all inflows minus all outflows, with payments as the
+// outflow for chunks.
+func (t *Totals) subtractOutflows(payments ClassAmounts) ClassAmounts {
+	net := ClassAmounts{Cash: -t.SpentQuality - t.SpentBill}
+	for _, class := range Classes {
+		*net.Of(class) += *t.Deposited.Of(class) + *t.Earned.Of(class) -
+			*t.ChargedBack.Of(class) - *t.DebtRepaid.Of(class) - *payments.Of(class)
+	}
+	return net
+}
