@@ -1,0 +1,39 @@
+package peer
+
+import (
+	"context"
+	"io"
+)
+
+// TransportKind identifies a Transport. Each kind is one bit of the set that a
+// peer announces to the tracker.
+type TransportKind uint8
+
+// The transport kinds.
+const (
+	TransportTLS TransportKind = 1 << iota
+	TransportWebRTC
+)
+
+// Conn is an ordered, reliable, encrypted byte stream to another peer. One
+// goroutine reads and one writes. Write blocks while the transport's send buffer
+// is full, and Close, which may be called repeatedly, unblocks both without
+// waiting for the remote peer.
+type Conn = io.ReadWriteCloser
+
+// Transport establishes connections from one offer and one answer, which the
+// gateway relays between authenticated accounts. A Transport must ensure that
+// the remote end of a Conn is the author of the payload.
+//
+// The ctx of each method bounds the whole attempt. When it ends, the Transport
+// releases an attempt that has not returned a Conn; a returned Conn is not
+// affected. Implementations are safe for concurrent use.
+type Transport interface {
+	Kind() TransportKind
+	// Offer starts an attempt on the downloader's side. The caller passes the
+	// uploader's answer to connect, at most once.
+	Offer(ctx context.Context) (offer []byte, connect func(answer []byte) (Conn, error), err error)
+	// Answer starts an attempt on the uploader's side. The caller sends answer
+	// and then calls accept, at most once.
+	Answer(ctx context.Context, offer []byte) (answer []byte, accept func() (Conn, error), err error)
+}
