@@ -1,10 +1,14 @@
 package peer
 
-import "container/list"
+import (
+	"container/list"
+
+	"github.com/novellastream/chunkpay/manifest"
+)
 
 // cacheIndex tracks the contents of a Store in least-recently-used order.
 type cacheIndex struct {
-	entries map[ChunkID]*list.Element
+	entries map[manifest.ChunkID]*list.Element
 	// order holds *cacheEntry values, least recently used first.
 	order list.List
 	// Invariant: size is the sum of the sizes of entries.
@@ -12,60 +16,52 @@ type cacheIndex struct {
 }
 
 type cacheEntry struct {
-	id   ChunkID
-	size int
-	// source is where the chunk came from, or sourceCache once it has been read.
-	source chunkSource
+	id     manifest.ChunkID
+	size   int
+	source Source
+	// unread is true for a fetched chunk that the player has not read.
+	unread bool
+	// verified is false for a chunk from Store.List that has not been hashed.
+	verified bool
 }
 
-// chunkSource is the provenance under which Statistics counts a read.
-type chunkSource uint8
-
-const (
-	sourceCache chunkSource = iota
-	sourceOrigin
-	sourcePeer
-)
-
 func newCacheIndex(stored []StoredChunk) *cacheIndex {
-	cache := &cacheIndex{entries: make(map[ChunkID]*list.Element, len(stored))}
+	cache := &cacheIndex{entries: make(map[manifest.ChunkID]*list.Element, len(stored))}
 	for _, chunk := range stored {
-		cache.insert(chunk.ID, chunk.Size, sourceCache)
+		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore})
 	}
 	return cache
 }
 
-func (c *cacheIndex) contains(id ChunkID) bool { return c.entries[id] != nil }
+func (c *cacheIndex) contains(id manifest.ChunkID) bool { return c.entries[id] != nil }
 
 // find returns the entry of id, or nil.
-func (c *cacheIndex) find(id ChunkID) *cacheEntry {
+func (c *cacheIndex) find(id manifest.ChunkID) *cacheEntry {
 	if element := c.entries[id]; element != nil {
 		return element.Value.(*cacheEntry)
 	}
 	return nil
 }
 
-// insert adds a chunk and reports whether it was absent.
-func (c *cacheIndex) insert(id ChunkID, size int, source chunkSource) bool {
-	if c.contains(id) {
+// insert adds entry as the most recently used one, and reports whether its chunk
+// was absent.
+func (c *cacheIndex) insert(entry cacheEntry) bool {
+	if c.contains(entry.id) {
 		return false
 	}
-	c.entries[id] = c.order.PushBack(&cacheEntry{id: id, size: size, source: source})
-	c.size += int64(size)
+	c.entries[entry.id] = c.order.PushBack(&entry)
+	c.size += int64(entry.size)
 	return true
 }
 
-// markRead makes id the most recently used chunk, and returns its provenance.
-func (c *cacheIndex) markRead(id ChunkID) (source chunkSource) {
+// markUsed makes id the most recently used chunk.
+func (c *cacheIndex) markUsed(id manifest.ChunkID) {
 	if element := c.entries[id]; element != nil {
 		c.order.MoveToBack(element)
-		entry := element.Value.(*cacheEntry)
-		source, entry.source = entry.source, sourceCache
 	}
-	return source
 }
 
-func (c *cacheIndex) remove(id ChunkID) {
+func (c *cacheIndex) remove(id manifest.ChunkID) {
 	if element := c.entries[id]; element != nil {
 		c.size -= int64(c.order.Remove(element).(*cacheEntry).size)
 		delete(c.entries, id)
@@ -74,7 +70,7 @@ func (c *cacheIndex) remove(id ChunkID) {
 
 // evict removes and returns the least recently used chunks that are not pinned,
 // until size is at most limit or only pinned ones remain.
-func (c *cacheIndex) evict(limit int64, isPinned func(ChunkID) bool) (evicted []ChunkID) {
+func (c *cacheIndex) evict(limit int64, isPinned func(manifest.ChunkID) bool) (evicted []manifest.ChunkID) {
 	for element := c.order.Front(); element != nil && c.size > limit; {
 		id := element.Value.(*cacheEntry).id
 		element = element.Next()
@@ -86,18 +82,14 @@ func (c *cacheIndex) evict(limit int64, isPinned func(ChunkID) bool) (evicted []
 	return evicted
 }
 
-// countRunBefore returns the number of consecutive cached chunks before id.
-func (c *cacheIndex) countRunBefore(id ChunkID) (count uint32) {
-	for count < id.Index && c.contains(ChunkID{id.Rendition, id.Index - count - 1}) {
-		count++
+// measureRun returns the number of consecutive cached chunks before id, and the
+// number from id on.
+func (c *cacheIndex) measureRun(id manifest.ChunkID) (behind, ahead uint32) {
+	for behind < id.Index && c.contains(manifest.ChunkID{Track: id.Track, Index: id.Index - behind - 1}) {
+		behind++
 	}
-	return count
-}
-
-// countRunFrom returns the number of consecutive cached chunks that start at id.
-func (c *cacheIndex) countRunFrom(id ChunkID) (count uint32) {
-	for c.contains(ChunkID{id.Rendition, id.Index + count}) {
-		count++
+	for c.contains(manifest.ChunkID{Track: id.Track, Index: id.Index + ahead}) {
+		ahead++
 	}
-	return count
+	return behind, ahead
 }

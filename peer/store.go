@@ -4,66 +4,68 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/manifest"
 )
 
-// Store holds the bytes of cached chunks. The Peer decides what to keep, and
-// stores only verified chunks. Implementations are safe for concurrent use.
+// Store holds the bytes of one title's cached chunks. The Peer decides what to
+// keep, and stores only verified chunks. Implementations are safe for concurrent
+// use.
 type Store interface {
 	// Put stores data, which it must not retain.
-	Put(id ChunkID, data []byte) error
-	// Get returns the chunk, or false if it is absent. The result is either a
-	// prefix of buffer, which has payword.ChunkSize bytes, or an immutable slice.
-	// A Store whose medium can change the bytes, such as a disk, verifies them.
-	Get(id ChunkID, buffer []byte) ([]byte, bool)
-	Delete(id ChunkID)
+	Put(id manifest.ChunkID, data []byte) error
+	// Get fills buffer, whose length is the size of the chunk, and reports
+	// whether the chunk is present.
+	Get(id manifest.ChunkID, buffer []byte) bool
+	Delete(id manifest.ChunkID)
 	// List returns the chunks that the Store holds when the Peer starts, least
-	// recently used first.
+	// recently used first. The Peer verifies each again before its first use.
 	List() []StoredChunk
 }
 
 // StoredChunk is an entry of Store.List.
 type StoredChunk struct {
-	ID   ChunkID
+	ID   manifest.ChunkID
 	Size int
 }
 
-// memoryStore is the default Store.
-type memoryStore struct {
-	mutex  sync.Mutex
-	chunks map[ChunkID][]byte
+// chunkStore keeps chunks in an optional Store, and in memory if there is none
+// or if it fails, so that a full disk does not interrupt playback.
+type chunkStore struct {
+	backend Store
+	memory  sync.Map // From manifest.ChunkID to an immutable []byte.
 }
 
-func newMemoryStore() *memoryStore { return &memoryStore{chunks: make(map[ChunkID][]byte)} }
-
-func (s *memoryStore) Put(id ChunkID, data []byte) error {
-	data = slices.Clone(data)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.chunks[id] = data
-	return nil
+func (s *chunkStore) put(id manifest.ChunkID, data []byte) {
+	if s.backend == nil || s.backend.Put(id, data) != nil {
+		s.memory.Store(id, slices.Clone(data))
+	}
 }
 
-func (s *memoryStore) Get(id ChunkID, _ []byte) ([]byte, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	data, found := s.chunks[id]
-	return data, found
+func (s *chunkStore) get(id manifest.ChunkID, buffer []byte) bool {
+	if data, found := s.memory.Load(id); found {
+		copy(buffer, data.([]byte))
+		return true
+	}
+	return s.backend != nil && s.backend.Get(id, buffer)
 }
 
-func (s *memoryStore) Delete(id ChunkID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.chunks, id)
+func (s *chunkStore) delete(ids ...manifest.ChunkID) {
+	for _, id := range ids {
+		if s.memory.Delete(id); s.backend != nil {
+			s.backend.Delete(id)
+		}
+	}
 }
 
-func (*memoryStore) List() []StoredChunk { return nil }
-
-// chunkBuffer has room for any chunk.
-type chunkBuffer [payword.ChunkSize]byte
+// chunkBuffer has room for any chunk, preceded by the header of its first piece.
+type chunkBuffer [peerwire.PieceHeaderSize + manifest.ChunkSize]byte
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 func acquireChunkBuffer() *chunkBuffer { return chunkBuffers.Get().(*chunkBuffer) }
 
 func (b *chunkBuffer) release() { chunkBuffers.Put(b) }
+
+// getData returns the part of the buffer that holds a chunk of the given size.
+func (b *chunkBuffer) getData(size int) []byte { return b[peerwire.PieceHeaderSize:][:size] }

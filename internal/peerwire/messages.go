@@ -1,0 +1,185 @@
+// Package peerwire defines the messages between two viewers: the signalling
+// payloads that set up a pair, and the stream protocol on its connection.
+//
+// A pair has one downloader and one uploader, and concerns one track. Messages
+// use the framing of package wire, with request ID 0. Only Piece is followed by
+// raw bytes. docs/swarm.md describes the exchange.
+package peerwire
+
+import (
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Limits of the protocol.
+const (
+	// MaxBodySize is the limit on a message body, in bytes.
+	MaxBodySize = 1024
+	// MaxWindowLength is the limit on Interest.Count.
+	MaxWindowLength = 512
+	// MaxOutstandingRequests is the limit on a pair's unanswered requests.
+	MaxOutstandingRequests = 8
+	// PieceHeaderSize is the encoded size of a Piece message.
+	PieceHeaderSize = wire.HeaderSize + 12
+)
+
+// Message types. The downloader sends the first five, the uploader the next
+// five, and both send Goodbye.
+const (
+	TypeInterest wire.Type = iota + 2
+	TypeRequest
+	TypeCommitment
+	TypeToken
+	TypeSettled
+	TypeHave
+	TypePiece
+	TypeNotHeld
+	TypeBusy
+	TypeHandle
+	TypeGoodbye
+)
+
+// Interest subscribes to Have messages for Count chunks from index Start. It
+// replaces the previous subscription.
+type Interest struct {
+	Start uint32
+	Count uint16
+}
+
+// Type implements wire.Message.
+func (*Interest) Type() wire.Type { return TypeInterest }
+
+// Code implements wire.Message.
+func (m *Interest) Code(c *codec.Codec) {
+	c.Uint32(&m.Start)
+	c.Uint16(&m.Count)
+}
+
+// Have lists the subscribed chunks that the uploader holds. It replaces the
+// previous Have.
+type Have struct {
+	Start uint32
+	// Bitmap has bit i%8 of byte i/8 set if chunk Start+i is held.
+	Bitmap []byte
+}
+
+// Type implements wire.Message.
+func (*Have) Type() wire.Type { return TypeHave }
+
+// Code implements wire.Message.
+func (m *Have) Code(c *codec.Codec) {
+	c.Uint32(&m.Start)
+	c.Bytes("have bitmap", &m.Bitmap, MaxWindowLength/8)
+}
+
+// Contains reports whether the chunk at index is listed.
+func (m *Have) Contains(index uint32) bool {
+	offset := index - m.Start // Wraps around to a large value if index < Start.
+	return offset/8 < uint32(len(m.Bitmap)) && m.Bitmap[offset/8]&(1<<(offset%8)) != 0
+}
+
+// Set lists or unlists the chunk at index, if Bitmap covers it.
+func (m *Have) Set(index uint32, held bool) {
+	if offset := index - m.Start; offset/8 < uint32(len(m.Bitmap)) && m.Contains(index) != held {
+		m.Bitmap[offset/8] ^= 1 << (offset % 8)
+	}
+}
+
+// Request asks for one chunk. Its answer is NotHeld, Busy, or the chunk's pieces.
+type Request struct {
+	Index uint32
+	// TimeoutMillis is the time within which the last piece must be sent.
+	TimeoutMillis uint16
+}
+
+// Type implements wire.Message.
+func (*Request) Type() wire.Type { return TypeRequest }
+
+// Code implements wire.Message.
+func (m *Request) Code(c *codec.Codec) {
+	c.Uint32(&m.Index)
+	c.Uint16(&m.TimeoutMillis)
+}
+
+// Piece is followed by Size bytes of a chunk. The pieces of a chunk are in
+// order, and those of two chunks never interleave.
+type Piece struct{ Index, Offset, Size uint32 }
+
+// Type implements wire.Message.
+func (*Piece) Type() wire.Type { return TypePiece }
+
+// Code implements wire.Message.
+func (m *Piece) Code(c *codec.Codec) {
+	c.Uint32(&m.Index)
+	c.Uint32(&m.Offset)
+	c.Uint32(&m.Size)
+}
+
+// NotHeld refuses a request for a chunk that is not in the uploader's cache.
+type NotHeld struct{ Index uint32 }
+
+// Type implements wire.Message.
+func (*NotHeld) Type() wire.Type { return TypeNotHeld }
+
+// Code implements wire.Message.
+func (m *NotHeld) Code(c *codec.Codec) { c.Uint32(&m.Index) }
+
+// Busy refuses a request that the uploader cannot complete in time.
+type Busy struct {
+	Index uint32
+	// DelayMillis is the time that the request would have taken.
+	DelayMillis uint16
+}
+
+// Type implements wire.Message.
+func (*Busy) Type() wire.Type { return TypeBusy }
+
+// Code implements wire.Message.
+func (m *Busy) Code(c *codec.Codec) {
+	c.Uint32(&m.Index)
+	c.Uint16(&m.DelayMillis)
+}
+
+// Commitment precedes the tokens of its chain.
+type Commitment struct{ payword.Commitment }
+
+// Type implements wire.Message.
+func (*Commitment) Type() wire.Type { return TypeCommitment }
+
+// Token pays for verified chunks.
+type Token struct{ client.Payment }
+
+// Type implements wire.Message.
+func (*Token) Type() wire.Type { return TypeToken }
+
+// Handle gives the nonce of the uploader's handle for all later chains.
+type Handle struct{ Nonce payword.Nonce }
+
+// Type implements wire.Message.
+func (*Handle) Type() wire.Type { return TypeHandle }
+
+// Code implements wire.Message.
+func (m *Handle) Code(c *codec.Codec) { c.Array(m.Nonce[:]) }
+
+// Goodbye from the downloader withdraws the requests that have not started.
+// From the uploader it is the last message: the downloader sends the tokens that
+// it owes, and then Settled.
+type Goodbye struct{}
+
+// Type implements wire.Message.
+func (*Goodbye) Type() wire.Type { return TypeGoodbye }
+
+// Code implements wire.Message.
+func (*Goodbye) Code(*codec.Codec) {}
+
+// Settled is the downloader's last message. The uploader then closes the
+// connection, so that no transport discards a token that is still in transit.
+type Settled struct{}
+
+// Type implements wire.Message.
+func (*Settled) Type() wire.Type { return TypeSettled }
+
+// Code implements wire.Message.
+func (*Settled) Code(*codec.Codec) {}

@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Config configures a Peer. Only Title is required.
+type Config struct {
+	// Title is the verified manifest, and its Source is the origin.
+	Title *manifest.Title
+	// Client configures the gateway connection and the wallet. The Peer sets its
+	// Title and its Peers and Signal handlers. With nil, the origin serves all.
+	Client *client.Config
+	// Transports are in order of preference.
+	Transports []Transport
+	// Store holds the cache. With nil, the cache is in memory.
+	Store    Store
+	Settings Settings
+	Policy   Policy
+	// Network is an opaque label of the viewer's network, or 0. The tracker
+	// prefers uploaders with the same label.
+	Network uint32
+	// OnBan, if set, is called with each account that the Peer bans.
+	OnBan  func(account payword.AccountID, cause error)
+	Logger *slog.Logger
+}
+
+// DefaultCacheSize is the cache size for a zero Settings.CacheSize.
+const DefaultCacheSize = 256 << 20
+
+// Settings are the viewer's choices, which may change during playback. The zero
+// value downloads from peers and does not upload.
+type Settings struct {
+	// UploadBitsPerSecond caps the rate of uploaded chunk bytes. With 0, the Peer
+	// does not upload.
+	UploadBitsPerSecond int64
+	// CacheSize is in bytes. The read-ahead is kept even if it is larger.
+	CacheSize int64
+	// SpendingLimit caps Statistics.Spent, in micro-credits; 0 is no limit.
+	SpendingLimit uint64
+	// OriginOnly switches off both downloads from peers and uploads.
+	OriginOnly bool
+}
+
+func (s Settings) validate() error {
+	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 {
+		return fmt.Errorf("UploadBitsPerSecond is %d and CacheSize is %d, expected no negative value", s.UploadBitsPerSecond, s.CacheSize)
+	}
+	return nil
+}
+
+// Policy tunes the scheduler. A zero field takes its default.
+// journal/swarm-scheduling.md records the effect of each.
+type Policy struct {
+	// UrgentWindow is the play time ahead of the playhead within which chunks come
+	// from the origin. The default is 3 s.
+	UrgentWindow time.Duration
+	// ReadAhead is the play time ahead of the playhead within which chunks are
+	// bought from peers. A seek or an exit wastes it. The default is 13 s.
+	ReadAhead time.Duration
+	// MinSources is the number of uploaders that the Peer keeps, and MaxSources
+	// the number that it may reach while its buffer is low. The defaults are 3 and 8.
+	MinSources, MaxSources int
+	// PipelineDepth limits the requests outstanding at one uploader. The default is 4.
+	PipelineDepth int
+	// IdleTimeout is the time after which an uploader that delivers nothing is
+	// dropped. The default is 15 s.
+	IdleTimeout time.Duration
+	// MaxQueueDelay is the longest time that a request waits for this Peer's
+	// upload link before it is answered as busy. The default is 2 s.
+	MaxQueueDelay time.Duration
+}
+
+// resolve returns the policy with defaults applied.
+func (p Policy) resolve() (Policy, error) {
+	p.UrgentWindow = cmp.Or(p.UrgentWindow, 3*time.Second)
+	p.ReadAhead = cmp.Or(p.ReadAhead, 13*time.Second)
+	p.MaxSources = cmp.Or(p.MaxSources, max(8, p.MinSources))
+	p.MinSources = cmp.Or(p.MinSources, min(3, p.MaxSources))
+	p.PipelineDepth = cmp.Or(p.PipelineDepth, 4)
+	p.IdleTimeout = cmp.Or(p.IdleTimeout, 15*time.Second)
+	p.MaxQueueDelay = cmp.Or(p.MaxQueueDelay, 2*time.Second)
+	switch {
+	case p.UrgentWindow < 0 || p.ReadAhead <= p.UrgentWindow:
+		return p, fmt.Errorf("UrgentWindow is %v and ReadAhead is %v, expected 0 < UrgentWindow < ReadAhead", p.UrgentWindow, p.ReadAhead)
+	case p.MinSources < 0 || p.MaxSources < p.MinSources:
+		return p, fmt.Errorf("MinSources is %d and MaxSources is %d, expected 0 < MinSources <= MaxSources", p.MinSources, p.MaxSources)
+	case p.PipelineDepth < 0 || p.PipelineDepth > maxPipelineDepth:
+		return p, fmt.Errorf("PipelineDepth is %d, expected 1 to %d", p.PipelineDepth, maxPipelineDepth)
+	case p.IdleTimeout < 0 || p.MaxQueueDelay < 0:
+		return p, fmt.Errorf("IdleTimeout is %v and MaxQueueDelay is %v, expected no negative value", p.IdleTimeout, p.MaxQueueDelay)
+	}
+	return p, nil
+}
+
+// ErrClosed is returned by the methods of a Peer after Close or Abort.
+var ErrClosed = errors.New("peer is closed")

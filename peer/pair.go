@@ -1,0 +1,212 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// connectTimeout bounds the time from an offer to a connection.
+	connectTimeout = 10 * time.Second
+	// drainTimeout bounds the time from Goodbye to the end of the connection.
+	drainTimeout = 3 * time.Second
+	// maxOutboxSize limits the unsent messages to a peer that does not read.
+	maxOutboxSize = 64 << 10
+	// maxExclusions limits the accounts that a Peer remembers as banned or avoided.
+	maxExclusions = 4096
+	// banDuration exceeds any playback session.
+	banDuration = 24 * time.Hour
+)
+
+// pairState is the phase of a pair. It only increases.
+type pairState uint8
+
+const (
+	pairConnecting pairState = iota
+	pairActive
+	// pairDraining starts no chunk, but completes and pays for those in transit.
+	pairDraining
+)
+
+// pair is the part that a source and a sink have in common.
+type pair struct {
+	peer    *Peer
+	account payword.AccountID
+	track   uint16
+	// ctx ends with the pair, which closes its connection.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// wakeWriter has capacity 1.
+	wakeWriter chan struct{}
+
+	state pairState
+	// stateSince is the time at which state was entered.
+	stateSince time.Time
+	// outbox holds the encoded messages that the writer has not taken.
+	outbox []byte
+}
+
+func (p *Peer) newPair(account payword.AccountID, track uint16, now time.Time) pair {
+	ctx, cancel := context.WithCancelCause(p.ctx)
+	return pair{peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now}
+}
+
+// Causes of the end of a pair that are not faults.
+var (
+	errStopped  = errors.New("pair is no longer needed")
+	errDeclined = errors.New("offer was declined")
+)
+
+// sendLocked queues message for the writer.
+func (r *pair) sendLocked(message wire.Message) {
+	if len(r.outbox) > maxOutboxSize {
+		r.cancel(fmt.Errorf("more than %d bytes of messages are unsent", maxOutboxSize))
+		return
+	}
+	r.outbox = wire.AppendMessage(r.outbox, 0, message)
+	r.notifyWriter()
+}
+
+func (r *pair) notifyWriter() {
+	select {
+	case r.wakeWriter <- struct{}{}:
+	default:
+	}
+}
+
+// takeOutboxLocked returns the queued messages. It reuses the capacity of spare.
+func (r *pair) takeOutboxLocked(spare []byte) []byte {
+	messages := r.outbox
+	r.outbox = spare[:0]
+	return messages
+}
+
+// beginDrainLocked ends a connecting pair, and reports whether it moved an
+// active one to pairDraining.
+func (r *pair) beginDrainLocked(now time.Time) bool {
+	previous := r.state
+	if previous == pairConnecting {
+		r.cancel(errStopped)
+	}
+	if previous != pairDraining {
+		r.state, r.stateSince = pairDraining, now
+	}
+	return previous == pairActive
+}
+
+// checkTimeoutLocked ends a pair that has taken too long to connect or to drain.
+func (r *pair) checkTimeoutLocked(now time.Time) {
+	switch elapsed := now.Sub(r.stateSince); {
+	case r.state == pairConnecting && elapsed > connectTimeout:
+		r.cancel(fmt.Errorf("no connection after %v", connectTimeout))
+	case r.state == pairDraining && elapsed > drainTimeout:
+		r.cancel(fmt.Errorf("connection is still open %v after Goodbye", drainTimeout))
+	}
+}
+
+// runConnection activates the pair, calls activateLocked, and runs both loops
+// until one returns an error. It returns the first cause.
+func (r *pair) runConnection(conn Conn, activateLocked func(now time.Time), readLoop, writeLoop func(Conn) error) error {
+	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
+	r.peer.mutex.Lock()
+	if r.state == pairConnecting {
+		r.state, r.stateSince = pairActive, time.Now()
+		activateLocked(r.stateSince)
+	}
+	r.peer.mutex.Unlock()
+
+	readerDone := make(chan struct{})
+	go func() {
+		defer close(readerDone)
+		if err := readLoop(conn); err != nil {
+			r.cancel(err)
+		}
+	}()
+	if err := writeLoop(conn); err != nil {
+		r.cancel(err)
+	}
+	<-readerDone
+	return context.Cause(r.ctx)
+}
+
+// finish logs the end of the pair, and bans the remote account if cause proves
+// that it deviated from the protocol.
+func (r *pair) finish(role string, cause error) {
+	p := r.peer
+	r.cancel(cause)
+	p.logger.Debug("pair ended", "role", role, "account", r.account, "cause", cause)
+	if !errors.Is(cause, peerwire.ErrViolation) {
+		return
+	}
+	p.logger.Warn("peer banned", "account", r.account, "cause", cause)
+	p.mutex.Lock()
+	p.exclusions.add(r.account, exclusion{until: time.Now().Add(banDuration), banned: true})
+	p.statistics.BanCount++
+	p.maintainLocked(time.Now())
+	p.mutex.Unlock()
+	if p.onBan != nil {
+		p.onBan(r.account, cause)
+	}
+}
+
+// exclusionList holds the accounts to which the Peer sends no offer.
+type exclusionList map[payword.AccountID]exclusion
+
+type exclusion struct {
+	until time.Time
+	// banned also refuses the account's own offers.
+	banned bool
+}
+
+// add never shortens an exclusion. A full list drops the one that ends first.
+func (l exclusionList) add(account payword.AccountID, added exclusion) {
+	if added.until.After(l[account].until) {
+		l[account] = added
+	}
+	if len(l) > maxExclusions {
+		first := account
+		for other, entry := range l {
+			if entry.until.Before(l[first].until) {
+				first = other
+			}
+		}
+		delete(l, first)
+	}
+}
+
+func (l exclusionList) contains(account payword.AccountID, now time.Time) bool {
+	return now.Before(l[account].until)
+}
+
+func (l exclusionList) isBanned(account payword.AccountID, now time.Time) bool {
+	return l[account].banned && l.contains(account, now)
+}
+
+// handleSignal dispatches a signal from the gateway.
+func (p *Peer) handleSignal(signal client.Signal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if signal.Kind == client.SignalOffer {
+		if err := p.acceptOfferLocked(signal, time.Now()); err != nil {
+			p.declineOffer(signal.Peer, err)
+		}
+		return
+	}
+	for _, source := range p.sources {
+		if source.remote == signal.Peer && source.state == pairConnecting {
+			source.handleSignalLocked(signal)
+		}
+	}
+}
+
+// countTokens returns the price of byteCount bytes on one pair.
+func countTokens(byteCount int64) int64 {
+	return (byteCount + payword.ChunkSize - 1) / payword.ChunkSize
+}

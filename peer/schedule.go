@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/manifest"
+)
+
+// scheduleLocked assigns the missing chunks of the window, earliest first: an
+// urgent one to the origin, and a later one to the source that is expected to
+// deliver it soonest.
+func (p *Peer) scheduleLocked(now time.Time) {
+	if p.closed {
+		return
+	}
+	for id := range p.waiters {
+		if !p.window.contains(id) || !p.isExpectedFromPeerLocked(id) {
+			p.fetchFromOriginLocked(id)
+		}
+	}
+	if !p.window.started {
+		return
+	}
+	first := p.peekChunkLocked(p.window.cursor, now)
+	if first == nil {
+		return
+	}
+	playhead := p.window.estimatePlayhead(first.Start, now)
+	horizon := p.getHorizon(first, playhead)
+	for id := p.window.cursor; p.window.contains(id); id.Index++ {
+		chunk := p.peekChunkLocked(id, now)
+		if chunk == nil || chunk.Start >= horizon {
+			return
+		}
+		if p.cache.contains(id) || p.origin.fetches[id] != nil {
+			continue
+		}
+		// A requested chunk may be late by a third of the urgent window, since
+		// fetching it twice costs more than the smaller margin.
+		slack, grace := chunk.Start-playhead-p.policy.UrgentWindow, p.policy.UrgentWindow/3
+		switch requested := p.isRequestedLocked(id); {
+		case requested && slack > -grace:
+		case slack >= 0:
+			if source := p.selectSourceLocked(chunk, slack, now); source != nil {
+				source.requestLocked(chunk, slack+grace/2, now)
+			}
+		case len(p.waiters[id]) > 0 || p.origin.canPrefetch(now):
+			p.fetchFromOriginLocked(id)
+		}
+	}
+}
+
+// getHorizon returns the play time at which the read-ahead ends. It stays ahead
+// of a player that itself reads further than Policy.ReadAhead.
+func (p *Peer) getHorizon(cursor *manifest.Chunk, playhead time.Duration) time.Duration {
+	return max(playhead+p.policy.ReadAhead, cursor.Start+p.policy.ReadAhead/2)
+}
+
+func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
+	for _, source := range p.sources {
+		if source.track == id.Track && source.findRequest(id.Index) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isExpectedFromPeerLocked reports whether a blocked read of id has a reason to
+// wait until the chunk is urgent.
+func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID) bool {
+	for _, source := range p.sources {
+		if source.state == pairConnecting || source.state == pairActive && (source.have.Bitmap == nil || source.have.Contains(id.Index)) {
+			return true
+		}
+	}
+	return p.isRequestedLocked(id) || p.discovery.searching
+}
+
+// selectSourceLocked returns the source to ask for a chunk that becomes urgent
+// after slack, or nil.
+func (p *Peer) selectSourceLocked(chunk *manifest.Chunk, slack time.Duration, now time.Time) (best *source) {
+	var bestDelay time.Duration
+	for _, source := range p.sources {
+		if !source.have.Contains(chunk.ID.Index) || !source.canRequestLocked(chunk.Size, now) {
+			continue
+		}
+		if delay := source.estimateDelay(); delay < slack && (best == nil || delay < bestDelay) {
+			best, bestDelay = source, delay
+		}
+	}
+	if best == nil || !p.canSpendLocked(best.price) {
+		return nil
+	}
+	return best
+}
+
+// canSpendLocked reports whether the spending limit allows one more token of
+// the given price, in addition to one for each outstanding request.
+func (p *Peer) canSpendLocked(price uint32) bool {
+	if p.settings.SpendingLimit == 0 {
+		return true
+	}
+	total := p.statistics.Spent + uint64(price)
+	for _, source := range p.sources {
+		total += uint64(len(source.requests)) * uint64(source.price)
+	}
+	return total <= p.settings.SpendingLimit
+}
+
+// findFirstMissingLocked returns the first chunk of the window that is not cached.
+func (p *Peer) findFirstMissingLocked() (id manifest.ChunkID, found bool) {
+	for id = p.window.cursor; p.window.contains(id); id.Index++ {
+		if !p.cache.contains(id) {
+			return id, true
+		}
+	}
+	return id, false
+}
+
+// measureBufferLocked returns the play time from the playhead to the end of the
+// consecutive cached chunks.
+func (p *Peer) measureBufferLocked(now time.Time) time.Duration {
+	missing, _ := p.findFirstMissingLocked()
+	buffered := time.Duration(missing.Index-p.window.cursor.Index) * p.window.chunkDuration
+	if first := p.title.PeekChunk(p.window.cursor); first != nil && p.window.started {
+		buffered += first.Start - p.window.estimatePlayhead(first.Start, now)
+	}
+	return buffered
+}
+
+// isBufferLowLocked reports whether the sources are failing to keep the first
+// half of the peer-fed part of the window filled.
+func (p *Peer) isBufferLowLocked(now time.Time) bool {
+	_, incomplete := p.findFirstMissingLocked()
+	return incomplete && p.window.isPlaying(now) &&
+		(p.measureBufferLocked(now) < (p.policy.UrgentWindow+p.policy.ReadAhead)/2 || now.Sub(p.origin.fetchedAt) < time.Second)
+}

@@ -1,0 +1,174 @@
+package peer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// assembly is a chunk whose pieces are arriving.
+type assembly struct {
+	// chunk and buffer are nil between chunks.
+	chunk        *manifest.Chunk
+	buffer       *chunkBuffer
+	receivedSize int
+}
+
+// readMessages handles the uploader's messages until the connection ends.
+func (s *source) readMessages(conn Conn) error {
+	reader := peerwire.NewReader(conn)
+	var current assembly
+	defer s.discardAssembly(&current)
+	for {
+		message, err := reader.ReadMessage()
+		if err != nil {
+			return s.classifyReadError(err)
+		}
+		if piece, isPiece := message.(*peerwire.Piece); isPiece {
+			err = s.receivePiece(conn, piece, &current)
+		} else {
+			err = s.handleMessage(message, &current)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// classifyReadError returns errStopped for the end of a connection that follows
+// the uploader's Goodbye.
+func (s *source) classifyReadError(err error) error {
+	s.peer.mutex.Lock()
+	defer s.peer.mutex.Unlock()
+	if s.finished {
+		return errStopped
+	}
+	return err
+}
+
+func (s *source) handleMessage(message wire.Message, current *assembly) error {
+	p := s.peer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	switch message := message.(type) {
+	case *peerwire.Have:
+		s.have.Start, s.have.Bitmap = message.Start, append(slices.Grow(s.have.Bitmap[:0], 1), message.Bitmap...)
+	case *peerwire.NotHeld:
+		if err := s.removeRefusedLocked(message.Index, current); err != nil {
+			return err
+		}
+		s.have.Set(message.Index, false)
+		s.backoffUntil = now.Add(tickInterval)
+	case *peerwire.Busy:
+		if err := s.removeRefusedLocked(message.Index, current); err != nil {
+			return err
+		}
+		delay := decodeMillis(message.DelayMillis)
+		s.delay = min(max(s.delay, delay), maxDelay)
+		s.backoffUntil = now.Add(min(max(delay/3, tickInterval/2), maxBusyBackoff))
+		p.statistics.BusyCount++
+	case *peerwire.Handle:
+		s.payer.SetPayee(payword.Handle{Account: s.account, Nonce: message.Nonce})
+		if s.state == pairActive {
+			s.sendCommitmentsLocked()
+		}
+	case *peerwire.Goodbye:
+		if current.chunk != nil {
+			return fmt.Errorf("%w: Goodbye within chunk %d", peerwire.ErrViolation, current.chunk.ID.Index)
+		}
+		s.beginDrainLocked(now)
+		s.requests, s.finished = nil, true
+		s.sendLocked(&peerwire.Settled{})
+	default:
+		return fmt.Errorf("%w: uploader sent message type %d", peerwire.ErrViolation, message.Type())
+	}
+	p.scheduleLocked(now)
+	return nil
+}
+
+func (s *source) removeRefusedLocked(index uint32, current *assembly) error {
+	position := s.findRequest(index)
+	if position < 0 || s.requests[position].chunk == current.chunk {
+		return fmt.Errorf("%w: refusal of chunk %d, which is not requested or has begun", peerwire.ErrViolation, index)
+	}
+	s.requests = slices.Delete(s.requests, position, position+1)
+	return nil
+}
+
+// receivePiece reads the bytes of piece, and completes the chunk if it is the last.
+func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembly) error {
+	if current.chunk == nil {
+		chunk := s.findRequestedChunk(piece.Index)
+		if chunk == nil {
+			return fmt.Errorf("%w: piece of chunk %d, which is not requested", peerwire.ErrViolation, piece.Index)
+		}
+		*current = assembly{chunk: chunk, buffer: acquireChunkBuffer()}
+	}
+	chunk, data := current.chunk, current.buffer.getData(current.chunk.Size)
+	remaining := data[current.receivedSize:]
+	if piece.Index != chunk.ID.Index || piece.Offset != uint32(current.receivedSize) || piece.Size == 0 || piece.Size > uint32(len(remaining)) {
+		return fmt.Errorf("%w: piece %+v, expected 1 to %d bytes at offset %d of chunk %d",
+			peerwire.ErrViolation, *piece, len(remaining), current.receivedSize, chunk.ID.Index)
+	}
+	size, err := io.ReadFull(conn, remaining[:piece.Size])
+	if current.receivedSize += size; err != nil || current.receivedSize < chunk.Size {
+		return err
+	}
+	if err := chunk.Verify(data); err != nil {
+		return fmt.Errorf("%w: %w", peerwire.ErrViolation, err)
+	}
+	s.peer.storeChunk(chunk.ID, data, SourcePeer, func(now time.Time) { err = s.payLocked(chunk, now) })
+	current.buffer.release()
+	*current = assembly{}
+	return err
+}
+
+func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {
+	s.peer.mutex.Lock()
+	defer s.peer.mutex.Unlock()
+	if position := s.findRequest(index); position >= 0 {
+		return s.requests[position].chunk
+	}
+	return nil
+}
+
+// discardAssembly accounts for an incomplete or corrupt chunk.
+func (s *source) discardAssembly(current *assembly) {
+	if current.chunk != nil {
+		current.buffer.release()
+		s.peer.mutex.Lock()
+		defer s.peer.mutex.Unlock()
+		s.peer.statistics.PeerBytes += int64(current.receivedSize)
+	}
+}
+
+// payLocked completes the request for a verified chunk and sends its token. The
+// chunk is paid for even if the origin has supplied it meanwhile.
+func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
+	position := s.findRequest(chunk.ID.Index)
+	s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)
+	s.requests = slices.Delete(s.requests, position, position+1)
+	s.deliveredAt, s.usefulAt = now, now
+	s.recentBytes += float64(chunk.Size)
+	statistics := &s.peer.statistics
+	statistics.PeerBytes += int64(chunk.Size)
+
+	payments, err := s.payer.Pay(chunk.Size)
+	if err != nil {
+		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
+	}
+	paidCount := countTokens(s.verifiedBytes)
+	s.verifiedBytes += int64(chunk.Size)
+	statistics.Spent += uint64(countTokens(s.verifiedBytes)-paidCount) * uint64(s.price)
+	for _, payment := range payments {
+		s.sendLocked(&peerwire.Token{Payment: payment})
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package peer
+
+import "time"
+
+// Source is the provenance of a chunk.
+type Source uint8
+
+// The sources.
+const (
+	// SourceStore marks a chunk that the Store held when the Peer started.
+	SourceStore Source = iota
+	SourceOrigin
+	SourcePeer
+)
+
+// Statistics is a snapshot of a Peer. Its counters start at 0 with the Peer.
+type Statistics struct {
+	// OriginBytes and PeerBytes count all chunk bytes received, including
+	// duplicates and, from peers, corrupt or incomplete chunks.
+	OriginBytes, PeerBytes int64
+	// ReadBytes is the part of those that the player has read, each chunk once.
+	ReadBytes int64
+	// BufferedBytes is the part that is ahead of the play position and unread.
+	BufferedBytes int64
+	// BufferedTime is the play time of the consecutive cached chunks from the
+	// play position.
+	BufferedTime time.Duration
+	CacheBytes   int64
+	// UploadedBytes counts the chunks sent in full.
+	UploadedBytes int64
+	// TokensOwed is the price of UploadedBytes, and TokensReceived what has been paid.
+	TokensOwed, TokensReceived int64
+	// Spent is the price of the tokens paid, and Earned the value of
+	// TokensReceived after fees, in micro-credits.
+	Spent, Earned uint64
+	// UploaderCount is the number of connected peers that this one downloads from,
+	// and DownloaderCount the number that download from it.
+	UploaderCount, DownloaderCount int
+	// OfferCount is the number of offers sent, and PairCount the number that led
+	// to a connection.
+	OfferCount, PairCount int64
+	// BusyCount is the number of this Peer's requests that were answered as busy.
+	BusyCount int64
+	BanCount  int
+}
+
+// Statistics returns the current statistics. It also works after Close.
+func (p *Peer) Statistics() Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	statistics := p.statistics
+	statistics.CacheBytes = p.cache.size
+	statistics.BufferedTime = p.measureBufferLocked(time.Now())
+	for id := p.window.cursor; p.window.contains(id); id.Index++ {
+		if entry := p.cache.find(id); entry != nil && entry.unread {
+			statistics.BufferedBytes += int64(entry.size)
+		}
+	}
+	for _, source := range p.sources {
+		if source.state == pairActive {
+			statistics.UploaderCount++
+		}
+	}
+	for _, sink := range p.sinks {
+		if sink.state == pairActive {
+			statistics.DownloaderCount++
+		}
+	}
+	return statistics
+}

@@ -1,0 +1,67 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/manifest"
+)
+
+const (
+	// interestStep is how far the cursor moves before Interest is sent again.
+	interestStep = 32
+	// maxWindowLength limits the read-ahead in chunks, whatever its play time.
+	maxWindowLength = peerwire.MaxWindowLength - interestStep
+	// maxBackwardStep is the largest backward move, in chunks, that is not a seek.
+	maxBackwardStep = 32
+	// pauseTimeout is the time without a read after which playback counts as paused.
+	pauseTimeout = 15 * time.Second
+	// playheadTimeout is the time after which a value from SetPlayhead is ignored.
+	playheadTimeout = time.Minute
+)
+
+// window is the range of chunks that the scheduler considers.
+type window struct {
+	// started is false before the first read of a main track.
+	started bool
+	// cursor is the chunk most recently read, at readAt.
+	cursor manifest.ChunkID
+	readAt time.Time
+	// Invariant: cursor.Index + length <= the chunk count of the track.
+	length uint32
+	// chunkDuration is the mean of the track. It is positive once started.
+	chunkDuration time.Duration
+	// playhead is the value of the last SetPlayhead, at playheadSetAt.
+	playhead      time.Duration
+	playheadSetAt time.Time
+}
+
+func (w *window) contains(id manifest.ChunkID) bool {
+	return id.Track == w.cursor.Track && id.Index-w.cursor.Index < w.length
+}
+
+// moveTo sets the cursor, and reports whether it jumped out of the window.
+func (w *window) moveTo(id manifest.ChunkID, track *manifest.Track, readAhead time.Duration, now time.Time) (jumped bool) {
+	distance := int64(id.Index) - int64(w.cursor.Index)
+	seeked := id.Track == w.cursor.Track && (distance < -maxBackwardStep || distance > int64(w.length))
+	if seeked && w.started {
+		w.playheadSetAt = time.Time{} // It may be from before the seek.
+	}
+	jumped = !w.started || seeked || id.Track != w.cursor.Track
+	w.started, w.cursor, w.readAt = true, id, now
+	w.chunkDuration = max(track.Duration/time.Duration(track.ChunkCount), time.Millisecond)
+	// The factor 2 allows for passages whose bit rate is above the mean.
+	w.length = min(uint32(min(2*readAhead/w.chunkDuration+2, maxWindowLength)), track.ChunkCount-id.Index)
+	return jumped
+}
+
+func (w *window) isPlaying(now time.Time) bool { return w.started && now.Sub(w.readAt) < pauseTimeout }
+
+// estimatePlayhead returns the play time on screen, given the Start of the chunk
+// at the cursor. It assumes that playback has continued since SetPlayhead.
+func (w *window) estimatePlayhead(cursorStart time.Duration, now time.Time) time.Duration {
+	if elapsed := now.Sub(w.playheadSetAt); elapsed < playheadTimeout {
+		return min(w.playhead+elapsed, cursorStart)
+	}
+	return cursorStart
+}
