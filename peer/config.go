@@ -19,6 +19,9 @@ type Config struct {
 	// Client configures the gateway connection and the wallet. The Peer sets its
 	// Title and its Peers and Signal handlers. With nil, the origin serves all.
 	Client *client.Config
+	// Swarm is the name under which viewers of the title meet. The default is the
+	// title's name.
+	Swarm string
 	// Transports are in order of preference.
 	Transports []Transport
 	// Store holds the cache. With nil, the cache is in memory.
@@ -27,14 +30,25 @@ type Config struct {
 	Policy   Policy
 	// Network is an opaque label of the viewer's network, or 0. The tracker
 	// prefers uploaders with the same label.
-	Network uint32
-	// OnBan, if set, is called with each account that the Peer bans.
-	OnBan  func(account payword.AccountID, cause error)
-	Logger *slog.Logger
+	Network  uint32
+	Observer Observer
+	Logger   *slog.Logger
 }
 
-// DefaultCacheSize is the cache size for a zero Settings.CacheSize.
-const DefaultCacheSize = 256 << 20
+// Observer receives a Peer's events. Each function is optional, and must neither
+// block nor call the Peer.
+type Observer struct {
+	// TokenSent is called before a token leaves, and TokenAccepted after one is accepted.
+	TokenSent, TokenAccepted func(client.Payment)
+	// Banned is called with an account that deviated from the protocol.
+	Banned func(account payword.AccountID, cause error)
+}
+
+// The values of zero fields of Settings.
+const (
+	DefaultCacheSize = 256 << 20
+	DefaultReadAhead = 13 * time.Second
+)
 
 // Settings are the viewer's choices, which may change during playback. The zero
 // value downloads from peers and does not upload.
@@ -44,6 +58,9 @@ type Settings struct {
 	UploadBitsPerSecond int64
 	// CacheSize is in bytes. The read-ahead is kept even if it is larger.
 	CacheSize int64
+	// ReadAhead is the play time ahead of the playhead within which chunks are
+	// bought from peers. A seek or an exit wastes it.
+	ReadAhead time.Duration
 	// SpendingLimit caps Statistics.Spent, in micro-credits; 0 is no limit.
 	SpendingLimit uint64
 	// OriginOnly switches off both downloads from peers and uploads.
@@ -51,8 +68,8 @@ type Settings struct {
 }
 
 func (s Settings) validate() error {
-	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 {
-		return fmt.Errorf("UploadBitsPerSecond is %d and CacheSize is %d, expected no negative value", s.UploadBitsPerSecond, s.CacheSize)
+	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 || s.ReadAhead < 0 {
+		return fmt.Errorf("settings %+v have a negative value", s)
 	}
 	return nil
 }
@@ -63,9 +80,6 @@ type Policy struct {
 	// UrgentWindow is the play time ahead of the playhead within which chunks come
 	// from the origin. The default is 3 s.
 	UrgentWindow time.Duration
-	// ReadAhead is the play time ahead of the playhead within which chunks are
-	// bought from peers. A seek or an exit wastes it. The default is 13 s.
-	ReadAhead time.Duration
 	// MinSources is the number of uploaders that the Peer keeps, and MaxSources
 	// the number that it may reach while its buffer is low. The defaults are 3 and 8.
 	MinSources, MaxSources int
@@ -82,21 +96,18 @@ type Policy struct {
 // resolve returns the policy with defaults applied.
 func (p Policy) resolve() (Policy, error) {
 	p.UrgentWindow = cmp.Or(p.UrgentWindow, 3*time.Second)
-	p.ReadAhead = cmp.Or(p.ReadAhead, 13*time.Second)
 	p.MaxSources = cmp.Or(p.MaxSources, max(8, p.MinSources))
 	p.MinSources = cmp.Or(p.MinSources, min(3, p.MaxSources))
 	p.PipelineDepth = cmp.Or(p.PipelineDepth, 4)
 	p.IdleTimeout = cmp.Or(p.IdleTimeout, 15*time.Second)
 	p.MaxQueueDelay = cmp.Or(p.MaxQueueDelay, 2*time.Second)
 	switch {
-	case p.UrgentWindow < 0 || p.ReadAhead <= p.UrgentWindow:
-		return p, fmt.Errorf("UrgentWindow is %v and ReadAhead is %v, expected 0 < UrgentWindow < ReadAhead", p.UrgentWindow, p.ReadAhead)
 	case p.MinSources < 0 || p.MaxSources < p.MinSources:
 		return p, fmt.Errorf("MinSources is %d and MaxSources is %d, expected 0 < MinSources <= MaxSources", p.MinSources, p.MaxSources)
 	case p.PipelineDepth < 0 || p.PipelineDepth > maxPipelineDepth:
 		return p, fmt.Errorf("PipelineDepth is %d, expected 1 to %d", p.PipelineDepth, maxPipelineDepth)
-	case p.IdleTimeout < 0 || p.MaxQueueDelay < 0:
-		return p, fmt.Errorf("IdleTimeout is %v and MaxQueueDelay is %v, expected no negative value", p.IdleTimeout, p.MaxQueueDelay)
+	case min(p.UrgentWindow, p.IdleTimeout, p.MaxQueueDelay) < 0:
+		return p, fmt.Errorf("policy %+v has a negative duration", p)
 	}
 	return p, nil
 }

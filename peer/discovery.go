@@ -80,7 +80,7 @@ func (p *Peer) announceLocked(now time.Time) {
 		return
 	}
 	cursor := p.window.cursor
-	announce := client.Announce{Title: p.title.Name(), Rendition: cursor.Track, Position: cursor.Index, SpareKbps: spareKbps, Network: p.network}
+	announce := client.Announce{Title: p.swarm, Rendition: cursor.Track, Position: cursor.Index, SpareKbps: spareKbps, Network: p.network}
 	announce.HeldBehind, announce.HeldAhead = p.cache.measureRun(cursor)
 	if p.window.isPlaying(now) {
 		announce.ChunksPerMinute = uint16(min(time.Minute/p.window.chunkDuration, math.MaxUint16))

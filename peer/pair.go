@@ -151,8 +151,8 @@ func (r *pair) finish(role string, cause error) {
 	p.statistics.BanCount++
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
-	if p.onBan != nil {
-		p.onBan(r.account, cause)
+	if p.observer.Banned != nil {
+		p.observer.Banned(r.account, cause)
 	}
 }
 

@@ -36,7 +36,8 @@ type Peer struct {
 	store      chunkStore
 	policy     Policy
 	network    uint32
-	onBan      func(payword.AccountID, error)
+	swarm      string
+	observer   Observer
 	logger     *slog.Logger
 	// ctx ends when the Peer has stopped, which closes every connection.
 	ctx    context.Context
@@ -85,7 +86,7 @@ func New(config Config) (*Peer, error) {
 	}
 	p := &Peer{
 		title: config.Title, transports: config.Transports, store: chunkStore{backend: config.Store},
-		policy: policy, network: config.Network, onBan: config.OnBan,
+		policy: policy, network: config.Network, observer: config.Observer, swarm: cmp.Or(config.Swarm, config.Title.Name()),
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		settings: config.Settings, peersEnabled: true, cache: newCacheIndex(stored),
 		origin:     originState{fetches: make(map[manifest.ChunkID]context.CancelFunc)},
@@ -109,7 +110,7 @@ func New(config Config) (*Peer, error) {
 // buildClientConfig returns config with the Peer's handlers added.
 func (p *Peer) buildClientConfig(config client.Config) client.Config {
 	caller := config.Handlers
-	config.Title = p.title.Name()
+	config.Title = p.swarm
 	config.Handlers.Peers = p.handleCandidates
 	config.Handlers.Signal = p.handleSignal
 	config.Handlers.Connected = func(welcome client.Welcome) {

@@ -62,7 +62,7 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if jumped := p.window.moveTo(id, &p.title.Tracks()[id.Track], p.policy.ReadAhead, now); !jumped {
+	if jumped := p.window.moveTo(id, &p.title.Tracks()[id.Track], p.getReadAheadLocked(), now); !jumped {
 		return
 	}
 	p.cancelOriginPrefetchLocked()

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/novellastream/chunkpay/manifest"
@@ -26,7 +27,7 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		return
 	}
 	playhead := p.window.estimatePlayhead(first.Start, now)
-	horizon := p.getHorizon(first, playhead)
+	horizon := p.getHorizonLocked(first, playhead)
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {
 		chunk := p.peekChunkLocked(id, now)
 		if chunk == nil || chunk.Start >= horizon {
@@ -50,10 +51,14 @@ func (p *Peer) scheduleLocked(now time.Time) {
 	}
 }
 
-// getHorizon returns the play time at which the read-ahead ends. It stays ahead
-// of a player that itself reads further than Policy.ReadAhead.
-func (p *Peer) getHorizon(cursor *manifest.Chunk, playhead time.Duration) time.Duration {
-	return max(playhead+p.policy.ReadAhead, cursor.Start+p.policy.ReadAhead/2)
+func (p *Peer) getReadAheadLocked() time.Duration {
+	return max(cmp.Or(p.settings.ReadAhead, DefaultReadAhead), p.policy.UrgentWindow)
+}
+
+// getHorizonLocked returns the play time at which the read-ahead ends. It stays ahead
+// of a player that itself reads further than Settings.ReadAhead.
+func (p *Peer) getHorizonLocked(cursor *manifest.Chunk, playhead time.Duration) time.Duration {
+	return max(playhead+p.getReadAheadLocked(), cursor.Start+p.getReadAheadLocked()/2)
 }
 
 func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
@@ -133,5 +138,5 @@ func (p *Peer) measureBufferLocked(now time.Time) time.Duration {
 func (p *Peer) isBufferLowLocked(now time.Time) bool {
 	_, incomplete := p.findFirstMissingLocked()
 	return incomplete && p.window.isPlaying(now) &&
-		(p.measureBufferLocked(now) < (p.policy.UrgentWindow+p.policy.ReadAhead)/2 || now.Sub(p.origin.fetchedAt) < time.Second)
+		(p.measureBufferLocked(now) < (p.policy.UrgentWindow+p.getReadAheadLocked())/2 || now.Sub(p.origin.fetchedAt) < time.Second)
 }

@@ -173,6 +173,9 @@ func (s *sink) handleMessage(message wire.Message) (err error) {
 		err = s.payee.AcceptCommitment(&commitment)
 	case *peerwire.Token:
 		newTokenCount, err = s.payee.AcceptPayment(message.Payment)
+		if observe := s.peer.observer.TokenAccepted; newTokenCount > 0 && observe != nil {
+			observe(message.Payment)
+		}
 	}
 	if err != nil {
 		return classifyPaymentError(err)

@@ -168,6 +168,9 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	s.verifiedBytes += int64(chunk.Size)
 	statistics.Spent += uint64(countTokens(s.verifiedBytes)-paidCount) * uint64(s.price)
 	for _, payment := range payments {
+		if observe := s.peer.observer.TokenSent; observe != nil {
+			observe(payment)
+		}
 		s.sendLocked(&peerwire.Token{Payment: payment})
 	}
 	return nil
