@@ -38,8 +38,9 @@ const (
 
 // discovery is the state of the exchange with the tracker.
 type discovery struct {
-	announced   client.Announce
-	announcedAt time.Time
+	announced                          client.Announce
+	announcedAt                        time.Time
+	reportedPeerKiB, reportedOriginKiB uint32
 	// searching is true from a request for candidates, at searchedAt, to its reply.
 	searching      bool
 	searchedAt     time.Time
@@ -69,7 +70,7 @@ func (p *Peer) announceLocked(now time.Time) {
 	if !p.canShareLocked() {
 		if d.announced.Title != "" {
 			d.announced, d.announcedAt = client.Announce{}, time.Time{}
-			p.client.Announce(d.announced)
+			p.sendAnnounceLocked()
 		}
 		return
 	}
@@ -92,7 +93,24 @@ func (p *Peer) announceLocked(now time.Time) {
 		announce.Transports |= uint8(transport.Kind())
 	}
 	d.announced, d.announcedAt = announce, now
-	p.client.Announce(announce)
+	p.sendAnnounceLocked()
+	// Other changes wait for a frame that leaves anyway. An idle uploader sends
+	// none, and would earn nothing until the tracker learns of its capacity.
+	if changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
+		p.client.FlushAnnounce()
+	}
+}
+
+// sendAnnounceLocked passes the announcement to the client, together with the
+// bytes received since the previous one.
+func (p *Peer) sendAnnounceLocked() {
+	d := &p.discovery
+	peerKiB, originKiB := uint32(p.statistics.PeerBytes>>10), uint32(p.statistics.OriginBytes>>10)
+	p.client.Report(client.Report{PeerKiB: peerKiB - d.reportedPeerKiB, OriginKiB: originKiB - d.reportedOriginKiB})
+	d.reportedPeerKiB, d.reportedOriginKiB = peerKiB, originKiB
+	if err := p.client.Announce(d.announced); err != nil {
+		p.logger.Warn("announcement failed", "error", err)
+	}
 }
 
 // computeSpareKbpsLocked returns the value of Announce.SpareKbps.
