@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/manifest"
 )
 
 const (
@@ -83,6 +84,12 @@ func (p *Peer) announceLocked(now time.Time) {
 	cursor := p.window.cursor
 	announce := client.Announce{Title: p.swarm, Rendition: cursor.Track, Position: cursor.Index, SpareKbps: spareKbps, Network: p.network}
 	announce.HeldBehind, announce.HeldAhead = p.cache.measureRun(cursor)
+	if announce.HeldBehind == cursor.Index {
+		// The tracker moves the start of the range along with the position. A cache
+		// that holds the title's start keeps it until it is full, so the range is
+		// announced as if it extended that far before chunk 0.
+		announce.HeldBehind += uint32(min(max(p.getCacheSizeLocked()-p.cache.size, 0)/manifest.ChunkSize, math.MaxInt32))
+	}
 	if p.window.isPlaying(now) {
 		announce.ChunksPerMinute = uint16(min(time.Minute/p.window.chunkDuration, math.MaxUint16))
 	}

@@ -177,9 +177,11 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 	p.store.delete(evicted...)
 }
 
+func (p *Peer) getCacheSizeLocked() int64 { return cmp.Or(p.settings.CacheSize, DefaultCacheSize) }
+
 // evictLocked applies the cache size and returns the chunks to delete from the store.
 func (p *Peer) evictLocked() []manifest.ChunkID {
-	return p.cache.evict(cmp.Or(p.settings.CacheSize, DefaultCacheSize), func(id manifest.ChunkID) bool {
+	return p.cache.evict(p.getCacheSizeLocked(), func(id manifest.ChunkID) bool {
 		return p.window.contains(id) || p.pinCounts[id] > 0
 	})
 }
