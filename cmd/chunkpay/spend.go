@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/depositcsv"
+)
+
+const spendTimeout = 15 * time.Second
+
+func init() { registerCommand(newSpendCommand) }
+
+func newSpendCommand() *cobra.Command {
+	var purpose client.Purpose
+	var loginToken string
+	command := &cobra.Command{
+		Use:     "spend ACCOUNT AMOUNT --on quality|bill",
+		GroupID: groupMoney,
+		Short:   "Spend an account's cash on premium quality or on its bill",
+		Long: "Spend an account's cash, in micro-credits, on premium quality or on its bill.\n\n" +
+			"If the outcome is unknown, the next run for that account completes the same spend instead of\n" +
+			"starting another, so a retry never pays twice.",
+		Example: "  chunkpay spend alice 500000 --on quality\n  chunkpay spend alice 2000000 --on bill",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			amount, err := depositcsv.ParseAmount(arguments[1])
+			if err != nil {
+				return err
+			}
+			if purpose == 0 {
+				return errors.New("--on must be quality or bill")
+			}
+			settings, err := loadCluster(command)
+			if err != nil {
+				return err
+			}
+			viewerConfig, err := newViewerConfig(settings, arguments[0], loginToken, "spend")
+			if err != nil {
+				return err
+			}
+			spent, err := spendCash(command, viewerConfig, purpose, amount)
+			if err != nil {
+				return err
+			}
+			return printResult(command, spent, func(output io.Writer) { printSpent(output, spent) })
+		},
+	}
+	command.Flags().Func("on", "`purpose`: quality or bill", func(text string) error { return purpose.UnmarshalText([]byte(text)) })
+	command.Flags().StringVar(&loginToken, "login-token", "", "the account's login token (default: signed with the cluster's login key)")
+	addJSONFlag(command)
+	return command
+}
+
+func spendCash(command *cobra.Command, viewerConfig client.Config, purpose client.Purpose, amount int64) (spent client.Spent, err error) {
+	viewer, err := client.New(viewerConfig)
+	if err != nil {
+		return spent, err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), spendTimeout)
+	defer cancel()
+	defer func() {
+		if closeErr := viewer.Close(ctx); err == nil && closeErr != nil {
+			command.PrintErrln("The spend is acknowledged, but the wallet did not close:", closeErr)
+		}
+	}()
+	if err := viewer.WaitConnected(ctx); err != nil {
+		return spent, fmt.Errorf("connect to a gateway (nothing was spent): %w", err)
+	}
+	if spent, err = viewer.Spend(ctx, purpose, amount); !errors.Is(err, client.ErrSpendPending) {
+		return spent, err
+	}
+	if _, err = viewer.ResumeSpend(ctx); err != nil {
+		return spent, fmt.Errorf("complete the previous spend: %w", err)
+	}
+	return spent, errors.New("the previous spend, whose outcome was unknown, is now acknowledged; no second spend was made")
+}
+
+func printSpent(output io.Writer, spent client.Spent) {
+	if spent.Entitlement.ExpiresAt != 0 {
+		text, _ := spent.Entitlement.MarshalText() // MarshalText cannot fail.
+		fmt.Fprintf(output, "Premium quality lasts until %s. Entitlement:\n%s\n\n", time.Unix(spent.Entitlement.ExpiresAt, 0).Format(time.RFC3339), text)
+	}
+	printBalance(output, spent.Balance)
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+// newViewerConfig returns the client configuration of an account, with a wallet
+// named walletName in the account's directory. If loginToken is empty, tokens
+// are signed with the cluster's own login key.
+func newViewerConfig(settings *config.Cluster, account, loginToken, walletName string) (client.Config, error) {
+	tlsConfig, err := settings.LoadViewerTLS()
+	if err != nil {
+		return client.Config{}, err
+	}
+	directory, err := createViewerDirectory(settings, account)
+	if err != nil {
+		return client.Config{}, err
+	}
+	var addresses []string
+	for _, gateway := range settings.Gateways {
+		addresses = append(addresses, gateway.Address)
+	}
+	viewer := client.Config{
+		Directory: client.StaticGateways(addresses...),
+		Login:     client.StaticLogin(loginToken),
+		Dialer:    &client.TLSDialer{TLS: tlsConfig},
+		Wallet:    client.NewFileStore(filepath.Join(directory, walletName+".wallet")),
+	}
+	if loginToken == "" {
+		issuer, err := settings.LoadLoginIssuer()
+		if err != nil {
+			return client.Config{}, fmt.Errorf("--login-token is not set, and no token can be signed: %w", err)
+		}
+		viewer.Login = func(context.Context) (string, error) { return issuer.IssueToken(account, time.Hour, auth.Claims{}) }
+	}
+	return viewer, auth.ValidateSubject(account)
+}
+
+// createViewerDirectory returns the directory of an account's local files. Its
+// name is a hash, because an account name can hold any character.
+func createViewerDirectory(settings *config.Cluster, account string) (string, error) {
+	digest := sha256.Sum256([]byte(account))
+	directory := filepath.Join(settings.Directory, "viewers", fmt.Sprintf("%x", digest[:16]))
+	return directory, os.MkdirAll(directory, 0o700)
+}
