@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -99,14 +100,7 @@ type Account struct {
 	Account string            `json:"account"`
 	ID      payword.AccountID `json:"id"`
 	Shard   uint16            `json:"shard"`
-	// Exists is false if the ledger holds nothing for the account.
-	Exists bool `json:"exists"`
-	wire.Balance
-	Frozen     bool  `json:"frozen"`
-	BillAmount int64 `json:"bill_amount"`
-	BillSpent  int64 `json:"bill_spent"`
-	// QualityExpiresAt is in Unix seconds, or 0.
-	QualityExpiresAt int64 `json:"quality_expires_at"`
+	wire.AccountState
 }
 
 // Status describes the cluster as one broker sees it.
@@ -168,7 +162,7 @@ type ShardStatus struct {
 // ReplicaStatus describes one replica of a shard.
 type ReplicaStatus struct {
 	Broker uint16 `json:"broker"`
-	// Role is leader, follower, candidate, learner, recovering, absent or unreachable.
+	// Role is leader, follower, candidate, learner, recovering, damaged, absent or unreachable.
 	Role         string `json:"role"`
 	WaitReason   string `json:"wait_reason,omitempty"`
 	Term         uint64 `json:"term"`
@@ -178,10 +172,8 @@ type ReplicaStatus struct {
 
 // Audit is the result of the online audit.
 type Audit struct {
-	// Balanced is true if credit is conserved and the compared replicas agree.
-	Balanced     bool     `json:"balanced"`
-	Violations   []string `json:"violations"`
-	AccountCount int      `json:"account_count"`
+	// Replicas with different state hashes are among the violations.
+	ledger.AuditResult
 	// ComparedReplicaCount counts the replicas, of all shards, whose state
 	// hashes were compared. Unreachable and lagging replicas are left out.
 	ComparedReplicaCount int `json:"compared_replica_count"`

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
@@ -127,7 +128,16 @@ func (c *Cluster) create() error {
 // Initialize writes the configuration and keys of a new cluster to directory,
 // and formats the disk directory of each broker.
 func Initialize(settings *config.Cluster, directory string) error {
-	return settings.Create(directory)
+	settings.RecordFounders()
+	if err := settings.Create(directory); err != nil {
+		return err
+	}
+	for _, founder := range settings.Broker.Founders {
+		if err := broker.Format(settings, founder.ID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) tryLock(path string) (bool, error) {
@@ -177,6 +187,11 @@ func (c *Cluster) Stop() error {
 	}
 	for _, lock := range c.locks {
 		errs = append(errs, lock.Close())
+	}
+	if c.temporary && c.Config != nil {
+		for _, node := range c.Config.Brokers {
+			errs = append(errs, broker.RemoveRuntimeRecord(c.Config, node.ID))
+		}
 	}
 	if c.temporary {
 		errs = append(errs, os.RemoveAll(c.options.Directory))

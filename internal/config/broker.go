@@ -1,8 +1,64 @@
 package config
 
+import (
+	"fmt"
+	"time"
+)
+
+const maxBatchWindow = 100 * time.Millisecond
+
 // BrokerSettings is the [broker] table, which applies to every broker.
-type BrokerSettings struct{}
+type BrokerSettings struct {
+	// BatchWindow is the shortest interval between two rounds of log entries,
+	// unless an entry is full. A longer one saves CPU time and adds latency.
+	BatchWindow time.Duration `toml:"batch_window"`
+	// AccountRequestRate limits the requests a second of one account, after a
+	// burst of four seconds' worth. Every 256 hashes count as a further request.
+	AccountRequestRate int `toml:"account_request_rate"`
+	// AccountFailureRate limits the failed verifications a second of one
+	// account, after a burst of a minute's worth.
+	AccountFailureRate int `toml:"account_failure_rate"`
+	// RuntimeDirectory is on a tmpfs, and lets a restarted process prove that its
+	// disk is current. The default is /dev/shm on Linux; "none" disables it.
+	RuntimeDirectory string `toml:"runtime_directory,omitempty"`
+	// RebuildDelay is how long a broker must be silent before its replicas are
+	// rebuilt on another.
+	RebuildDelay time.Duration `toml:"rebuild_delay"`
+	// Founders records the brokers with which the cluster was created. It must
+	// never change, even when brokers are added or removed.
+	Founders []Founder `toml:"founders"`
+}
 
-func newBrokerSettings() BrokerSettings { return BrokerSettings{} }
+// Founder is one of the brokers with which a cluster was created.
+type Founder struct {
+	ID   uint16 `toml:"id"`
+	Zone string `toml:"zone,omitempty"`
+	// Spare brokers host replicas only while too few others are available.
+	Spare bool `toml:"spare,omitempty"`
+}
 
-func (s *BrokerSettings) validate() error { return nil }
+// RecordFounders makes the listed brokers the founders, unless founders are set.
+func (c *Cluster) RecordFounders() {
+	if len(c.Broker.Founders) == 0 {
+		for _, node := range c.Brokers {
+			c.Broker.Founders = append(c.Broker.Founders, Founder{ID: node.ID, Zone: node.Zone})
+		}
+	}
+}
+
+func newBrokerSettings() BrokerSettings {
+	return BrokerSettings{BatchWindow: 20 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute}
+}
+
+func (s *BrokerSettings) validate() error {
+	switch {
+	case s.BatchWindow < 0 || s.BatchWindow > maxBatchWindow:
+		return fmt.Errorf("broker.batch_window is %v, expected 0s to %v", s.BatchWindow, maxBatchWindow)
+	case s.RebuildDelay < time.Second:
+		return fmt.Errorf(`broker.rebuild_delay is %v, expected at least "1s"`, s.RebuildDelay)
+	case s.AccountRequestRate < 1 || s.AccountFailureRate < 1:
+		return fmt.Errorf("broker.account_request_rate (%d) and account_failure_rate (%d) must each be at least 1",
+			s.AccountRequestRate, s.AccountFailureRate)
+	}
+	return nil
+}

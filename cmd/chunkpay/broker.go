@@ -1,0 +1,37 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/broker"
+)
+
+func init() { registerCommand(newBrokerCommand) }
+
+func newBrokerCommand() *cobra.Command {
+	var options broker.Options
+	command := &cobra.Command{
+		Use:     "broker",
+		GroupID: groupCluster,
+		Short:   "Run one broker, or add, drain or remove one",
+		Long: "Run one broker: replicas of the ledger's shards, and the admin API.\n\n" +
+			"A broker whose data directory is missing or empty rebuilds its replicas from the others.\n" +
+			"On SIGTERM or Ctrl-C, it hands its shards over before it exits.",
+		Example: "  chunkpay broker --dir /etc/chunkpay --id 1 --data /var/lib/chunkpay",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Cluster, err = loadCluster(command); err != nil {
+				return err
+			}
+			options.DataDirectory = cmp.Or(options.DataDirectory, options.Cluster.DataDirectory(options.ID))
+			options.Logger = slog.Default()
+			return broker.Run(command.Context(), options)
+		},
+	}
+	command.Flags().Uint16Var(&options.ID, "id", 1, "ID of the broker in chunkpay.toml")
+	command.Flags().StringVar(&options.DataDirectory, "data", "", "data directory (default: data/broker-ID in the cluster directory)")
+	return command
+}

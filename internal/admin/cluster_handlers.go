@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *wire.Error) {
+	return s.options.Backend.GetStatus(request.Context()), nil
+}
+
+func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *wire.Error) {
+	return s.options.Backend.RunAudit(request.Context())
+}
+
+func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *wire.Error) {
+	return s.options.Backend.GetSettings(request.Context())
+}
+
+func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *wire.Error) {
+	var settings Settings
+	if failure := httpjson.ReadBody(request, maxBodySize, &settings); failure != nil {
+		return nil, failure
+	}
+	log.recordStart("settings", settings)
+	return s.options.Backend.ReplaceSettings(request.Context(), settings)
+}
+
+func parseBrokerID(request *http.Request) (uint16, *wire.Error) {
+	id, err := strconv.ParseUint(request.PathValue("id"), 10, 16)
+	if err != nil || id == 0 {
+		return 0, wire.Errorf(wire.CodeInvalidArgument, "broker ID %q is not between 1 and 65535", request.PathValue("id"))
+	}
+	return uint16(id), nil
+}
+
+func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *wire.Error) {
+	var change BrokerChange
+	id, failure := parseBrokerID(request)
+	if failure == nil {
+		failure = httpjson.ReadBody(request, maxBodySize, &change)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	log.recordStart("change", change)
+	return struct{}{}, s.options.Backend.SetBroker(request.Context(), id, change)
+}
+
+func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *wire.Error) {
+	id, failure := parseBrokerID(request)
+	if failure != nil {
+		return nil, failure
+	}
+	log.recordStart()
+	return struct{}{}, s.options.Backend.RemoveBroker(request.Context(), id)
+}
+
+func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *wire.Error) {
+	var override Override
+	if failure := httpjson.ReadBody(request, maxBodySize, &override); failure != nil {
+		return nil, failure
+	}
+	if shardCount := s.options.Cluster.ShardCount; override.Shard >= shardCount {
+		return nil, wire.Errorf(wire.CodeInvalidArgument, "shard %d is not below the shard count %d", override.Shard, shardCount)
+	}
+	if !override.AcceptDataLoss {
+		return nil, wire.Errorf(wire.CodeInvalidArgument,
+			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost for good", override.Shard, override.Broker)
+	}
+	log.recordStart("override", override)
+	return s.options.Backend.OverrideShard(request.Context(), override)
+}

@@ -1,0 +1,204 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	readTimeout = time.Minute
+	// maxConcurrentRequests limits the memory of request bodies. Further requests wait.
+	maxConcurrentRequests = 16
+)
+
+// Backend performs the operations that concern the cluster as a whole.
+type Backend interface {
+	// CheckReadiness returns nil, or the reason why the broker is not ready.
+	CheckReadiness() error
+	GetStatus(ctx context.Context) *Status
+	RunAudit(ctx context.Context) (*Audit, *wire.Error)
+	GetSettings(ctx context.Context) (*Settings, *wire.Error)
+	// ReplaceSettings stores settings if settings.Revision is the current revision.
+	ReplaceSettings(ctx context.Context, settings Settings) (*Settings, *wire.Error)
+	SetBroker(ctx context.Context, id uint16, change BrokerChange) *wire.Error
+	RemoveBroker(ctx context.Context, id uint16) *wire.Error
+	OverrideShard(ctx context.Context, override Override) (*OverrideResult, *wire.Error)
+}
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Cluster *config.Cluster
+	// Router must hold a broker's certificate.
+	Router  *router.Router
+	Backend Backend
+	Metrics prometheus.Gatherer
+	// Logger receives one record for each write, with its actor.
+	Logger *slog.Logger
+}
+
+// Server serves the admin API, for all shards, and the broker's monitoring endpoints.
+type Server struct {
+	options    ServerOptions
+	verifier   *auth.Verifier
+	accountKey []byte
+	mux        *http.ServeMux
+	// slots holds one element for each request in progress.
+	slots chan struct{}
+}
+
+// handler answers an authorized request. It passes the attributes of its write,
+// if it has one, to log.
+type handler func(request *http.Request, log *writeLog) (any, *wire.Error)
+
+// route is one operation of the API.
+type route struct {
+	pattern string
+	// roles lists the roles of which a token needs one.
+	roles  []auth.Role
+	handle handler
+}
+
+func (s *Server) listRoutes() []route {
+	anyRole := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
+	accountReaders := []auth.Role{auth.RoleSupport, auth.RoleBilling}
+	billing, operator := []auth.Role{auth.RoleBilling}, []auth.Role{auth.RoleOperator}
+	return []route{
+		{"GET " + pathStatus, anyRole, s.handleStatus},
+		{"POST " + pathAudit, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleAudit},
+		{"GET " + pathSettings, anyRole, s.handleGetSettings},
+		{"PUT " + pathSettings, operator, s.handlePutSettings},
+		{"PUT " + pathBrokers + "{id}", operator, s.handlePutBroker},
+		{"DELETE " + pathBrokers + "{id}", operator, s.handleDeleteBroker},
+		{"POST " + pathOverrides, operator, s.handleOverride},
+		{"GET " + pathAccounts + "{account}", accountReaders, s.handleAccount},
+		{"POST " + pathBalances, accountReaders, s.handleBalances},
+		{"POST " + pathDeposits, billing, newWriteHandler[Deposit](s)},
+		{"POST " + pathBillAmounts, billing, newWriteHandler[BillAmount](s)},
+		{"POST " + pathChargebacks, billing, newWriteHandler[Chargeback](s)},
+		{"POST " + pathFreezes, billing, newWriteHandler[Freeze](s)},
+	}
+}
+
+// NewServer reads the cluster's admin and account keys.
+func NewServer(options ServerOptions) (*Server, error) {
+	verifier, verifierErr := options.Cluster.LoadAdminVerifier()
+	accountKey, keyErr := options.Cluster.LoadAccountKey()
+	if err := errors.Join(verifierErr, keyErr); err != nil {
+		return nil, err
+	}
+	s := &Server{
+		options: options, verifier: verifier, accountKey: accountKey,
+		mux: http.NewServeMux(), slots: make(chan struct{}, maxConcurrentRequests),
+	}
+	for _, next := range s.listRoutes() {
+		s.mux.HandleFunc(next.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			response, failure := s.serveRoute(next, request)
+			httpjson.WriteResponse(writer, response, failure)
+		})
+	}
+	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		httpjson.WriteResponse(writer, nil, wire.Errorf(wire.CodeNotFound, "%s %s is not an operation of the admin API", request.Method, request.URL.Path))
+	})
+	s.addMonitoring()
+	return s, nil
+}
+
+func (s *Server) addMonitoring() {
+	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.options.Metrics, promhttp.HandlerOpts{}))
+	s.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	s.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := s.options.Backend.CheckReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		s.mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
+			if _, failure := s.authorize(request, []auth.Role{auth.RoleOperator}); failure != nil {
+				httpjson.WriteResponse(writer, nil, failure)
+				return
+			}
+			profile(writer, request)
+		})
+	}
+}
+
+// Serve serves HTTPS on listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
+	server := &http.Server{
+		Handler: s.mux, TLSConfig: tlsConfig, ReadTimeout: readTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
+		s.options.Logger.Error("admin server stopped", "error", err)
+	}
+}
+
+func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Claims, *wire.Error) {
+	token, failure := httpjson.ReadBearerToken(request)
+	if failure != nil {
+		return nil, failure
+	}
+	claims, failure := s.verifier.VerifyToken(token)
+	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
+		return nil, wire.Errorf(wire.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
+	}
+	return claims, failure
+}
+
+func (s *Server) serveRoute(next route, request *http.Request) (any, *wire.Error) {
+	claims, failure := s.authorize(request, next.roles)
+	if failure != nil {
+		return nil, failure
+	}
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+	case <-request.Context().Done():
+		return nil, wire.NewError(wire.CodeOverloaded)
+	}
+	log := writeLog{logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
+	response, failure := next.handle(request, &log)
+	log.recordOutcome(failure)
+	return response, failure
+}
+
+// writeLog logs a write before it starts, so that a crash cannot hide its actor,
+// and again with its outcome.
+type writeLog struct {
+	logger  *slog.Logger
+	started bool
+}
+
+func (l *writeLog) recordStart(attributes ...any) {
+	l.started = true
+	l.logger.Info("admin write started", attributes...)
+}
+
+func (l *writeLog) recordOutcome(failure *wire.Error) {
+	if l.started && failure != nil {
+		l.logger.Warn("admin write failed", "error", failure)
+	} else if l.started {
+		l.logger.Info("admin write answered")
+	}
+}

@@ -1,0 +1,81 @@
+package broker
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// auditRound holds one checkpoint of every shard.
+type auditRound struct {
+	reports []ledger.Report
+	// divergences describes the replicas whose hashes differ.
+	divergences   []string
+	comparedCount int
+}
+
+// RunAudit implements admin.Backend. Shards cannot be read at one instant, so
+// ledger.Audit needs two rounds, the second starting after the first has ended.
+func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *wire.Error) {
+	first, failure := b.runAuditRound(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	second, failure := b.runAuditRound(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	audit := &admin.Audit{AuditResult: ledger.Audit(first.reports, second.reports), ComparedReplicaCount: second.comparedCount}
+	audit.Violations = append(audit.Violations, second.divergences...)
+	audit.Balanced = len(audit.Violations) == 0
+	return audit, nil
+}
+
+func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *wire.Error) {
+	indexes := make([]uint64, len(b.shards))
+	var reachable []config.Node
+	for _, answer := range callBrokers[[]uint64](ctx, b, b.listMembers(), "CommitCheckpoints", struct{}{}) {
+		if answer.err == nil && len(answer.result) == len(indexes) {
+			reachable = append(reachable, answer.node)
+			for shard, index := range answer.result {
+				indexes[shard] = max(indexes[shard], index)
+			}
+		}
+	}
+	for shard, index := range indexes {
+		if index == 0 {
+			return nil, wire.Errorf(wire.CodeUnavailable, "shard %d has no serving leader", shard)
+		}
+	}
+	return compareCheckpoints(callBrokers[[]*Checkpoint](ctx, b, reachable, "ReadCheckpoints", indexes), len(indexes))
+}
+
+func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) (*auditRound, *wire.Error) {
+	round := new(auditRound)
+	for shard := range shardCount {
+		var first *Checkpoint
+		var firstBroker uint16
+		for _, answer := range answers {
+			if answer.err != nil || shard >= len(answer.result) || answer.result[shard] == nil {
+				continue
+			}
+			round.comparedCount++
+			if checkpoint := answer.result[shard]; first == nil {
+				first, firstBroker = checkpoint, answer.node.ID
+			} else if checkpoint.Hash != first.Hash {
+				round.divergences = append(round.divergences, fmt.Sprintf(
+					"shard %d at index %d: state hash is %016x on broker %d and %016x on broker %d",
+					shard, first.Index, first.Hash, firstBroker, checkpoint.Hash, answer.node.ID))
+			}
+		}
+		if first == nil {
+			return nil, wire.Errorf(wire.CodeUnavailable, "no replica of shard %d returned its checkpoint", shard)
+		}
+		round.reports = append(round.reports, first.Report)
+	}
+	return round, nil
+}

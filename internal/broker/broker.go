@@ -1,0 +1,266 @@
+// Package broker serves the ledger. A broker hosts replicas of shards, and for
+// the shards that it leads it turns batches of requests into log entries.
+//
+// A request passes through these stages, each of which handles whole batches:
+//
+//	connection  reads batches from routers and queues them by shard
+//	pipeline    cuts the queues into proposals, once per window
+//	prepare     decodes, applies limits, verifies tags and tokens, builds the entry
+//	replica     commits the entry and applies it to the ledger
+//	reply       signs commitments and encodes the replies
+//
+// Nothing is signed or acknowledged before its entry is committed.
+package broker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// ALPN names of the services that only brokers may use.
+const (
+	raftProtocol    = "chunkpay-raft"
+	controlProtocol = "chunkpay-control-1"
+)
+
+// acceptRetryDelay follows a failed accept, such as at the open-file limit.
+const acceptRetryDelay = 100 * time.Millisecond
+
+// Options configures Run.
+type Options struct {
+	Cluster *config.Cluster
+	ID      uint16
+	// DataDirectory holds the broker's log and snapshots.
+	DataDirectory string
+	Logger        *slog.Logger
+}
+
+// broker is the state of one broker process.
+type broker struct {
+	cluster *config.Cluster
+	id      uint16
+	logger  *slog.Logger
+	network *config.Network
+	keys    *keyring
+	policy  ledger.Policy
+	metrics *metrics
+
+	shards   []*shard
+	node     *replica.Node
+	pipeline *pipeline
+	// router reaches the leaders of all shards, this broker included.
+	router  *router.Router
+	settler *settler
+
+	// settingsMutex orders the changes of settings.
+	settingsMutex sync.Mutex
+	// settings is nil until shard 0 has been read.
+	settings atomic.Pointer[activeSettings]
+
+	connectionMutex sync.Mutex
+	connections     map[*connection]struct{}
+}
+
+// Format creates the disk of one of the initial brokers of cluster.
+func Format(cluster *config.Cluster, id uint16) error {
+	return replica.Format(cluster.DataDirectory(id), replica.NodeID(id), buildLayout(cluster))
+}
+
+// RemoveRuntimeRecord removes the tmpfs record of a stopped broker, as a reboot does.
+func RemoveRuntimeRecord(cluster *config.Cluster, id uint16) error {
+	return replica.RemoveRuntimeRecord(findRuntimeDirectory(cluster), buildLayout(cluster).ClusterID, replica.NodeID(id))
+}
+
+func buildLayout(cluster *config.Cluster) replica.Layout {
+	clusterID := fnv.New64a()
+	clusterID.Write([]byte(cluster.ID))
+	layout := replica.Layout{ClusterID: clusterID.Sum64(), GroupCount: int(cluster.ShardCount), ReplicaCount: cluster.ReplicaCount}
+	for _, founder := range cluster.Broker.Founders {
+		layout.Members = append(layout.Members, replica.Member{ID: replica.NodeID(founder.ID), Zone: founder.Zone, Spare: founder.Spare})
+	}
+	return layout
+}
+
+func findRuntimeDirectory(cluster *config.Cluster) string {
+	switch directory := cluster.Broker.RuntimeDirectory; directory {
+	case "":
+		return replica.DefaultRuntimeDirectory()
+	case "none":
+		return ""
+	default:
+		return directory
+	}
+}
+
+// Run serves until ctx ends or the disk fails. It then hands its shards over to
+// other brokers and answers the requests that it has accepted.
+func Run(ctx context.Context, options Options) error {
+	b, err := newBroker(options)
+	if err != nil {
+		return err
+	}
+	self, err := b.cluster.FindNode(b.network.Identity)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", self.ListenAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	adminListener, err := net.Listen("tcp", self.AdminListenAddress())
+	if err != nil {
+		return err
+	}
+	defer adminListener.Close()
+
+	if err := b.startReplicas(options.DataDirectory); err != nil {
+		return err
+	}
+	b.router = router.Connect(b.cluster, b.network, router.Options{
+		Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
+	})
+	defer b.router.Close()
+	adminServer, err := admin.NewServer(admin.ServerOptions{
+		Cluster: b.cluster, Router: b.router, Backend: b, Metrics: b.newRegistry(), Logger: b.logger,
+	})
+	if err != nil {
+		return errors.Join(err, b.node.Close())
+	}
+
+	// Connections outlive ctx, because the handover needs them.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { b.acceptConnections(serving, listener) })
+	goroutines.Go(func() { adminServer.Serve(serving, adminListener, b.network.AdminServerTLS()) })
+	goroutines.Go(func() { b.followSettings(serving) })
+	goroutines.Go(func() { b.settler.run(serving) })
+	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
+
+	select {
+	case <-ctx.Done():
+	case <-b.node.Done():
+		err = b.node.Err()
+	}
+	err = errors.Join(err, b.node.Close())
+	b.pipeline.drain()
+	stopServing()
+	goroutines.Wait()
+	return err
+}
+
+func newBroker(options Options) (*broker, error) {
+	cluster := options.Cluster
+	b := &broker{
+		cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID),
+		policy: ledger.DefaultPolicy(), metrics: newMetrics(), connections: map[*connection]struct{}{},
+	}
+	b.policy.SpendWindow, b.policy.RedemptionWindow = cluster.Payments.SpendWindow, cluster.Payments.RedemptionWindow
+	b.policy.EpochDuration = cluster.Payments.EpochLength
+	if err := b.policy.Validate(); err != nil {
+		return nil, fmt.Errorf("[payments] in %s: %w", config.FileName, err)
+	}
+	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
+	_, err := cluster.FindNode(identity)
+	if err != nil {
+		return nil, err
+	}
+	if b.network, err = cluster.LoadNetwork(identity); err != nil {
+		return nil, err
+	}
+	if b.keys, err = loadKeyring(cluster); err != nil {
+		return nil, err
+	}
+	if err := checkSettings(b.buildDefaultSettings()); err != nil {
+		return nil, fmt.Errorf("%s: %w", config.FileName, err)
+	}
+	for id := range cluster.ShardCount {
+		b.shards = append(b.shards, newShard(id, cluster.ShardCount))
+	}
+	b.pipeline, b.settler = newPipeline(b), newSettler(b)
+	return b, nil
+}
+
+func (b *broker) startReplicas(directory string) (err error) {
+	b.node, err = replica.Start(replica.Config{
+		ID: replica.NodeID(b.id), Layout: buildLayout(b.cluster), Logger: b.logger,
+		Directory: directory, RuntimeDirectory: findRuntimeDirectory(b.cluster),
+		RebuildDelay:    b.cluster.Broker.RebuildDelay,
+		NewStateMachine: func(group replica.GroupID) replica.StateMachine { return b.shards[group] },
+		Dial: func(ctx context.Context, peer replica.NodeID) (net.Conn, error) {
+			return b.dialBroker(ctx, uint16(peer), raftProtocol)
+		},
+		OnLeaderChange: func(group replica.GroupID, leader replica.NodeID) {
+			if b.shards[group].setServing(uint16(leader) == b.id) {
+				b.broadcast((*connection).sendLeadership)
+			}
+		},
+	})
+	return err
+}
+
+func (b *broker) dialBroker(ctx context.Context, id uint16, protocol string) (net.Conn, error) {
+	for _, node := range b.listBrokers() {
+		if node.ID == id {
+			return b.network.DialBroker(ctx, node, protocol)
+		}
+	}
+	return nil, fmt.Errorf("address of broker %d is not known", id)
+}
+
+func (b *broker) acceptConnections(ctx context.Context, listener net.Listener) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	for {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			handlers.Go(func() { b.serveConnection(ctx, raw) })
+		case ctx.Err() != nil:
+			return
+		default:
+			b.logger.Error("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// serveConnection authenticates raw and passes it to the service that it selects.
+func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
+	stream, peer, err := b.network.AcceptNode(ctx, raw, wire.BatchProtocol, raftProtocol, controlProtocol)
+	if err != nil {
+		b.logger.Debug("handshake failed", "error", err)
+		return
+	}
+	defer raw.Close()
+	isBroker := peer.Role == config.RoleBroker
+	protocol := stream.ConnectionState().NegotiatedProtocol
+	if protocol == wire.BatchProtocol {
+		b.serveBatches(ctx, stream, peer)
+		return
+	}
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	switch {
+	case protocol == raftProtocol && isBroker:
+		b.node.ServeConn(stream)
+	case protocol == controlProtocol && isBroker:
+		b.serveControl(ctx, stream)
+	default:
+		b.logger.Warn("connection refused: the peer may not use the protocol", "peer", peer.String(), "protocol", protocol)
+	}
+}

@@ -1,0 +1,77 @@
+package broker
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+const (
+	// maxCheckpoints limits the checkpoints of a shard that are kept or being computed.
+	maxCheckpoints         = 8
+	checkpointPollInterval = 2 * time.Millisecond
+)
+
+// A checkpoint entry is a log entry without operations. Every replica that
+// applies one hashes its state, so the hashes belong to the same log index.
+var checkpointEntrySize = ledger.NewBatch(1).Size()
+
+func isCheckpointEntry(entry []byte) bool { return len(entry) == checkpointEntrySize }
+
+func buildCheckpointEntry() []byte {
+	return ledger.NewBatch(1).Finish(time.Now(), ledger.DefaultTariff())
+}
+
+// Checkpoint summarizes one replica's state after the entry at Index.
+type Checkpoint struct {
+	Index  uint64
+	Hash   uint64
+	Report ledger.Report
+}
+
+// checkpointStore keeps the most recent checkpoints of one shard.
+type checkpointStore struct {
+	mutex          sync.Mutex
+	computingCount int
+	completed      []Checkpoint
+}
+
+// capture computes the checkpoint of state in the background. It skips the
+// checkpoint if too many are being computed, as when a long log is replayed.
+func (s *checkpointStore) capture(index uint64, state *ledger.Shard) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.computingCount == maxCheckpoints {
+		return
+	}
+	s.computingCount++
+	snapshot := state.Snapshot()
+	go func() {
+		checkpoint := Checkpoint{Index: index, Hash: snapshot.Hash(), Report: snapshot.Report()}
+		snapshot.Release()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.computingCount--
+		s.completed = append(s.completed[max(0, len(s.completed)+1-maxCheckpoints):], checkpoint)
+	}()
+}
+
+// waitForCheckpoint returns the checkpoint at index. It returns false if ctx
+// ends, or if none is being computed at applyDeadline or later.
+func (s *checkpointStore) waitForCheckpoint(ctx context.Context, index uint64, applyDeadline time.Time) (Checkpoint, bool) {
+	for {
+		s.mutex.Lock()
+		completed, computing := s.completed, s.computingCount > 0
+		s.mutex.Unlock()
+		if position := slices.IndexFunc(completed, func(c Checkpoint) bool { return c.Index == index }); position >= 0 {
+			return completed[position], true
+		}
+		if ctx.Err() != nil || !computing && time.Now().After(applyDeadline) {
+			return Checkpoint{}, false
+		}
+		time.Sleep(checkpointPollInterval)
+	}
+}

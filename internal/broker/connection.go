@@ -1,0 +1,238 @@
+package broker
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	readBufferSize = 64 << 10
+	// maxOutputSize limits the replies that wait for a slow router, in bytes.
+	maxOutputSize = 64 << 20
+	// writeTimeout ends a connection whose router does not read.
+	writeTimeout = 10 * time.Second
+	// finalWriteTimeout limits the write of the last replies of a connection.
+	finalWriteTimeout = 200 * time.Millisecond
+)
+
+// connection serves the batch protocol to one router.
+type connection struct {
+	broker *broker
+	stream net.Conn
+	// trusted is true for a broker. Only brokers may send a wire.Command, and
+	// per-account limits do not apply to them.
+	trusted bool
+	// writeSignal tells the writer that output is not empty.
+	writeSignal chan struct{}
+
+	mutex  sync.Mutex
+	output []byte
+	closed bool
+}
+
+// serveBatches returns when the connection has ended.
+func (b *broker) serveBatches(ctx context.Context, stream net.Conn, peer config.Identity) {
+	c := &connection{broker: b, stream: stream, trusted: peer.Role == config.RoleBroker, writeSignal: make(chan struct{}, 1)}
+	ctx, stop := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() {
+		_ = stream.SetReadDeadline(time.Unix(1, 0))
+		time.AfterFunc(finalWriteTimeout, func() { stream.Close() })
+	})
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		defer stop()
+		c.writePackets(ctx)
+	})
+	err := c.readPackets(bufio.NewReaderSize(stream, readBufferSize))
+	if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		b.logger.Warn("batch connection refused", "peer", peer.String(), "error", err)
+		c.send(wire.AppendPacket(nil, wire.PacketRefusal, []byte(err.Error())))
+	}
+	stop()
+	writer.Wait()
+}
+
+// broadcast calls send for every router that has completed its hello.
+func (b *broker) broadcast(send func(*connection)) {
+	b.connectionMutex.Lock()
+	defer b.connectionMutex.Unlock()
+	for c := range b.connections {
+		send(c)
+	}
+}
+
+func (c *connection) register() (unregister func()) {
+	b := c.broker
+	b.connectionMutex.Lock()
+	defer b.connectionMutex.Unlock()
+	b.connections[c] = struct{}{}
+	c.sendMetadata()
+	return func() {
+		b.connectionMutex.Lock()
+		defer b.connectionMutex.Unlock()
+		delete(b.connections, c)
+	}
+}
+
+func (c *connection) readPackets(reader io.Reader) error {
+	kind, payload, err := wire.ReadPacket(reader, nil, wire.MaxRequestsSize)
+	if err == nil {
+		err = wire.CheckBatchHello(kind, payload, c.broker.cluster.ShardCount)
+	}
+	if err != nil {
+		return err
+	}
+	defer c.register()()
+	for {
+		batch := newInboundBatch(c)
+		if kind, batch.packet, err = wire.ReadPacket(reader, batch.packet, wire.MaxRequestsSize); err != nil {
+			return err
+		}
+		switch kind {
+		case wire.PacketPing:
+			batch.release()
+			c.sendLeadership()
+		case wire.PacketRequests:
+			if err := batch.parse(c.broker.cluster.ShardCount); err != nil {
+				return err
+			}
+			c.broker.pipeline.enqueue(batch)
+		default:
+			return fmt.Errorf("packet has unknown kind %d", kind)
+		}
+	}
+}
+
+func (c *connection) writePackets(ctx context.Context) {
+	var packets []byte
+	for last := false; !last; {
+		select {
+		case <-ctx.Done():
+			last = true
+		case <-c.writeSignal:
+		}
+		c.mutex.Lock()
+		packets, c.output = c.output, packets[:0]
+		last = last || c.closed
+		c.mutex.Unlock()
+		if len(packets) > 0 {
+			_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if _, err := c.stream.Write(packets); err != nil {
+				break
+			}
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closed, c.output = true, nil
+}
+
+// queue appends packets to the output without waking the writer. If the output
+// is full, the connection ends, and the router reports its batches as unknown.
+func (c *connection) queue(packets []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queueLocked(packets)
+}
+
+func (c *connection) queueLocked(packets []byte) {
+	c.closed = c.closed || len(c.output)+len(packets) > maxOutputSize
+	if !c.closed {
+		c.output = append(c.output, packets...)
+	}
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.writeSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) send(packets []byte) {
+	c.queue(packets)
+	c.wakeWriter()
+}
+
+// sendLeadership reads the state under the mutex, so that the last packet that
+// a router receives is the most recent.
+func (c *connection) sendLeadership() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	serving := make([]byte, len(c.broker.shards))
+	for id, s := range c.broker.shards {
+		if s.isServing() {
+			serving[id] = 1
+		}
+	}
+	c.queueLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))
+	c.wakeWriter()
+}
+
+func (c *connection) sendMetadata() {
+	if settings := c.broker.settings.Load(); settings != nil {
+		c.send(settings.metadataPacket)
+	}
+}
+
+// inboundBatch is one wire.PacketRequests.
+type inboundBatch struct {
+	connection *connection
+	packet     []byte
+
+	id    uint32
+	shard uint16
+	// requests is the part of packet with requestCount complete requests.
+	requests     []byte
+	requestCount int
+	arrival      time.Time
+}
+
+var inboundBatchPool = sync.Pool{New: func() any { return new(inboundBatch) }}
+
+func newInboundBatch(c *connection) *inboundBatch {
+	batch := inboundBatchPool.Get().(*inboundBatch)
+	batch.connection = c
+	return batch
+}
+
+func (b *inboundBatch) release() {
+	b.connection = nil
+	inboundBatchPool.Put(b)
+}
+
+// parse checks the framing of packet. Routers build the framing themselves, so
+// an error ends the connection; a malformed body only refuses its request.
+func (b *inboundBatch) parse(shardCount uint16) (err error) {
+	if b.id, b.shard, b.requests, err = wire.SplitRequests(b.packet); err != nil {
+		return err
+	}
+	b.requestCount, b.arrival = 0, time.Now()
+	for rest := b.requests; len(rest) > 0; b.requestCount++ {
+		var failure *wire.Error
+		if _, _, rest, failure = wire.SplitRequest(rest); failure != nil {
+			return fmt.Errorf("request %d of batch %d: %w", b.requestCount, b.id, failure)
+		}
+	}
+	if b.shard >= shardCount || b.requestCount == 0 || b.requestCount > wire.MaxBatchRequests {
+		return fmt.Errorf("batch %d has shard %d and %d requests, expected a shard below %d and 1 to %d requests",
+			b.id, b.shard, b.requestCount, shardCount, wire.MaxBatchRequests)
+	}
+	return nil
+}
+
+// fail answers all requests of the batch with code.
+func (b *inboundBatch) fail(code wire.Code) {
+	var buffer [wire.PacketHeaderSize + wire.RepliesHeaderSize]byte
+	b.connection.send(wire.FinishPacket(wire.BeginReplies(buffer[:0], b.id, code), 0))
+	b.connection.broker.metrics.failedRequests.WithLabelValues(code.String()).Add(float64(b.requestCount))
+}

@@ -1,0 +1,157 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// hashesPerRequest is the number of hashes that count as one request towards an
+// account's rate limit.
+const hashesPerRequest = 256
+
+// decode fills p.requests. It refuses requests that are malformed, not
+// permitted, over their account's limit, or too old for their priority.
+func (p *proposal) decode(limits *accountLimits, now time.Time) {
+	for _, batch := range p.batches {
+		queueDelay, trusted := now.Sub(batch.arrival), batch.connection.trusted
+		for rest := batch.requests; len(rest) > 0; {
+			p.requests = append(p.requests, request{})
+			r := &p.requests[len(p.requests)-1]
+			var message wire.RawMessage
+			r.account, message, rest, _ = wire.SplitRequest(rest) // parse has checked the framing.
+			r.id, r.kind = message.RequestID(), message.Type()
+			var demand demand
+			if demand, r.failure = p.decodeRequest(r, message.Body(), trusted); r.failure != nil {
+				continue
+			}
+			if queueDelay > demand.priority.maxQueueDelay() {
+				r.failure = demand.priority.pickRefusal()
+			} else if !trusted {
+				r.failure = limits.admit(r.account, demand.cost, r.kind == wire.TypeRedeem, now)
+			}
+		}
+	}
+}
+
+// demand is what overload control needs to know about a request.
+type demand struct {
+	priority priority
+	// cost is in requests.
+	cost int
+}
+
+func (p *proposal) decodeRequest(r *request, body []byte, trusted bool) (demand, *wire.Error) {
+	c := codec.NewDecoder(body)
+	result := demand{priority: priorityNormal, cost: 1}
+	switch r.kind {
+	case wire.TypeStartSession:
+		result.priority = priorityUrgent
+	case wire.TypeOpen:
+		return p.decodeOpen(r, &c)
+	case wire.TypeRedeem:
+		return p.decodeRedeem(r, &c)
+	case wire.TypeGetBalance:
+		r.first, p.reads = int32(len(p.reads)), append(p.reads, read{account: r.account})
+	case wire.TypeSpend:
+		r.first, p.spends = int32(len(p.spends)), append(p.spends, wire.Spend{})
+		p.spends[r.first].Code(&c)
+	case wire.TypeCommand:
+		if !trusted {
+			return result, wire.Errorf(wire.CodeForbidden, "only brokers may send messages of type %d", r.kind)
+		}
+		return p.decodeCommand(r, &c)
+	default:
+		return result, wire.Errorf(wire.CodeMalformed, "message type %d is not a ledger request", r.kind)
+	}
+	return result, p.finishDecoding(r, &c)
+}
+
+// finishDecoding checks the end of a message that concerns its sender's account.
+func (p *proposal) finishDecoding(r *request, c *codec.Codec) *wire.Error {
+	if err := c.Finish(); err != nil {
+		return wire.ClassifyDecodeError(r.kind, err)
+	}
+	if home := r.account.Shard(p.shard.shardCount); home != p.shard.id {
+		return wire.Errorf(wire.CodeInvalidArgument, "account %v belongs to shard %d, not %d", *r.account, home, p.shard.id)
+	}
+	return nil
+}
+
+func (p *proposal) decodeOpen(r *request, c *codec.Codec) (demand, *wire.Error) {
+	// The list is decoded directly into the spare capacity of p.chains.
+	p.chains = slices.Grow(p.chains, wire.MaxChainsPerOpen)
+	open := wire.Open{Chains: p.chains[len(p.chains):]}
+	open.Code(c)
+	if failure := p.finishDecoding(r, c); failure != nil {
+		return demand{}, failure
+	}
+	if len(open.Chains) == 0 {
+		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "open has no chains")
+	}
+	r.session, r.sequence, r.useCash = open.Session, open.Sequence, open.UseCash
+	r.first, r.count = int32(len(p.chains)), int32(len(open.Chains))
+	p.chains = p.chains[:r.first+r.count]
+	if open.Urgent {
+		return demand{priority: priorityUrgent, cost: 1}, nil
+	}
+	return demand{priority: priorityNormal, cost: 1}, nil
+}
+
+func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *wire.Error) {
+	p.redemptions = slices.Grow(p.redemptions, wire.MaxRedemptionsPerRedeem)
+	redeem := wire.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
+	redeem.Code(c)
+	if err := c.Finish(); err != nil {
+		return demand{}, wire.ClassifyDecodeError(r.kind, err)
+	}
+	if len(redeem.Redemptions) == 0 {
+		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "redeem has no redemptions")
+	}
+	payee := redeem.Redemptions[0].Terms.Payee.Account
+	if home := payee.Shard(p.shard.shardCount); home != p.shard.id {
+		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "payee %v belongs to shard %d, not %d", payee, home, p.shard.id)
+	}
+	result, hashCount := demand{priority: priorityDeferrable}, 0
+	for index := range redeem.Redemptions {
+		redemption := &redeem.Redemptions[index]
+		if redemption.Terms.Payee.Account != payee {
+			return demand{}, wire.Errorf(wire.CodeInvalidArgument, "redemption %d has payee %v, but redemption 0 has payee %v",
+				index, redemption.Terms.Payee.Account, payee)
+		}
+		if redemption.Final {
+			result.priority = priorityNormal
+		}
+		hashCount += redemption.CountHashes()
+	}
+	result.cost = 1 + hashCount/hashesPerRequest
+	r.first, r.count = int32(len(p.redemptions)), int32(len(redeem.Redemptions))
+	p.redemptions = p.redemptions[:r.first+r.count]
+	p.verdicts = append(p.verdicts, make([]wire.RedeemResult, r.count)...)
+	return result, nil
+}
+
+func (p *proposal) decodeCommand(r *request, c *codec.Codec) (demand, *wire.Error) {
+	var command wire.Command
+	command.Code(c)
+	if err := c.Finish(); err != nil {
+		return demand{}, wire.ClassifyDecodeError(r.kind, err)
+	}
+	switch {
+	case command.Kind < wire.CommandClaimReference || command.Kind > wire.CommandGetAccount:
+		return demand{}, wire.Errorf(wire.CodeUnsupportedVersion, "command kind %d is not supported", command.Kind)
+	case command.Kind >= wire.CommandGetMetadata:
+		// From here on, the request is known by the type of its reply.
+		r.kind, r.first = wire.TypeOutcome, int32(len(p.reads))
+		p.reads = append(p.reads, read{kind: command.Kind, account: r.account, outcome: wire.Outcome{Number: command.Number}})
+	default:
+		r.first, p.commands = int32(len(p.commands)), append(p.commands, command)
+	}
+	if command.Kind == wire.CommandClaimReference || command.Kind == wire.CommandDeposit {
+		// A bulk import must not displace viewers.
+		return demand{priority: priorityNormal}, nil
+	}
+	return demand{priority: priorityUrgent}, nil
+}

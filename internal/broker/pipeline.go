@@ -1,0 +1,295 @@
+package broker
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// Sizes are in bytes of requests.
+const (
+	// fullProposalSize is the size at which a shard's queue does not wait for the window.
+	fullProposalSize = 256 << 10
+	// maxProposalSize keeps an entry within the limits of the ledger and the log.
+	maxProposalSize = 1 << 20
+	// workUnitSize is the size of the proposals that one goroutine prepares or
+	// answers together. Below it, waking another thread costs more than it saves.
+	workUnitSize = 64 << 10
+	// maxActiveSizePerCore limits the requests between the queues and their
+	// replies to a few tens of milliseconds of work. Excess load therefore waits
+	// in the queues, where its age is known and it can be refused by priority.
+	maxActiveSizePerCore = 1 << 20
+	maxQueuedSize        = 64 << 20
+
+	maxActiveProposalsPerShard = 4
+	// replyDelay is how long committed proposals wait for the others of their
+	// round, with which they share signatures and writes.
+	replyDelay = 3 * time.Millisecond
+	// drainTimeout limits the wait for the last replies when the broker stops.
+	drainTimeout = time.Second
+)
+
+// pipeline schedules the work on batches. It has no goroutine of its own.
+//
+// A round cuts the queues of all shards at once, so that their entries share
+// one fsync and one message per follower. The first batch after an idle window
+// starts a round at once; under load, rounds are one window apart; and a full
+// queue is cut without waiting.
+type pipeline struct {
+	broker        *broker
+	window        time.Duration
+	maxActiveSize int
+	limits        *accountLimits
+	roundTimer    *time.Timer
+	replyTimer    *time.Timer
+	proposalPool  sync.Pool
+	workerPool    sync.Pool
+
+	mutex  sync.Mutex
+	queues []shardQueue
+	// queuedSize is the sum of the sizes of queues.
+	queuedSize int
+	// activeSize is the size of the proposals that are not yet answered.
+	activeSize int
+	// uncommittedCount counts the active proposals that have no outcome yet.
+	uncommittedCount int
+	// committed holds the proposals that have an outcome and wait for replyTimer.
+	committed     []*proposal
+	committedSize int
+
+	roundScheduled bool
+	lastRound      time.Time
+	// nextShard is where the next cut begins, so that all shards share the active size.
+	nextShard int
+}
+
+// shardQueue holds the work of one shard that is in no proposal yet.
+type shardQueue struct {
+	// batches is ordered by arrival.
+	batches []*inboundBatch
+	size    int
+	upkeep  upkeep
+	// due is true if a round could not empty the queue.
+	due         bool
+	activeCount int
+}
+
+func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.upkeep.isEmpty() }
+
+func newPipeline(b *broker) *pipeline {
+	p := &pipeline{
+		broker: b, window: b.cluster.Broker.BatchWindow, limits: newAccountLimits(b.cluster.Broker),
+		maxActiveSize: maxActiveSizePerCore * runtime.GOMAXPROCS(0), queues: make([]shardQueue, len(b.shards)),
+	}
+	p.proposalPool.New = func() any { return newProposal(p) }
+	p.workerPool.New = func() any { return newWorker(b) }
+	p.roundTimer = newStoppedTimer(p.runRound)
+	p.replyTimer = newStoppedTimer(p.answerCommitted)
+	return p
+}
+
+func newStoppedTimer(callback func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, callback)
+	timer.Stop()
+	return timer
+}
+
+// enqueue takes ownership of batch, and answers it exactly once.
+func (p *pipeline) enqueue(batch *inboundBatch) {
+	if !p.broker.shards[batch.shard].isServing() {
+		batch.fail(wire.CodeNotLeader)
+		batch.release()
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue := &p.queues[batch.shard]
+	p.expireLocked(queue, batch.arrival)
+	if p.queuedSize+len(batch.requests) > maxQueuedSize {
+		batch.fail(wire.CodeOverloaded)
+		batch.release()
+		return
+	}
+	queue.batches = append(queue.batches, batch)
+	queue.size += len(batch.requests)
+	p.queuedSize += len(batch.requests)
+	if queue.size >= fullProposalSize && p.canCutLocked(queue) {
+		go p.prepare([]*proposal{p.cutLocked(batch.shard)})
+	}
+	if !queue.isEmpty() {
+		p.scheduleRoundLocked()
+	}
+}
+
+// enqueueUpkeep adds the broker's own operations to the next entry of shard.
+func (p *pipeline) enqueueUpkeep(shard uint16, work upkeep) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queues[shard].upkeep = work
+	p.scheduleRoundLocked()
+}
+
+// expireLocked refuses the batches that are too old for any priority.
+func (p *pipeline) expireLocked(queue *shardQueue, now time.Time) {
+	for len(queue.batches) > 0 && now.Sub(queue.batches[0].arrival) > maxQueueDelay {
+		batch := p.popLocked(queue)
+		batch.fail(wire.CodeOverloaded)
+		batch.release()
+	}
+}
+
+func (p *pipeline) popLocked(queue *shardQueue) *inboundBatch {
+	batch := queue.batches[0]
+	queue.batches[0], queue.batches = nil, queue.batches[1:]
+	queue.size -= len(batch.requests)
+	p.queuedSize -= len(batch.requests)
+	return batch
+}
+
+func (p *pipeline) scheduleRoundLocked() {
+	if !p.roundScheduled {
+		p.roundScheduled = true
+		p.roundTimer.Reset(p.window - time.Since(p.lastRound))
+	}
+}
+
+func (p *pipeline) runRound() {
+	p.mutex.Lock()
+	p.roundScheduled, p.lastRound = false, time.Now()
+	for shard := range p.queues {
+		p.expireLocked(&p.queues[shard], p.lastRound)
+		p.queues[shard].due = !p.queues[shard].isEmpty()
+	}
+	proposals := p.cutDueLocked()
+	p.mutex.Unlock()
+	runInUnits(proposals, p.prepare)
+}
+
+func (p *pipeline) canCutLocked(queue *shardQueue) bool {
+	return queue.activeCount < maxActiveProposalsPerShard && p.activeSize < p.maxActiveSize
+}
+
+// cutDueLocked cuts each due or full queue that the limits allow.
+func (p *pipeline) cutDueLocked() (proposals []*proposal) {
+	first := p.nextShard
+	for offset := range p.queues {
+		shard := (first + offset) % len(p.queues)
+		if queue := &p.queues[shard]; !queue.isEmpty() && (queue.due || queue.size >= fullProposalSize) && p.canCutLocked(queue) {
+			proposals = append(proposals, p.cutLocked(uint16(shard)))
+			p.nextShard = shard + 1
+		}
+	}
+	return proposals
+}
+
+// cutLocked moves the oldest work of a shard's queue to a new active proposal.
+func (p *pipeline) cutLocked(shard uint16) *proposal {
+	queue := &p.queues[shard]
+	next := p.proposalPool.Get().(*proposal)
+	next.shard, next.upkeep, queue.upkeep = p.broker.shards[shard], queue.upkeep, upkeep{}
+	for len(queue.batches) > 0 && next.size+len(queue.batches[0].requests) <= maxProposalSize {
+		batch := p.popLocked(queue)
+		next.batches = append(next.batches, batch)
+		next.size += len(batch.requests)
+	}
+	queue.due = !queue.isEmpty()
+	queue.activeCount++
+	p.activeSize += next.size
+	p.uncommittedCount++
+	return next
+}
+
+// runInUnits calls process for groups of about workUnitSize, in parallel. The
+// last group runs on the calling goroutine.
+func runInUnits(proposals []*proposal, process func([]*proposal)) {
+	start, size := 0, 0
+	for index, next := range proposals {
+		size += next.size
+		if index == len(proposals)-1 {
+			process(proposals[start:])
+		} else if size >= workUnitSize {
+			go process(proposals[start : index+1 : index+1])
+			start, size = index+1, 0
+		}
+	}
+}
+
+func (p *pipeline) prepare(proposals []*proposal) {
+	w := p.workerPool.Get().(*worker)
+	defer p.workerPool.Put(w)
+	now := time.Now()
+	for _, next := range proposals {
+		next.decode(p.limits, now)
+	}
+	w.verifyRedemptions(proposals, p.limits, now)
+	for _, next := range proposals {
+		next.buildEntry(now)
+	}
+	for _, next := range proposals {
+		next.submit()
+	}
+}
+
+// complete schedules the replies of a proposal that has its outcome. It does not block.
+func (p *pipeline) complete(next *proposal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.uncommittedCount--
+	p.committed = append(p.committed, next)
+	p.committedSize += next.size
+	if p.uncommittedCount == 0 || p.committedSize >= workUnitSize {
+		p.replyTimer.Stop()
+		go p.answer(p.takeCommittedLocked())
+	} else if len(p.committed) == 1 {
+		p.replyTimer.Reset(replyDelay)
+	}
+}
+
+func (p *pipeline) takeCommittedLocked() []*proposal {
+	committed := p.committed
+	p.committed, p.committedSize = nil, 0
+	return committed
+}
+
+func (p *pipeline) answerCommitted() {
+	p.mutex.Lock()
+	committed := p.takeCommittedLocked()
+	p.mutex.Unlock()
+	p.answer(committed)
+}
+
+// answer sends the replies of proposals, and then cuts the queues that waited for them.
+func (p *pipeline) answer(proposals []*proposal) {
+	w := p.workerPool.Get().(*worker)
+	w.sendReplies(proposals)
+	p.workerPool.Put(w)
+
+	p.mutex.Lock()
+	for _, answered := range proposals {
+		p.queues[answered.shard.id].activeCount--
+		p.activeSize -= answered.size
+	}
+	next := p.cutDueLocked()
+	p.mutex.Unlock()
+	for _, answered := range proposals {
+		answered.reset()
+		p.proposalPool.Put(answered)
+	}
+	runInUnits(next, p.prepare)
+}
+
+// measureBacklog returns the bytes of requests that are queued or active.
+func (p *pipeline) measureBacklog() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queuedSize + p.activeSize
+}
+
+// drain waits until the accepted batches are answered.
+func (p *pipeline) drain() {
+	for deadline := time.Now().Add(drainTimeout); p.measureBacklog() > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,243 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// noOperation is the operation index of a request that adds nothing to the entry.
+const noOperation = -1
+
+// proposal is the work for one log entry of one shard. One goroutine at a time
+// owns it. Proposals are reused, so the steady state allocates only the entry.
+type proposal struct {
+	pipeline *pipeline
+	shard    *shard
+	batches  []*inboundBatch
+	// size is the total size of the requests of batches.
+	size   int
+	upkeep upkeep
+
+	// requests has one element for each request of batches, in order. Each
+	// refers to a range of one of the slices below.
+	requests    []request
+	chains      []wire.ChainRequest
+	redemptions []payword.Redemption
+	// verdicts[i] belongs to redemptions[i].
+	verdicts []wire.RedeemResult
+	spends   []wire.Spend
+	commands []wire.Command
+	reads    []read
+	// verified is scratch space for the valid redemptions of one request.
+	verified []payword.Redemption
+
+	batch *ledger.Batch
+	// entry is nil if the proposal has no operation.
+	entry   []byte
+	results ledger.Results
+	// code is the outcome of the proposal as a whole.
+	code wire.Code
+	// done is the method value of handleOutcome.
+	done func(error)
+}
+
+// request is one decoded request.
+type request struct {
+	// account points into the packet of the request's batch.
+	account *payword.AccountID
+	// failure refuses the request. It is set before the entry is built.
+	failure *wire.Error
+	id      uint32
+	kind    wire.Type
+	// useCash, session and sequence are those of a wire.Open.
+	useCash  bool
+	session  payword.SessionID
+	sequence uint32
+	// first and count select the request's items in the proposal.
+	first, count int32
+	// operation is an index into results.Operations, or noOperation.
+	operation int32
+}
+
+// read is a linearizable read, and its result.
+type read struct {
+	// kind is 0 for a wire.GetBalance.
+	kind    wire.CommandKind
+	account *payword.AccountID
+	balance wire.Balance
+	// outcome.Number starts as the metadata version that the sender knows.
+	outcome wire.Outcome
+}
+
+func newProposal(owner *pipeline) *proposal {
+	p := &proposal{pipeline: owner, batch: ledger.NewBatch(owner.broker.cluster.ShardCount)}
+	p.done = p.handleOutcome
+	return p
+}
+
+func (p *proposal) reset() {
+	for _, batch := range p.batches {
+		batch.release()
+	}
+	p.batches, p.size, p.upkeep = p.batches[:0], 0, upkeep{}
+	p.requests, p.chains, p.redemptions, p.verdicts = p.requests[:0], p.chains[:0], p.redemptions[:0], p.verdicts[:0]
+	p.spends, p.commands, p.reads = p.spends[:0], p.commands[:0], p.reads[:0]
+	p.batch.Reset()
+	p.entry = nil
+}
+
+// buildEntry appends an operation for each accepted write, and encodes the entry.
+func (p *proposal) buildEntry(now time.Time) {
+	b := p.pipeline.broker
+	if p.shard.ledger.Status().Policy != b.policy {
+		p.batch.SetPolicy(b.policy)
+	}
+	p.upkeep.appendOperations(p.batch)
+	tariff, tariffFailure := b.getTariff()
+	for index := range p.requests {
+		r := &p.requests[index]
+		if r.failure == nil && (r.kind == wire.TypeOpen || r.kind == wire.TypeSpend) {
+			r.failure = tariffFailure
+		}
+		r.operation = noOperation
+		if operationCount := p.batch.Len(); r.failure == nil && p.appendOperation(r) {
+			r.operation = int32(operationCount)
+		}
+	}
+	if p.batch.Len() > 0 {
+		p.entry = bytes.Clone(p.batch.Finish(now, tariff))
+	}
+}
+
+// appendOperation reports whether r needs an operation.
+func (p *proposal) appendOperation(r *request) bool {
+	switch r.kind {
+	case wire.TypeStartSession:
+		p.batch.StartSession(*r.account)
+	case wire.TypeOpen:
+		p.batch.Open(*r.account, &wire.Open{
+			Session: r.session, Sequence: r.sequence, UseCash: r.useCash, Chains: p.chains[r.first : r.first+r.count],
+		})
+	case wire.TypeRedeem:
+		verified := p.selectVerified(r)
+		if len(verified) == 0 {
+			return false
+		}
+		p.batch.Redeem(verified[0].Terms.Payee.Account, verified)
+	case wire.TypeSpend:
+		p.batch.Spend(*r.account, &p.spends[r.first])
+	case wire.TypeCommand:
+		p.appendCommand(*r.account, &p.commands[r.first])
+	default:
+		return false
+	}
+	return true
+}
+
+// selectVerified returns the redemptions of r that passed every check.
+func (p *proposal) selectVerified(r *request) []payword.Redemption {
+	redemptions, verdicts := p.redemptions[r.first:r.first+r.count], p.verdicts[r.first:r.first+r.count]
+	allVerified := true
+	for index := range verdicts {
+		allVerified = allVerified && verdicts[index].Code == wire.CodeOK
+	}
+	if allVerified {
+		return redemptions
+	}
+	p.verified = p.verified[:0]
+	for index := range verdicts {
+		if verdicts[index].Code == wire.CodeOK {
+			p.verified = append(p.verified, redemptions[index])
+		}
+	}
+	return p.verified
+}
+
+func (p *proposal) appendCommand(account payword.AccountID, command *wire.Command) {
+	switch command.Kind {
+	case wire.CommandClaimReference:
+		p.batch.ClaimReference(command.Reference, account)
+	case wire.CommandDeposit:
+		p.batch.Deposit(&ledger.Deposit{
+			Account: account, Reference: command.Reference, Amount: command.Amount,
+			Class: payword.Class(command.Class), Disputable: command.Flag,
+		})
+	case wire.CommandChargeBack:
+		p.batch.ChargeBack(account, command.Reference)
+	case wire.CommandSetBillAmount:
+		p.batch.SetBillAmount(account, uint32(command.Number), command.Amount)
+	case wire.CommandSetFrozen:
+		p.batch.SetFrozen(account, command.Flag)
+	case wire.CommandClosePeriod:
+		p.batch.ClosePeriod(uint32(command.Number))
+	case wire.CommandDeliver:
+		p.batch.Deliver(command.Payload)
+	case wire.CommandSetMetadata:
+		p.batch.SetMetadata(command.Number, command.Payload)
+	}
+}
+
+// submit passes the proposal to the replica, which calls handleOutcome. Reads
+// need no ReadIndex round if the proposal has an entry: the entry was proposed
+// after they arrived, so its commit proves that the state is current.
+func (p *proposal) submit() {
+	b := p.pipeline.broker
+	group := replica.GroupID(p.shard.id)
+	switch {
+	case p.entry != nil:
+		b.metrics.entries.Inc()
+		b.node.Propose(group, replica.Proposal{Data: p.entry, Context: p, Done: p.done})
+	case len(p.reads) > 0:
+		b.node.Read(group, p.done)
+	default:
+		p.handleOutcome(nil)
+	}
+}
+
+func (p *proposal) handleOutcome(err error) {
+	if p.code = classifyReplicaError(err); p.code == wire.CodeOK {
+		for index := range p.reads {
+			p.reads[index].execute(p.shard.ledger)
+		}
+	}
+	p.pipeline.complete(p)
+}
+
+// classifyReplicaError returns a refusal only for errors that rule out an effect.
+func classifyReplicaError(err error) wire.Code {
+	if err == nil {
+		return wire.CodeOK
+	}
+	if _, isNotLeader := errors.AsType[replica.NotLeaderError](err); isNotLeader || errors.Is(err, replica.ErrStopped) {
+		return wire.CodeNotLeader
+	}
+	if errors.Is(err, replica.ErrOverloaded) {
+		return wire.CodeOverloaded
+	}
+	return wire.CodeUnknown
+}
+
+func (r *read) execute(state *ledger.Shard) {
+	switch r.kind {
+	case wire.CommandGetMetadata:
+		version, record := state.Metadata()
+		if version != r.outcome.Number {
+			r.outcome = wire.Outcome{Number: version, Payload: record}
+		}
+	case wire.CommandGetAccount:
+		account := state.Account(*r.account)
+		r.outcome.Payload = codec.Append(nil, &wire.AccountState{
+			Exists: account.Exists, Balance: account.Balance, Frozen: account.Frozen,
+			BillAmount: account.BillAmount, BillSpent: account.BillSpent, QualityExpiresAt: account.QualityExpiresAt,
+		})
+	default:
+		r.balance = state.Balance(*r.account)
+	}
+}

@@ -1,0 +1,190 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// sendReplies signs the commitments of proposals together, and answers all their
+// batches with one write per connection.
+func (w *worker) sendReplies(proposals []*proposal) {
+	for _, p := range proposals {
+		if p.code == wire.CodeOK {
+			w.collectCommitments(p)
+		}
+	}
+	for _, work := range w.keyWork {
+		work.authenticator.TagCommitments(work.commitments)
+		payword.SignCommitments(work.key.SigningKey, work.commitments)
+	}
+	var counts requestCounts
+	for _, p := range proposals {
+		w.queueReplies(p, &counts)
+	}
+	for _, work := range w.keyWork {
+		work.commitments, work.sentCount = work.commitments[:0], 0
+	}
+	for _, recipient := range w.recipients {
+		recipient.wakeWriter()
+	}
+	clear(w.recipients)
+	w.recipients = w.recipients[:0]
+	w.broker.metrics.addCounts(&counts)
+}
+
+// collectCommitments builds an unsigned commitment for each chain that p escrowed.
+func (w *worker) collectCommitments(p *proposal) {
+	for index := range p.requests {
+		r := &p.requests[index]
+		if r.kind != wire.TypeOpen || r.failure != nil || p.results.Operations[r.operation].Code != wire.CodeOK {
+			continue
+		}
+		result := &p.results.Operations[r.operation]
+		work := w.findKeyWork(result.Tariff.KeyID)
+		if work == nil {
+			r.failure = newUnsignedFailure(result.Tariff.KeyID)
+			continue
+		}
+		for position := range result.Grants {
+			grant, chain := &result.Grants[position], &p.chains[int(r.first)+position]
+			if grant.Code != wire.CodeOK {
+				continue
+			}
+			// Extending the slice, unlike append, keeps the capacity of Proof.
+			work.commitments = slices.Grow(work.commitments, 1)[:len(work.commitments)+1]
+			commitment := &work.commitments[len(work.commitments)-1]
+			commitment.Anchor = payword.Anchor{Token: chain.Root}
+			commitment.Terms = payword.Terms{
+				Chain: grant.Chain, Salt: payword.DeriveSalt(r.session, r.sequence, uint8(position)),
+				Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
+				Payer: *r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
+			}
+		}
+	}
+}
+
+// newUnsignedFailure answers a retry whose first attempt used a key that this
+// broker lacks. The request has had its effect, so this is no refusal.
+func newUnsignedFailure(keyID uint16) *wire.Error {
+	return wire.Errorf(wire.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
+}
+
+func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
+	requests, now := p.requests, time.Now()
+	for _, batch := range p.batches {
+		if p.code != wire.CodeOK {
+			batch.fail(p.code)
+			continue
+		}
+		w.output = wire.BeginReplies(w.output[:0], batch.id, wire.CodeOK)
+		for index := range batch.requestCount {
+			w.appendReply(p, &requests[index], counts)
+		}
+		requests = requests[batch.requestCount:]
+		batch.connection.queue(wire.FinishPacket(w.output, 0))
+		if !slices.Contains(w.recipients, batch.connection) {
+			w.recipients = append(w.recipients, batch.connection)
+		}
+	}
+	if len(p.batches) > 0 {
+		w.broker.metrics.latency.Observe(now.Sub(p.batches[0].arrival).Seconds())
+	}
+}
+
+// appendReply appends the reply to r to w.output.
+func (w *worker) appendReply(p *proposal, r *request, counts *requestCounts) {
+	var result *ledger.Result
+	if r.operation != noOperation {
+		result = &p.results.Operations[r.operation]
+		if r.failure == nil && result.Code != wire.CodeOK {
+			r.failure = wire.NewError(result.Code)
+		}
+	}
+	var entitlement payword.Entitlement
+	if r.failure == nil && r.kind == wire.TypeSpend && p.spends[r.first].Purpose == wire.PurposeQuality {
+		entitlement, r.failure = w.signEntitlement(r.account, result)
+	}
+	if r.failure != nil {
+		counts.failures[r.failure.Reason]++
+		w.output = wire.AppendMessage(w.output, r.id, r.failure)
+		return
+	}
+	counts.acknowledged[r.kind]++
+	start := len(w.output)
+	// A request has an even type, and its reply the next one.
+	c := codec.NewEncoder(wire.BeginMessage(w.output, r.kind|1, r.id))
+	switch r.kind {
+	case wire.TypeStartSession:
+		(&wire.SessionStarted{Session: result.Session, Balance: result.Balance}).Code(&c)
+	case wire.TypeOpen:
+		w.encodeOpened(&c, result, counts)
+	case wire.TypeRedeem:
+		encodeRedeemed(&c, p, r, result, counts)
+	case wire.TypeGetBalance:
+		p.reads[r.first].balance.Code(&c)
+	case wire.TypeSpend:
+		(&wire.Spent{Entitlement: entitlement, Balance: result.Balance}).Code(&c)
+	case wire.TypeOutcome:
+		p.reads[r.first].outcome.Code(&c)
+	case wire.TypeCommand:
+		outcome := wire.Outcome{Duplicate: result.Duplicate, Amount: result.Amount, Number: result.Number}
+		if p.commands[r.first].Kind == wire.CommandDeliver {
+			outcome.Generation, outcome.Number = result.Cursor.Generation, result.Cursor.Offset
+		}
+		outcome.Code(&c)
+	}
+	w.output = wire.FinishMessage(c.Buffer(), start)
+}
+
+func (w *worker) signEntitlement(account *payword.AccountID, result *ledger.Result) (payword.Entitlement, *wire.Error) {
+	entitlement := payword.Entitlement{Account: *account, ExpiresAt: result.ExpiresAt, KeyID: result.Tariff.KeyID}
+	key := w.broker.keys.findKey(entitlement.KeyID)
+	if key == nil {
+		return entitlement, newUnsignedFailure(entitlement.KeyID)
+	}
+	entitlement.Sign(key.SigningKey)
+	return entitlement, nil
+}
+
+// encodeOpened takes commitments in the order in which collectCommitments built them.
+func (w *worker) encodeOpened(c *codec.Codec, result *ledger.Result, counts *requestCounts) {
+	work := w.findKeyWork(result.Tariff.KeyID)
+	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
+	for position := range result.Grants {
+		opened := &w.opened.Results[position]
+		if opened.Code = result.Grants[position].Code; opened.Code == wire.CodeOK {
+			opened.Commitment = work.commitments[work.sentCount]
+			work.sentCount++
+		}
+		counts.chains[opened.Code]++
+	}
+	w.opened.Code(c)
+}
+
+// encodeRedeemed merges the ledger's credits into the verdicts of r. The result
+// is nil if no redemption passed verification.
+func encodeRedeemed(c *codec.Codec, p *proposal, r *request, result *ledger.Result, counts *requestCounts) {
+	redeemed := wire.Redeemed{Results: p.verdicts[r.first : r.first+r.count]}
+	creditIndex := 0
+	for index := range redeemed.Results {
+		verdict := &redeemed.Results[index]
+		if verdict.Code == wire.CodeOK {
+			credit := result.Credits[creditIndex]
+			creditIndex++
+			if verdict.CreditedCount = credit.TokenCount; credit.Code != wire.CodeOK {
+				*verdict = wire.RedeemResult{Code: credit.Code}
+			}
+		}
+		counts.redemptions[verdict.Code]++
+		counts.tokens += int(verdict.CreditedCount)
+	}
+	if result != nil && *r.account == p.redemptions[r.first].Terms.Payee.Account {
+		redeemed.HasBalance, redeemed.Balance = true, result.Balance
+	}
+	redeemed.Code(c)
+}

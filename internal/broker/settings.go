@@ -1,0 +1,238 @@
+package broker
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// settingsShard stores the settings as its metadata record.
+	settingsShard = 0
+	// settingsFormat is the first byte of the record. JSON follows it.
+	settingsFormat = 1
+
+	settingsPollInterval  = time.Second
+	settingsRetryInterval = 20 * time.Millisecond
+)
+
+// activeSettings is an immutable revision of the settings.
+type activeSettings struct {
+	admin.Settings
+	metadataPacket []byte
+}
+
+// buildDefaultSettings returns revision 0, which follows the configuration file.
+func (b *broker) buildDefaultSettings() *admin.Settings {
+	payments, publicKeys := b.cluster.Payments, b.keys.listPublicKeys()
+	settings := &admin.Settings{
+		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
+		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100,
+		Gateways: []string{}, TitleWidths: []wire.TitleWidth{},
+	}
+	for _, gateway := range b.cluster.Gateways {
+		settings.Gateways = append(settings.Gateways, gateway.Address)
+	}
+	for _, node := range b.cluster.Brokers {
+		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
+	}
+	return settings
+}
+
+func buildTariff(settings *admin.Settings) ledger.Tariff {
+	return ledger.Tariff{Price: settings.Price, Fee: settings.Fee, QualityPrice: settings.QualityPrice, KeyID: settings.KeyID}
+}
+
+func checkSettings(settings *admin.Settings) error {
+	tariff := buildTariff(settings)
+	return errors.Join(settings.Validate(), tariff.Validate())
+}
+
+// getTariff returns the tariff for a new entry. With a failure, the entry must
+// hold no open and no spend.
+func (b *broker) getTariff() (ledger.Tariff, *wire.Error) {
+	settings := b.settings.Load()
+	switch {
+	case settings == nil:
+		return ledger.DefaultTariff(), wire.Errorf(wire.CodeUnavailable, "broker %d has not read the settings from shard %d yet", b.id, settingsShard)
+	case b.keys.findKey(settings.KeyID) == nil:
+		return ledger.DefaultTariff(), wire.Errorf(wire.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, b.id)
+	}
+	return buildTariff(&settings.Settings), nil
+}
+
+// listBrokers returns the brokers of the configuration file and of the settings.
+func (b *broker) listBrokers() []config.Node {
+	nodes := slices.Clone(b.cluster.Brokers)
+	if settings := b.settings.Load(); settings != nil {
+		for _, address := range settings.Brokers {
+			if node := router.ResolveBroker(b.cluster, address); !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+// followSettings keeps b.settings current.
+func (b *broker) followSettings(ctx context.Context) {
+	for {
+		// The local replica is enough to start from while the shard has no leader.
+		if version, record := b.shards[settingsShard].ledger.Metadata(); version > 0 {
+			_ = b.activateSettings(version, record)
+		}
+		if _, failure := b.GetSettings(ctx); failure != nil && !failure.Reason.Retryable() {
+			b.logger.Error("settings cannot be read", "error", failure)
+		}
+		interval := settingsPollInterval
+		if settings := b.settings.Load(); settings == nil {
+			interval = settingsRetryInterval
+		} else {
+			b.loadMissingKeys(settings.PublicKeys)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (b *broker) loadMissingKeys(publicKeys []wire.PublicKey) {
+	if slices.ContainsFunc(publicKeys, func(key wire.PublicKey) bool { return b.keys.findKey(key.ID) == nil }) {
+		if err := b.keys.reload(); err != nil {
+			b.logger.Error("ledger keys cannot be read", "error", err)
+		}
+	}
+}
+
+// GetSettings implements admin.Backend with a linearizable read.
+func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *wire.Error) {
+	command := wire.Command{Kind: wire.CommandGetMetadata}
+	if current := b.settings.Load(); current != nil {
+		command.Number = current.Revision
+	}
+	var outcome wire.Outcome
+	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, &outcome); failure != nil {
+		return nil, failure
+	}
+	if failure := b.activateSettings(outcome.Number, outcome.Payload); failure != nil {
+		return nil, failure
+	}
+	settings := b.settings.Load().Settings
+	return &settings, nil
+}
+
+// activateSettings makes record the active settings, unless they are as recent.
+func (b *broker) activateSettings(version uint64, record []byte) *wire.Error {
+	b.settingsMutex.Lock()
+	defer b.settingsMutex.Unlock()
+	if current := b.settings.Load(); current != nil && current.Revision >= version {
+		return nil
+	}
+	settings := b.buildDefaultSettings()
+	if version > 0 {
+		var err error
+		if settings, err = decodeSettings(record); err != nil {
+			return wire.Errorf(wire.CodeUnsupportedVersion, "revision %d of the settings: %v", version, err)
+		}
+	}
+	settings.Revision = version
+	b.loadMissingKeys(settings.PublicKeys)
+	metadata := wire.Metadata{
+		Revision: version, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
+		Directory: wire.Directory{Version: wire.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
+		Parameters: wire.Parameters{
+			ShardCount: b.cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
+			SpendWindowSeconds: uint32(b.policy.SpendWindow / time.Second), PublicKeys: settings.PublicKeys,
+		},
+	}
+	b.settings.Store(&activeSettings{*settings, wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))})
+	b.broadcast((*connection).sendMetadata)
+	return nil
+}
+
+func decodeSettings(record []byte) (*admin.Settings, error) {
+	data, isSupported := bytes.CutPrefix(record, []byte{settingsFormat})
+	if !isSupported {
+		return nil, fmt.Errorf("format %v is not supported, expected %d", record[:min(1, len(record))], settingsFormat)
+	}
+	settings := new(admin.Settings)
+	return settings, json.Unmarshal(data, settings)
+}
+
+func encodeSettings(settings *admin.Settings) []byte {
+	data, _ := json.Marshal(settings) // No field can fail to encode.
+	return append([]byte{settingsFormat}, data...)
+}
+
+// ReplaceSettings implements admin.Backend.
+func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *wire.Error) {
+	if err := checkSettings(&settings); err != nil {
+		return nil, wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+	}
+	command := wire.Command{Kind: wire.CommandSetMetadata, Number: settings.Revision}
+	settings.Revision++
+	if command.Payload = encodeSettings(&settings); len(command.Payload) > wire.MaxCommandPayload {
+		return nil, wire.Errorf(wire.CodeTooLarge, "settings have %d bytes, maximum %d", len(command.Payload), wire.MaxCommandPayload)
+	}
+	current, failure := b.GetSettings(ctx)
+	switch {
+	case failure != nil:
+		return nil, failure
+	case bytes.Equal(encodeSettings(current), command.Payload):
+		return current, nil // An earlier attempt has made this change.
+	case current.Revision != command.Number:
+		return nil, wire.Errorf(wire.CodeConflict, "settings are at revision %d, not %d", current.Revision, command.Number)
+	}
+	if failure := b.checkKeyChange(ctx, current, &settings); failure != nil {
+		return nil, failure
+	}
+	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome)); failure != nil {
+		return nil, failure
+	}
+	return &settings, b.activateSettings(settings.Revision, command.Payload)
+}
+
+// checkKeyChange refuses a key that a broker lacks, and the use of a key that
+// viewers have not been told about.
+func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settings) *wire.Error {
+	if !containsKeyID(current.PublicKeys, next.KeyID) {
+		return wire.Errorf(wire.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
+	}
+	for _, key := range next.PublicKeys {
+		if containsKey(current.PublicKeys, key) {
+			continue
+		}
+		for _, answer := range b.describeBrokers(ctx) {
+			if answer.err != nil {
+				return wire.Errorf(wire.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
+			}
+			if !containsKey(answer.result.PublicKeys, key) {
+				return wire.Errorf(wire.CodeInvalidArgument, "key %d is not installed on broker %d", key.ID, answer.node.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func containsKeyID(keys []wire.PublicKey, id uint16) bool {
+	return slices.ContainsFunc(keys, func(key wire.PublicKey) bool { return key.ID == id })
+}
+
+func containsKey(keys []wire.PublicKey, expected wire.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key wire.PublicKey) bool { return key.ID == expected.ID && key.Key.Equal(expected.Key) })
+}

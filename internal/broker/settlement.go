@@ -1,0 +1,183 @@
+package broker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// settlementInterval is the usual delay of a refund. Each interval costs one
+	// message for every pair of shards with closed chains.
+	settlementInterval = 250 * time.Millisecond
+	// tickInterval is the resolution of serving time.
+	tickInterval = time.Second
+	// maxTickElapsed keeps the time for which a process was paused, and so not
+	// serving, from counting towards a seal.
+	maxTickElapsed = tickInterval + 2*settlementInterval
+)
+
+// A settlement message must fit a command; otherwise this does not compile.
+const _ = uint(wire.MaxCommandPayload - ledger.MaxSettlementSize)
+
+// upkeep holds the operations that a leader adds on its own. Losing them is
+// harmless: a lost tick delays a seal, and a later acknowledgement covers a lost one.
+type upkeep struct {
+	elapsed          time.Duration
+	acknowledgements []acknowledgement
+}
+
+type acknowledgement struct {
+	destination uint16
+	cursor      ledger.Cursor
+}
+
+func (u *upkeep) isEmpty() bool { return u.elapsed == 0 }
+
+func (u *upkeep) appendOperations(batch *ledger.Batch) {
+	for _, next := range u.acknowledgements {
+		batch.Acknowledge(next.destination, next.cursor)
+	}
+	if !u.isEmpty() {
+		batch.Tick(u.elapsed)
+	}
+}
+
+// settler carries the settlement messages of the shards that this broker serves,
+// and advances their serving time. All its state is soft: a new leader starts
+// from the acknowledgements in the log.
+type settler struct {
+	broker *broker
+
+	mutex   sync.Mutex
+	sources []settlementSource
+	payload []byte
+	message []byte
+}
+
+// settlementSource is the state for one shard during one period of serving.
+type settlementSource struct {
+	// servingChanges identifies the period.
+	servingChanges uint64
+	lastTick       time.Time
+	streams        []settlementStream
+}
+
+// settlementStream is the state for one destination.
+type settlementStream struct {
+	// cursor is the destination's most recent answer.
+	cursor ledger.Cursor
+	// unrecorded is true if cursor has not been passed to the log.
+	unrecorded bool
+	inFlight   bool
+	// backlogged is true if the message in flight was cut short by its size limit.
+	backlogged bool
+}
+
+func newSettler(b *broker) *settler {
+	return &settler{broker: b, sources: make([]settlementSource, len(b.shards))}
+}
+
+func (s *settler) run(ctx context.Context) {
+	ticker := time.NewTicker(settlementInterval)
+	defer ticker.Stop()
+	for round := 1; ; round++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.runRound(round%int(tickInterval/settlementInterval) == 0)
+			s.broker.router.Flush()
+		}
+	}
+}
+
+func (s *settler) runRound(tickDue bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for _, from := range s.broker.shards {
+		source, servingChanges := &s.sources[from.id], from.servingChanges.Load()
+		if source.servingChanges != servingChanges {
+			*source = settlementSource{servingChanges: servingChanges, lastTick: now}
+			if servingChanges%2 == 1 {
+				source.streams = make([]settlementStream, len(s.sources))
+			}
+		}
+		for destination := range source.streams {
+			s.sendLocked(from.id, uint16(destination))
+		}
+		if tickDue && source.streams != nil && now.After(source.lastTick) {
+			s.broker.pipeline.enqueueUpkeep(from.id, source.takeUpkeep(now))
+		}
+	}
+}
+
+func (s *settlementSource) takeUpkeep(now time.Time) upkeep {
+	work := upkeep{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
+	s.lastTick = now
+	for destination := range s.streams {
+		if stream := &s.streams[destination]; stream.unrecorded {
+			work.acknowledgements = append(work.acknowledgements, acknowledgement{uint16(destination), stream.cursor})
+			stream.unrecorded = false
+		}
+	}
+	return work
+}
+
+// sendLocked submits the next message of a stream, unless one is in flight.
+func (s *settler) sendLocked(from, destination uint16) {
+	source := &s.sources[from]
+	stream := &source.streams[destination]
+	if from == destination || stream.inFlight {
+		return
+	}
+	var itemCount int
+	s.payload, itemCount = s.broker.shards[from].ledger.AppendSettlement(s.payload[:0], destination, stream.cursor)
+	if itemCount == 0 {
+		return
+	}
+	s.message = wire.AppendMessage(s.message[:0], 1, &wire.Command{Kind: wire.CommandDeliver, Payload: s.payload})
+	tag := source.servingChanges<<32 | uint64(from)<<16 | uint64(destination)
+	stream.inFlight = s.broker.router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
+	stream.backlogged = len(s.payload) > ledger.MaxSettlementSize/2
+}
+
+// handleReplies records the destinations' cursors. After a failure, the next
+// round sends the same items again.
+func (s *settler) handleReplies(replies []router.Reply) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	submitted := false
+	for _, reply := range replies {
+		from, destination := uint16(reply.Tag>>16), uint16(reply.Tag)
+		source := &s.sources[from]
+		if uint32(source.servingChanges) != uint32(reply.Tag>>32) {
+			continue
+		}
+		stream := &source.streams[destination]
+		stream.inFlight = false
+		var outcome wire.Outcome
+		if failure := reply.Message.Decode(&outcome); failure != nil {
+			if !failure.Reason.Retryable() {
+				s.broker.logger.Error("settlement message refused", "source", from, "destination", destination, "error", failure)
+			}
+			continue
+		}
+		cursor := ledger.Cursor{Generation: outcome.Generation, Offset: outcome.Number}
+		advanced := cursor != stream.cursor
+		stream.cursor, stream.unrecorded = cursor, true
+		if stream.backlogged && advanced {
+			s.sendLocked(from, destination)
+			submitted = true
+		}
+	}
+	if submitted {
+		s.broker.router.Flush()
+	}
+}

@@ -1,0 +1,69 @@
+package broker
+
+import (
+	"io"
+	"sync/atomic"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// shard is this broker's copy of one shard. It implements replica.StateMachine.
+type shard struct {
+	id          uint16
+	shardCount  uint16
+	ledger      *ledger.Shard
+	checkpoints checkpointStore
+	// servingChanges counts the changes between serving and not serving. It is
+	// odd while this broker serves the shard.
+	servingChanges atomic.Uint64
+}
+
+func newShard(id, shardCount uint16) *shard {
+	return &shard{id: id, shardCount: shardCount, ledger: ledger.NewShard(id, shardCount)}
+}
+
+func (s *shard) isServing() bool { return s.servingChanges.Load()%2 == 1 }
+
+// setServing reports whether the value changed. Calls must not be concurrent.
+func (s *shard) setServing(serving bool) bool {
+	changed := serving != s.isServing()
+	if changed {
+		s.servingChanges.Add(1)
+	}
+	return changed
+}
+
+// Apply implements replica.StateMachine.
+func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
+	var results *ledger.Results
+	if p, isProposal := proposalContext.(*proposal); isProposal {
+		results = &p.results
+	}
+	if err := s.ledger.Apply(entry, results); err != nil {
+		return err
+	}
+	if isCheckpointEntry(entry) {
+		s.checkpoints.capture(index, s.ledger)
+		if appliedIndex, isProposer := proposalContext.(*uint64); isProposer {
+			*appliedIndex = index
+		}
+	}
+	return nil
+}
+
+// Snapshot implements replica.StateMachine.
+func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.ledger.Snapshot()} }
+
+// Restore implements replica.StateMachine.
+func (s *shard) Restore(snapshot io.Reader) error { return s.ledger.Restore(snapshot) }
+
+// Reset implements replica.StateMachine.
+func (s *shard) Reset() { s.ledger.Reset() }
+
+// singleUseSnapshot releases its snapshot once it is written.
+type singleUseSnapshot struct{ snapshot *ledger.Snapshot }
+
+func (s singleUseSnapshot) WriteTo(writer io.Writer) (int64, error) {
+	defer s.snapshot.Release()
+	return s.snapshot.WriteTo(writer)
+}

@@ -1,0 +1,131 @@
+package broker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/replica"
+)
+
+// Roles of a replica, besides those of Raft.
+const (
+	roleAbsent      = "absent"
+	roleUnreachable = "unreachable"
+)
+
+// CheckReadiness implements admin.Backend. A broker is ready when it reaches a
+// leader of every shard and its own replicas take part, so a rolling restart
+// may then go on to the next broker.
+func (b *broker) CheckReadiness() error {
+	for _, group := range b.node.Status().Groups {
+		if group.WaitReason != "" {
+			return fmt.Errorf("replica of shard %d waits: %s", group.Group, group.WaitReason)
+		}
+	}
+	if served := b.router.CountServedShards(); served < len(b.shards) {
+		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.shards))
+	}
+	if b.settings.Load() == nil {
+		return errors.New("settings have not been read yet")
+	}
+	return nil
+}
+
+// GetStatus implements admin.Backend.
+func (b *broker) GetStatus(ctx context.Context) *admin.Status {
+	return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
+}
+
+func buildStatus(answers []controlAnswer[Description], members []replica.Member, shardCount uint16) *admin.Status {
+	status := &admin.Status{Serving: true}
+	for shard := range shardCount {
+		status.Shards = append(status.Shards, buildShardStatus(answers, shard))
+		status.Serving = status.Serving && status.Shards[shard].Serving
+	}
+	for _, answer := range answers {
+		entry := admin.BrokerStatus{ID: answer.node.ID, Address: answer.node.Address, Reachable: answer.err == nil, KeyIDs: []uint16{}}
+		if answer.err != nil {
+			entry.Error = answer.err.Error()
+		}
+		if member := findMember(members, entry.ID); member != nil {
+			entry.Member = admin.Member{Zone: member.Zone, Spare: member.Spare, Draining: member.Draining}
+		}
+		for _, key := range answer.result.PublicKeys {
+			entry.KeyIDs = append(entry.KeyIDs, key.ID)
+		}
+		for _, shard := range status.Shards {
+			if shard.Leader == entry.ID {
+				entry.LeaderCount++
+			}
+			if slices.ContainsFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Broker == entry.ID }) {
+				entry.ReplicaCount++
+			}
+		}
+		status.Brokers = append(status.Brokers, entry)
+	}
+	return status
+}
+
+// findGroup returns the broker's view of shard, or nil.
+func (d *Description) findGroup(shard uint16) *replica.GroupStatus {
+	for index := range d.Replicas.Groups {
+		if group := &d.Replicas.Groups[index]; uint16(group.Group) == shard && int(shard) < len(d.Ledgers) {
+			return group
+		}
+	}
+	return nil
+}
+
+func buildShardStatus(answers []controlAnswer[Description], shard uint16) admin.ShardStatus {
+	status := admin.ShardStatus{Shard: shard, Replicas: []admin.ReplicaStatus{}}
+	// The leader's view of the members counts; without one, the most recent view.
+	var authority *replica.GroupStatus
+	for _, answer := range answers {
+		group := answer.result.findGroup(shard)
+		if group == nil || authority != nil && compareViews(group, authority) <= 0 {
+			continue
+		}
+		if authority = group; group.Serving {
+			state := answer.result.Ledgers[shard]
+			status.Serving, status.Leader, status.Generation, status.Period = true, answer.node.ID, state.Generation, state.Period
+			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
+		}
+	}
+	var reasons []string
+	for _, answer := range answers {
+		id, group := replica.NodeID(answer.node.ID), answer.result.findGroup(shard)
+		isMember := authority != nil && (slices.Contains(authority.Voters, id) || slices.Contains(authority.Learners, id))
+		entry := admin.ReplicaStatus{Broker: answer.node.ID, Role: roleUnreachable}
+		if group != nil {
+			entry.Role, entry.WaitReason = group.Role, group.WaitReason
+			entry.Term, entry.LastIndex, entry.AppliedIndex = group.Term, group.LastIndex, group.AppliedIndex
+		}
+		if !isMember && (group == nil || group.Role == roleAbsent) {
+			continue
+		}
+		status.Replicas = append(status.Replicas, entry)
+		if group == nil || group.WaitReason != "" {
+			reasons = append(reasons, fmt.Sprintf("broker %d: %s", entry.Broker, cmp.Or(entry.WaitReason, roleUnreachable)))
+		}
+	}
+	if !status.Serving {
+		status.WaitReason = cmp.Or(strings.Join(reasons, "; "), "no leader is elected yet")
+	}
+	return status
+}
+
+// compareViews orders views by whether they serve, then by term and log length.
+func compareViews(a, b *replica.GroupStatus) int {
+	if a.Serving != b.Serving {
+		if a.Serving {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.LastIndex, b.LastIndex))
+}

@@ -1,0 +1,103 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// worker holds the scratch space of one goroutine that prepares or answers proposals.
+type worker struct {
+	broker  *broker
+	keyWork []*keyWork
+	output  []byte
+	// recipients lists the connections whose writers are woken after a reply round.
+	recipients []*connection
+	opened     wire.Opened
+}
+
+// keyWork collects the cryptographic work under one key, so that it is done in bulk.
+type keyWork struct {
+	key           *config.LedgerKey
+	authenticator *payword.Authenticator
+
+	checks []payword.Check
+	// origins[i] says where checks[i] came from.
+	origins []checkOrigin
+
+	commitments []payword.Commitment
+	// sentCount counts the commitments that replies have used.
+	sentCount int
+}
+
+type checkOrigin struct {
+	sender  *payword.AccountID
+	verdict *wire.RedeemResult
+}
+
+func newWorker(b *broker) *worker { return &worker{broker: b} }
+
+// findKeyWork returns nil if the key is not installed.
+func (w *worker) findKeyWork(keyID uint16) *keyWork {
+	for _, work := range w.keyWork {
+		if work.key.ID == keyID {
+			return work
+		}
+	}
+	key := w.broker.keys.findKey(keyID)
+	if key == nil {
+		return nil
+	}
+	w.keyWork = append(w.keyWork, &keyWork{key: key, authenticator: payword.NewAuthenticator(key.MACKey)})
+	return w.keyWork[len(w.keyWork)-1]
+}
+
+// verifyRedemptions sets the verdict of each redemption of an accepted request.
+// A valid redemption gets its receipt tag now, but the tag leaves the broker
+// only with an acknowledgement.
+func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits, now time.Time) {
+	for _, p := range proposals {
+		for index := range p.requests {
+			if r := &p.requests[index]; r.kind == wire.TypeRedeem && r.failure == nil {
+				for item := r.first; item < r.first+r.count; item++ {
+					w.collectCheck(r.account, &p.redemptions[item], &p.verdicts[item])
+				}
+			}
+		}
+	}
+	for _, work := range w.keyWork {
+		work.authenticator.CheckRedemptions(work.checks)
+		for index, origin := range work.origins {
+			switch check := &work.checks[index]; {
+			case !check.TagValid:
+				origin.verdict.Code = wire.CodeBadTag
+			case !check.TokenValid:
+				origin.verdict.Code = wire.CodeBadToken
+			default:
+				origin.verdict.ReceiptTag = check.ReceiptTag
+				continue
+			}
+			limits.recordFailure(origin.sender, now)
+		}
+		work.checks, work.origins = work.checks[:0], work.origins[:0]
+	}
+}
+
+// collectCheck refuses a redemption that sender may not submit, and otherwise
+// queues its verification.
+func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, verdict *wire.RedeemResult) {
+	terms := &redemption.Terms
+	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final) {
+		verdict.Code = wire.CodeForbidden
+		return
+	}
+	work := w.findKeyWork(terms.KeyID)
+	if work == nil {
+		verdict.Code = wire.CodeUnknownKey
+		return
+	}
+	work.checks = append(work.checks, payword.Check{Redemption: redemption})
+	work.origins = append(work.origins, checkOrigin{sender, verdict})
+}
