@@ -44,7 +44,8 @@ const (
 	HonestBanned      Counter = "honest_banned"
 )
 
-// Counters of the bench driver, for funded and connected viewers.
+// Counters of the bench driver, for funded and connected viewers. The sim driver
+// counts PairsFormed too.
 const (
 	PaymentsDue  Counter = "payments_due"
 	PaymentsMade Counter = "payments_made"
@@ -62,6 +63,8 @@ const (
 	// WatchMillis includes StallMillis, and neither includes start-up.
 	WatchMillis Counter = "watch_ms"
 	StallMillis Counter = "stall_ms"
+	// UploaderSeconds sums, over the viewers, the time that each of their uploaders was connected.
+	UploaderSeconds Counter = "uploader_seconds"
 )
 
 // Violations of the promises.

@@ -60,7 +60,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		RefusedWhileEscrowedFraction: computeRatio(whole, measure.EscrowRefusedViewers, measure.FundedViewers),
 		Cheaters:                     measurements.Cheaters,
 	}
-	r.Playback = buildPlayback(seconds, withDrain)
+	r.Playback = buildPlayback(seconds, during, withDrain)
 	for index, second := range seconds {
 		r.Timeline = append(r.Timeline, BuildSecond(index, second))
 	}
@@ -92,13 +92,15 @@ func BuildSecond(index int, second measure.Interval) Second {
 	return row
 }
 
-func buildPlayback(seconds []measure.Interval, withDrain measure.Interval) Playback {
+func buildPlayback(seconds []measure.Interval, during, withDrain measure.Interval) Playback {
 	steady := measure.SumIntervals(seconds[min(peerShareStartSecond, len(seconds)):]...)
 	playback := Playback{
-		PeerShare:         computeRatio(steady, measure.PeerBytes, measure.PlayedBytes),
-		StartupP95Seconds: findQuantile(withDrain.Histograms[measure.StartupTime], 0.95, time.Second),
-		RebufferFraction:  computeRatio(withDrain, measure.StallMillis, measure.WatchMillis),
-		WastedFraction:    computeRatio(withDrain, measure.WastedBytes, measure.FetchedBytes),
+		PeerShare:               computeRatio(steady, measure.PeerBytes, measure.PlayedBytes),
+		StartupP95Seconds:       findQuantile(withDrain.Histograms[measure.StartupTime], 0.95, time.Second),
+		RebufferFraction:        computeRatio(withDrain, measure.StallMillis, measure.WatchMillis),
+		WastedFraction:          computeRatio(withDrain, measure.WastedBytes, measure.FetchedBytes),
+		UploadersPerViewer:      divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.WatchingViewers])),
+		MeanPairLifetimeSeconds: divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.PairsFormed])),
 	}
 	bound := divideCount(steady, measure.UploadCapacityKbps, float64(steady.Counters[measure.WatchingViewers])*streamKbps)
 	if playback.PeerShare != nil && bound != nil {

@@ -97,6 +97,9 @@ type Playback struct {
 	StartupP95Seconds *float64 `json:"startup_p95_s"`
 	RebufferFraction  *float64 `json:"rebuffer_fraction"`
 	WastedFraction    *float64 `json:"wasted_fraction"`
+	// The remaining fields are what the workload's peering section assumes for bench.
+	UploadersPerViewer      *float64 `json:"uploaders_per_viewer"`
+	MeanPairLifetimeSeconds *float64 `json:"mean_pair_lifetime_s"`
 }
 
 // Fault gives the latency of the ledger requests that were due during a fault

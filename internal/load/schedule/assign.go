@@ -9,9 +9,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-// minCellsPerPart bounds a cell to this fraction of a part, so that the parts
-// are nearly equal and a flash crowd on one title is spread over them.
-const minCellsPerPart = 4
+// With fewer than fewPartCount parts, a cell may fill a part, since a split thins
+// a swarm. With more, it shrinks to 1/maxCellsPerPart of one, which spreads a
+// flash crowd on one title over the generators.
+const fewPartCount, maxCellsPerPart = 8, 4
 
 // assignParts returns the part of each viewer. A title is split into as few
 // cells as the bound on their size allows, and each cell, largest title first,
@@ -24,7 +25,7 @@ func (s *Schedule) assignParts(partCount int) []int32 {
 	titles := slices.SortedFunc(maps.Keys(audiences), func(a, b int32) int {
 		return cmp.Or(cmp.Compare(audiences[b], audiences[a]), cmp.Compare(a, b))
 	})
-	maxCellSize := max(len(s.Viewers)/partCount/minCellsPerPart, 1)
+	maxCellSize := len(s.Viewers)/partCount/min(1+partCount/fewPartCount, maxCellsPerPart) + 1
 	loads := make([]int, partCount)
 	cellParts := make(map[int32][]int32, len(titles))
 	for _, title := range titles {

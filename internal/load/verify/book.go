@@ -108,23 +108,31 @@ func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring
 // ID returns the account's ID.
 func (a *Account) ID() payword.AccountID { return a.id }
 
-// RecordOpened records a commitment that its payer received. It must precede
-// every other record of the chain, and may be repeated.
+// findChainLocked returns the record of a chain, whose length is 0 until
+// RecordOpened supplies its terms.
+func (b *Book) findChainLocked(id payword.ChainID) *chain {
+	found := b.chains[id]
+	if found == nil {
+		found = &chain{id: id, openedAt: time.Since(b.epoch)}
+		b.chains[id] = found
+	}
+	return found
+}
+
+// RecordOpened records the terms of a genuine commitment. It may be repeated.
 func (b *Book) RecordOpened(terms *payword.Terms) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if known := b.chains[terms.Chain]; known != nil {
-		if known.salt != terms.Salt || known.length != terms.Length {
+	opened := b.findChainLocked(terms.Chain)
+	if opened.length != 0 {
+		if opened.salt != terms.Salt || opened.length != terms.Length {
 			b.recorder.AddViolation(measure.Lost, "chain %v was committed twice, with salts %x and %x and lengths %d and %d",
-				terms.Chain, known.salt, terms.Salt, known.length, terms.Length)
+				terms.Chain, opened.salt, terms.Salt, opened.length, terms.Length)
 		}
 		return
 	}
-	opened := &chain{
-		id: terms.Chain, payer: b.accounts[terms.Payer], payee: b.accounts[terms.Payee.Account], salt: terms.Salt,
-		openedAt: time.Since(b.epoch), price: terms.Price, fee: terms.Fee, length: terms.Length, class: terms.Class,
-	}
-	b.chains[terms.Chain] = opened
+	opened.payer, opened.payee = b.accounts[terms.Payer], b.accounts[terms.Payee.Account]
+	opened.salt, opened.length, opened.price, opened.fee, opened.class = terms.Salt, terms.Length, terms.Price, terms.Fee, terms.Class
 	if opened.payer != nil {
 		opened.payer.payerChains = append(opened.payer.payerChains, opened)
 	}
@@ -138,9 +146,8 @@ func (b *Book) RecordOpened(terms *payword.Terms) {
 func (b *Book) RecordPaymentSent(id payword.ChainID, index uint16) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if paid := b.chains[id]; paid != nil {
-		paid.sentIndex = max(paid.sentIndex, index)
-	}
+	paid := b.findChainLocked(id)
+	paid.sentIndex = max(paid.sentIndex, index)
 }
 
 // RecordPaymentAccepted records that a payee's client accepted the token at
@@ -149,8 +156,8 @@ func (b *Book) RecordPaymentAccepted(id payword.ChainID, index uint16) {
 	now := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	paid := b.chains[id]
-	if paid == nil || index <= paid.acceptedIndex {
+	paid := b.findChainLocked(id)
+	if index <= paid.acceptedIndex {
 		return
 	}
 	b.recorder.AddCountAt(now, measure.Payments, int64(index-paid.acceptedIndex))
@@ -175,9 +182,9 @@ type Redemption struct {
 func (b *Book) RecordRedemption(redemption Redemption) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	redeemed := b.chains[redemption.Chain]
+	redeemed := b.findChainLocked(redemption.Chain)
 	switch {
-	case redeemed == nil || redemption.Code.Retryable():
+	case redemption.Code.Retryable():
 	case redemption.Code == wire.CodeOK:
 		redeemed.creditedCount += uint32(redemption.CreditedCount)
 		b.acknowledgeLocked(redeemed, redemption.Index, redemption.Final)

@@ -40,7 +40,9 @@ type Catalog struct {
 }
 
 // ChunkCount returns the number of chunks in each title.
-func (c Catalog) ChunkCount() uint32 { return uint32(math.Ceil(float64(c.TitleDuration) * ChunksPerSecond)) }
+func (c Catalog) ChunkCount() uint32 {
+	return uint32(math.Ceil(float64(c.TitleDuration) * ChunksPerSecond))
+}
 
 // Viewers describes how viewers arrive, seek and exit.
 type Viewers struct {

@@ -1,0 +1,2 @@
+// Package filelimit reads the limit on the open files of this process.
+package filelimit

@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// signalSize is the size of a data-channel SDP with a few ICE candidates.
+	signalSize = 1024
+	// nextCandidateCount is the size of the tracker request that accompanies each offer.
+	nextCandidateCount = 4
+	answerTimeout      = 5 * time.Second
+	// nonpayerTrustCount is the number of chunks that every second nonpayer pays
+	// for, so that its window grows before it stops.
+	nonpayerTrustCount = 32
+)
+
+// pair is the link from a downloader to one uploader, from its offer on.
+type pair struct {
+	downloader, uploader *viewer
+	slot                 *slot
+	offerID              uint64
+	offeredAt            time.Time
+	// peer is the address to which the offer was sent.
+	peer  client.PeerID
+	payer *client.Payer
+	// payee is nil until the offer reaches the uploader.
+	payee     *client.Payee
+	paidCount int
+
+	isAnswered bool
+	// isFormed is set once the uploader has accepted a commitment.
+	isFormed       bool
+	isUploaderGone bool
+}
+
+func encodeSignal(offerID uint64) []byte {
+	payload := make([]byte, signalSize)
+	binary.LittleEndian.PutUint64(payload, offerID)
+	return payload
+}
+
+func offerPairLocked(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
+	s := downloader.swarm
+	s.lastOfferID++
+	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: s.lastOfferID, offeredAt: now, peer: uploader.peer}
+	candidate := client.Candidate{Peer: uploader.peer, Handle: uploader.client.Handle()}
+	var err error
+	p.payer, err = downloader.client.Offer(candidate, encodeSignal(p.offerID), nextCandidateCount, func() {
+		downloader.runLocked(p.passCommitmentsLocked)
+	})
+	if err != nil {
+		return // The connection has just ended; the slot is filled after the next login.
+	}
+	downloader.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
+	target.pair, s.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
+}
+
+func (v *viewer) handleSignal(signal client.Signal) {
+	v.runLocked(func(now time.Time) {
+		var p *pair
+		if len(signal.Payload) == signalSize {
+			p = v.swarm.offers[binary.LittleEndian.Uint64(signal.Payload)]
+		}
+		switch {
+		case signal.Kind == client.SignalOffer:
+			v.swarm.listUploaderLocked(v, signal.Account, signal.Peer)
+			v.answerOfferLocked(signal, p, now)
+		case signal.Kind == client.SignalAnswer && p != nil:
+			p.isAnswered = true
+			delete(v.swarm.offers, p.offerID)
+			p.passCommitmentsLocked(now)
+		case signal.Kind != client.SignalAnswer:
+			for _, current := range v.slots {
+				if current.pair != nil && !current.pair.isAnswered && current.pair.peer == signal.Peer {
+					current.pair.closeLocked()
+				}
+			}
+		}
+	})
+}
+
+// answerOfferLocked answers the offer of p, which is nil if it was withdrawn.
+func (v *viewer) answerOfferLocked(offer client.Signal, p *pair, now time.Time) {
+	if p == nil || p.uploader != v {
+		return
+	}
+	p.payee = v.client.NewPayee(offer.Account)
+	if err := v.client.SendSignal(offer.Peer, client.SignalAnswer, encodeSignal(p.offerID)); err == nil {
+		v.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
+	}
+}
+
+func (p *pair) hasTimedOut(now time.Time) bool {
+	return !p.isAnswered && now.Sub(p.offeredAt) > answerTimeout
+}
+
+func (p *pair) isOpen() bool { return p.slot.pair == p }
+
+// passCommitmentsLocked hands the payer's new commitments to the payee.
+func (p *pair) passCommitmentsLocked(now time.Time) {
+	if !p.isOpen() || !p.isAnswered {
+		return
+	}
+	d := p.downloader.driver
+	for _, commitment := range p.payer.TakeCommitments() {
+		d.Book.RecordOpened(&commitment.Terms)
+		if err := p.payee.AcceptCommitment(commitment); err != nil {
+			d.Logger.Debug("uploader refused a commitment", "chain", commitment.Terms.Chain, "error", err)
+			p.closeLocked()
+			return
+		}
+		p.isFormed = true
+	}
+	if p.isFormed && p.slot.isDue {
+		p.slot.isDue = false
+		d.Recorder.AddCountAt(now, measure.PairsFormed, 1)
+	}
+	if p.isFormed && p.slot.isInitial {
+		p.slot.isInitial = false
+		d.unpairedCount.Add(-1)
+	}
+}
+
+// transferChunkLocked delivers one chunk and pays for it, if both sides' policies allow.
+func (p *pair) transferChunkLocked(now time.Time) bool {
+	if !p.isFormed || p.payer.FundedBytes() < payword.ChunkSize {
+		return false
+	}
+	session := p.downloader.session
+	if session.Behavior == workload.Nonpayer && p.paidCount >= int(session.Index%2)*nonpayerTrustCount {
+		return p.stealChunksLocked(now)
+	}
+	if !p.serveChunkLocked(now) {
+		return false
+	}
+	d := p.downloader.driver
+	payments, err := p.payer.Pay(payword.ChunkSize)
+	for _, payment := range payments {
+		d.Book.RecordPaymentSent(payment.Chain, payment.Index)
+		if _, err = p.payee.AcceptPayment(payment); err != nil {
+			break
+		}
+		d.Book.RecordPaymentAccepted(payment.Chain, payment.Index)
+	}
+	if err != nil {
+		d.Logger.Warn("payment between honest viewers failed", "error", err)
+		p.closeLocked()
+		return false
+	}
+	p.paidCount++
+	return true
+}
+
+func (p *pair) serveChunkLocked(now time.Time) bool {
+	if p.payee.Reserve(payword.ChunkSize) != nil {
+		return false
+	}
+	if p.uploader.session.Behavior == workload.Honest {
+		p.uploader.driver.Recorder.AddCountAt(now, measure.HonestBytesServed, payword.ChunkSize)
+	}
+	return true
+}
+
+// stealChunksLocked takes the uploader's whole window without paying, and ends the pair.
+func (p *pair) stealChunksLocked(now time.Time) bool {
+	result := measure.CheaterResult{AttemptCount: 1}
+	for p.serveChunkLocked(now) {
+		result.Gain += int64(p.downloader.client.Parameters().Price)
+	}
+	p.downloader.driver.Recorder.AddCheaterResult(workload.Nonpayer, result)
+	p.closeLocked()
+	return result.Gain > 0
+}
+
+// closeLocked ends the pair on both sides and empties its slot.
+func (p *pair) closeLocked() {
+	p.slot.pair = nil
+	delete(p.downloader.swarm.offers, p.offerID)
+	delete(p.uploader.uploads, p)
+	if p.isUploaderGone {
+		p.payer.Abandon()
+	} else {
+		p.payer.Close()
+	}
+	if p.payee != nil {
+		p.payee.Close()
+	}
+}

@@ -1,0 +1,239 @@
+package harness
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/load/verify"
+)
+
+const (
+	// connectConcurrency and drainConcurrency bound the viewers of one generator
+	// that log in before the run, and that leave after it, at the same time.
+	connectConcurrency = 128
+	drainConcurrency   = 512
+	connectTimeout     = 2 * time.Minute
+	drainTimeout       = 90 * time.Second
+)
+
+// generator runs one part of the schedule in this process.
+type generator struct {
+	Environment
+	job          *job
+	driver       Driver
+	admin        *admin.Client
+	issuer       *auth.Issuer
+	viewerTLS    *tls.Config
+	directory    client.DirectorySource
+	clientLogger *slog.Logger
+
+	// accounts and sessions are indexed like Part.Viewers. A session is nil while
+	// its viewer is not watching.
+	accounts []*account
+	sessions []atomic.Pointer[session]
+	// exits counts the sessions that are redeeming their last tokens.
+	exits sync.WaitGroup
+}
+
+// newGenerator prepares a generator, and returns the size of the whole audience.
+func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int, err error) {
+	g = &generator{job: work, clientLogger: slog.New(slog.DiscardHandler)}
+	if logger.Enabled(context.Background(), slog.LevelDebug) {
+		g.clientLogger = logger
+	}
+	if g.Cluster, err = config.Load(work.Directory); err != nil {
+		return nil, 0, err
+	}
+	if g.admin, err = newAdminClient(g.Cluster); err != nil {
+		return nil, 0, err
+	}
+	if g.issuer, err = g.Cluster.LoadLoginIssuer(); err != nil {
+		return nil, 0, err
+	}
+	if g.viewerTLS, err = g.Cluster.LoadViewerTLS(); err != nil {
+		return nil, 0, err
+	}
+	g.directory = newDirectory(g.Cluster.Gateways...)
+	audience := schedule.Build(work.Workload)
+	g.Workload, g.Part, g.PartCount = work.Workload, audience.ExtractPart(work.PartIndex, work.PartCount), work.PartCount
+	g.Recorder, g.Logger = measure.NewRecorder(g.Workload.SecondCount()), logger
+	g.Book = verify.NewBook(g.Recorder, g.Cluster.Payments.SpendWindow)
+	g.sessions = make([]atomic.Pointer[session], len(g.Part.Viewers))
+	return g, len(audience.Viewers), nil
+}
+
+func newAdminClient(settings *config.Cluster) (*admin.Client, error) {
+	adminClient, err := admin.NewClient(settings, "")
+	if err == nil {
+		adminClient.RetryTimeout = adminRetryTimeout
+	}
+	return adminClient, err
+}
+
+func newDirectory(gateways ...config.Node) client.DirectorySource {
+	addresses := make([]string, len(gateways))
+	for index, gateway := range gateways {
+		addresses[index] = gateway.Address
+	}
+	return client.StaticGateways(addresses...)
+}
+
+func (g *generator) getSwarmName(title int32) string {
+	return fmt.Sprintf("title-%d-%d-%s", title, g.job.PartIndex, g.job.RunID)
+}
+
+// connectInitialViewers starts the Resume actions and waits for their logins.
+func (g *generator) connectInitialViewers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for _, action := range g.Part.Actions {
+		if action.Kind != schedule.Resume || ctx.Err() != nil {
+			continue
+		}
+		group.Go(func() error {
+			started, err := g.startSession(action, time.Now())
+			if err != nil {
+				return err
+			}
+			loginContext, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			if err := started.viewer.Client().WaitConnected(loginContext); err != nil {
+				return fmt.Errorf("connect initial viewer %d: %w", started.account.Index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// run plays the schedule from start, and then drains every viewer. It passes
+// the figures of each finished second to reportSecond.
+func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(int, measure.Interval)) error {
+	g.Recorder.SetStart(start)
+	g.markMeasured(start)
+	if err := sleepUntil(ctx, start); err != nil {
+		return err
+	}
+	end := start.Add(time.Duration(g.Workload.SecondCount()) * time.Second)
+	runContext, cancelRun := context.WithDeadline(ctx, end)
+	defer cancelRun()
+	drainContext, cancelDrain := context.WithDeadline(ctx, end.Add(drainTimeout))
+	defer cancelDrain()
+
+	g.driver.BeginRun()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { g.sampleViewers(ctx, start, reportSecond) })
+	tasks.Go(func() { g.runCheaters(runContext, start) })
+	if err := g.playActions(drainContext, start); err != nil {
+		return err
+	}
+	<-runContext.Done()
+	g.driver.EndRun()
+	tasks.Wait()
+
+	var drain errgroup.Group
+	drain.SetLimit(drainConcurrency)
+	for index := range g.sessions {
+		if current := g.sessions[index].Swap(nil); current != nil {
+			drain.Go(func() error { current.leave(drainContext); return ctx.Err() })
+		}
+	}
+	g.exits.Wait()
+	return drain.Wait()
+}
+
+// markMeasured makes the counters that may stay at 0 differ from unmeasured ones.
+func (g *generator) markMeasured(start time.Time) {
+	for _, counter := range []measure.Counter{
+		measure.ChainsOpened, measure.OpensRefused, measure.Payments, measure.UnearnedCredit, measure.HonestTokensCredited,
+		measure.RedemptionsAcknowledged, measure.RedemptionsRefused, measure.RedemptionsPending,
+	} {
+		g.Recorder.AddCountAt(start, counter, 0)
+	}
+	for _, violation := range measure.Violations {
+		if violation != measure.BadChunksPlayed { // Only a driver that plays chunks measures this.
+			g.Recorder.AddCountAt(start, violation, 0)
+		}
+	}
+}
+
+func (g *generator) playActions(ctx context.Context, start time.Time) error {
+	for _, action := range g.Part.Actions {
+		if action.Kind == schedule.Resume {
+			continue
+		}
+		dueAt := start.Add(action.At)
+		if err := sleepUntil(ctx, dueAt); err != nil {
+			return err
+		}
+		g.Recorder.AddSample(dueAt, measure.GeneratorLag, time.Since(dueAt))
+		slot := &g.sessions[action.Viewer]
+		switch action.Kind {
+		case schedule.Seek:
+			slot.Load().viewer.Seek(action.Position)
+		case schedule.Disconnect:
+			slot.Load().disconnect(ctx, dueAt.Add(action.For))
+		case schedule.Abort:
+			slot.Swap(nil).abort()
+		case schedule.Leave:
+			leaving := slot.Swap(nil)
+			leaving.account.wallet = nil
+			g.exits.Go(func() { leaving.leave(ctx) })
+		default:
+			if _, err := g.startSession(action, dueAt); err != nil {
+				return fmt.Errorf("start viewer %d: %w", g.accounts[action.Viewer].Index, err)
+			}
+		}
+	}
+	return nil
+}
+
+// sampleViewers counts the viewers in the middle of each second.
+func (g *generator) sampleViewers(ctx context.Context, start time.Time, reportSecond func(int, measure.Interval)) {
+	for second := range g.Workload.SecondCount() {
+		at := start.Add(time.Duration(second)*time.Second + time.Second/2)
+		if sleepUntil(ctx, at) != nil {
+			return
+		}
+		var watchingCount, connectedCount, uploadKbps int64
+		for index := range g.sessions {
+			if current := g.sessions[index].Load(); current != nil {
+				watchingCount++
+				uploadKbps += int64(g.Workload.UploadClasses[current.account.Class].UploadMbps * 1000)
+				if current.viewer.Client().Connected() {
+					connectedCount++
+				}
+			}
+		}
+		g.Recorder.AddCountAt(at, measure.WatchingViewers, watchingCount)
+		g.Recorder.AddCountAt(at, measure.ConnectedViewers, connectedCount)
+		g.Recorder.AddCountAt(at, measure.UploadCapacityKbps, uploadKbps)
+		if second > 0 {
+			reportSecond(second-1, g.Recorder.CopySecond(second-1))
+		}
+	}
+}
+
+// sleepUntil returns at deadline, or with the error of ctx when that ends first.
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	if delay := time.Until(deadline); delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,172 @@
+package harness
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/load/verify"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	loginLifetime = 4 * time.Hour
+	// balanceReadInterval is the mean number of acknowledged redemptions for each
+	// balance read. The read follows an acknowledgement at once, to expose a stale one.
+	balanceReadInterval = 128
+)
+
+// session is one running Session. It observes the session's client.
+type session struct {
+	generator *generator
+	account   *account
+	dueAt     time.Time
+	// viewer is set before the session is published in generator.sessions.
+	viewer  Viewer
+	gateway atomic.Pointer[string]
+	// reconnectAt is the end of the session's last disconnect event, or nil.
+	reconnectAt atomic.Pointer[time.Time]
+	// Only the client's callbacks, which are serial, use the remaining fields.
+	isFirstCommitmentDue bool
+	isRefusedByEscrow    bool
+}
+
+// newClientConfig returns the configuration that all clients of an account share.
+func (g *generator) newClientConfig(a *account) client.Config {
+	return client.Config{
+		Directory: g.directory,
+		Login: func(context.Context) (string, error) {
+			return g.issuer.IssueToken(a.subject, loginLifetime, auth.Claims{})
+		},
+		Dialer: &client.TLSDialer{TLS: g.viewerTLS},
+		Logger: g.clientLogger,
+	}
+}
+
+// startSession performs a Resume, Arrive or Return.
+func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*session, error) {
+	a := g.accounts[action.Viewer]
+	if a.wallet == nil {
+		a.wallet = new(client.MemoryStore)
+	}
+	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind != schedule.Resume}
+	configuration := g.newClientConfig(a)
+	configuration.Title, configuration.Wallet = g.getSwarmName(a.Title), a.wallet
+	configuration.Dialer = &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
+	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
+	a.record.RecordOutage(time.Now())
+	var err error
+	s.viewer, err = g.driver.StartViewer(&Session{
+		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: configuration.Title,
+		Position: action.Position, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
+		Client: configuration, GetGateway: func() string { return *s.gateway.Load() },
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.sessions[action.Viewer].Store(s)
+	return s, nil
+}
+
+func (s *session) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
+	s.gateway.Store(&address)
+	// The protocol has its own heartbeat, so TCP keep-alive would only add load.
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+}
+
+// leave ends the session in order, and records what remains in its wallet.
+func (s *session) leave(ctx context.Context) {
+	if err := s.viewer.Leave(ctx); err != nil {
+		s.generator.Logger.Debug("viewer did not finish its redemptions", "account", s.account.record.ID(), "error", err)
+	}
+	pendingCount := s.viewer.Client().Stats().PendingRedemptions
+	s.account.record.RecordExit(pendingCount)
+	s.generator.Recorder.AddCount(measure.RedemptionsPending, int64(pendingCount))
+}
+
+func (s *session) abort() {
+	s.viewer.Abort()
+	s.account.record.RecordCrash()
+}
+
+// disconnect cuts the session off from the gateways until reconnectAt, and
+// measures how long its next login takes from then.
+func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
+	s.reconnectAt.Store(&reconnectAt)
+	s.account.record.RecordOutage(reconnectAt)
+	s.viewer.Client().Disconnect(time.Until(reconnectAt))
+	time.AfterFunc(time.Until(reconnectAt), func() {
+		if s.viewer.Client().WaitConnected(ctx) == nil {
+			s.generator.Recorder.AddSample(reconnectAt, measure.ReconnectLatency, time.Since(reconnectAt))
+		}
+	})
+}
+
+func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {
+	if reconnectAt := s.reconnectAt.Load(); reconnectAt != nil && dueAt.Before(*reconnectAt) && doneAt.After(*reconnectAt) {
+		distribution, dueAt = measure.DeferredLatency, *reconnectAt
+	}
+	s.generator.Recorder.AddSample(dueAt, distribution, doneAt.Sub(dueAt))
+}
+
+func (s *session) observeOpen(event client.OpenEvent) {
+	recorder, isFundedAndHonest := s.generator.Recorder, s.account.isFunded && s.account.Behavior == workload.Honest
+	s.recordLatency(measure.OpenLatency, event.DueAt, event.DoneAt)
+	if event.Code != wire.CodeOK {
+		recorder.AddCountAt(event.DoneAt, measure.OpensRefused, 1)
+		isEscrowed := event.Code == wire.CodeEscrowLimit || event.Code == wire.CodeInsufficientFunds && event.Balance.Escrow > 0
+		if isEscrowed && isFundedAndHonest && !s.isRefusedByEscrow {
+			s.isRefusedByEscrow = true
+			recorder.AddCountAt(event.DoneAt, measure.EscrowRefusedViewers, 1)
+		}
+		return
+	}
+	s.generator.Book.RecordOpened(&event.Terms)
+	recorder.AddCountAt(event.DoneAt, measure.ChainsOpened, 1)
+	if s.isFirstCommitmentDue {
+		s.isFirstCommitmentDue = false
+		s.recordLatency(measure.FirstCommitmentLatency, s.dueAt, event.DoneAt)
+	}
+}
+
+func (s *session) observeRedemption(event client.RedeemEvent) {
+	g := s.generator
+	g.Book.RecordOpened(&event.Terms)
+	g.Book.RecordRedemption(verify.Redemption{
+		Chain: event.Terms.Chain, Index: event.Index, Final: event.Final,
+		IsValid: event.Source != client.SourcePayer, Code: event.Code, CreditedCount: event.CreditedCount,
+	})
+	if event.Code.Retryable() {
+		return
+	}
+	s.recordLatency(measure.RedeemLatency, event.DueAt, event.DoneAt)
+	if !event.Acknowledged {
+		g.Recorder.AddCountAt(event.DoneAt, measure.RedemptionsRefused, 1)
+		return
+	}
+	g.Recorder.AddCountAt(event.DoneAt, measure.RedemptionsAcknowledged, 1)
+	if rand.N(balanceReadInterval) == 0 && g.sessions[s.account.localIndex].Load() == s {
+		go s.readBalance()
+	}
+}
+
+func (s *session) readBalance() {
+	// observeBalance checks the result. A read may fail: it must only never be stale.
+	if _, err := s.viewer.Client().GetBalance(context.Background()); err != nil {
+		s.generator.Logger.Debug("balance read failed", "account", s.account.record.ID(), "error", err)
+	}
+}
+
+func (s *session) observeBalance(event client.BalanceEvent) {
+	s.account.record.RecordBalance(event.Balance, event.SentAt, event.Read)
+	if event.Read {
+		s.recordLatency(measure.BalanceLatency, event.DueAt, event.DoneAt)
+	}
+}
