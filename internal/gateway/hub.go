@@ -26,7 +26,6 @@ type hubOptions struct {
 	settings   *config.GatewaySettings
 	shardCount uint16
 	metrics    *metrics
-	readClock  func() time.Time
 	// verifyLogin may block. The hub calls it without its mutex.
 	verifyLogin func(token string) (login, *wire.Error)
 	// submitRequest has the contract of [router.Router.Submit].
@@ -69,7 +68,7 @@ type hub struct {
 func newHub(options hubOptions) *hub {
 	return &hub{
 		hubOptions: options,
-		startTime:  options.readClock(),
+		startTime:  time.Now(),
 		viewers:    viewerTable{counter: rand.Uint64()},
 		accounts:   newAccountTable(options.settings),
 		tracker:    tracker.New(rand.Uint64()),
@@ -79,7 +78,7 @@ func newHub(options hubOptions) *hub {
 // lock takes the mutex and reads the clock.
 func (h *hub) lock() {
 	h.mutex.Lock()
-	h.wallTime = h.readClock()
+	h.wallTime = time.Now()
 	h.now = h.wallTime.Sub(h.startTime)
 }
 

@@ -122,7 +122,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
-		readClock: time.Now, verifyLogin: verifyLogin,
+		verifyLogin: verifyLogin,
 	})
 	s.driver = &goroutineDriver{hub: s.hub}
 	s.hub.scheduleFlush = s.driver.scheduleFlush

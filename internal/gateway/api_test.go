@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// callAPI sends a request of the form "METHOD PATH" to address.
+func (f *serverFixture) callAPI(address, route, token, body string) (status int, header http.Header, reply string) {
+	method, path, _ := strings.Cut(route, " ")
+	request := must(http.NewRequestWithContext(f.t.Context(), method, "https://"+address+path, strings.NewReader(body)))
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := f.client.Do(request)
+	if err != nil {
+		f.t.Fatalf("%s: %v", route, err)
+	}
+	defer response.Body.Close()
+	return response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))
+}
+
+func TestHTTPAPI(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		token, account := f.issueToken("alice", time.Hour), f.joinSwarm(0, "alice").welcome.Account
+		for _, testCase := range []struct {
+			route, token, body string
+			expectedStatus     int
+			expectedText       string
+		}{
+			{"GET /v1/account", token, "", 200, account.String()},
+			{"GET /v1/balance", token, "", 200, fmt.Sprintf(`"cash":%d,`, account.Shard(16))},
+			{"POST /v1/redeem", token, `{"redemptions":[{"terms":{"chain":{"payee_shard":11}}}]}`, 200, `"cash":11,`},
+			{"POST /v1/spend", token, `{"purpose":"bill","amount":5}`, 409, `"insufficient_funds"`},
+			{"POST /v1/redeem", token, `{"redemptions":[{"terms":{"chain":{"payee_shard":16}}}]}`, 400, `"invalid_argument"`},
+			{"POST /v1/redeem", token, `{"redemptions":[{}` + strings.Repeat(",{}", 1000) + "]}", 413, "maximum 64"},
+			{"POST /v1/open", token, strings.Repeat(" ", maxBodySize+1), 413, `"too_large"`},
+			{"POST /v1/open", token, `{"chain":[]}`, 400, `unknown field \"chain\"`},
+			{"POST /v1/open", token, `{"sequence":1`, 400, `"malformed"`},
+			{"POST /v1/open", token, `{} {}`, 400, `"malformed"`},
+			{"GET /v1/balance", "", "", 401, `"unauthenticated"`},
+			{"GET /v1/balance", token[:len(token)-4], "", 401, `"unauthenticated"`},
+			{"GET /v1/balance", f.issueToken("alice", -time.Minute), "", 401, `"login_expired"`},
+			{"GET /v1/open", token, "", 405, "needs method POST"},
+			{"OPTIONS /v1/open", "", "", 204, ""},
+			{"GET /v1/connect", "", "", 400, "WebSocket upgrade"},
+			{"GET /metrics", token, "", 404, `"not_found"`},
+		} {
+			status, _, reply := f.callAPI(f.cluster.Gateways[0].Address, testCase.route, testCase.token, testCase.body)
+			if status != testCase.expectedStatus || !strings.Contains(reply, testCase.expectedText) {
+				t.Errorf("%s with body %.40q = %d %s, expected %d with %s",
+					testCase.route, testCase.body, status, reply, testCase.expectedStatus, testCase.expectedText)
+			}
+		}
+	})
+}
+
+func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
+	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.LedgerRequests = config.Rate{PerMinute: 1, Burst: 1} })
+	c := f.joinSwarm(0, "alice")
+	c.send(&wire.GetBalance{})
+	c.expect(&wire.Balance{})
+	status, header, reply := f.callAPI(f.cluster.Gateways[0].Address, "GET /v1/balance", f.issueToken("alice", time.Hour), "")
+	if status != http.StatusTooManyRequests || header.Get("Retry-After") == "" {
+		t.Errorf("reply = %d %s with Retry-After %q, expected 429 with a delay", status, reply, header.Get("Retry-After"))
+	}
+}
+
+func TestDirectoryIsServedInBothFormatsAndItsConnectionIsReused(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		var fromJSON, fromBinary wire.Directory
+		_, header, text := f.callAPI(f.cluster.Gateways[0].Address, "GET "+wire.DirectoryPath, "", "")
+		_, _, data := f.callAPI(f.cluster.Gateways[0].Address, "GET "+wire.BinaryDirectoryPath, "", "")
+		jsonErr, binaryErr := json.Unmarshal([]byte(text), &fromJSON), codec.Decode([]byte(data), &fromBinary)
+		expected := newTestMetadata(1, 100).Directory.Gateways
+		if jsonErr != nil || binaryErr != nil || !reflect.DeepEqual(fromJSON.Gateways, expected) || !reflect.DeepEqual(fromBinary.Gateways, expected) {
+			t.Errorf("directories = %v (%v) and %v (%v), expected gateways %v", fromJSON, jsonErr, fromBinary, binaryErr, expected)
+		}
+		if control := header.Get("Cache-Control"); !strings.Contains(control, "public") {
+			t.Errorf("Cache-Control = %q, expected a public response", control)
+		}
+		f.joinSwarm(0, "alice").send(&wire.Pong{})
+	})
+}
+
+func TestAdminAddressServesHealthAndMetrics(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		c := f.joinSwarm(0, "alice")
+		c.send(&wire.Report{PeerKiB: 2}, &wire.GetBalance{})
+		c.expect(&wire.Balance{})
+		for _, testCase := range [][2]string{
+			{"/healthz", "ok"},
+			{"/readyz", "16 of 16 shards"},
+			{"/metrics", "chunkpay_gateway_viewers 1\n"},
+			{"/metrics", `chunkpay_gateway_reported_bytes_total{source="peer"} 2048`},
+		} {
+			status, _, reply := f.callAPI(f.cluster.Gateways[0].AdminAddress, "GET "+testCase[0], "", "")
+			if status != http.StatusOK || !strings.Contains(reply, testCase[1]) {
+				t.Errorf("%s = %d %.200q, expected 200 with %q", testCase[0], status, reply, testCase[1])
+			}
+		}
+	})
+}
+
+func FuzzDecodeRequestBody(f *testing.F) {
+	f.Add(`{"redemptions":[{"index":3,"terms":{"class":"cash"}}]}`)
+	f.Add(`{"sequence":1,"chains":[{"length":9}]}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		for _, message := range []wire.Message{&wire.Redeem{}, &wire.Open{}, &wire.Spend{}} {
+			if decodeRequestBody(strings.NewReader(body), message) == nil && len(buildFrame(message)) > wire.MaxFrameSize {
+				t.Errorf("accepted a %T that exceeds a frame", message)
+			}
+		}
+	})
+}

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const testLoginLifetime = time.Hour
+
+var testLedgerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func newTestMetadata(revision uint64, rolloutPercent uint8) *wire.Metadata {
+	return &wire.Metadata{
+		Revision: revision, RolloutPercent: rolloutPercent,
+		Parameters: wire.Parameters{
+			ShardCount: 16, Price: 100, Fee: 10,
+			PublicKeys: []wire.PublicKey{{ID: 1, Key: testLedgerKey.Public().(ed25519.PublicKey)}},
+		},
+		Directory: wire.Directory{Version: wire.Version, Gateways: []string{"gateway.example:443"}},
+	}
+}
+
+func deriveTestAccount(subject string) payword.AccountID {
+	digest := sha256.Sum256([]byte(subject))
+	return payword.AccountID(digest[:])
+}
+
+// verifyTestLogin accepts "SUBJECT" and "SUBJECT:TITLE", and refuses "forged".
+func verifyTestLogin(token string) (login, *wire.Error) {
+	if token == "forged" {
+		return login{}, wire.NewError(wire.CodeUnauthenticated)
+	}
+	subject, title, isRestricted := strings.Cut(token, ":")
+	claims := new(auth.Claims)
+	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(testLoginLifetime))
+	if isRestricted {
+		claims.Titles = []string{title}
+	}
+	return login{account: deriveTestAccount(subject), claims: claims}, nil
+}
+
+// submission is a request that the hub passed to the router.
+type submission struct {
+	shard   uint16
+	account payword.AccountID
+	message wire.RawMessage
+	tag     uint64
+}
+
+// hubFixture is a hub without sockets, on the fake clock of package synctest.
+type hubFixture struct {
+	*hub
+	t           *testing.T
+	submissions []submission
+}
+
+func newHubFixture(t *testing.T) *hubFixture {
+	f := &hubFixture{t: t}
+	f.hub = newHub(hubOptions{
+		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: newMetrics(prometheus.NewRegistry()),
+		verifyLogin: verifyTestLogin,
+		submitRequest: func(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {
+			f.submissions = append(f.submissions, submission{shard, account, bytes.Clone(message), tag})
+			return nil
+		},
+		scheduleFlush: func() { f.flushOutput() },
+	})
+	f.applyMetadata(newTestMetadata(1, 100))
+	time.Sleep(time.Second)
+	return f
+}
+
+func runHubTest(t *testing.T, test func(t *testing.T, f *hubFixture)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) { test(t, newHubFixture(t)) })
+}
+
+// advanceClock runs the sweeps of duration. The responsive viewers keep sending frames.
+func (f *hubFixture) advanceClock(duration time.Duration, responsive ...*fakeViewer) {
+	for range duration / sweepPeriod {
+		time.Sleep(sweepPeriod)
+		f.sweepViewers()
+		for _, v := range responsive {
+			v.send(&wire.Pong{})
+		}
+	}
+}
+
+// answerSubmissions replies to every forwarded request with reply.
+func (f *hubFixture) answerSubmissions(reply wire.Message) {
+	var replies []router.Reply
+	for _, request := range f.submissions {
+		replies = append(replies, router.Reply{Tag: request.tag, Message: wire.AppendMessage(nil, request.message.RequestID(), reply)})
+	}
+	f.submissions = nil
+	f.deliverReplies(replies)
+}
+
+// fakeViewer is a link that records what the hub sends.
+type fakeViewer struct {
+	fixture     *hubFixture
+	viewer      *viewer
+	received    []wire.RawMessage
+	frameCount  int
+	queuedBytes int
+	closed      bool
+}
+
+func (v *fakeViewer) sendFrame(frame []byte) bool {
+	if len(frame) > wire.MaxFrameSize || v.closed {
+		v.fixture.t.Errorf("hub sent a frame of %d bytes to a link with closed = %t", len(frame), v.closed)
+	}
+	v.frameCount++
+	v.received = append(v.received, splitFrame(v.fixture.t, bytes.Clone(frame))...)
+	return v.queuedBytes < maxQueuedBytes
+}
+
+func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }
+
+func (v *fakeViewer) close() { v.closed = true }
+
+func splitFrame(t testing.TB, frame []byte) (messages []wire.RawMessage) {
+	for len(frame) > 0 {
+		message, rest, refusal := wire.SplitMessage(frame)
+		if refusal != nil {
+			t.Errorf("gateway sent an invalid frame: %v", refusal)
+			break
+		}
+		messages, frame = append(messages, message), rest
+	}
+	return messages
+}
+
+// buildFrame numbers the requests from 1.
+func buildFrame(messages ...wire.Message) (frame []byte) {
+	for index, message := range messages {
+		frame = wire.AppendMessage(frame, uint32(index+1), message)
+	}
+	return frame
+}
+
+func newHello(token string) *wire.Hello { return &wire.Hello{Version: wire.Version, LoginToken: token} }
+
+func newAnnounce(title string) *wire.Announce {
+	return &wire.Announce{Title: title, ChunksPerMinute: 240, HeldAhead: 10, SpareKbps: 5000, Transports: 1}
+}
+
+func newOffer(receiver *fakeViewer) *wire.Signal {
+	return &wire.Signal{Peer: receiver.viewer.member.Peer, Kind: wire.SignalOffer, Payload: []byte("offer")}
+}
+
+func (f *hubFixture) connect() *fakeViewer {
+	v := &fakeViewer{fixture: f}
+	f.update(func() { v.viewer = f.addViewer(v) })
+	return v
+}
+
+// joinSwarm connects a viewer that has logged in and announced the title "finale".
+func (f *hubFixture) joinSwarm(token string) *fakeViewer {
+	f.t.Helper()
+	v := f.connect()
+	v.send(newHello(token), newAnnounce("finale"))
+	v.expect(&wire.Welcome{})
+	v.expectNothing()
+	return v
+}
+
+func (v *fakeViewer) send(messages ...wire.Message) { v.sendBytes(buildFrame(messages...)) }
+
+func (v *fakeViewer) sendBytes(frame []byte) {
+	v.fixture.update(func() { v.fixture.receiveFrame(v.viewer, frame) })
+	synctest.Wait()
+}
+
+func (v *fakeViewer) disconnect() {
+	v.fixture.update(func() { v.fixture.removeViewer(v.viewer, causeDisconnected) })
+}
+
+// expect decodes the next received message into message, and returns its request ID.
+func (v *fakeViewer) expect(message wire.Message) uint32 {
+	t := v.fixture.t
+	t.Helper()
+	if len(v.received) == 0 {
+		t.Fatalf("received nothing, expected a %T", message)
+	}
+	next := v.received[0]
+	v.received = v.received[1:]
+	if refusal := next.Decode(message); refusal != nil {
+		t.Fatalf("received %v, expected a %T", refusal, message)
+	}
+	return next.RequestID()
+}
+
+// expectRefusal returns the retry delay of the next message, an Error with code.
+func (v *fakeViewer) expectRefusal(code wire.Code) time.Duration {
+	v.fixture.t.Helper()
+	var refusal wire.Error
+	if v.expect(&refusal); refusal.Reason != code {
+		v.fixture.t.Fatalf("received %v, expected code %v", &refusal, code)
+	}
+	return refusal.RetryAfter()
+}
+
+func (v *fakeViewer) expectSignal(kind wire.SignalKind) *wire.Signal {
+	v.fixture.t.Helper()
+	var signal wire.Signal
+	if v.expect(&signal); signal.Kind != kind {
+		v.fixture.t.Fatalf("received a signal of kind %d, expected %d", signal.Kind, kind)
+	}
+	return &signal
+}
+
+func (v *fakeViewer) expectNothing() {
+	v.fixture.t.Helper()
+	if len(v.received) > 0 {
+		v.fixture.t.Fatalf("received %d messages, the first of type %d (%q), expected none", len(v.received), v.received[0].Type(), v.received[0].Body())
+	}
+}
+
+func (v *fakeViewer) expectClosed(expected bool) {
+	v.fixture.t.Helper()
+	if v.closed != expected {
+		v.fixture.t.Fatalf("closed = %t, expected %t", v.closed, expected)
+	}
+}
+
+func (v *fakeViewer) expectCandidateCount(expected int) {
+	v.fixture.t.Helper()
+	var peers wire.Peers
+	v.send(&wire.FindPeers{Count: 255})
+	if v.expect(&peers); len(peers.Candidates) != expected {
+		v.fixture.t.Fatalf("received %d candidates, expected %d", len(peers.Candidates), expected)
+	}
+}

@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const testTimeout = 30 * time.Second
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func listenOnLoopback(t *testing.T) *net.TCPListener {
+	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// serverFixture is two gateways on real sockets, in front of a fake broker.
+type serverFixture struct {
+	t       *testing.T
+	cluster *config.Cluster
+	servers []*Server
+	// stopGateways returns once the gateways have stopped.
+	stopGateways func()
+	tls          *tls.Config
+	client       *http.Client
+}
+
+func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *serverFixture {
+	f := &serverFixture{t: t, cluster: config.NewCluster()}
+	listeners := make(map[string]*net.TCPListener)
+	newAddress := func() string {
+		listener := listenOnLoopback(t)
+		listeners[listener.Addr().String()] = listener
+		return listener.Addr().String()
+	}
+	newNode := func(id uint16) config.Node {
+		return config.Node{ID: id, Address: newAddress(), AdminAddress: newAddress()}
+	}
+	f.cluster.ReplicaCount, f.cluster.Origin.Address = 1, newAddress()
+	f.cluster.Brokers, f.cluster.Gateways = []config.Node{newNode(1)}, []config.Node{newNode(1), newNode(2)}
+	configure(&f.cluster.Gateway)
+	if err := f.cluster.Create(t.TempDir()); err != nil {
+		t.Fatal(err)
+	}
+	go runFakeBroker(t.Context(), f.cluster, listeners[f.cluster.Brokers[0].Address])
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var goroutines sync.WaitGroup
+	f.stopGateways = func() { cancel(); goroutines.Wait() }
+	t.Cleanup(f.stopGateways)
+	for _, node := range f.cluster.Gateways {
+		server := must(newServer(ctx, f.cluster, config.Identity{Role: config.RoleGateway, ID: node.ID},
+			listeners[node.Address], listeners[node.AdminAddress], slog.New(slog.DiscardHandler)))
+		f.servers = append(f.servers, server)
+		goroutines.Go(func() {
+			if err := server.serve(ctx); err != nil {
+				t.Errorf("gateway %d: %v", node.ID, err)
+			}
+		})
+		waitUntil(t, "the gateway has a leader", func() bool { return server.router.CountServedShards() > 0 })
+	}
+	f.tls = must(f.cluster.LoadViewerTLS())
+	f.client = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tls}}
+	t.Cleanup(f.client.CloseIdleConnections)
+	return f
+}
+
+// runFakeBroker leads every shard. It refuses Spend, answers GetBalance with the
+// shard's number as cash, and answers Redeem with one result per redemption.
+func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener) {
+	network := must(cluster.LoadNetwork(config.Identity{Role: config.RoleBroker, ID: 1}))
+	leadership := make([]byte, cluster.ShardCount)
+	for shard := range leadership {
+		leadership[shard] = 1
+	}
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer raw.Close()
+			connection, _, err := network.AcceptNode(ctx, raw, wire.BatchProtocol)
+			for err == nil {
+				kind, payload, readErr := wire.ReadPacket(connection, nil, wire.MaxRequestsSize)
+				if readErr != nil {
+					return
+				}
+				output := wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, newTestMetadata(1, 100)))
+				output = wire.AppendPacket(output, wire.PacketLeadership, leadership)
+				if kind == wire.PacketRequests {
+					output = answerBatch(payload)
+				}
+				_, err = connection.Write(output)
+			}
+		}()
+	}
+}
+
+func answerBatch(payload []byte) []byte {
+	batchID, shard, requests, _ := wire.SplitRequests(payload)
+	output := wire.BeginReplies(nil, batchID, wire.CodeOK)
+	for len(requests) > 0 {
+		var request wire.RawMessage
+		_, request, requests, _ = wire.SplitRequest(requests)
+		var reply wire.Message = wire.NewError(wire.CodeInsufficientFunds)
+		var redeem wire.Redeem
+		if request.Type() == wire.TypeGetBalance {
+			reply = &wire.Balance{Cash: int64(shard)}
+		} else if request.Decode(&redeem) == nil {
+			reply = &wire.Redeemed{Results: make([]wire.RedeemResult, len(redeem.Redemptions)), HasBalance: true, Balance: wire.Balance{Cash: int64(shard)}}
+		}
+		output = wire.AppendMessage(output, request.RequestID(), reply)
+	}
+	return wire.FinishPacket(output, 0)
+}
+
+func (f *serverFixture) issueToken(subject string, lifetime time.Duration) string {
+	return must(must(f.cluster.LoadLoginIssuer()).IssueToken(subject, lifetime, auth.Claims{}))
+}
+
+// testClient is a viewer that uses an independent WebSocket implementation.
+type testClient struct {
+	t          *testing.T
+	connection *websocket.Conn
+	received   []wire.RawMessage
+	welcome    wire.Welcome
+}
+
+func (f *serverFixture) dialGateway(index int) (*testClient, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
+	defer cancel()
+	//nolint:bodyclose // Dial closes the body.
+	connection, _, err := websocket.Dial(ctx, "wss://"+f.cluster.Gateways[index].Address+wire.ConnectPath, &websocket.DialOptions{HTTPClient: f.client})
+	if err != nil {
+		return nil, err
+	}
+	f.t.Cleanup(func() { _ = connection.CloseNow() })
+	return &testClient{t: f.t, connection: connection}, nil
+}
+
+// joinSwarm connects a viewer of the title "finale" to a gateway.
+func (f *serverFixture) joinSwarm(index int, subject string) *testClient {
+	f.t.Helper()
+	c := must(f.dialGateway(index))
+	c.send(newHello(f.issueToken(subject, time.Hour)), newAnnounce("finale"))
+	c.expect(&c.welcome)
+	return c
+}
+
+func (c *testClient) send(messages ...wire.Message) {
+	c.t.Helper()
+	if err := c.connection.Write(c.t.Context(), websocket.MessageBinary, buildFrame(messages...)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testClient) readMessage() (wire.RawMessage, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	for len(c.received) == 0 {
+		_, frame, err := c.connection.Read(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.received = splitFrame(c.t, frame)
+	}
+	message := c.received[0]
+	c.received = c.received[1:]
+	return message, nil
+}
+
+func (c *testClient) expect(message wire.Message) {
+	c.t.Helper()
+	raw, err := c.readMessage()
+	if err != nil {
+		c.t.Fatalf("expected a %T: %v", message, err)
+	}
+	if refusal := raw.Decode(message); refusal != nil {
+		c.t.Fatalf("received %v, expected a %T", refusal, message)
+	}
+}
+
+func (c *testClient) findPeer() wire.PeerID {
+	c.t.Helper()
+	var peers wire.Peers
+	c.send(&wire.FindPeers{Count: 1})
+	if c.expect(&peers); len(peers.Candidates) != 1 {
+		c.t.Fatalf("received %d candidates, expected 1", len(peers.Candidates))
+	}
+	return peers.Candidates[0].Peer
+}

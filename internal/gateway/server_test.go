@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// runServerTest runs test with a limit of 8 connections and without rate limits.
+func runServerTest(t *testing.T, test func(t *testing.T, f *serverFixture)) {
+	t.Parallel()
+	test(t, startServerFixture(t, func(settings *config.GatewaySettings) {
+		settings.MaxConnections = 8
+		settings.SwarmMessages.Burst, settings.LedgerRequests.Burst = 1_000_000, 1_000_000
+	}))
+}
+
+func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		alice, bob := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
+		payload := make([]byte, wire.MaxSignalSize)
+		rand.Read(payload)
+		alice.send(&wire.Signal{Peer: alice.findPeer(), Kind: wire.SignalOffer, Payload: payload})
+		var offer wire.Signal
+		if bob.expect(&offer); offer.Account != alice.welcome.Account || !bytes.Equal(offer.Payload, payload) {
+			t.Errorf("offer has account %v and %d bytes, expected %v and the payload sent", offer.Account, len(offer.Payload), alice.welcome.Account)
+		}
+		// This frame spans two TLS records.
+		redeem := &wire.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, wire.MaxRedemptionsPerRedeem)}
+		bob.send(redeem, redeem)
+		for range 2 {
+			var redeemed wire.Redeemed
+			if bob.expect(&redeemed); len(redeemed.Results) != wire.MaxRedemptionsPerRedeem || redeemed.Balance.Cash != 5 {
+				t.Errorf("reply has %d results from shard %d, expected 64 from shard 5", len(redeemed.Results), redeemed.Balance.Cash)
+			}
+		}
+	})
+}
+
+func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		c := must(f.dialGateway(0))
+		c.send(newHello(f.issueToken("alice", -time.Minute)))
+		var refusal wire.Error
+		if c.expect(&refusal); refusal.Reason != wire.CodeLoginExpired {
+			t.Errorf("refusal = %v, expected login_expired", &refusal)
+		}
+		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+			t.Errorf("read after the refusal returned %v, expected a close frame", err)
+		}
+	})
+}
+
+func TestFullGatewayRefusesBeforeTheHandshake(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		var clients []*testClient
+		for range f.cluster.Gateway.MaxConnections {
+			clients = append(clients, f.joinSwarm(0, "alice"))
+		}
+		if connection, err := tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls); err == nil {
+			connection.Close()
+			t.Fatal("a full gateway completed a TLS handshake")
+		}
+		for _, c := range clients {
+			_ = c.connection.CloseNow()
+		}
+		waitUntil(t, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+		f.joinSwarm(0, "alice")
+	})
+}
+
+func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		f.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		f.joinSwarm(0, "alice")
+		f.joinSwarm(1, "alice")
+		if count := testutil.ToFloat64(f.servers[1].metrics.resumedHandshakes); count != 1 {
+			t.Errorf("the second gateway resumed %v sessions, expected 1", count)
+		}
+	})
+}
+
+func TestSlowReaderBlocksNobodyAndLosesNoAcceptedSignal(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		sender, slow := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
+		signal := wire.Signal{Peer: sender.findPeer(), Kind: wire.SignalRelease}
+		newSignal := func(number uint32) wire.Message {
+			numbered := signal
+			numbered.Payload = binary.LittleEndian.AppendUint32(make([]byte, 0, wire.MaxSignalSize), number)[:wire.MaxSignalSize]
+			return &numbered
+		}
+		// The reply to FindPeers follows the SignalGone of a refused signal.
+		acceptedCount := uint32(0)
+		for ; ; acceptedCount++ {
+			sender.send(newSignal(acceptedCount), &wire.FindPeers{})
+			if must(sender.readMessage()).Type() == wire.TypeSignal {
+				break
+			}
+		}
+		for number := range acceptedCount {
+			var received wire.Signal
+			if slow.expect(&received); binary.LittleEndian.Uint32(received.Payload) != number {
+				t.Fatalf("signal %d of %d has number %d", number, acceptedCount, binary.LittleEndian.Uint32(received.Payload))
+			}
+		}
+	})
+}
+
+func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		for range 7 {
+			f.joinSwarm(0, "uploader")
+		}
+		c := f.joinSwarm(0, "alice")
+		requests := buildFrame(slices.Repeat([]wire.Message{&wire.FindPeers{Count: 7}}, 1000)...)
+		waitUntil(t, "the gateway closes the connection", func() bool {
+			// The write fails once the gateway has closed the connection.
+			_ = c.connection.Write(t.Context(), websocket.MessageBinary, requests)
+			return testutil.ToFloat64(f.servers[0].metrics.closes[causeWriteFailed]) == 1
+		})
+		waitUntil(t, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
+	})
+}
+
+func TestShutdownClosesWebSockets(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		c := f.joinSwarm(0, "alice")
+		f.stopGateways()
+		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+			t.Errorf("read after the shutdown returned %v, expected a close frame", err)
+		}
+	})
+}
+
+func TestComputeConnectionLimit(t *testing.T) {
+	for _, testCase := range [][3]int{{100_000, 20_000, 19_744}, {500, 20_000, 500}, {100_000, 256, 128}} {
+		if limit := computeConnectionLimit(testCase[0], testCase[1]); limit != testCase[2] {
+			t.Errorf("computeConnectionLimit(%d, %d) = %d, expected %d", testCase[0], testCase[1], limit, testCase[2])
+		}
+	}
+}
+
+func TestTicketKeysOverlapBetweenPeriodsAndThenExpire(t *testing.T) {
+	secret, start := []byte("secret"), time.Unix(1_800_000_000, 0)
+	key := deriveTicketKeys(secret, start)[0]
+	for offset, expected := range map[time.Duration]bool{-12 * time.Hour: true, 24 * time.Hour: true, 36 * time.Hour: false} {
+		if slices.Contains(deriveTicketKeys(secret, start.Add(offset)), key) != expected {
+			t.Errorf("after %v, accepted = %t, expected %t", offset, !expected, expected)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestSignalCarriesTheAuthenticatedAccountOfItsSender(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+		var peers wire.Peers
+		alice.send(&wire.FindPeers{Count: 4})
+		if alice.expect(&peers); len(peers.Candidates) != 1 || peers.Candidates[0].Handle.Account != deriveTestAccount("bob") {
+			t.Fatalf("candidates = %+v, expected only bob", peers.Candidates)
+		}
+		alice.send(&wire.Signal{Peer: peers.Candidates[0].Peer, Account: deriveTestAccount("carol"), Kind: wire.SignalOffer, Payload: []byte("sdp")})
+		offer := bob.expectSignal(wire.SignalOffer)
+		if offer.Account != deriveTestAccount("alice") || string(offer.Payload) != "sdp" {
+			t.Errorf("offer = %+v, expected alice's account and payload \"sdp\"", offer)
+		}
+		bob.send(&wire.Signal{Peer: offer.Peer, Kind: wire.SignalAnswer})
+		if answer := alice.expectSignal(wire.SignalAnswer); answer.Peer != peers.Candidates[0].Peer {
+			t.Errorf("answer comes from peer %d, expected %d", answer.Peer, peers.Candidates[0].Peer)
+		}
+	})
+}
+
+func TestUndeliverableOfferReturnsGone(t *testing.T) {
+	for name, prepareReceiver := range map[string]func(*fakeViewer){
+		"disconnected":   (*fakeViewer).disconnect,
+		"slot is reused": func(v *fakeViewer) { v.disconnect(); v.fixture.joinSwarm("carol") },
+		"other title":    func(v *fakeViewer) { v.send(newAnnounce("pilot")) },
+		"premium":        func(v *fakeViewer) { v.send(newPremiumAnnounce("bob", time.Hour)) },
+		"slow reader":    func(v *fakeViewer) { v.queuedBytes = maxSignalBacklog + 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHubTest(t, func(t *testing.T, f *hubFixture) {
+				alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+				prepareReceiver(bob)
+				alice.send(newOffer(bob))
+				if gone := alice.expectSignal(wire.SignalGone); gone.Peer != bob.viewer.member.Peer {
+					t.Errorf("SignalGone names peer %d, expected %d", gone.Peer, bob.viewer.member.Peer)
+				}
+				bob.expectNothing()
+			})
+		})
+	}
+}
+
+func TestOffersAreLimitedAcrossTheDevicesOfAnAccount(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		devices, uploader := []*fakeViewer{f.joinSwarm("alice"), f.joinSwarm("alice")}, f.joinSwarm("bob")
+		for index := range f.settings.Offers.Burst {
+			devices[index%2].send(newOffer(uploader))
+			uploader.expectSignal(wire.SignalOffer)
+		}
+		devices[0].send(newOffer(uploader), &wire.Redeem{})
+		uploader.expectNothing()
+		devices[0].expectSignal(wire.SignalGone)
+		devices[0].expectRefusal(wire.CodeRateLimited)
+		if len(f.submissions) != 1 {
+			t.Errorf("%d redemptions reached the ledger, expected 1", len(f.submissions))
+		}
+	})
+}
+
+func TestReplyHasAtMostMaxPeersPerReply(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		for index := range 2 * wire.MaxPeersPerReply {
+			f.joinSwarm(fmt.Sprint("uploader-", index))
+		}
+		f.joinSwarm("alice").expectCandidateCount(wire.MaxPeersPerReply)
+	})
+}
+
+func TestTitleClaimIsEnforced(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice:finale"), f.joinSwarm("bob")
+		bob.send(newAnnounce("pilot"))
+		alice.send(newAnnounce("pilot"), &wire.FindPeers{Count: 1}, newOffer(bob))
+		alice.expectRefusal(wire.CodeForbidden)
+		alice.expectRefusal(wire.CodeInvalidArgument)
+		alice.expectSignal(wire.SignalGone)
+
+		alice.send(newHello("alice:pilot"), newAnnounce("pilot"))
+		alice.expect(&wire.Welcome{})
+		bob.expectCandidateCount(1)
+		alice.send(newHello("alice:finale"))
+		bob.expectCandidateCount(0)
+	})
+}
+
+func newPremiumAnnounce(subject string, lifetime time.Duration) *wire.Announce {
+	announce := newAnnounce("finale")
+	announce.Premium = true
+	announce.Entitlement = payword.Entitlement{Account: deriveTestAccount(subject), ExpiresAt: time.Now().Add(lifetime).Unix(), KeyID: 1}
+	announce.Entitlement.Sign(testLedgerKey)
+	return announce
+}
+
+func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+		bob.send(newPremiumAnnounce("bob", time.Hour))
+		alice.expectCandidateCount(0)
+
+		extended := newPremiumAnnounce("alice", time.Minute)
+		extended.Entitlement.ExpiresAt++
+		for _, invalid := range []*wire.Announce{newPremiumAnnounce("bob", time.Hour), newPremiumAnnounce("alice", 0), extended} {
+			alice.send(invalid)
+			alice.expectRefusal(wire.CodeNotEntitled)
+		}
+
+		valid := newPremiumAnnounce("alice", 20*time.Second)
+		alice.send(valid)
+		alice.expectCandidateCount(1)
+		f.advanceClock(30 * time.Second)
+		alice.send(valid, newOffer(bob))
+		alice.expectRefusal(wire.CodeNotEntitled)
+		alice.expectRefusal(wire.CodeNotEntitled)
+		alice.expectSignal(wire.SignalGone)
+	})
+}
+
+func TestUploaderThatIgnoresAnOfferIsUnlistedUntilItResponds(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+		alice.send(newOffer(bob))
+		f.advanceClock(offerTimeout + 8*time.Second)
+		alice.expectCandidateCount(0)
+		f.advanceClock(9*time.Second, bob)
+		alice.expectCandidateCount(1)
+	})
+}

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// fakeStream records what a webSocket writes.
+type fakeStream struct {
+	bytes.Buffer
+	closed bool
+}
+
+func (s *fakeStream) write(data []byte) bool { s.Write(data); return true }
+func (s *fakeStream) countQueuedBytes() int  { return 0 }
+func (s *fakeStream) close()                 { s.closed = true }
+
+func (s *fakeStream) readFrame(t *testing.T) (ws.OpCode, []byte) {
+	header, err := ws.ReadHeader(s)
+	if err != nil || header.Length > int64(s.Len()) {
+		t.Fatalf("output has an invalid frame with header %+v: %v", header, err)
+	}
+	return header.OpCode, s.Next(int(header.Length))
+}
+
+func encodeClientFrame(operation ws.OpCode, final bool, payload []byte) []byte {
+	return ws.MustCompileFrame(ws.MaskFrame(ws.NewFrame(operation, final, payload)))
+}
+
+// feedWebSocket logs in, passes input in pieces of pieceSize, and returns the later output.
+func feedWebSocket(f *hubFixture, input []byte, pieceSize int) *fakeStream {
+	var connection webSocket
+	output := new(fakeStream)
+	f.update(func() {
+		connection.attach(f.hub, new(webSocketScratch), output)
+		connection.receiveBytes(encodeClientFrame(ws.OpBinary, true, buildFrame(newHello("alice"))))
+	})
+	synctest.Wait()
+	output.Reset()
+	for piece := range slices.Chunk(bytes.Clone(input), pieceSize) {
+		f.update(func() { connection.receiveBytes(piece) })
+		// The I/O layer reuses its buffer.
+		clear(piece)
+	}
+	synctest.Wait()
+	return output
+}
+
+func TestWebSocketReassemblesMessagesFromAnyPieces(t *testing.T) {
+	request := buildFrame(&wire.Open{Sequence: 7, Chains: make([]wire.ChainRequest, 8)})
+	input := slices.Concat(
+		encodeClientFrame(ws.OpBinary, false, request[:3]),
+		encodeClientFrame(ws.OpPing, true, []byte("ping")),
+		encodeClientFrame(ws.OpContinuation, false, nil),
+		encodeClientFrame(ws.OpContinuation, true, request[3:]),
+		encodeClientFrame(ws.OpBinary, true, request),
+		encodeClientFrame(ws.OpClose, true, nil),
+	)
+	for _, pieceSize := range []int{1, 2, 7, 100, len(input)} {
+		runHubTest(t, func(t *testing.T, f *hubFixture) {
+			output := feedWebSocket(f, input, pieceSize)
+			if len(f.submissions) != 2 || !bytes.Equal(f.submissions[0].message, request) || !bytes.Equal(f.submissions[1].message, request) {
+				t.Errorf("pieces of %d bytes: submissions = %v, expected the request twice", pieceSize, f.submissions)
+			}
+			expected := slices.Concat(ws.MustCompileFrame(ws.NewPongFrame([]byte("ping"))), ws.CompiledCloseNormalClosure)
+			if !bytes.Equal(output.Bytes(), expected) || !output.closed {
+				t.Errorf("pieces of %d bytes: output = %q and closed = %t, expected %q and true", pieceSize, output.Bytes(), output.closed, expected)
+			}
+		})
+	}
+}
+
+func TestWebSocketRefusesInvalidFrames(t *testing.T) {
+	half := make([]byte, wire.MaxFrameSize/2+1)
+	for name, testCase := range map[string]struct {
+		input        []byte
+		expectedCode wire.Code
+	}{
+		"text":                {encodeClientFrame(ws.OpText, true, []byte("{}")), wire.CodeMalformed},
+		"unmasked":            {ws.MustCompileFrame(ws.NewBinaryFrame(nil)), wire.CodeMalformed},
+		"stray continuation":  {encodeClientFrame(ws.OpContinuation, true, nil), wire.CodeMalformed},
+		"oversized header":    {[]byte{0x82, 0xff, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0}, wire.CodeTooLarge},
+		"oversized fragments": {append(encodeClientFrame(ws.OpBinary, false, half), encodeClientFrame(ws.OpContinuation, true, half)...), wire.CodeTooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHubTest(t, func(t *testing.T, f *hubFixture) {
+				output := feedWebSocket(f, testCase.input, 1000)
+				_, payload := output.readFrame(t)
+				refusal := wire.RawMessage(payload).Decode(&wire.Pong{})
+				if refusal == nil || refusal.Reason != testCase.expectedCode || !output.closed {
+					t.Errorf("refusal = %v and closed = %t, expected %v and true", refusal, output.closed, testCase.expectedCode)
+				}
+			})
+		})
+	}
+}
+
+func FuzzWebSocket(f *testing.F) {
+	f.Add(encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}, &wire.FindPeers{})), uint8(3))
+	f.Add(slices.Concat(encodeClientFrame(ws.OpBinary, false, []byte{1}), encodeClientFrame(ws.OpPing, true, nil)), uint8(0))
+	f.Fuzz(func(t *testing.T, input []byte, pieceSize uint8) {
+		runHubTest(t, func(t *testing.T, fixture *hubFixture) {
+			output := feedWebSocket(fixture, input, 1+int(pieceSize))
+			for output.Len() > 0 {
+				if operation, payload := output.readFrame(t); operation == ws.OpBinary {
+					splitFrame(t, payload)
+				}
+			}
+		})
+	})
+}
