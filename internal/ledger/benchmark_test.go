@@ -36,10 +36,14 @@ type loadGenerator struct {
 
 func newLoadGenerator(t testing.TB, accountCount, viewerCount int) *loadGenerator {
 	g := &loadGenerator{fixture: newFixture(t, 2), random: rand.New(rand.NewPCG(1, 2)), batch: NewBatch(2)}
-	for number := range 2 * accountCount {
-		id := makeAccountID(number)
-		g.batch.Deposit(&Deposit{Account: id, Reference: Reference(id), Amount: 1e10, Class: payword.Allowance})
-		g.flushBatch(g.findShard(id))
+	for shard := range 2 {
+		for number := range accountCount {
+			id := makeAccountID(2*number + shard)
+			g.batch.Deposit(&Deposit{Account: id, Reference: Reference(id), Amount: 1e10, Class: payword.Allowance})
+			if g.batch.Len() == 1024 || number == accountCount-1 {
+				g.flushBatch(uint16(shard))
+			}
+		}
 	}
 	for _, number := range g.random.Perm(2 * accountCount)[:2*viewerCount] {
 		g.viewers[number%2] = append(g.viewers[number%2], g.startDevice(makeAccountID(number)))
@@ -111,9 +115,10 @@ func (g *loadGenerator) measureChainMemory() (size int) {
 	return size
 }
 
-func measureBlocks[Value comparable](blocks []*chainBlock[Value]) (size int) {
-	for _, block := range blocks {
-		size += int(unsafe.Sizeof(block)+unsafe.Sizeof(*block)) + len(viewBytes(block.values[:cap(block.values)]))
+func measureBlocks[Value comparable](blocks []numberedBlock[Value]) (size int) {
+	for _, numbered := range blocks {
+		block := numbered.block
+		size += int(unsafe.Sizeof(numbered)+unsafe.Sizeof(*block)) + len(viewBytes(block.values[:cap(block.values)]))
 	}
 	return size
 }

@@ -19,13 +19,18 @@ const (
 // pin the memory of its neighbours.
 type chainTable[Value comparable] struct {
 	// blocks is sorted by number. All sequences of an absent block are open.
-	blocks []*chainBlock[Value]
+	blocks []numberedBlock[Value]
 	// tombstone is the value of a closed sequence until its block is compacted.
 	tombstone Value
 }
 
-type chainBlock[Value comparable] struct {
+// numberedBlock keeps the number outside the block, so that a search loads no block.
+type numberedBlock[Value comparable] struct {
 	number uint64
+	block  *chainBlock[Value]
+}
+
+type chainBlock[Value comparable] struct {
 	// present has a bit for each sequence that has an element in values, which
 	// is in sequence order. A sequence without an element is closed.
 	present [sequencesPerBlock / 64]uint64
@@ -45,7 +50,7 @@ func (t *chainTable[Value]) findBlock(number uint64) (position int, found bool) 
 	if distance := t.blocks[last].number - number; distance <= uint64(last) && t.blocks[last-int(distance)].number == number {
 		return last - int(distance), true
 	}
-	return slices.BinarySearchFunc(t.blocks, number, func(block *chainBlock[Value], number uint64) int {
+	return slices.BinarySearchFunc(t.blocks, number, func(block numberedBlock[Value], number uint64) int {
 		return cmp.Compare(block.number, number)
 	})
 }
@@ -75,9 +80,9 @@ func countBits(words []uint64) int {
 func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *chainBlock[Value]) {
 	position, found := t.findBlock(sequence / sequencesPerBlock)
 	if !found {
-		t.blocks = slices.Insert(t.blocks, position, newChainBlock[Value](v, sequence/sequencesPerBlock))
+		t.blocks = slices.Insert(t.blocks, position, numberedBlock[Value]{sequence / sequencesPerBlock, newChainBlock[Value](v)})
 	}
-	block := t.blocks[position]
+	block := t.blocks[position].block
 	index := block.findValue(sequence % sequencesPerBlock)
 	if index < 0 || block.values[index] == t.tombstone {
 		return nil, nil
@@ -85,15 +90,13 @@ func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *ch
 	if v.isShared(block.version) {
 		private := *block
 		private.values, private.version = slices.Clone(block.values), v.current
-		block, t.blocks[position] = &private, &private
+		block, t.blocks[position].block = &private, &private
 	}
 	return &block.values[index], block
 }
 
-func newChainBlock[Value comparable](v *versions, number uint64) *chainBlock[Value] {
-	block := &chainBlock[Value]{
-		number: number, values: make([]Value, sequencesPerBlock), version: v.current, openCount: sequencesPerBlock,
-	}
+func newChainBlock[Value comparable](v *versions) *chainBlock[Value] {
+	block := &chainBlock[Value]{values: make([]Value, sequencesPerBlock), version: v.current, openCount: sequencesPerBlock}
 	for word := range block.present {
 		block.present[word] = ^uint64(0)
 	}
@@ -131,11 +134,11 @@ func (t *chainTable[Value]) listOpen(start, end uint64) iter.Seq2[uint64, Value]
 	return func(yield func(uint64, Value) bool) {
 		var zero Value
 		position, _ := t.findBlock(start / sequencesPerBlock)
-		for _, block := range t.blocks[position:] {
-			index := 0
+		for _, numbered := range t.blocks[position:] {
+			block, index := numbered.block, 0
 			for word, remaining := range block.present {
 				for ; remaining != 0; remaining &= remaining - 1 {
-					sequence := block.number*sequencesPerBlock + uint64(word*64+bits.TrailingZeros64(remaining))
+					sequence := numbered.number*sequencesPerBlock + uint64(word*64+bits.TrailingZeros64(remaining))
 					value := block.values[index]
 					index++
 					if sequence >= end || sequence >= start && value != zero && value != t.tombstone && !yield(sequence, value) {

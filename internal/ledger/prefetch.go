@@ -1,65 +1,126 @@
 package ledger
 
-// An operation needs two dependent loads that miss the cache: an index slot or a
-// session row, then the account row. The functions here issue those loads for
-// several operations at once, so that the misses overlap. They change no state;
-// the loaded values go to prefetchSum only to keep the compiler from dropping
-// the loads. See journal/ledger-tables.md.
+import "unsafe"
 
-// prefetchWindow is the number of operations whose rows are loaded together.
-const prefetchWindow = 32
+// An operation needs several dependent loads that miss the cache: an index slot
+// or a session, then the account; a chain block, then the chain. The functions
+// here request each level for several operations at once, so that the misses
+// overlap. They change no state. See journal/ledger-tables.md.
+
+const (
+	// prefetchWindow is the number of operations or items that are requested together.
+	prefetchWindow = 32
+	// maxPrefetchedClaims bounds the claims of one window that are requested.
+	maxPrefetchedClaims = 4 * prefetchWindow
+)
+
+// prefetchValue requests all cache lines of value.
+func prefetchValue[Value any](value *Value) {
+	prefetchMemory(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
+
+// chainLocation is a sequence whose block is known, or has a nil block.
+type chainLocation[Value comparable] struct {
+	block  *chainBlock[Value]
+	offset uint64
+}
+
+func (t *chainTable[Value]) prefetchBlock(sequence uint64) chainLocation[Value] {
+	position, found := t.findBlock(sequence / sequencesPerBlock)
+	if !found {
+		return chainLocation[Value]{}
+	}
+	prefetchValue(t.blocks[position].block)
+	return chainLocation[Value]{t.blocks[position].block, sequence % sequencesPerBlock}
+}
+
+// prefetchChain returns the value at l, or nil.
+func (l chainLocation[Value]) prefetchChain() *Value {
+	if l.block != nil {
+		if index := l.block.findValue(l.offset); index >= 0 {
+			prefetchValue(&l.block.values[index])
+			return &l.block.values[index]
+		}
+	}
+	return nil
+}
+
+func (t *keyedTable[Value]) prefetchSlot(key *[16]byte) (hash uint32) {
+	hash = hashKey(key)
+	if len(t.slots) > 0 {
+		prefetchValue(&t.slots[findHomeSlot(hash, len(t.slots))])
+	}
+	return hash
+}
+
+// prefetchMatch requests the first row whose key has hash.
+func (t *keyedTable[Value]) prefetchMatch(hash uint32) {
+	for position := findHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
+		if uint32(t.slots[position]>>32) == hash {
+			t.prefetchRow(uint32(t.slots[position]) - 1)
+			return
+		}
+	}
+}
+
+func (t *table[Row]) prefetchRow(index uint32) {
+	if index < t.rowCount {
+		prefetchValue(t.readRow(index))
+	}
+}
 
 func (s *Shard) prefetchOperations(operations []operation) {
-	slots := s.accounts.slots
-	if len(slots) == 0 {
-		return
-	}
-	var hashes, accountIndexes [prefetchWindow]uint32
+	var hashes [prefetchWindow]uint32
+	marks := make([]chainLocation[uint16], 0, maxPrefetchedClaims)
 	for index := range operations {
-		if op := &operations[index]; op.kind != kindOpen {
-			hashes[index] = hashKey((*[16]byte)(&op.account))
-		}
-	}
-	for index := range operations {
-		op := &operations[index]
-		if op.kind != kindOpen {
-			position := findHomeSlot(hashes[index], len(slots))
-			slot, nextSlot := slots[position], slots[(position+1)&(len(slots)-1)]
-			if uint32(nextSlot>>32) == hashes[index] {
-				slot = nextSlot
+		switch op := &operations[index]; op.kind {
+		case kindOpen:
+			s.sessions.prefetchRow(uint32(op.session.Number))
+		case kindClaimReference:
+			s.claims.prefetchSlot(&op.digest)
+		case kindDeposit:
+			s.deposits.prefetchSlot(&op.digest)
+			hashes[index] = s.accounts.prefetchSlot((*[16]byte)(&op.account))
+		case kindRedeem:
+			for _, claim := range s.entry.items.claims[op.itemOffset:][:min(op.itemCount, cap(marks)-len(marks))] {
+				if claim.payerShard < s.shardCount {
+					if received := s.peers[claim.payerShard].received; len(received) > 0 {
+						marks = append(marks, received[len(received)-1].marks.prefetchBlock(claim.sequence))
+					}
+				}
 			}
-			accountIndexes[index] = uint32(slot) - 1
-		} else if row := uint32(op.session.Number); row < s.sessions.rowCount {
-			session := s.sessions.readRow(row)
-			accountIndexes[index] = session.accountIndex
-			s.prefetchSum += uint64(session.outcomes[len(session.outcomes)/2])
+			fallthrough
+		case kindStartSession:
+			hashes[index] = s.accounts.prefetchSlot((*[16]byte)(&op.account))
+		default:
 		}
 	}
-	s.prefetchAccounts(accountIndexes[:len(operations)])
+	for index := range operations {
+		if op := &operations[index]; op.kind == kindOpen && uint32(op.session.Number) < s.sessions.rowCount {
+			s.accounts.prefetchRow(s.sessions.readRow(uint32(op.session.Number)).accountIndex)
+		} else if hashes[index] != 0 {
+			s.accounts.prefetchMatch(hashes[index])
+		}
+	}
+	for _, mark := range marks {
+		mark.prefetchChain()
+	}
 }
 
-// prefetchItems loads the payers of the chains that items from source close.
+// prefetchItems requests the chains that items from source close, and their payers.
 func (s *Shard) prefetchItems(source uint16, items []settlementItem) {
-	var accountIndexes [prefetchWindow]uint32
+	var locations [prefetchWindow]chainLocation[escrowRecord]
+	var records [prefetchWindow]*escrowRecord
 	chains := &s.peers[source].currentIssued().chains
 	for index := range items {
-		if position, found := chains.findBlock(items[index].sequence / sequencesPerBlock); found {
-			block := chains.blocks[position]
-			if valueIndex := block.findValue(items[index].sequence % sequencesPerBlock); valueIndex >= 0 {
-				accountIndexes[index] = block.values[valueIndex].payerIndex
-			}
+		locations[index] = chains.prefetchBlock(items[index].sequence)
+	}
+	for index := range items {
+		records[index] = locations[index].prefetchChain()
+	}
+	for _, record := range records[:len(items)] {
+		if record != nil {
+			s.accounts.prefetchRow(record.payerIndex)
 		}
 	}
-	s.prefetchAccounts(accountIndexes[:len(items)])
-}
-
-func (s *Shard) prefetchAccounts(indexes []uint32) {
-	var sum uint64
-	for _, index := range indexes {
-		if index < s.accounts.rowCount {
-			row := s.accounts.readRow(index)
-			sum += uint64(row.key[0]) + uint64(row.value.flags)
-		}
-	}
-	s.prefetchSum += sum
 }

@@ -33,7 +33,6 @@ type Shard struct {
 	message          settlementMessage
 	discardedResults Results
 	event            Event
-	prefetchSum      uint64
 }
 
 // state is everything that a snapshot holds.

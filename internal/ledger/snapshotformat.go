@@ -176,10 +176,10 @@ func (t *table[Row]) countRowsInPage(index int) int {
 
 func (t *chainTable[Value]) write(w *snapshotWriter) {
 	w.writeNumber(uint64(len(t.blocks)))
-	for _, block := range t.blocks {
-		w.writeNumber(block.number)
-		w.writeBytes(viewBytes(block.present[:]))
-		w.writeBytes(viewBytes(block.values))
+	for _, numbered := range t.blocks {
+		w.writeNumber(numbered.number)
+		w.writeBytes(viewBytes(numbered.block.present[:]))
+		w.writeBytes(viewBytes(numbered.block.values))
 	}
 }
 
@@ -269,7 +269,7 @@ func readState(input io.Reader) (*state, error) {
 func (t *table[Row]) read(r *snapshotReader) {
 	t.rowCount = uint32(r.readNumber())
 	for r.err == nil && len(t.pages)*rowsPerPage < int(t.rowCount) {
-		rows := new([rowsPerPage]Row)
+		rows := make([]Row, rowsPerPage)
 		r.readBytes(viewBytes(rows[:t.countRowsInPage(len(t.pages))]))
 		t.pages = append(t.pages, page[Row]{rows: rows})
 	}
@@ -277,9 +277,9 @@ func (t *table[Row]) read(r *snapshotReader) {
 
 func (t *chainTable[Value]) read(r *snapshotReader) {
 	for blockCount := r.readNumber(); r.err == nil && uint64(len(t.blocks)) < blockCount; {
-		block := &chainBlock[Value]{number: r.readNumber()}
-		if block.number > math.MaxUint64/sequencesPerBlock || len(t.blocks) > 0 && block.number <= t.blocks[len(t.blocks)-1].number {
-			r.fail("chain block %d is out of order", block.number)
+		number, block := r.readNumber(), new(chainBlock[Value])
+		if number > math.MaxUint64/sequencesPerBlock || len(t.blocks) > 0 && number <= t.blocks[len(t.blocks)-1].number {
+			r.fail("chain block %d is out of order", number)
 		}
 		r.readBytes(viewBytes(block.present[:]))
 		block.values = make([]Value, countBits(block.present[:]))
@@ -289,7 +289,7 @@ func (t *chainTable[Value]) read(r *snapshotReader) {
 				block.openCount++
 			}
 		}
-		t.blocks = append(t.blocks, block)
+		t.blocks = append(t.blocks, numberedBlock[Value]{number, block})
 	}
 }
 

@@ -16,8 +16,8 @@ type versions struct {
 
 func (v *versions) isShared(version uint64) bool { return version < v.firstPrivate }
 
-// rowsPerPage keeps the copy of one page near 10 KiB.
-const rowsPerPage = 128
+// rowsPerPage keeps the copy of one page near 40 KiB.
+const rowsPerPage = 512
 
 // table is an append-only array of rows. Row holds no pointers, so the garbage
 // collector skips the pages, and no padding, so a page is its own encoding.
@@ -27,7 +27,9 @@ type table[Row any] struct {
 }
 
 type page[Row any] struct {
-	rows    *[rowsPerPage]Row
+	// rows has rowsPerPage elements. It is a slice because the nil check of an
+	// array pointer loads the start of the page, which is one more cache miss.
+	rows    []Row
 	version uint64
 }
 
@@ -46,13 +48,13 @@ func (t *table[Row]) editRow(v *versions, index uint32) *Row {
 }
 
 func (p *page[Row]) unshare(v *versions) {
-	p.rows, p.version = (*[rowsPerPage]Row)(slices.Clone(p.rows[:])), v.current
+	p.rows, p.version = slices.Clone(p.rows), v.current
 }
 
 // appendRow appends a zero row and returns its index.
 func (t *table[Row]) appendRow(v *versions) uint32 {
 	if t.rowCount%rowsPerPage == 0 {
-		t.pages = append(t.pages, page[Row]{rows: new([rowsPerPage]Row), version: v.current})
+		t.pages = append(t.pages, page[Row]{rows: make([]Row, rowsPerPage), version: v.current})
 	}
 	t.rowCount++
 	return t.rowCount - 1

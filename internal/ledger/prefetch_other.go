@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package ledger
+
+import "unsafe"
+
+func prefetchMemory(unsafe.Pointer, uintptr) {}
