@@ -2,13 +2,10 @@ package gateway
 
 import (
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
-	"strconv"
-	"strings"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -23,11 +20,10 @@ func (s *Server) newPublicHandler() http.Handler {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
-			writer.Header().Set("Cache-Control", "no-store")
 			switch request.Method {
 			case method:
 				if refusal := handle(writer, request); refusal != nil {
-					s.writeRefusal(writer, findStatus(refusal.Reason), refusal)
+					s.writeRefusal(writer, refusal)
 				}
 			case http.MethodOptions:
 				writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
@@ -35,8 +31,7 @@ func (s *Server) newPublicHandler() http.Handler {
 				writer.WriteHeader(http.StatusNoContent)
 			default:
 				writer.Header().Set("Allow", method)
-				s.writeRefusal(writer, http.StatusMethodNotAllowed,
-					wire.Errorf(wire.CodeMalformed, "%s needs method %s, not %s", path, method, request.Method))
+				s.writeRefusal(writer, wire.Errorf(wire.CodeMalformed, "%s needs method %s, not %s", path, method, request.Method))
 			}
 		})
 	}
@@ -49,7 +44,7 @@ func (s *Server) newPublicHandler() http.Handler {
 	addRoute(http.MethodPost, "/v1/redeem", newLedgerHandler[wire.Redeem, wire.Redeemed](s))
 	addRoute(http.MethodPost, "/v1/spend", newLedgerHandler[wire.Spend, wire.Spent](s))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		s.writeRefusal(writer, http.StatusNotFound, wire.Errorf(wire.CodeNotFound, "path %q does not exist", request.URL.Path))
+		s.writeRefusal(writer, wire.Errorf(wire.CodeNotFound, "path %q does not exist", request.URL.Path))
 	})
 	return mux
 }
@@ -74,7 +69,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := decodeRequestBody(http.MaxBytesReader(writer, request.Body, maxBodySize), message); refusal != nil {
+	if refusal := decodeRequestBody(request, message); refusal != nil {
 		return refusal
 	}
 	encoded := wire.AppendMessage(nil, 0, message)
@@ -86,35 +81,26 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 		refusal = s.router.Call(request.Context(), shard, verified.account, message, reply)
 	}
 	if refusal == nil {
-		writeJSON(writer, http.StatusOK, reply)
+		httpjson.WriteResponse(writer, reply, nil)
 	}
 	return refusal
 }
 
 func (s *Server) authenticateRequest(request *http.Request) (login, *wire.Error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return login{}, wire.Errorf(wire.CodeUnauthenticated, "header Authorization is missing or is not of the form \"Bearer TOKEN\"")
+	token, refusal := httpjson.ReadBearerToken(request)
+	if refusal != nil {
+		return login{}, refusal
 	}
 	return s.hub.verifyLogin(token)
 }
 
-// decodeRequestBody decodes one JSON object, or an empty body, into message, and
-// checks it against the limits of the binary encoding.
-func decodeRequestBody(body io.Reader, message wire.Message) *wire.Error {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(message)
-	if err == nil {
-		if _, err = decoder.Token(); err == nil {
-			err = errors.New("more data follows the JSON object")
+// decodeRequestBody decodes the JSON body of request, if it has one, into message,
+// and checks it against the limits of the binary encoding.
+func decodeRequestBody(request *http.Request, message wire.Message) *wire.Error {
+	if request.ContentLength != 0 {
+		if refusal := httpjson.ReadBody(request, maxBodySize, message); refusal != nil {
+			return refusal
 		}
-	}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return wire.Errorf(wire.CodeTooLarge, "request body exceeds %d bytes", maxBodySize)
-	}
-	if !errors.Is(err, io.EOF) {
-		return wire.Errorf(wire.CodeMalformed, "request body: %v", err)
 	}
 	if redeem, isRedeem := message.(*wire.Redeem); isRedeem && len(redeem.Redemptions) > 0 {
 		redeem.Shard = redeem.Redemptions[0].Terms.Chain.PayeeShard
@@ -132,11 +118,11 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 	if metadata == nil {
 		return newNoMetadataError()
 	}
-	writeJSON(writer, http.StatusOK, struct {
+	httpjson.WriteResponse(writer, struct {
 		Account      payword.AccountID `json:"account"`
 		PeersEnabled bool              `json:"peers_enabled"`
 		Parameters   wire.Parameters   `json:"parameters"`
-	}{verified.account, metadata.PeersEnabled(verified.account), metadata.Parameters})
+	}{verified.account, metadata.PeersEnabled(verified.account), metadata.Parameters}, nil)
 	return nil
 }
 
@@ -151,54 +137,18 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 		directory.Widths = []wire.TitleWidth{}
 	}
 	writer.Header().Set("Cache-Control", "public, max-age=30, stale-if-error=86400")
+	// A write fails only if the client has gone.
 	if request.URL.Query().Get("format") == "binary" {
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		// An error means that the client has gone.
 		_, _ = writer.Write(codec.Append(nil, &directory))
 	} else {
-		writeJSON(writer, http.StatusOK, directory)
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(directory)
 	}
 	return nil
 }
 
-func writeJSON(writer http.ResponseWriter, status int, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	// An error means that the client has gone.
-	_ = json.NewEncoder(writer).Encode(value)
-}
-
-func (s *Server) writeRefusal(writer http.ResponseWriter, status int, refusal *wire.Error) {
+func (s *Server) writeRefusal(writer http.ResponseWriter, refusal *wire.Error) {
 	s.metrics.countRefusal(refusal.Reason)
-	if refusal.RetryAfterMillis > 0 {
-		writer.Header().Set("Retry-After", strconv.Itoa(int((refusal.RetryAfterMillis+999)/1000)))
-	}
-	if status == http.StatusUnauthorized {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-	}
-	writeJSON(writer, status, refusal)
-}
-
-// findStatus returns the HTTP status of a refusal.
-func findStatus(code wire.Code) int {
-	switch code {
-	case wire.CodeMalformed, wire.CodeInvalidArgument, wire.CodeUnsupportedVersion:
-		return http.StatusBadRequest
-	case wire.CodeUnauthenticated, wire.CodeLoginExpired:
-		return http.StatusUnauthorized
-	case wire.CodeForbidden, wire.CodeFrozen:
-		return http.StatusForbidden
-	case wire.CodeNotFound:
-		return http.StatusNotFound
-	case wire.CodeTooLarge:
-		return http.StatusRequestEntityTooLarge
-	case wire.CodeRateLimited:
-		return http.StatusTooManyRequests
-	case wire.CodeUnknown:
-		return http.StatusGatewayTimeout
-	}
-	if code.Retryable() {
-		return http.StatusServiceUnavailable
-	}
-	return http.StatusConflict
+	httpjson.WriteResponse(writer, nil, refusal)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
@@ -51,7 +52,7 @@ func TestHTTPAPI(t *testing.T) {
 			{"GET /v1/balance", "", "", 401, `"unauthenticated"`},
 			{"GET /v1/balance", token[:len(token)-4], "", 401, `"unauthenticated"`},
 			{"GET /v1/balance", f.issueToken("alice", -time.Minute), "", 401, `"login_expired"`},
-			{"GET /v1/open", token, "", 405, "needs method POST"},
+			{"GET /v1/open", token, "", 400, "needs method POST"},
 			{"OPTIONS /v1/open", "", "", 204, ""},
 			{"GET /v1/connect", "", "", 400, "WebSocket upgrade"},
 			{"GET /metrics", token, "", 404, `"not_found"`},
@@ -117,7 +118,7 @@ func FuzzDecodeRequestBody(f *testing.F) {
 	f.Add(`{"sequence":1,"chains":[{"length":9}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		for _, message := range []wire.Message{&wire.Redeem{}, &wire.Open{}, &wire.Spend{}} {
-			if decodeRequestBody(strings.NewReader(body), message) == nil && len(buildFrame(message)) > wire.MaxFrameSize {
+			if decodeRequestBody(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), message) == nil && len(buildFrame(message)) > wire.MaxFrameSize {
 				t.Errorf("accepted a %T that exceeds a frame", message)
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/filelimit"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -99,7 +100,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	certificate, certificateErr := cluster.LoadPublicCertificate()
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
 	verifyLogin, loginErr := loadLoginVerifier(ctx, cluster)
-	fileLimit, limitErr := readFileLimit()
+	fileLimit, limitErr := filelimit.Read()
 	if err := errors.Join(networkErr, certificateErr, ticketErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
