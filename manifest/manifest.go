@@ -33,7 +33,7 @@ const (
 	MaxRootSize   = 4 << 20
 	// MaxPlayTime is the latest play time at which a chunk may end.
 	MaxPlayTime = 1000 * time.Hour
-	maxFileSize = 1 << 50
+	MaxFileSize = 1 << 50
 	maxPageSize = PageLength * (MaxPathLength + 64)
 )
 
@@ -123,7 +123,7 @@ func (c *Chunk) validate() error {
 	switch {
 	case c.Size <= 0 || c.Size > ChunkSize:
 		return fmt.Errorf("chunk of %s has size %d, expected 1 to %d", c.Path, c.Size, ChunkSize)
-	case c.FileSize < 0 || c.FileSize > maxFileSize || c.Offset < 0 || c.Offset > c.FileSize-int64(c.Size):
+	case c.FileSize < 0 || c.FileSize > MaxFileSize || c.Offset < 0 || c.Offset > c.FileSize-int64(c.Size):
 		return fmt.Errorf("chunk of %d bytes at offset %d is outside %s, which has %d bytes", c.Size, c.Offset, c.Path, c.FileSize)
 	case c.Start < 0 || c.Duration < 0 || c.Start > MaxPlayTime-c.Duration:
 		return fmt.Errorf("chunk of %s plays for %v from %v, outside 0 to %v", c.Path, c.Duration, c.Start, MaxPlayTime)

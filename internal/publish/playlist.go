@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -145,7 +146,7 @@ type mediaParser struct {
 	mediaPlaylist
 	playTime time.Duration
 	// The next three fields describe the next segment.
-	duration  *primitives.Duration
+	duration  *time.Duration
 	byteRange *primitives.ByteRange
 	isGap     bool
 }
@@ -173,11 +174,12 @@ func (f *playlistFile) parseMediaPlaylist() (*mediaPlaylist, error) {
 func (p *mediaParser) parseLine(line, origin string) error {
 	switch tag, value, _ := strings.Cut(line, ":"); tag {
 	case "#EXTINF":
-		seconds, _, _ := strings.Cut(value, ",")
-		p.duration = new(primitives.Duration)
-		if err := p.duration.Unmarshal(strings.TrimSpace(seconds)); err != nil || *p.duration < 0 || time.Duration(*p.duration) > manifest.MaxPlayTime-p.playTime {
-			return fmt.Errorf("segment duration %q is not a number of seconds that keeps the title within %v", seconds, manifest.MaxPlayTime)
+		text, _, _ := strings.Cut(value, ",")
+		seconds, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if isInRange := seconds >= 0 && seconds <= (manifest.MaxPlayTime-p.playTime).Seconds(); err != nil || !isInRange {
+			return fmt.Errorf("segment duration %q is not a number of seconds that keeps the title within %v", text, manifest.MaxPlayTime)
 		}
+		p.duration = new(time.Duration(math.Round(seconds * float64(time.Second))))
 	case "#EXT-X-BYTERANGE":
 		p.byteRange = new(primitives.ByteRange)
 		return p.byteRange.Unmarshal(value)
@@ -232,7 +234,7 @@ func (p *mediaParser) addSegment(uri, origin string) error {
 			segment.offset = previous.offset + previous.size
 		}
 	}
-	segment.start, segment.duration = p.playTime, time.Duration(*p.duration)
+	segment.start, segment.duration = p.playTime, *p.duration
 	p.playTime += segment.duration
 	// Players do not load a gap, so its file need not exist.
 	if !p.isGap {
@@ -252,7 +254,7 @@ func (f *playlistFile) resolveSpan(uri string, byteRange *primitives.ByteRange, 
 	if byteRange.Start != nil {
 		offset = *byteRange.Start
 	}
-	if byteRange.Length == 0 || max(byteRange.Length, offset) > math.MaxInt64/2 {
+	if byteRange.Length == 0 || max(byteRange.Length, offset) > manifest.MaxFileSize {
 		return result, fmt.Errorf("byte range %d@%d of %s is empty or too large", byteRange.Length, offset, resolved)
 	}
 	result.offset, result.size = int64(offset), int64(byteRange.Length)
