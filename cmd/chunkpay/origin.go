@@ -38,8 +38,9 @@ func newOriginCommand() *cobra.Command {
 				return err
 			}
 			options := origin.Options{
-				Directory:     cluster.OriginDirectory(),
-				PublisherKeys: []ed25519.PublicKey{publisherKey},
+				Directory:          cluster.OriginDirectory(),
+				PublisherKeys:      []ed25519.PublicKey{publisherKey},
+				LoadEntitlementKey: cluster.LoadLedgerPublicKey,
 			}
 			if syntheticCount != 0 {
 				if options.Synthetic, err = synthetic.NewCatalog(syntheticSeed, syntheticCount, syntheticDuration); err != nil {

@@ -30,8 +30,8 @@ type Options struct {
 	// PublisherKeys verify the manifests in Directory. A title without a valid
 	// manifest is not served, because its premium files are unknown.
 	PublisherKeys []ed25519.PublicKey
-	// FindEntitlementKey returns the ledger's public key with the given ID, or nil.
-	FindEntitlementKey func(keyID uint16) ed25519.PublicKey
+	// LoadEntitlementKey returns the ledger's public key with the given ID.
+	LoadEntitlementKey func(keyID uint16) (ed25519.PublicKey, error)
 	// Synthetic adds generated titles.
 	Synthetic *synthetic.Catalog
 }

@@ -32,8 +32,11 @@ func newHandler(t *testing.T) (handler http.Handler, directory string) {
 	}
 	return origin.NewHandler(origin.Options{
 		Directory: directory, PublisherKeys: publishtest.PublicKeys, Synthetic: catalog,
-		FindEntitlementKey: func(keyID uint16) ed25519.PublicKey {
-			return map[uint16]ed25519.PublicKey{1: publishtest.PublicKeys[0]}[keyID]
+		LoadEntitlementKey: func(keyID uint16) (ed25519.PublicKey, error) {
+			if keyID != 1 {
+				return nil, os.ErrNotExist
+			}
+			return publishtest.PublicKeys[0], nil
 		},
 	}), directory
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"os"
 	"strings"
@@ -37,17 +38,27 @@ func (s *server) authorizeRequest(request *http.Request, root *os.Root, name, pa
 	if cookie, err := request.Cookie(EntitlementCookie); text == "" && err == nil {
 		text = cookie.Value
 	}
-	if text == "" || s.FindEntitlementKey == nil {
+	if text == "" || s.LoadEntitlementKey == nil {
 		return errNotEntitled
 	}
-	var entitlement payword.Entitlement
-	if err = entitlement.UnmarshalText([]byte(text)); err == nil {
-		err = entitlement.Verify(s.FindEntitlementKey(entitlement.KeyID), time.Now())
-	}
-	if err != nil {
+	if err := s.verifyEntitlement(text); err != nil {
 		return fmt.Errorf("%w: %w", errNotEntitled, err)
 	}
 	return nil
+}
+
+func (s *server) verifyEntitlement(text string) error {
+	var entitlement payword.Entitlement
+	if err := entitlement.UnmarshalText([]byte(text)); err != nil {
+		return err
+	}
+	key, err := s.LoadEntitlementKey(entitlement.KeyID)
+	if err != nil {
+		// The cause names a path on this host, which the viewer should not see.
+		slog.Debug("origin cannot load an entitlement key", "key_id", entitlement.KeyID, "error", err)
+		return fmt.Errorf("key ID %d is unknown", entitlement.KeyID)
+	}
+	return entitlement.Verify(key, time.Now())
 }
 
 func (s *server) loadPremiumIndex(ctx context.Context, root *os.Root, name string) (*premiumIndex, error) {
