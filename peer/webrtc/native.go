@@ -1,0 +1,197 @@
+//go:build !js
+
+package webrtc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/datachannel"
+	"github.com/pion/ice/v4"
+	"github.com/pion/interceptor"
+	"github.com/pion/logging"
+	pion "github.com/pion/webrtc/v4"
+)
+
+type platform struct {
+	api           *pion.API
+	configuration pion.Configuration
+}
+
+func newPlatform(config Config) *platform {
+	var settings pion.SettingEngine
+	// A detached channel has no read goroutine, and its Write blocks instead of
+	// queueing without bound.
+	settings.DetachDataChannels()
+	settings.EnableDataChannelBlockWrite(true)
+	settings.SetSCTPMaxMessageSize(maxMessageSize)
+	// mDNS opens multicast sockets for each connection. A browser on the same
+	// network still connects, because it learns this side's plain addresses.
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	settings.SetSTUNGatherTimeout(gatherTimeout)
+	// The first route that works is used. By default pion waits up to 2 s for a better one.
+	settings.SetSrflxAcceptanceMinWait(0)
+	settings.SetPrflxAcceptanceMinWait(0)
+	settings.SetRelayAcceptanceMinWait(500 * time.Millisecond)
+	isAllowed := func(address net.IP) bool {
+		return config.Scope == ScopeAll || address.IsLoopback() == (config.Scope == ScopeLoopback)
+	}
+	settings.SetIPFilter(isAllowed)
+	settings.SetRemoteIPFilter(isAllowed)
+	settings.SetIncludeLoopbackCandidate(config.Scope != ScopeNetwork)
+	if config.Scope == ScopeLoopback {
+		settings.SetNetworkTypes([]pion.NetworkType{pion.NetworkTypeUDP4})
+	}
+	// pion logs every vanished peer as an error. PION_LOG_* variables still apply.
+	logger := logging.NewDefaultLoggerFactory()
+	if logger.DefaultLogLevel == logging.LogLevelError {
+		logger.DefaultLogLevel = logging.LogLevelDisabled
+	}
+	settings.LoggerFactory = logger
+
+	result := &platform{api: pion.NewAPI(
+		pion.WithSettingEngine(settings), pion.WithMediaEngine(&pion.MediaEngine{}), pion.WithInterceptorRegistry(&interceptor.Registry{}))}
+	for _, server := range config.ICEServers {
+		result.configuration.ICEServers = append(result.configuration.ICEServers,
+			pion.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
+	}
+	if config.RelayOnly {
+		result.configuration.ICETransportPolicy = pion.ICETransportPolicyRelay
+	}
+	return result
+}
+
+// connection is one PeerConnection with one data channel, as a byte stream.
+type connection struct {
+	peerConnection *pion.PeerConnection
+	channel        *pion.DataChannel
+	opened, closed chan struct{}
+
+	// mutex orders the opening of the channel with Close.
+	mutex sync.Mutex
+	// stream is set before opened is closed, and never after closed is.
+	stream datachannel.ReadWriteCloserDeadliner
+
+	// unread is the part of message that Read has not returned.
+	message [maxMessageSize]byte
+	unread  []byte
+}
+
+func (p *platform) newConnection() (*connection, error) {
+	peerConnection, err := p.api.NewPeerConnection(p.configuration)
+	if err != nil {
+		return nil, err
+	}
+	channel, err := peerConnection.CreateDataChannel(channelLabel, &pion.DataChannelInit{Negotiated: new(true), ID: new(uint16(channelID))})
+	if err != nil {
+		peerConnection.Close()
+		return nil, err
+	}
+	c := &connection{peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
+	channel.OnOpen(c.handleOpen)
+	// The protocol has one channel; another could only waste memory.
+	peerConnection.OnDataChannel(func(*pion.DataChannel) { c.Close() })
+	peerConnection.OnConnectionStateChange(func(state pion.PeerConnectionState) {
+		if state == pion.PeerConnectionStateFailed {
+			c.Close()
+		}
+	})
+	return c, nil
+}
+
+func (c *connection) handleOpen() {
+	stream, err := c.channel.DetachWithDeadline()
+	if err != nil {
+		c.Close()
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isClosed(c.closed) {
+		c.stream = stream
+		close(c.opened)
+	}
+}
+
+func (c *connection) setRemoteDescription(_ context.Context, kind descriptionType, sdp string) error {
+	return c.peerConnection.SetRemoteDescription(pion.SessionDescription{Type: pion.NewSDPType(string(kind)), SDP: sdp})
+}
+
+func (c *connection) createDescription(_ context.Context, kind descriptionType) (string, error) {
+	var description pion.SessionDescription
+	var err error
+	if kind == descriptionOffer {
+		description, err = c.peerConnection.CreateOffer(nil)
+	} else {
+		description, err = c.peerConnection.CreateAnswer(nil)
+	}
+	if err != nil {
+		return "", err
+	}
+	gathered := pion.GatheringCompletePromise(c.peerConnection)
+	if err := c.peerConnection.SetLocalDescription(description); err != nil {
+		return "", err
+	}
+	if err := waitForCandidates(gathered, c.closed); err != nil {
+		return "", err
+	}
+	return c.peerConnection.LocalDescription().SDP, nil
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	for len(c.unread) == 0 {
+		if isClosed(c.closed) {
+			return 0, errClosed
+		}
+		size, err := c.stream.Read(c.message[:])
+		if err != nil {
+			return 0, err
+		}
+		c.unread = c.message[:size]
+	}
+	size := copy(buffer, c.unread)
+	c.unread = c.unread[size:]
+	return size, nil
+}
+
+func (c *connection) Write(data []byte) (writtenSize int, err error) {
+	for piece := range slices.Chunk(data, maxMessageSize) {
+		if isClosed(c.closed) {
+			return writtenSize, errClosed
+		}
+		if _, err := c.stream.Write(piece); err != nil {
+			return writtenSize, fmt.Errorf("WebRTC: %w", err)
+		}
+		writtenSize += len(piece)
+	}
+	return writtenSize, nil
+}
+
+// Close unblocks Read and Write, and releases the connection in the background.
+func (c *connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isClosed(c.closed) {
+		return nil
+	}
+	close(c.closed)
+	go c.release()
+	if c.stream == nil {
+		return nil
+	}
+	if err := c.stream.SetReadDeadline(time.Now()); err != nil {
+		return err
+	}
+	return c.stream.SetWriteDeadline(time.Now())
+}
+
+func (c *connection) release() {
+	for deadline := time.Now().Add(lingerTimeout); c.channel.BufferedAmount() > 0 && time.Now().Before(deadline); {
+		time.Sleep(lingerPollInterval)
+	}
+	c.peerConnection.Close()
+}

@@ -1,0 +1,191 @@
+//go:build !js
+
+package webrtc_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"regexp"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pion/turn/v5"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/webrtc"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTransport(t testing.TB, config webrtc.Config) *webrtc.Transport {
+	t.Helper()
+	config.Scope = webrtc.ScopeLoopback
+	transport, err := webrtc.New(config)
+	requireNoError(t, err)
+	return transport
+}
+
+// connectPair returns both ends of a connection, whose attempt's context has ended.
+func connectPair(t testing.TB, transport *webrtc.Transport) (downloader, uploader peer.Conn, offer string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	offerBytes, connect, err := transport.Offer(ctx)
+	requireNoError(t, err)
+	answer, accept, err := transport.Answer(ctx, offerBytes)
+	requireNoError(t, err)
+	if size := max(len(offerBytes), len(answer)); size > wire.MaxSignalSize {
+		t.Fatalf("description has %d bytes, maximum %d", size, wire.MaxSignalSize)
+	}
+	downloader, err = connect(answer)
+	requireNoError(t, err)
+	uploader, err = accept()
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		downloader.Close()
+		uploader.Close()
+	})
+	return downloader, uploader, string(offerBytes)
+}
+
+func checkTransfer(t testing.TB, sender, receiver peer.Conn, size int) {
+	t.Helper()
+	expected, received := make([]byte, size), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	written := make(chan error, 1)
+	go func() {
+		_, err := sender.Write(expected)
+		written <- err
+	}()
+	_, err := io.ReadFull(receiver, received)
+	requireNoError(t, errors.Join(err, <-written))
+	if !bytes.Equal(received, expected) {
+		t.Fatalf("the %d bytes received differ from those sent", size)
+	}
+}
+
+func TestStreamCarriesChunksInBothDirections(t *testing.T) {
+	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{}))
+	checkTransfer(t, downloader, uploader, 1)
+	checkTransfer(t, uploader, downloader, 1<<20+17)
+}
+
+func TestBytesWrittenBeforeCloseArrive(t *testing.T) {
+	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{}))
+	_, err := io.WriteString(downloader, "last payment")
+	requireNoError(t, errors.Join(err, downloader.Close(), downloader.Close()))
+	if received, _ := io.ReadAll(uploader); string(received) != "last payment" {
+		t.Errorf("received %q, expected the last payment", received)
+	}
+}
+
+func TestWriteBlocksOnUnreadStreamUntilClose(t *testing.T) {
+	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{}))
+	const size = 64 << 20
+	results := make(chan error, 2)
+	go func() {
+		_, err := uploader.Write(make([]byte, size))
+		results <- err
+	}()
+	go func() {
+		_, err := uploader.Read(make([]byte, 1))
+		results <- err
+	}()
+	_, err := io.ReadFull(downloader, make([]byte, 1<<20))
+	requireNoError(t, errors.Join(err, uploader.Close()))
+	if first, second := <-results, <-results; first == nil || second == nil {
+		t.Errorf("Read and a Write of %d bytes returned %v and %v, expected two errors", size, first, second)
+	}
+}
+
+func TestRelayOnlyUsesTURN(t *testing.T) {
+	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	requireNoError(t, err)
+	server, err := turn.NewServer(turn.ServerConfig{
+		Realm: "test",
+		AuthHandler: func(request *turn.RequestAttributes) (string, []byte, bool) {
+			return request.Username, turn.GenerateAuthKey("viewer", "test", "password"), true
+		},
+		PacketConnConfigs: []turn.PacketConnConfig{{
+			PacketConn:            socket,
+			RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
+		}},
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	downloader, uploader, offer := connectPair(t, newTransport(t, webrtc.Config{
+		RelayOnly:  true,
+		ICEServers: []webrtc.ICEServer{{URLs: []string{"turn:" + socket.LocalAddr().String()}, Username: "viewer", Credential: "password"}},
+	}))
+	if strings.Contains(offer, "typ host") || !strings.Contains(offer, "typ relay") {
+		t.Errorf("offer has candidates other than relays:\n%s", offer)
+	}
+	checkTransfer(t, uploader, downloader, 256<<10)
+}
+
+func TestInvalidInputIsRefused(t *testing.T) {
+	if _, err := webrtc.New(webrtc.Config{ICEServers: []webrtc.ICEServer{{URLs: []string{"http://127.0.0.1"}}}}); err == nil {
+		t.Error("an HTTP URL was accepted as an ICE server")
+	}
+	transport := newTransport(t, webrtc.Config{})
+	if _, _, err := transport.Answer(t.Context(), []byte("not SDP")); err == nil {
+		t.Error("a malformed offer was answered")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	offer, connect, err := transport.Offer(ctx)
+	requireNoError(t, err)
+	answer, _, err := transport.Answer(ctx, offer)
+	requireNoError(t, err)
+	answer = regexp.MustCompile(`sha-256 \S+`).ReplaceAll(answer, []byte("sha-256 00"+strings.Repeat(":00", 31)))
+	if _, err := connect(answer); err == nil || ctx.Err() != nil {
+		t.Errorf("an answer with another fingerprint returned %v, expected a failure before the timeout", err)
+	}
+}
+
+func TestClosedAndAbandonedAttemptsReleaseGoroutines(t *testing.T) {
+	transport := newTransport(t, webrtc.Config{})
+	for range 10 {
+		downloader, uploader, _ := connectPair(t, transport)
+		requireNoError(t, errors.Join(downloader.Close(), uploader.Close()))
+		ctx, cancel := context.WithCancel(t.Context())
+		offer, _, err := transport.Offer(ctx)
+		requireNoError(t, err)
+		_, accept, err := transport.Answer(ctx, offer)
+		requireNoError(t, err)
+		cancel()
+		if _, err := accept(); !errors.Is(err, context.Canceled) {
+			t.Fatalf("accept returned %v, expected %v", err, context.Canceled)
+		}
+	}
+	buffer := make([]byte, 1<<20)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		stacks := buffer[:runtime.Stack(buffer, true)]
+		if !bytes.Contains(stacks, []byte("github.com/pion/")) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("goroutines remain:\n%s", stacks)
+		}
+	}
+}
+
+func BenchmarkChunkTransfer(b *testing.B) {
+	downloader, uploader, _ := connectPair(b, newTransport(b, webrtc.Config{}))
+	b.SetBytes(256 << 10)
+	for b.Loop() {
+		checkTransfer(b, uploader, downloader, 256<<10)
+	}
+}
