@@ -125,6 +125,11 @@ func (r *replica) receiveRaftMessage(message *raftMessage) {
 	if r.node == nil || message.to != uint64(r.state.ID) || message.epoch != r.group.membership.Epoch {
 		return
 	}
+	if r.match.lost && message.term == r.match.term {
+		// This leader would answer each rejection with the same append, without
+		// end. Silence makes it replace the replica, or else lose its quorum.
+		return
+	}
 	switch message.messageType {
 	case pb.MsgPreVote, pb.MsgVote:
 		if (Position{Term: message.logTerm, Index: message.index}).isBefore(r.state.Floor) {
