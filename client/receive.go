@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -52,7 +53,7 @@ func (c *Client) handleMessage(message wire.RawMessage, now time.Time) error {
 	}
 	switch message.Type() {
 	case wire.TypeWelcome:
-		return c.handleWelcome(message)
+		return c.handleWelcome(message, now)
 	case wire.TypeSignal:
 		return c.handleSignal(message, now)
 	case wire.TypeError:
@@ -65,7 +66,7 @@ func (c *Client) handleMessage(message wire.RawMessage, now time.Time) error {
 	return nil
 }
 
-func (c *Client) handleWelcome(message wire.RawMessage) error {
+func (c *Client) handleWelcome(message wire.RawMessage, now time.Time) error {
 	var welcome Welcome
 	if err := message.Decode(&welcome); err != nil {
 		return err
@@ -75,6 +76,10 @@ func (c *Client) handleWelcome(message wire.RawMessage) error {
 		err := fmt.Errorf("%w: wallet of %v, login of %v", ErrWalletAccount, account, welcome.Account)
 		c.stop(err)
 		return err
+	}
+	if c.link.loggedIn && welcome.PeersEnabled && (!c.welcome.PeersEnabled || c.link.refreshingLogin) {
+		// The tracker may have refused the last announcement.
+		c.announceAgain(now.Add(rand.N(announceDelay)))
 	}
 	c.welcome, c.connectionErr = welcome, nil
 	c.link.loggedIn, c.link.refreshingLogin = true, false

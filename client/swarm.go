@@ -56,7 +56,7 @@ func (c *Client) Announce(announce Announce) error {
 	switch {
 	case announce.Title != published.Title:
 		c.announceDeadline = now
-	case announce.Rendition != published.Rendition || announce.Premium != published.Premium,
+	case announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,
 		(announce.SpareKbps == 0) != (published.SpareKbps == 0),
 		max(positionError, -positionError) > positionTolerance:
 		c.announceDeadline = findEarliest(c.announceDeadline, now.Add(announceDelay))

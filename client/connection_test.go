@@ -1,0 +1,304 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func TestNewRefusesInvalidConfig(t *testing.T) {
+	for expectedText, change := range map[string]func(*Config){
+		"Config.Login":          func(config *Config) { config.Login = nil },
+		"title has 129 bytes":   func(config *Config) { config.Title = strings.Repeat("x", 129) },
+		"Policy.ChainLength is": withPolicy(Policy{ChainLength: -1}),
+	} {
+		_, err := New((&fixture{newFakeService(), t}).buildConfig("alice", change))
+		if err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("error is %v, expected one that contains %q", err, expectedText)
+		}
+	}
+}
+
+func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		uploader := f.startClient("uploader")
+		candidate := f.buildCandidate(uploader)
+		var joiner *Client
+		var opens []OpenEvent
+		released := make(chan struct{})
+		joiner = f.startClient("joiner", func(config *Config) {
+			config.Login = func(context.Context) (string, error) { <-released; return "joiner", nil }
+			config.Observer.Open = func(event OpenEvent) { opens = append(opens, event) }
+			config.Handlers.Peers = func([]Candidate) {
+				for range 2 {
+					if _, err := joiner.Offer(candidate, []byte("offer"), 0, nil); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+		})
+		requireNoError(t, joiner.Announce(Announce{Title: ""}))
+		joiner.FindPeers(6)
+		close(released)
+		completeExchange()
+		f.requireFrames("joiner",
+			[]wire.Type{wire.TypeHello, wire.TypeAnnounce, wire.TypeFindPeers, wire.TypeStartSession},
+			[]wire.Type{wire.TypeSignal, wire.TypeSignal, wire.TypeOpen})
+		if len(opens) != 2 || !opens[0].First || opens[1].First {
+			t.Errorf("open events are %+v, expected two, of which one is First", opens)
+		}
+	})
+}
+
+func TestIdleClientOnlyAnswersPings(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		f.takeFrames("alice")
+		advanceTime(3*wire.HeartbeatInterval + time.Second)
+		pong := []wire.Type{wire.TypePong}
+		f.requireFrames("alice", pong, pong, pong)
+		requireEqual(t, "Connections", client.Stats().Connections, 1)
+	})
+}
+
+func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice", func(config *Config) { config.Title = "title" })
+		announce := Announce{Title: "title", ChunksPerMinute: 240, SpareKbps: 100}
+		requireNoError(t, client.Announce(announce))
+		completeExchange()
+		f.takeFrames("alice")
+
+		announce.SpareKbps = 200
+		requireNoError(t, client.Announce(announce))
+		client.Report(Report{PeerKiB: 1})
+		advanceTime(30 * time.Second)
+		f.requireFrames("alice")
+
+		announce.Position = 5000
+		requireNoError(t, client.Announce(announce))
+		advanceTime(announceDelay)
+		f.requireFrames("alice", []wire.Type{wire.TypeAnnounce, wire.TypeReport})
+		published := f.findConn(client).announce
+		requireEqual(t, "extrapolated position", published.Position, 5080)
+		requireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
+	})
+}
+
+func TestNewTitleMovesTheConnection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		directory := &Directory{Gateways: []string{"a:1", "b:1"}}
+		client := f.startClient("alice")
+		for index := range 8 {
+			title := fmt.Sprint("title-", index)
+			requireNoError(t, client.Announce(Announce{Title: title}))
+			completeExchange()
+			requireEqual(t, "gateway of "+title, f.dials[len(f.dials)-1].address, directory.RankGateways(title)[0])
+			requireEqual(t, "announced title", f.findConn(client).announce.Title, title)
+		}
+	})
+}
+
+func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		clients := make([]*Client, 200)
+		for index := range clients {
+			clients[index] = f.startClient(fmt.Sprint("viewer-", index))
+		}
+		f.update(func() {
+			f.refuseDial = func(string) bool { return true }
+			for _, conn := range f.conns {
+				conn.Close()
+			}
+		})
+		advanceTime(time.Minute)
+		f.update(func() { f.refuseDial, f.dials = nil, nil })
+		advanceTime(time.Second)
+		if len(f.dials) > len(clients)/2 {
+			t.Errorf("%d of %d clients returned in the first second", len(f.dials), len(clients))
+		}
+		advanceTime(reconnectBackoff.limit)
+		for index, client := range clients {
+			requireEqual(t, fmt.Sprint("Connected of client ", index), client.Connected(), true)
+		}
+	})
+}
+
+func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		directory := new(Directory)
+		for index := range 20 {
+			directory.Gateways = append(directory.Gateways, fmt.Sprint("gateway:", index))
+		}
+		liveAddress := directory.OrderGateways("", 0)[19]
+		f.refuseDial = func(address string) bool { return address != liveAddress }
+		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
+		requireEqual(t, "dials in the first round", len(f.dials), 1+fallbacksPerRound)
+		advanceTime(10 * time.Minute)
+		requireEqual(t, "Connected", client.Connected(), true)
+	})
+}
+
+func TestReconnectHonoursTheRetryTime(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.interceptNext(1, wire.TypeHello, &Error{Reason: wire.CodeGatewayFull, RetryAfterMillis: 20_000}, false)
+		client := f.startClient("alice")
+		requireNoError(t, client.WaitConnected(t.Context()))
+		if delay := f.dials[1].at.Sub(f.dials[0].at); delay < 20*time.Second || f.dials[1].address == f.dials[0].address {
+			t.Errorf("dials are %v, expected another gateway after at least 20 s", f.dials)
+		}
+	})
+}
+
+func TestWaitConnectedReportsAnInvalidLogin(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		requireCode(t, f.startClient("invalid").WaitConnected(t.Context()), CodeUnauthenticated)
+	})
+}
+
+func TestExpiredLoginIsRefreshedOnTheSameConnection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		loginCount := 0
+		client := f.startClient("alice", func(config *Config) {
+			config.Login = func(context.Context) (string, error) { loginCount++; return fmt.Sprint("alice/", loginCount), nil }
+		})
+		f.takeFrames("alice")
+		f.findConn(client).push(wire.NewError(wire.CodeLoginExpired))
+		completeExchange()
+		requireEqual(t, "token", decodeMessage[wire.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
+		requireEqual(t, "Connections", client.Stats().Connections, 1)
+	})
+}
+
+func TestOpenIsRepeatedUnchanged(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		refusal             *Error
+		dropReply           bool
+		expectedDelay       time.Duration
+		expectedConnections int64
+	}{
+		"retry time": {&Error{Reason: wire.CodeOverloaded, RetryAfterMillis: 3000}, false, 3 * time.Second, 1},
+		"lost reply": {nil, true, replyTimeout, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				var event OpenEvent
+				downloader := f.startClient("downloader", func(config *Config) { config.Observer.Open = func(e OpenEvent) { event = e } })
+				uploader := f.startClient("uploader")
+				f.interceptNext(1, wire.TypeOpen, testCase.refusal, testCase.dropReply)
+				downloader.NewPayer(f.buildCandidate(uploader), nil)
+				advanceTime(20 * time.Second)
+
+				var bodies [][]byte
+				for _, frame := range f.takeFrames("downloader") {
+					if index := slices.Index(frame.listTypes(), wire.TypeOpen); index >= 0 {
+						bodies = append(bodies, frame.messages[index].Body())
+					}
+				}
+				if len(bodies) != 2 || !bytes.Equal(bodies[0], bodies[1]) {
+					t.Fatalf("opens are %x, expected two equal ones", bodies)
+				}
+				if event.Code != CodeOK || event.AttemptCount != 2 || event.Latency() < testCase.expectedDelay {
+					t.Errorf("event is %+v, expected success in 2 attempts after at least %v", event, testCase.expectedDelay)
+				}
+				requireEqual(t, "chain count", len(f.chains), 1)
+				requireEqual(t, "Connections", downloader.Stats().Connections, testCase.expectedConnections)
+			})
+		})
+	}
+}
+
+func TestCallOutcomes(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		f.interceptNext(1, wire.TypeGetBalance, wire.NewError(wire.CodeUnavailable), false)
+		requireCode(t, client.CallOnce(t.Context(), &wire.GetBalance{}, new(Balance)), wire.CodeUnavailable)
+		f.interceptNext(1, wire.TypeGetBalance, nil, true)
+		requireCode(t, client.CallOnce(t.Context(), &wire.GetBalance{}, new(Balance)), CodeUnknown)
+		requireCode(t, client.Call(t.Context(), &wire.GetBalance{}, new(Spent)), CodeUnknown)
+		requireCode(t, client.Call(t.Context(), &Signal{Payload: make([]byte, wire.MaxFrameSize)}, nil), wire.CodeTooLarge)
+
+		client.Disconnect(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.GetBalance(ctx)
+		requireCode(t, err, CodeUnknown)
+		requireError(t, err, context.DeadlineExceeded)
+		requireError(t, client.SendSignal(0, SignalAnswer, nil), ErrDisconnected)
+
+		balance, err := client.GetBalance(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "Allowance", balance.Allowance, testFunds)
+	})
+}
+
+func TestSignalsAreSplitAtTheFrameLimit(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		var received []byte
+		receiver := f.startClient("receiver", func(config *Config) {
+			config.Handlers.Signal = func(signal Signal) { received = append(received, signal.Payload[0]) }
+		})
+		sender, peer := f.startClient("sender"), f.findConn(receiver).id
+		for index := range byte(maxQueuedSignals) {
+			requireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, wire.MaxSignalSize)))
+		}
+		requireCode(t, sender.SendSignal(peer, SignalAnswer, nil), wire.CodeOverloaded)
+		advanceTime(time.Second)
+		if len(received) != maxQueuedSignals || !slices.IsSorted(received) {
+			t.Errorf("received %v, expected %d signals in order", received, maxQueuedSignals)
+		}
+	})
+}
+
+func TestCacheDirectoryKeepsTheLastResult(t *testing.T) {
+	runSimulated(t, func(t *testing.T, _ *fixture) {
+		callCount, directory := 0, new(Directory)
+		source := CacheDirectory(func(context.Context) (*Directory, error) {
+			if callCount++; callCount == 2 {
+				return directory, nil
+			}
+			return nil, ErrDisconnected
+		}, time.Minute)
+		_, err := source(t.Context())
+		requireError(t, err, ErrDisconnected)
+		for _, expectedCallCount := range []int{2, 2, 3, 3} {
+			result, err := source(t.Context())
+			requireNoError(t, err)
+			requireEqual(t, "directory", result, directory)
+			requireEqual(t, "call count", callCount, expectedCallCount)
+			advanceTime(40 * time.Second)
+		}
+	})
+}
+
+// FuzzGatewayFrame checks that no frame from a gateway stops a client for good,
+// except a login to another account.
+func FuzzGatewayFrame(fuzzer *testing.F) {
+	for _, message := range []Message{
+		&Signal{Kind: wire.SignalRelease, Payload: []byte{1}}, wire.NewError(wire.CodeLoginExpired), &wire.Ping{},
+		&wire.Opened{Results: make([]wire.OpenResult, 1)}, &wire.Opened{}, &Welcome{Account: deriveAccount("alice")},
+	} {
+		// Request 3 is the pending Open.
+		fuzzer.Add(wire.AppendMessage(nil, 3, message))
+		fuzzer.Add(wire.AppendMessage(nil, 0, message)[1:])
+	}
+	fuzzer.Fuzz(func(t *testing.T, frame []byte) {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			f.interceptNext(1, wire.TypeOpen, nil, true)
+			client.NewPayer(f.buildCandidate(client), nil)
+			completeExchange()
+			f.findConn(client).output <- frame
+			completeExchange()
+			if _, err := client.GetBalance(t.Context()); err != nil {
+				requireError(t, err, ErrWalletAccount)
+			}
+		})
+	})
+}

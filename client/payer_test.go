@@ -1,0 +1,191 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestPayRoundsThePairTotalUp(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pair := f.startPair(f.startClient("downloader"), f.startClient("uploader"))
+		for _, step := range []struct {
+			byteCount     int
+			expectedIndex uint16
+		}{{0, 0}, {1, 1}, {chunkSize - 1, 0}, {chunkSize + 1, 3}, {chunkSize / 2, 0}, {chunkSize / 2, 4}} {
+			var index uint16
+			for _, payment := range pair.revealTokens(step.byteCount) {
+				index = payment.Index
+			}
+			requireEqual(t, "revealed index", index, step.expectedIndex)
+		}
+		fundedBytes := pair.payer.FundedBytes()
+		requireEqual(t, "FundedBytes", fundedBytes, 253*chunkSize-1)
+		_, err := pair.payer.Pay(int(fundedBytes) + 1)
+		requireError(t, err, ErrUnfunded)
+		requireEqual(t, "FundedBytes after a refusal", pair.payer.FundedBytes(), fundedBytes)
+	})
+}
+
+func TestPaymentSpansTwoChains(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		uploader := f.startClient("uploader")
+		pair := f.startPair(f.startClient("downloader", withPolicy(Policy{ChainLength: 8})), uploader)
+		pair.transferChunks(7)
+		completeExchange()
+		pair.passCommitments()
+		payments := pair.revealTokens(3 * chunkSize)
+		if len(payments) != 2 || payments[0].Index != 8 || payments[1].Index != 2 {
+			t.Fatalf("payments are %+v, expected indexes 8 and 2", payments)
+		}
+		for _, payment := range []Payment{payments[1], payments[0], payments[0]} {
+			_, err := pair.payee.AcceptPayment(payment)
+			requireNoError(t, err)
+		}
+		requireNoError(t, uploader.Flush(t.Context()))
+		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 10)
+		requireEqual(t, "exhausted chain is closed", f.chains[0].closed, true)
+	})
+}
+
+func TestPairSurvivesAnOutageAtAnyTime(t *testing.T) {
+	for outageStart := 20; outageStart < 400; outageStart += 19 {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+			pair := f.startPair(downloader, uploader)
+			const outageSeconds = 58
+			for second := range outageStart + 2*outageSeconds {
+				if second == outageStart {
+					downloader.Disconnect(outageSeconds * time.Second)
+					uploader.Disconnect(outageSeconds * time.Second)
+				}
+				pair.transferChunks(4)
+				advanceTime(time.Second)
+			}
+			requireNoError(t, uploader.Close(t.Context()))
+			requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 4*(outageStart+2*outageSeconds))
+			requireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+		})
+	}
+}
+
+func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
+	for availableTokens, expectedLength := range map[int64]uint16{100_000: 256, 1600: 100, 48: minChainLength, 3: 3} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			f.balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
+			_, commitment := f.openChain(f.startClient("downloader"), f.startClient("uploader"))
+			requireEqual(t, "chain length", commitment.Terms.Length, expectedLength)
+		})
+	}
+}
+
+func TestRefusedOpenIsRequestedAgain(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.balances[deriveAccount("downloader")] = new(Balance)
+		notifyCount := 0
+		payer := f.startClient("downloader").NewPayer(f.buildCandidate(f.startClient("uploader")), func() { notifyCount++ })
+		advanceTime(time.Second)
+		requireCode(t, payer.Err(), CodeInsufficientFunds)
+		f.update(func() { f.findBalance(deriveAccount("downloader")).Allowance = testFunds })
+		advanceTime(refusalBackoff.initial)
+		requireNoError(t, payer.Err())
+		requireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
+		requireEqual(t, "notify count", notifyCount, 2)
+	})
+}
+
+func TestExpiredSessionIsReplaced(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		f.update(func() { clear(f.sessions) })
+		f.startPair(downloader, uploader).transferChunks(1)
+	})
+}
+
+func TestManyPairsOpenInConsecutiveRequests(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
+		f.takeFrames("downloader")
+		for range wire.MaxChainsPerOpen + 1 {
+			downloader.NewPayer(candidate, nil)
+		}
+		completeExchange()
+		f.requireFrames("downloader", []wire.Type{wire.TypeOpen}, []wire.Type{wire.TypeOpen})
+		requireEqual(t, "chain count", len(f.chains), wire.MaxChainsPerOpen+1)
+	})
+}
+
+func TestUnusedCommitmentIsReleased(t *testing.T) {
+	for name, endPair := range map[string]func(*testing.T, *Client, *Payer){
+		"closed before it is taken": func(_ *testing.T, _ *Client, payer *Payer) {
+			advanceTime(time.Second)
+			payer.Close()
+		},
+		"closed while the open is in flight": func(_ *testing.T, _ *Client, payer *Payer) { payer.Close() },
+		"abandoned after it is taken": func(_ *testing.T, _ *Client, payer *Payer) {
+			advanceTime(time.Second)
+			payer.TakeCommitments()
+			payer.Abandon()
+		},
+		"client closed while the open is in flight": func(t *testing.T, client *Client, _ *Payer) {
+			requireNoError(t, client.Close(t.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+				f.interceptNext(1, wire.TypeOpen, wire.NewError(wire.CodeUnavailable), false)
+				payer := downloader.NewPayer(f.buildCandidate(uploader), nil)
+				completeExchange()
+				endPair(t, downloader, payer)
+				advanceTime(releaseDelay + time.Minute)
+				requireEqual(t, "chain count", len(f.chains), 1)
+				requireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds})
+			})
+		})
+	}
+}
+
+func TestPayerRedeemsForAVanishedPayee(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		pair.transferChunks(20)
+		uploader.Abort()
+		pair.payer.Abandon()
+		advanceTime(time.Minute)
+		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 20)
+		requireEqual(t, "chain is closed", f.chains[0].closed, false)
+
+		_, commitment := f.openChain(downloader, f.startClient("uploader"))
+		requireEqual(t, "next chain length", commitment.Terms.Length, 256/abandonedPayeeDivisor)
+	})
+}
+
+func TestChangingHandlesEscrowsNothingMore(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pair := f.startPair(f.startClient("downloader"), f.startClient("uploader"))
+		pair.transferChunks(1)
+		for range 20 {
+			pair.payer.SetPayee(payword.NewHandle(deriveAccount("uploader")))
+			pair.payer.SetPayee(payword.NewHandle(deriveAccount("another account")))
+			completeExchange()
+			if pair.payer.TakeCommitments(); pair.payer.FundedBytes() > 0 {
+				pair.revealTokens(chunkSize)
+			}
+		}
+		requireEqual(t, "chain count", len(f.chains), 2)
+		requireEqual(t, "payee", f.chains[1].terms.Payee.Account, deriveAccount("uploader"))
+	})
+}
+
+func TestPaymentEncodingRoundTrips(t *testing.T) {
+	payment := Payment{Chain: payword.ChainID{PayerShard: 1, Sequence: 2}, Index: 3, Token: payword.Token{4}}
+	data, err := payment.MarshalBinary()
+	requireNoError(t, err)
+	var decoded Payment
+	requireNoError(t, decoded.UnmarshalBinary(data))
+	requireEqual(t, "payment", decoded, payment)
+}

@@ -1,0 +1,91 @@
+//go:build !js
+
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func startTLSServer(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *tls.Config) {
+	server := httptest.NewTLSServer(handler)
+	t.Cleanup(server.Close)
+	return server, server.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
+	resumptions, received := make(chan bool, 2), make(chan ws.Frame, 2)
+	server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		resumptions <- request.TLS.DidResume
+		conn, _, _, err := ws.UpgradeHTTP(request, writer)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		for _, frame := range []ws.Frame{
+			ws.NewFrame(ws.OpBinary, false, []byte("ab")), ws.NewPingFrame([]byte("ping")), ws.NewFrame(ws.OpContinuation, true, []byte("c")),
+		} {
+			conn.Write(ws.MustCompileFrame(frame))
+		}
+		for range 2 {
+			frame, _ := ws.ReadFrame(conn)
+			received <- ws.UnmaskFrameInPlace(frame)
+		}
+		ws.WriteHeader(conn, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: wire.MaxFrameSize + 1})
+	})
+	dialer := &TLSDialer{TLS: tlsConfig}
+	for _, expectedResumption := range []bool{false, true} {
+		conn, err := dialer.Dial(t.Context(), server.Listener.Addr().String())
+		requireNoError(t, err)
+		requireEqual(t, "DidResume", <-resumptions, expectedResumption)
+		frame, err := conn.ReadFrame()
+		requireNoError(t, err)
+		requireEqual(t, "frame", string(frame), "abc")
+		requireNoError(t, conn.WriteFrame([]byte("request")))
+		requireEqual(t, "reply to the ping", (<-received).Header.OpCode, ws.OpPong)
+		requireEqual(t, "payload", string((<-received).Payload), "request")
+		if _, err = conn.ReadFrame(); err == nil || !strings.Contains(err.Error(), "exceed the limit") {
+			t.Errorf("error is %v, expected the size limit", err)
+		}
+		requireNoError(t, conn.Close())
+	}
+}
+
+func TestTLSDialerStopsAStalledHandshake(t *testing.T) {
+	dialer := &TLSDialer{DialTCP: func(context.Context, string, string) (net.Conn, error) {
+		conn, _ := net.Pipe()
+		return conn, nil
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err := dialer.Dial(ctx, "gateway.test:443")
+	requireError(t, err, context.DeadlineExceeded)
+}
+
+func TestFetchDirectory(t *testing.T) {
+	server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.RequestURI != wire.BinaryDirectoryPath {
+			http.NotFound(writer, request)
+			return
+		}
+		writer.Write(codec.Append(nil, &Directory{Version: wire.Version, Gateways: []string{"a:1"}}))
+	})
+	directory, err := FetchDirectory(server.URL, tlsConfig)(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "gateway", directory.Gateways[0], "a:1")
+	if _, err = FetchDirectory(server.URL+"/missing", tlsConfig)(t.Context()); err == nil || !strings.Contains(err.Error(), "404") {
+		t.Errorf("error is %v, expected HTTP status 404", err)
+	}
+}
