@@ -33,6 +33,7 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 		var opens []OpenEvent
 		released := make(chan struct{})
 		joiner = f.startClient("joiner", func(config *Config) {
+			config.Title = "title"
 			config.Login = func(context.Context) (string, error) { <-released; return "joiner", nil }
 			config.Observer.Open = func(event OpenEvent) { opens = append(opens, event) }
 			config.Handlers.Peers = func([]Candidate) {
@@ -43,7 +44,7 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 				}
 			}
 		})
-		requireNoError(t, joiner.Announce(Announce{Title: ""}))
+		requireNoError(t, joiner.Announce(Announce{Title: "title"}))
 		joiner.FindPeers(6)
 		close(released)
 		completeExchange()
@@ -88,6 +89,14 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 		published := f.findConn(client).announce
 		requireEqual(t, "extrapolated position", published.Position, 5080)
 		requireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
+
+		announce.Position, announce.SpareKbps = 5080, 300
+		requireNoError(t, client.Announce(announce))
+		for range 2 {
+			client.FlushAnnounce()
+			completeExchange()
+		}
+		f.requireFrames("alice", []wire.Type{wire.TypeAnnounce})
 	})
 }
 
@@ -120,8 +129,8 @@ func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 		advanceTime(time.Minute)
 		f.update(func() { f.refuseDial, f.dials = nil, nil })
 		advanceTime(time.Second)
-		if len(f.dials) > len(clients)/2 {
-			t.Errorf("%d of %d clients returned in the first second", len(f.dials), len(clients))
+		if dialCount := f.countDials(); dialCount > len(clients)/2 {
+			t.Errorf("%d of %d clients returned in the first second", dialCount, len(clients))
 		}
 		advanceTime(reconnectBackoff.limit)
 		for index, client := range clients {
@@ -139,7 +148,7 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 		liveAddress := directory.OrderGateways("", 0)[19]
 		f.refuseDial = func(address string) bool { return address != liveAddress }
 		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
-		requireEqual(t, "dials in the first round", len(f.dials), 1+fallbacksPerRound)
+		requireEqual(t, "dials in the first round", f.countDials(), 1+fallbacksPerRound)
 		advanceTime(10 * time.Minute)
 		requireEqual(t, "Connected", client.Connected(), true)
 	})

@@ -84,6 +84,11 @@ func (f *fixture) readBalance(name string) (balance Balance) {
 	return balance
 }
 
+func (f *fixture) countDials() (dialCount int) {
+	f.update(func() { dialCount = len(f.dials) })
+	return dialCount
+}
+
 func (f *fixture) countCreditedTokens(name string) int {
 	return int(f.readBalance(name).Earned / (testPrice - testFee))
 }

@@ -68,6 +68,8 @@ type Payer struct {
 	// prepaidBytes is the unused part of the last token.
 	prepaidBytes int
 
+	// replacedAt is when a chain was last marked as expiring.
+	replacedAt time.Time
 	// openDueAt is when the next chain must be requested, or zero.
 	openDueAt time.Time
 	opening   bool
@@ -231,13 +233,18 @@ func (p *Payer) SetPayee(handle payword.Handle) {
 	if p.closed || handle == p.payee || handle.Account != p.payee.Account {
 		return
 	}
-	for _, chain := range p.chains {
-		// An unused chain is kept, or a payee could escrow ever more of the payer's
-		// funds by changing its handle.
-		chain.expiring = chain.expiring || chain.commitment.Terms.Payee != p.payee && chain.revealedIndex > 0
+	// Honest handles change once in a rotation period. Following faster changes
+	// would let a payee move ever more of the payer's funds into escrow.
+	now := time.Now()
+	if now.Sub(p.replacedAt) >= p.client.findSpendWindow()/rotationsPerWindow/2 {
+		for _, chain := range p.chains {
+			if chain.commitment.Terms.Payee != p.payee {
+				chain.expiring, p.replacedAt = true, now
+			}
+		}
 	}
 	p.payee = handle
-	p.requestChainIfLow(time.Now())
+	p.requestChainIfLow(now)
 }
 
 // Close ends a pair whose payee knows of the end, or that never connected. It

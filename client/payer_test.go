@@ -64,6 +64,7 @@ func TestPairSurvivesAnOutageAtAnyTime(t *testing.T) {
 				pair.transferChunks(4)
 				advanceTime(time.Second)
 			}
+			pair.passCommitments()
 			requireNoError(t, uploader.Close(t.Context()))
 			requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 4*(outageStart+2*outageSeconds))
 			requireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
@@ -164,7 +165,7 @@ func TestPayerRedeemsForAVanishedPayee(t *testing.T) {
 	})
 }
 
-func TestChangingHandlesEscrowsNothingMore(t *testing.T) {
+func TestChangingHandlesReplacesOneChain(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		pair := f.startPair(f.startClient("downloader"), f.startClient("uploader"))
 		pair.transferChunks(1)
@@ -172,9 +173,8 @@ func TestChangingHandlesEscrowsNothingMore(t *testing.T) {
 			pair.payer.SetPayee(payword.NewHandle(deriveAccount("uploader")))
 			pair.payer.SetPayee(payword.NewHandle(deriveAccount("another account")))
 			completeExchange()
-			if pair.payer.TakeCommitments(); pair.payer.FundedBytes() > 0 {
-				pair.revealTokens(chunkSize)
-			}
+			pair.payer.TakeCommitments()
+			pair.revealTokens(chunkSize)
 		}
 		requireEqual(t, "chain count", len(f.chains), 2)
 		requireEqual(t, "payee", f.chains[1].terms.Payee.Account, deriveAccount("uploader"))

@@ -71,6 +71,16 @@ func (c *Client) Announce(announce Announce) error {
 	return nil
 }
 
+// FlushAnnounce sends a waiting announcement now, at the cost of a frame.
+func (c *Client) FlushAnnounce() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); c.announceChanged {
+		c.announceDeadline = now
+		c.schedule(now)
+	}
+}
+
 // announceAgain repeats the current announcement no later than deadline.
 func (c *Client) announceAgain(deadline time.Time) {
 	if c.announce.Title != "" {

@@ -14,10 +14,14 @@ import (
 // offers no flow control, so an overflow ends the connection.
 const maxQueuedFrames = 256
 
-// browserDialer uses the host's WebSocket, which resumes TLS sessions by itself.
-type browserDialer struct{}
+// BrowserDialer uses the host's WebSocket, which resumes TLS sessions by itself.
+type BrowserDialer struct {
+	// FormatURL, if not nil, returns the WebSocket URL of a gateway's address, for
+	// a page that reaches gateways through a proxy.
+	FormatURL func(address string) string
+}
 
-func newDefaultDialer() Dialer { return browserDialer{} }
+func newDefaultDialer() Dialer { return BrowserDialer{} }
 
 type browserSocket struct {
 	socket    js.Value
@@ -32,9 +36,14 @@ type browserSocket struct {
 
 var socketHandlerNames = []string{"onopen", "onmessage", "onclose"}
 
-func (browserDialer) Dial(ctx context.Context, address string) (Conn, error) {
+// Dial implements Dialer.
+func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
+	url := "wss://" + address + wire.ConnectPath
+	if d.FormatURL != nil {
+		url = d.FormatURL(address)
+	}
 	s := &browserSocket{opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}
-	if err := catchException(func() { s.socket = js.Global().Get("WebSocket").New("wss://" + address + wire.ConnectPath) }); err != nil {
+	if err := catchException(func() { s.socket = js.Global().Get("WebSocket").New(url) }); err != nil {
 		return nil, err
 	}
 	s.socket.Set("binaryType", "arraybuffer")

@@ -70,15 +70,13 @@ func (c *Client) startDueSave(now time.Time) {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		now := time.Now()
-		if c.saving = false; err != nil {
-			c.saveDueAt = now.Add(c.config.Policy.SaveInterval)
-		}
-		c.schedule(now)
+		c.saving = false
+		c.schedule(time.Now())
 	}()
 }
 
-// saveWallet writes the current state. It acquires saveMutex and mutex.
+// saveWallet writes the current state, and arranges another save if that fails.
+// It acquires saveMutex and mutex.
 func (c *Client) saveWallet() error {
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
@@ -94,10 +92,16 @@ func (c *Client) saveWallet() error {
 	}
 	c.saveDueAt, c.savedAt = time.Time{}, time.Now()
 	c.mutex.Unlock()
-	if err := c.config.Wallet.Save(contents.encode()); err != nil {
-		return fmt.Errorf("client: save wallet: %w", err)
+	err := c.config.Wallet.Save(contents.encode())
+	if err == nil {
+		return nil
 	}
-	return nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.saveDueAt = now.Add(c.config.Policy.SaveInterval)
+	c.schedule(now)
+	return fmt.Errorf("client: save wallet: %w", err)
 }
 
 // closeWallet unlocks the store. It acquires saveMutex.
