@@ -1,0 +1,148 @@
+package playback
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+)
+
+// startClient returns a client that has joined the test's swarm with announce.
+func startClient(t *testing.T, config *client.Config, announce client.Announce) *client.Client {
+	announce.Title, announce.Transports = formatSwarm(t), uint8(peer.TransportTLS)
+	config.Title = announce.Title
+	c := require(client.New(*config))
+	t.Cleanup(c.Abort)
+	if err := c.Announce(announce); err != nil {
+		t.Fatal(err)
+	}
+	require(c.GetBalance(t.Context()))
+	return c
+}
+
+// rawDownloader is a funded account that speaks the peer protocol directly.
+type rawDownloader struct {
+	t          *testing.T
+	fixture    *fixture
+	client     *client.Client
+	candidates chan []client.Candidate
+	signals    chan client.Signal
+}
+
+func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
+	d := &rawDownloader{t: t, fixture: f, candidates: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 1)}
+	config := f.buildClientConfig(t, formatSwarm(t)+"-"+name, initialAllowance)
+	config.Handlers.Peers = func(candidates []client.Candidate) { d.candidates <- candidates }
+	config.Handlers.Signal = func(signal client.Signal) { d.signals <- signal }
+	d.client = startClient(t, config, client.Announce{})
+	return d
+}
+
+// findUploader returns the tracker's entry for the process of uploader.
+func (d *rawDownloader) findUploader(uploader *viewer) (found client.Candidate) {
+	waitUntil(d.t, "the tracker lists the uploader", func() bool {
+		d.client.FindPeers(wire.MaxPeersPerReply)
+		for _, candidate := range <-d.candidates {
+			if found = candidate; candidate.Handle == uploader.Client().Handle() {
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}
+
+func (d *rawDownloader) openChain(candidate client.Candidate) *payword.Commitment {
+	payer := d.client.NewPayer(candidate, nil)
+	var commitments []*payword.Commitment
+	waitUntil(d.t, "a chain is opened", func() bool {
+		commitments = payer.TakeCommitments()
+		return len(commitments) > 0
+	})
+	return commitments[0]
+}
+
+// requestUnpaidChunk connects to candidate, shows commitment, requests one chunk
+// and disconnects. It reports whether the chunk was served.
+func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitment *payword.Commitment) bool {
+	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
+	defer cancel()
+	payload, connect, err := startTransport(d.t).Offer(ctx)
+	if err == nil {
+		offer := peerwire.Offer{TitleID: d.fixture.openTitle(d.t).ID(), Transport: uint8(peer.TransportTLS), Payload: payload}
+		err = d.client.SendSignal(candidate.Peer, client.SignalOffer, codec.Append(nil, &offer))
+	}
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	answer := <-d.signals
+	if answer.Kind != client.SignalAnswer {
+		d.t.Fatalf("signal has kind %d and payload %q, expected an answer", answer.Kind, answer.Payload)
+	}
+	conn := require(connect(answer.Payload))
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	messages := wire.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
+	require(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{TimeoutMillis: 60_000})))
+	for reader := peerwire.NewReader(conn); ; {
+		message, _ := reader.ReadMessage()
+		switch message := message.(type) {
+		case nil, *peerwire.Busy:
+			return false
+		case *peerwire.Piece: // At fastUpload, a chunk is one piece.
+			require(io.CopyN(io.Discard, conn, int64(message.Size)))
+			return true
+		}
+	}
+}
+
+func waitUntilIdle(t *testing.T, uploader *viewer) {
+	waitUntil(t, "the uploader has no downloader", func() bool { return uploader.Statistics().DownloaderCount == 0 })
+}
+
+// Each account takes the one chunk that a new payer gets on credit.
+func testNewAccountsShareOneUnpaidLimit(t *testing.T, f *fixture) {
+	const maxStrangerChunks = 16
+	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	var candidate client.Candidate
+	for index := range maxStrangerChunks + 1 {
+		downloader := f.startRawDownloader(t, fmt.Sprint("account", index))
+		if index == 0 {
+			candidate = downloader.findUploader(uploader)
+		}
+		if served, expected := downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)), index < maxStrangerChunks; served != expected {
+			t.Fatalf("account %d was served = %v, expected %v", index, served, expected)
+		}
+		waitUntilIdle(t, uploader)
+		if index == 0 && downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)) {
+			t.Fatal("an account in default was served a second chunk")
+		}
+		downloader.client.Abort()
+	}
+}
+
+// One commitment is shown to two devices of the payee's account, and to the
+// payee's next process.
+func testCommitmentIsAcceptedByOneProcess(t *testing.T, f *fixture) {
+	first := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	second := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	downloader := f.startRawDownloader(t, "downloader")
+	commitment := downloader.openChain(downloader.findUploader(first))
+	if downloader.requestUnpaidChunk(downloader.findUploader(second), commitment) {
+		t.Error("the second device served a chunk on the first device's chain")
+	}
+	if !downloader.requestUnpaidChunk(downloader.findUploader(first), commitment) {
+		t.Error("the first device refused its own chain")
+	}
+	first.Abort()
+	restarted := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	if downloader.requestUnpaidChunk(downloader.findUploader(restarted), commitment) {
+		t.Error("the restarted process served a chunk on a chain from before the restart")
+	}
+}

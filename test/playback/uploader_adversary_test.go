@@ -1,0 +1,122 @@
+package playback
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/peer"
+)
+
+// decodePiece reports whether data, one Write of an uploader, is a piece.
+func decodePiece(data []byte) (piece peerwire.Piece, isPiece bool) {
+	message, _, err := wire.SplitMessage(data)
+	return piece, err == nil && message.Decode(&piece) == nil
+}
+
+// The cheater serves three correct chunks, and then alters one bit of each.
+func testCorruptChunkIsNeverPlayed(t *testing.T, f *fixture) {
+	const correctCount = 3
+	pieceCount := 0 // At fastUpload, a chunk is one piece.
+	cheater := f.startUploader(t, "cheater", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+		if _, isPiece := decodePiece(data); isPiece {
+			if pieceCount++; pieceCount > correctCount {
+				data[len(data)/2] ^= 1
+			}
+		}
+		return conn.Write(data)
+	}})
+	downloader := f.startViewer(t, "downloader", viewerOptions{})
+	downloader.waitFor(0, "the cheater is banned", func(s peer.Statistics) bool { return s.BanCount == 1 })
+	if peerCount := downloader.play(0, chunkCount); peerCount != correctCount {
+		t.Errorf("%d chunks were played from the cheater, expected its %d correct ones", peerCount, correctCount)
+	}
+	if offerCount := downloader.Statistics().OfferCount; offerCount != 1 {
+		t.Errorf("OfferCount = %d, expected no offer after the ban", offerCount)
+	}
+	downloader.close()
+	cheater.close()
+	if earned, expected := f.getBalance(t, cheater.subject).Cash, correctCount*int64(f.settings.Price-f.settings.Fee); earned != expected {
+		t.Errorf("the cheater earned %d, expected %d", earned, expected)
+	}
+}
+
+// The uploader stops in the middle of its first chunk, and sends the rest only
+// after the player has read that chunk.
+func testTricklingPeerIsPaidAtMostOnce(t *testing.T, f *fixture) {
+	stalledIndex, resume := make(chan uint32, 1), make(chan struct{})
+	release := sync.OnceFunc(func() { close(resume) })
+	defer release()
+	hasStalled := false
+	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+		piece, isPiece := decodePiece(data)
+		if !isPiece || hasStalled {
+			return conn.Write(data)
+		}
+		hasStalled = true
+		if _, err := conn.Write(data[:len(data)/2]); err != nil {
+			return 0, err
+		}
+		stalledIndex <- piece.Index
+		<-resume
+		return conn.Write(data[len(data)/2:])
+	}})
+	downloader := f.startViewer(t, "downloader", viewerOptions{})
+	downloader.waitFor(0, "the uploader stalls", func(peer.Statistics) bool { return len(stalledIndex) > 0 })
+	index := <-stalledIndex
+	if peerCount, spent := downloader.play(index, index+1), downloader.Statistics().Spent; peerCount != 0 || spent != 0 {
+		t.Errorf("%d chunks came from the stalled peer for %d micro-credits, expected none", peerCount, spent)
+	}
+	release()
+	downloader.play(index, chunkCount)
+	downloader.close()
+	// Only complete chunks count, the late one among them.
+	f.expectSettlement(t, downloader, uploader, countChunks(downloader.Statistics().PeerBytes))
+}
+
+// The liar lists every chunk, and answers each request with NotHeld.
+func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
+	liar := f.startUploader(t, "liar", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+		if piece, isPiece := decodePiece(data); isPiece {
+			return conn.Write(wire.AppendMessage(nil, 0, &peerwire.NotHeld{Index: piece.Index}))
+		}
+		have := peerwire.Have{Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)}
+		return conn.Write(append(wire.AppendMessage(nil, 0, &have), data...))
+	}})
+	downloader := f.startViewer(t, "downloader", viewerOptions{policy: peer.Policy{IdleTimeout: 2 * time.Second}})
+	downloader.waitFor(0, "the liar is dropped", func(s peer.Statistics) bool { return s.PairCount > 0 && s.UploaderCount == 0 })
+	if peerCount := downloader.play(0, chunkCount); peerCount != 0 {
+		t.Errorf("%d chunks came from the liar, expected 0", peerCount)
+	}
+	f.expectSettlement(t, downloader, liar, 0)
+}
+
+// The payee attracts an offer, never connects and never finalizes its chain.
+func testSilentPayeeLocksLittleEscrow(t *testing.T, f *fixture) {
+	config := f.buildClientConfig(t, formatSwarm(t)+"-payee", 0)
+	offered := make(chan client.Signal, 1)
+	config.Handlers.Signal = func(signal client.Signal) { offered <- signal }
+	payee := startClient(t, config, client.Announce{Position: chunkCount, HeldBehind: 1 << 20, SpareKbps: 50_000})
+	downloader := f.startViewer(t, "downloader", viewerOptions{})
+	downloader.waitFor(0, "a chain is opened", func(peer.Statistics) bool {
+		return len(offered) > 0 && f.getBalance(t, downloader.subject).Escrow > 0
+	})
+	payee.Abort()
+
+	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	downloader.waitForPeerChunks(0, 8)
+	downloader.close()
+	uploader.close()
+	const firstChainLength = 256
+	waitUntil(t, "one chain remains in escrow", func() bool {
+		return f.getBalance(t, downloader.subject).Escrow <= firstChainLength*int64(f.settings.Price)
+	})
+	balance, spent := f.getBalance(t, downloader.subject), int64(downloader.Statistics().Spent)
+	if balance.Allowance+balance.Escrow != initialAllowance-spent || spent != countChunks(uploader.Statistics().UploadedBytes)*int64(f.settings.Price) {
+		t.Errorf("balance = %+v after spending %d, expected to pay only the uploader", balance, spent)
+	}
+}
