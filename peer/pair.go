@@ -19,10 +19,6 @@ const (
 	drainTimeout = 3 * time.Second
 	// maxOutboxSize limits the unsent messages to a peer that does not read.
 	maxOutboxSize = 64 << 10
-	// maxExclusions limits the accounts that a Peer remembers as banned or avoided.
-	maxExclusions = 4096
-	// banDuration exceeds any playback session.
-	banDuration = 24 * time.Hour
 )
 
 // pairState is the phase of a pair. It only increases.
@@ -147,46 +143,13 @@ func (r *pair) finish(role string, cause error) {
 	}
 	p.logger.Warn("peer banned", "account", r.account, "cause", cause)
 	p.mutex.Lock()
-	p.exclusions.add(r.account, exclusion{until: time.Now().Add(banDuration), banned: true})
+	p.exclusions.ban(r.account, time.Now())
 	p.statistics.BanCount++
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
 	if p.observer.Banned != nil {
 		p.observer.Banned(r.account, cause)
 	}
-}
-
-// exclusionList holds the accounts to which the Peer sends no offer.
-type exclusionList map[payword.AccountID]exclusion
-
-type exclusion struct {
-	until time.Time
-	// banned also refuses the account's own offers.
-	banned bool
-}
-
-// add never shortens an exclusion. A full list drops the one that ends first.
-func (l exclusionList) add(account payword.AccountID, added exclusion) {
-	if added.until.After(l[account].until) {
-		l[account] = added
-	}
-	if len(l) > maxExclusions {
-		first := account
-		for other, entry := range l {
-			if entry.until.Before(l[first].until) {
-				first = other
-			}
-		}
-		delete(l, first)
-	}
-}
-
-func (l exclusionList) contains(account payword.AccountID, now time.Time) bool {
-	return now.Before(l[account].until)
-}
-
-func (l exclusionList) isBanned(account payword.AccountID, now time.Time) bool {
-	return l[account].banned && l.contains(account, now)
 }
 
 // handleSignal dispatches a signal from the gateway.

@@ -27,10 +27,6 @@ const (
 	maxBusyBackoff = time.Second
 	// responseTimeout is how long past its deadline a request may stay unanswered.
 	responseTimeout = 3 * time.Second
-	// avoidDuration is how long the account of an ended source gets no new offer.
-	avoidDuration = 20 * time.Second
-	// faultAvoidDuration replaces it for a source that was unreachable or too slow.
-	faultAvoidDuration = 2 * time.Minute
 )
 
 // source is a pair in which this Peer downloads and pays.
@@ -216,10 +212,8 @@ func (s *source) release(cause error) {
 	orderly := errors.Is(cause, errStopped) || errors.Is(cause, errDeclined)
 	s.state = pairDraining
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
-	if orderly {
-		p.exclusions.add(s.account, exclusion{until: now.Add(avoidDuration)})
-	} else {
-		p.exclusions.add(s.account, exclusion{until: now.Add(faultAvoidDuration)})
+	if s.payer != nil {
+		p.exclusions.recordPairEnd(s.account, orderly, s.verifiedBytes > 0, now)
 	}
 	switch {
 	case s.payer == nil:

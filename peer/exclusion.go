@@ -1,0 +1,76 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// maxExclusions limits the accounts that a Peer remembers.
+	maxExclusions = 4096
+	// banDuration exceeds any playback session.
+	banDuration = 24 * time.Hour
+	// avoidDuration is how long the account of an ended source gets no new offer.
+	avoidDuration = 20 * time.Second
+	// faultAvoidDuration replaces it for a source that was unreachable or too slow.
+	faultAvoidDuration = 2 * time.Minute
+	// maxAvoidDoublings limits the growth of both.
+	maxAvoidDoublings = 8
+)
+
+// exclusionList holds the accounts to which the Peer sends no offer.
+type exclusionList map[payword.AccountID]exclusion
+
+type exclusion struct {
+	until time.Time
+	// unusedPairCount is the number of consecutive pairs that delivered nothing.
+	unusedPairCount int
+	// banned also refuses the account's own offers.
+	banned bool
+}
+
+func (l exclusionList) ban(account payword.AccountID, now time.Time) {
+	l.store(account, exclusion{until: now.Add(banDuration), banned: true})
+}
+
+// recordPairEnd excludes the account of an ended source. Each offer escrows a
+// chain that only the payee can release early, so the duration doubles with every
+// pair that delivered nothing.
+func (l exclusionList) recordPairEnd(account payword.AccountID, orderly, delivered bool, now time.Time) {
+	if l.isBanned(account, now) {
+		return
+	}
+	var entry exclusion
+	duration := avoidDuration
+	if !orderly {
+		duration = faultAvoidDuration
+	}
+	if !delivered {
+		duration <<= min(l[account].unusedPairCount, maxAvoidDoublings)
+		entry.unusedPairCount = l[account].unusedPairCount + 1
+	}
+	entry.until = now.Add(duration)
+	l.store(account, entry)
+}
+
+// store sets the entry of account. A full list drops the entry that ends first.
+func (l exclusionList) store(account payword.AccountID, entry exclusion) {
+	if l[account] = entry; len(l) <= maxExclusions {
+		return
+	}
+	for other, otherEntry := range l {
+		if otherEntry.until.Before(entry.until) {
+			account, entry = other, otherEntry
+		}
+	}
+	delete(l, account)
+}
+
+func (l exclusionList) contains(account payword.AccountID, now time.Time) bool {
+	return now.Before(l[account].until)
+}
+
+func (l exclusionList) isBanned(account payword.AccountID, now time.Time) bool {
+	return l[account].banned && l.contains(account, now)
+}
