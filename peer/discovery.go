@@ -221,7 +221,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	}
 	for _, candidate := range candidates {
 		account, transport := candidate.Handle.Account, p.findTransport(candidate.Transports)
-		if transport == nil || p.exclusions.contains(account, now) ||
+		if !candidate.HoldsNext || transport == nil || p.exclusions.contains(account, now) ||
 			slices.ContainsFunc(p.sources, func(s *source) bool { return s.account == account }) ||
 			sourceCount >= p.policy.MinSources && candidate.SpareKbps < usefulSpareKbps {
 			continue
