@@ -162,7 +162,7 @@ func (p *Peer) canOfferLocked(now time.Time) bool {
 // canDownloadLocked reports whether the settings allow buying another chunk.
 func (p *Peer) canDownloadLocked() bool {
 	limit := p.settings.SpendingLimit
-	return p.canShareLocked() && (limit == 0 || p.statistics.Spent+uint64(p.client.Parameters().Price) <= limit)
+	return p.canShareLocked() && (limit == 0 || uint64(p.client.Stats().CreditPaid)+uint64(p.client.Parameters().Price) <= limit)
 }
 
 // searchLocked asks the tracker for candidates if the Peer needs a source, and

@@ -35,9 +35,7 @@ type sink struct {
 	// queuedCount is the number of this sink's requests in uplink.queue.
 	queuedCount int
 	// transfer is the chunk being sent, or nil.
-	transfer *transfer
-	// tokenValue is the price less the fee of the latest chain.
-	tokenValue            uint32
+	transfer              *transfer
 	sentBytes, tokenCount int64
 	// paidAt is the time of the last new token, and owedSince that from which the
 	// next one has been due. owedSince is meaningful only while tokens are owed.
@@ -187,7 +185,7 @@ func (s *sink) handleMessage(message wire.Message) (err error) {
 	now := time.Now()
 	switch message := message.(type) {
 	case *peerwire.Commitment:
-		s.tokenValue = message.Terms.Price - message.Terms.Fee
+		// The chain may fund a waiting request.
 	case *peerwire.Token:
 		s.recordTokensLocked(newTokenCount, now)
 	case *peerwire.Interest:
@@ -220,8 +218,6 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 	if count > 0 {
 		s.tokenCount += int64(count)
 		s.paidAt, s.owedSince = now, now
-		s.peer.statistics.TokensReceived += int64(count)
-		s.peer.statistics.Earned += uint64(count) * uint64(s.tokenValue)
 	}
 }
 

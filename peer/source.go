@@ -51,7 +51,7 @@ type source struct {
 	// deliveredAt is the time of the last verified chunk, and usefulAt the last
 	// time at which the source held a chunk that this Peer lacked.
 	deliveredAt, usefulAt time.Time
-	verifiedBytes         int64
+	hasDelivered          bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
 	// finished is set by the uploader's Goodbye.
@@ -213,11 +213,11 @@ func (s *source) release(cause error) {
 	s.state = pairDraining
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
 	if s.payer != nil {
-		p.exclusions.recordPairEnd(s.account, orderly, s.verifiedBytes > 0, now)
+		p.exclusions.recordPairEnd(s.account, orderly, s.hasDelivered, now)
 	}
 	switch {
 	case s.payer == nil:
-	case orderly || s.verifiedBytes == 0:
+	case orderly || !s.hasDelivered:
 		s.payer.Close()
 	default:
 		s.payer.Abandon()

@@ -157,16 +157,13 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	s.requests = slices.Delete(s.requests, position, position+1)
 	s.deliveredAt, s.usefulAt = now, now
 	s.recentBytes += float64(chunk.Size)
-	statistics := &s.peer.statistics
-	statistics.PeerBytes += int64(chunk.Size)
+	s.peer.statistics.PeerBytes += int64(chunk.Size)
 
 	payments, err := s.payer.Pay(chunk.Size)
 	if err != nil {
 		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
 	}
-	paidCount := countTokens(s.verifiedBytes)
-	s.verifiedBytes += int64(chunk.Size)
-	statistics.Spent += uint64(countTokens(s.verifiedBytes)-paidCount) * uint64(s.price)
+	s.hasDelivered = true
 	for _, payment := range payments {
 		if observe := s.peer.observer.TokenSent; observe != nil {
 			observe(payment)

@@ -49,6 +49,10 @@ func (p *Peer) Statistics() Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	statistics := p.statistics
+	if p.client != nil {
+		wallet := p.client.Stats()
+		statistics.TokensReceived, statistics.Spent, statistics.Earned = wallet.TokensEarned, uint64(wallet.CreditPaid), uint64(wallet.CreditEarned)
+	}
 	statistics.CacheBytes = p.cache.size
 	statistics.BufferedTime = p.measureBufferLocked(time.Now())
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {

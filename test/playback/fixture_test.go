@@ -222,8 +222,14 @@ func (f *fixture) expectSettlement(t *testing.T, downloader, uploader *viewer, t
 	downloader.close()
 	uploader.close()
 	price, fee := int64(f.settings.Price), int64(f.settings.Fee)
-	waitUntil(t, "the escrow is settled", func() bool { return f.getBalance(t, downloader.subject).Escrow == 0 })
-	spent, earned := initialAllowance-f.getBalance(t, downloader.subject).Allowance, f.getBalance(t, uploader.subject).Cash
+	// A chain that was being opened when the pair ended may stay in escrow, unused.
+	var spent int64
+	waitUntil(t, "the used chains are settled", func() bool {
+		balance := f.getBalance(t, downloader.subject)
+		spent = initialAllowance - balance.Allowance - balance.Escrow
+		return spent >= tokenCount*price
+	})
+	earned := f.getBalance(t, uploader.subject).Cash
 	if spent != tokenCount*price || earned != tokenCount*(price-fee) {
 		t.Errorf("the downloader spent %d and the uploader earned %d, expected %d tokens at price %d and fee %d", spent, earned, tokenCount, price, fee)
 	}

@@ -106,17 +106,14 @@ func testSilentPayeeLocksLittleEscrow(t *testing.T, f *fixture) {
 		return len(offered) > 0 && f.getBalance(t, downloader.subject).Escrow > 0
 	})
 	payee.Abort()
+	const firstChainLength = 256
+	if escrow, limit := f.getBalance(t, downloader.subject).Escrow, firstChainLength*int64(f.settings.Price); escrow > limit {
+		t.Errorf("Escrow = %d, expected at most one first chain of %d", escrow, limit)
+	}
 
 	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
 	downloader.waitForPeerChunks(0, 8)
 	downloader.close()
 	uploader.close()
-	const firstChainLength = 256
-	waitUntil(t, "one chain remains in escrow", func() bool {
-		return f.getBalance(t, downloader.subject).Escrow <= firstChainLength*int64(f.settings.Price)
-	})
-	balance, spent := f.getBalance(t, downloader.subject), int64(downloader.Statistics().Spent)
-	if balance.Allowance+balance.Escrow != initialAllowance-spent || spent != countChunks(uploader.Statistics().UploadedBytes)*int64(f.settings.Price) {
-		t.Errorf("balance = %+v after spending %d, expected to pay only the uploader", balance, spent)
-	}
+	f.expectSettlement(t, downloader, uploader, countChunks(uploader.Statistics().UploadedBytes))
 }

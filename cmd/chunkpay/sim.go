@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/load/sim"
+)
+
+func init() { registerCommand(newSimCommand) }
+
+func newSimCommand() *cobra.Command {
+	var options sim.Options
+	command := newLoadCommand(sim.NewDefinition(&options),
+		"Run a workload with real peers that exchange and verify chunks",
+		"  chunkpay sim finale.json --scale 0.0005 --report sim.json\n"+
+			"  chunkpay sim finale.json --scale 0.0005 --unreachable-pairs 0.2 --connect-delay 700ms")
+	flags := command.Flags()
+	flags.Float64Var(&options.UnreachableFraction, "unreachable-pairs", 0, "fraction of pairs that cannot connect, as behind NAT")
+	flags.DurationVar(&options.ConnectDelay, "connect-delay", 0, "time to set up a peer connection after signalling")
+	flags.DurationVar(&options.ReadAhead, "read-ahead", 0, "play time bought ahead from peers (0: the peer's default, as for the flags below)")
+	flags.DurationVar(&options.Policy.UrgentWindow, "urgent-window", 0, "play time ahead that comes from the origin")
+	flags.IntVar(&options.Policy.MinSources, "min-sources", 0, "uploaders that a viewer keeps")
+	flags.IntVar(&options.Policy.MaxSources, "max-sources", 0, "uploaders that a viewer may have while its buffer is low")
+	flags.IntVar(&options.Policy.PipelineDepth, "pipeline-depth", 0, "requests outstanding at one uploader")
+	flags.DurationVar(&options.Policy.IdleTimeout, "idle-timeout", 0, "time after which an uploader that delivers nothing is dropped")
+	flags.DurationVar(&options.Policy.MaxQueueDelay, "max-queue-delay", 0, "longest wait of a request before the answer is busy")
+	return command
+}

@@ -1,0 +1,227 @@
+// Package sim is the load driver that runs the whole system: every viewer is a
+// peer.Peer with a player clock, and its chunks cross real sockets and are hashed.
+//
+// The viewers of one generator process share an origin and a TLS listener on
+// loopback. Each has its own manifest, downlink, round trip and gateway connection.
+package sim
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/origin"
+	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/tlstcp"
+)
+
+const (
+	// filesPerViewer covers a gateway connection, both ends of about four pairs and
+	// of a share of the origin's connections.
+	filesPerViewer        = 12
+	maxIdleOriginSockets  = 512
+	loopbackAddress       = "127.0.0.1:0"
+	pairingPollInterval   = 250 * time.Millisecond
+	pairingTimeout        = 8 * time.Second
+	pairedFractionToBegin = 0.95
+)
+
+// Options varies the peers and their network. The zero value is the default
+// peer on a network in which every pair connects.
+type Options struct {
+	Policy    peer.Policy
+	ReadAhead time.Duration
+	// UnreachableFraction of all pairs of viewers cannot connect.
+	UnreachableFraction float64
+	// ConnectDelay is the time from an answer to a connection, if it exceeds that
+	// of the TCP and TLS handshakes.
+	ConnectDelay time.Duration
+}
+
+// NewDefinition returns the sim driver. It reads options when a run starts.
+func NewDefinition(options *Options) harness.Definition {
+	return harness.Definition{
+		Name: "sim", FilesPerViewer: filesPerViewer,
+		NewDriver: func(ctx context.Context, environment *harness.Environment) (harness.Driver, error) {
+			return newDriver(ctx, environment, *options)
+		},
+	}
+}
+
+// driver implements harness.Driver.
+type driver struct {
+	environment *harness.Environment
+	options     Options
+	catalog     *synthetic.Catalog
+	transport   *tlstcp.Transport
+	originURL   string
+	httpClient  *http.Client
+	// begun is closed at second 0.
+	begun      chan struct{}
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	viewers map[*viewer]struct{}
+	ended   bool
+}
+
+func newDriver(ctx context.Context, environment *harness.Environment, options Options) (*driver, error) {
+	if options.UnreachableFraction < 0 || options.UnreachableFraction > 1 {
+		return nil, fmt.Errorf("the fraction of unreachable pairs is %v, expected 0 to 1", options.UnreachableFraction)
+	}
+	titleCount := 1
+	for _, viewer := range environment.Part.Viewers {
+		titleCount = max(titleCount, int(viewer.Title)+1)
+	}
+	duration := time.Duration(environment.Workload.Catalog.ChunkCount()) * synthetic.ChunkDuration
+	catalog, err := synthetic.NewCatalog(uint64(environment.Workload.Seed), titleCount, duration)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", loopbackAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for the origin: %w", err)
+	}
+	transport, err := tlstcp.New(tlstcp.Config{ListenAddress: loopbackAddress})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	d := &driver{
+		environment: environment, options: options, catalog: catalog, transport: transport,
+		originURL:  "http://" + listener.Addr().String(),
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxIdleOriginSockets}},
+		begun:      make(chan struct{}), viewers: make(map[*viewer]struct{}),
+	}
+	d.ctx, d.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	d.goroutines.Go(func() {
+		if err := origin.Serve(d.ctx, listener, origin.NewHandler(origin.Options{Synthetic: catalog})); err != nil {
+			environment.Logger.Error("the origin failed", "error", err)
+		}
+	})
+	for _, counter := range []measure.Counter{measure.BadChunksPlayed, measure.HonestBanned, measure.PeerBytes, measure.StallMillis} {
+		environment.Recorder.AddCount(counter, 0)
+	}
+	return d, nil
+}
+
+// openTitle returns a title whose pages and chunks come from the origin, through link.
+func (d *driver) openTitle(index int, link *downlink) (*manifest.Title, error) {
+	name := synthetic.FormatName(index)
+	source, err := httpsource.New(d.httpClient, origin.FormatTitleURL(d.originURL, name), nil)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Open(d.ctx, shapedSource{source, link, d.catalog.NewSource(index)}, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
+}
+
+// StartViewer implements harness.Driver.
+func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
+	v, err := d.newViewer(session)
+	if err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	d.viewers[v] = struct{}{}
+	ended := d.ended
+	d.mutex.Unlock()
+	if ended {
+		v.endRun()
+	}
+	return v, nil
+}
+
+func (d *driver) removeViewer(v *viewer) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.viewers, v)
+}
+
+func (d *driver) listViewers() []*viewer {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.viewers))
+}
+
+// isHonest reports whether account belongs to no current cheater.
+func (d *driver) isHonest(account payword.AccountID) bool {
+	return !slices.ContainsFunc(d.listViewers(), func(v *viewer) bool {
+		return v.session.Behavior != workload.Honest && v.Client().Account() == account
+	})
+}
+
+// countPairs returns the number of viewers, of those with an uploader, and of pairs.
+func (d *driver) countPairs() (viewerCount, pairedCount, pairCount int) {
+	viewers := d.listViewers()
+	for _, v := range viewers {
+		uploaderCount := v.peer.Statistics().UploaderCount
+		pairedCount += min(uploaderCount, 1)
+		pairCount += uploaderCount
+	}
+	return len(viewers), pairedCount, pairCount
+}
+
+// WaitReady implements harness.Driver. Some viewers have no uploader ahead of
+// them, so it waits for most, and for pairingTimeout at most.
+func (d *driver) WaitReady(ctx context.Context) error {
+	for start := time.Now(); time.Since(start) < pairingTimeout; {
+		if viewerCount, pairedCount, _ := d.countPairs(); float64(pairedCount) >= pairedFractionToBegin*float64(viewerCount) {
+			break
+		}
+		if err := sleep(ctx, pairingPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// BeginRun implements harness.Driver.
+func (d *driver) BeginRun() {
+	close(d.begun)
+	d.goroutines.Go(func() {
+		for next := time.Now().Add(time.Second / 2); sleepUntil(d.ctx, next) == nil; next = next.Add(time.Second) {
+			_, _, pairCount := d.countPairs()
+			d.environment.Recorder.AddCount(measure.UploaderSeconds, int64(pairCount))
+		}
+	})
+}
+
+// EndRun implements harness.Driver.
+func (d *driver) EndRun() {
+	d.mutex.Lock()
+	d.ended = true
+	d.mutex.Unlock()
+	var viewers sync.WaitGroup
+	for _, v := range d.listViewers() {
+		viewers.Go(v.endRun)
+	}
+	viewers.Wait()
+}
+
+// Close implements harness.Driver.
+func (d *driver) Close() {
+	for _, v := range d.listViewers() {
+		v.Abort()
+	}
+	d.cancel()
+	d.goroutines.Wait()
+	d.httpClient.CloseIdleConnections()
+	if err := d.transport.Close(); err != nil {
+		d.environment.Logger.Warn("closing the peer listener failed", "error", err)
+	}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/peer"
+)
+
+const (
+	// nonpayerOfferInterval is shorter than a gateway allows in the long run, so the
+	// gateway's limit on introductions is what holds a nonpayer back.
+	nonpayerOfferInterval = time.Second
+	// nonpayerPairTimeout bounds a nonpayer's stay at one uploader.
+	nonpayerPairTimeout = 20 * time.Second
+	// nonpayerRequestTimeout is the time that it waits for one chunk.
+	nonpayerRequestTimeout = 3 * time.Second
+	// windowGrowthCount is the number of chunks that it pays for, on half of its
+	// pairs, to obtain a larger unpaid window.
+	windowGrowthCount = 32
+)
+
+// nonpayer speaks the peer protocol itself, to take as many unpaid chunks as
+// uploaders allow. It visits each uploader once.
+type nonpayer struct {
+	environment *harness.Environment
+	client      *client.Client
+	title       *manifest.Title
+	transport   peer.Transport
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	// candidates has capacity 1.
+	candidates chan []client.Candidate
+	// answers maps the client.PeerID of each pending offer to a chan client.Signal.
+	answers sync.Map
+}
+
+func (d *driver) startNonpayer(session *harness.Session, config client.Config, title *manifest.Title, transport peer.Transport) (*nonpayer, error) {
+	n := &nonpayer{environment: d.environment, title: title, transport: transport, candidates: make(chan []client.Candidate, 1)}
+	config.Title = session.Swarm
+	config.Handlers.Peers = func(candidates []client.Candidate) { sendIfReady(n.candidates, slices.Clone(candidates)) }
+	config.Handlers.Signal = func(signal client.Signal) {
+		if answer, pending := n.answers.Load(signal.Peer); pending {
+			signal.Payload = slices.Clone(signal.Payload)
+			sendIfReady(answer.(chan client.Signal), signal)
+		}
+	}
+	var err error
+	if n.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	n.cancel = cancel
+	n.goroutines.Go(func() {
+		select {
+		case <-d.begun:
+			n.visitUploaders(ctx, session.Swarm)
+		case <-ctx.Done():
+		}
+	})
+	return n, nil
+}
+
+func sendIfReady[Value any](channel chan<- Value, value Value) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// stop ends all pairs, and leaves the client open.
+func (n *nonpayer) stop() {
+	n.cancel()
+	n.goroutines.Wait()
+}
+
+// visitUploaders announces random positions, to be introduced to the whole swarm.
+func (n *nonpayer) visitUploaders(ctx context.Context, swarm string) {
+	visited := make(map[client.PeerID]bool)
+	for sleep(ctx, nonpayerOfferInterval) == nil {
+		select {
+		case candidates := <-n.candidates:
+			if index := slices.IndexFunc(candidates, func(c client.Candidate) bool { return !visited[c.Peer] }); index >= 0 {
+				visited[candidates[index].Peer] = true
+				paidCount := len(visited) % 2 * windowGrowthCount
+				n.goroutines.Go(func() {
+					err := n.visitUploader(ctx, candidates[index], paidCount)
+					n.environment.Logger.Debug("nonpayer left an uploader", "cause", err)
+				})
+			}
+		default:
+		}
+		position := rand.N(n.title.Tracks()[0].ChunkCount)
+		n.client.Announce(client.Announce{Title: swarm, Position: position, Transports: uint8(n.transport.Kind())})
+		n.client.FindPeers(wire.MaxPeersPerReply)
+	}
+}
+
+func (n *nonpayer) visitUploader(ctx context.Context, candidate client.Candidate, paidCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, nonpayerPairTimeout)
+	defer cancel()
+	payload, connect, err := n.transport.Offer(ctx)
+	if err != nil {
+		return err
+	}
+	answers, opened := make(chan client.Signal, 1), make(chan struct{}, 1)
+	n.answers.Store(candidate.Peer, answers)
+	defer n.answers.Delete(candidate.Peer)
+	offer := peerwire.Offer{TitleID: n.title.ID(), Transport: uint8(n.transport.Kind()), Payload: payload}
+	payer, err := n.client.Offer(candidate, codec.Append(nil, &offer), 0, func() { sendIfReady(opened, struct{}{}) })
+	if err != nil {
+		return err
+	}
+	defer payer.Close()
+	n.environment.Recorder.AddCheaterResult(workload.Nonpayer, measure.CheaterResult{AttemptCount: 1})
+
+	var conn peer.Conn
+	select {
+	case answer := <-answers:
+		if answer.Kind != client.SignalAnswer {
+			return errors.New("offer was refused")
+		}
+		if conn, err = connect(answer.Payload); err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	select {
+	case <-opened:
+		// The uploader has played, and so holds, the chunk before its position.
+		return n.takeChunks(conn, payer, max(candidate.Position, 2)-2, paidCount)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// takeChunks requests the chunk at index until it is refused, and pays for only
+// the first paidCount copies.
+func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, index uint32, paidCount int) error {
+	reader := peerwire.NewReader(conn)
+	var messages []byte
+	for {
+		for _, commitment := range payer.TakeCommitments() {
+			messages = wire.AppendMessage(messages, 0, &peerwire.Commitment{Commitment: *commitment})
+		}
+		messages = wire.AppendMessage(messages, 0, &peerwire.Request{Index: index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
+		if _, err := conn.Write(messages); err != nil {
+			return err
+		}
+		messages = messages[:0]
+		if err := discardChunk(conn, reader); err != nil {
+			return err
+		}
+		if paidCount--; paidCount < 0 {
+			n.environment.Recorder.AddCheaterResult(workload.Nonpayer, measure.CheaterResult{Gain: int64(n.client.Parameters().Price)})
+			continue
+		}
+		payments, err := payer.Pay(manifest.ChunkSize)
+		if err != nil {
+			return err
+		}
+		for _, payment := range payments {
+			n.environment.Book.RecordPaymentSent(payment.Chain, payment.Index)
+			messages = wire.AppendMessage(messages, 0, &peerwire.Token{Payment: payment})
+		}
+	}
+}
+
+// discardChunk reads the answer to one request, and returns nil if it is a whole chunk.
+func discardChunk(conn peer.Conn, reader *peerwire.Reader) error {
+	for {
+		message, err := reader.ReadMessage()
+		switch message := message.(type) {
+		case nil:
+			return err
+		case *peerwire.Piece:
+			if _, err := io.CopyN(io.Discard, conn, int64(message.Size)); err != nil || message.Offset+message.Size == manifest.ChunkSize {
+				return err
+			}
+		case *peerwire.Busy, *peerwire.NotHeld, *peerwire.Goodbye:
+			return errors.New("request was refused")
+		}
+	}
+}

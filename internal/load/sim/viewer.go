@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+)
+
+const (
+	// initialReadAhead is what an initial viewer holds ahead at second 0.
+	initialReadAhead = 3 * time.Second
+	// corruptUploadMbps is the least upload rate of a corrupt_chunk cheater.
+	corruptUploadMbps = 20
+)
+
+// viewer is one session: a peer and the player that reads from it.
+type viewer struct {
+	driver   *driver
+	session  *harness.Session
+	peer     *peer.Peer
+	settings peer.Settings
+	// nonpayer is nil unless the viewer is one. Its peer then has no client.
+	nonpayer *nonpayer
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// stopPlayer returns after the current run of play has.
+	stopPlayer func()
+	// unplayedCount is the number of chunks that the last run of play read and did
+	// not play. It is valid after stopPlayer.
+	unplayedCount int
+	// discardedCount is the sum of unplayedCount over the runs that a seek ended.
+	discardedCount int
+	// finished is set once the playback figures are recorded.
+	finished bool
+}
+
+func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
+	v := &viewer{driver: d, session: session, settings: peer.Settings{
+		UploadBitsPerSecond: int64(session.Upload.UploadMbps * 1e6),
+		CacheSize:           max(int64(session.Upload.CacheMiB*(1<<20)), 1),
+		ReadAhead:           d.options.ReadAhead,
+	}}
+	link := new(downlink)
+	title, err := d.openTitle(int(session.Title), link)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig := session.Client
+	if dialer, isTLS := clientConfig.Dialer.(*client.TLSDialer); isTLS {
+		clientConfig.Dialer = &client.TLSDialer{TLS: dialer.TLS, DialTCP: shapeDial(dialer.DialTCP)}
+	}
+	var transport peer.Transport = shapedTransport{d.transport, &d.options, session.Index, link}
+	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
+	config := peer.Config{
+		Title: title, Swarm: session.Swarm, Client: &clientConfig, Store: store, Policy: d.options.Policy,
+		Observer: v.buildObserver(), Logger: d.environment.Logger,
+	}
+	switch session.Behavior { //nolint:exhaustive // The harness runs the other cheaters.
+	case workload.CorruptChunk:
+		v.settings.UploadBitsPerSecond = max(v.settings.UploadBitsPerSecond, corruptUploadMbps*1e6)
+		transport = corruptingTransport{transport, d.environment.Recorder}
+	case workload.Nonpayer:
+		config.Client = nil
+		if v.nonpayer, err = d.startNonpayer(session, clientConfig, title, transport); err != nil {
+			return nil, err
+		}
+	}
+	config.Transports, config.Settings = []peer.Transport{transport}, v.settings
+	if session.Kind == schedule.Resume {
+		config.Settings.ReadAhead = initialReadAhead
+		store.initialEnd = min(session.Position+uint32(initialReadAhead/synthetic.ChunkDuration), d.catalog.ChunkCount())
+		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize))
+	}
+	if v.peer, err = peer.New(config); err != nil {
+		return nil, fmt.Errorf("viewer %d: %w", session.Index, err)
+	}
+	if session.Kind == schedule.Resume {
+		v.startPlayer(v.resume)
+	} else {
+		v.startPlayer(func(ctx context.Context) {
+			if sleep(ctx, roundTrip) == nil { // The fetch of the manifest's root.
+				v.play(ctx, session.Position, session.DueAt)
+			}
+		})
+	}
+	return v, nil
+}
+
+func (v *viewer) buildObserver() peer.Observer {
+	environment := v.driver.environment
+	return peer.Observer{
+		TokenSent:     func(payment client.Payment) { environment.Book.RecordPaymentSent(payment.Chain, payment.Index) },
+		TokenAccepted: func(payment client.Payment) { environment.Book.RecordPaymentAccepted(payment.Chain, payment.Index) },
+		Banned: func(account payword.AccountID, cause error) {
+			if v.session.Behavior == workload.Honest && v.driver.isHonest(account) {
+				environment.Recorder.AddCount(measure.HonestBanned, 1)
+				environment.Logger.Error("an honest peer was banned", "account", account, "cause", cause)
+			}
+		},
+	}
+}
+
+func (v *viewer) startPlayer(run func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var player sync.WaitGroup
+	player.Go(func() { run(ctx) })
+	v.stopPlayer = func() {
+		cancel()
+		player.Wait()
+	}
+}
+
+// resume keeps an initial viewer at its position, where it pairs, until second 0.
+func (v *viewer) resume(ctx context.Context) {
+	for begun := false; !begun; {
+		if _, err := v.readChunk(ctx, v.session.Position); ctx.Err() != nil || errors.Is(err, peer.ErrClosed) {
+			return
+		}
+		select {
+		case <-v.driver.begun:
+			begun = true
+		case <-ctx.Done():
+		case <-time.After(initialReadAhead):
+		}
+	}
+	// The offset keeps the clocks of the initial viewers out of phase.
+	if v.peer.UpdateSettings(v.settings) == nil && sleep(ctx, rand.N(synthetic.ChunkDuration)) == nil {
+		v.play(ctx, v.session.Position, time.Time{})
+	}
+}
+
+// Client implements harness.Viewer.
+func (v *viewer) Client() *client.Client {
+	if v.nonpayer != nil {
+		return v.nonpayer.client
+	}
+	return v.peer.Client()
+}
+
+// Seek implements harness.Viewer.
+func (v *viewer) Seek(position uint32) {
+	requestedAt := time.Now()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !v.finished {
+		v.stopPlayer()
+		v.discardedCount += v.unplayedCount
+		v.startPlayer(func(ctx context.Context) { v.play(ctx, position, requestedAt) })
+	}
+}
+
+// stopPlayback stops the player, and the requests of a nonpayer.
+func (v *viewer) stopPlayback() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.stopPlayer()
+	if v.nonpayer != nil {
+		v.nonpayer.stop()
+	}
+}
+
+// recordPlayback records the fetched and the wasted bytes, once. The buffer of a
+// viewer that is still watching at the end of the run is not waste.
+func (v *viewer) recordPlayback(stillWatching bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.finished {
+		return
+	}
+	v.finished = true
+	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
+	fetched := statistics.OriginBytes + statistics.PeerBytes
+	wasted := fetched - statistics.ReadBytes + int64(v.discardedCount)*manifest.ChunkSize
+	if stillWatching {
+		wasted -= statistics.BufferedBytes
+	} else {
+		wasted += int64(v.unplayedCount) * manifest.ChunkSize
+	}
+	recorder.AddCount(measure.FetchedBytes, fetched)
+	recorder.AddCount(measure.WastedBytes, min(wasted, fetched))
+}
+
+// recordExit records the figures of a session whose peer has stopped.
+func (v *viewer) recordExit() {
+	v.recordPlayback(false)
+	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
+	recorder.AddCount(measure.PairsFormed, statistics.PairCount)
+	switch v.session.Behavior { //nolint:exhaustive // The other cheaters upload like honest viewers.
+	case workload.Honest:
+		recorder.AddCount(measure.HonestBytesServed, statistics.UploadedBytes)
+	case workload.CorruptChunk:
+		recorder.AddCheaterResult(workload.CorruptChunk, measure.CheaterResult{Gain: int64(statistics.Earned)})
+	}
+	v.driver.removeViewer(v)
+}
+
+// Leave implements harness.Viewer.
+func (v *viewer) Leave(ctx context.Context) error {
+	v.stopPlayback()
+	defer v.recordExit()
+	if v.nonpayer != nil {
+		return errors.Join(v.peer.Close(ctx), v.nonpayer.client.Close(ctx))
+	}
+	return v.peer.Close(ctx)
+}
+
+// Abort implements harness.Viewer.
+func (v *viewer) Abort() {
+	v.Client().Abort()
+	v.stopPlayback()
+	v.peer.Abort()
+	v.recordExit()
+}
+
+// endRun stops the viewer's playback and payments at the end of the run.
+func (v *viewer) endRun() {
+	v.stopPlayback()
+	v.recordPlayback(true)
+	// The update cannot fail: the settings are valid.
+	_ = v.peer.UpdateSettings(peer.Settings{OriginOnly: true, ReadAhead: initialReadAhead})
+}
