@@ -3,13 +3,13 @@ package harness
 import (
 	"context"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
+	"github.com/spf13/pflag"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -26,8 +26,8 @@ var usageCounters = map[config.Role][]struct{ cpu, memory measure.Counter }{
 	roleGenerator:      {{measure.GeneratorCPU, measure.GeneratorRSSBytes}},
 }
 
-// processLister returns the role of each process to sample, by process ID.
-type processLister func() map[int]config.Role
+// processLister returns the processes to sample, by process ID.
+type processLister func() map[int]config.Identity
 
 // sampleUsage reads the processor time and resident memory of the listed
 // processes from the operating system, at the end of each second from start. A
@@ -40,7 +40,7 @@ func sampleUsage(ctx context.Context, recorder *measure.Recorder, start time.Tim
 			return err
 		}
 		currentTimes := map[int]int64{}
-		for processID, role := range listProcesses() {
+		for processID, identity := range listProcesses() {
 			sampled := process.Process{Pid: int32(processID)}
 			times, timesError := sampled.Times()
 			memory, memoryError := sampled.MemoryInfo()
@@ -49,7 +49,7 @@ func sampleUsage(ctx context.Context, recorder *measure.Recorder, start time.Tim
 			}
 			currentTimes[processID] = int64((times.User + times.System) * 1e6)
 			// The first sample counts as set-up.
-			for _, counters := range usageCounters[role] {
+			for _, counters := range usageCounters[identity.Role] {
 				recorder.AddCountAt(boundary.Add(-time.Second), counters.cpu, currentTimes[processID]-previousTimes[processID])
 				recorder.AddCountAt(boundary.Add(-time.Second), counters.memory, int64(memory.RSS))
 			}
@@ -61,8 +61,8 @@ func sampleUsage(ctx context.Context, recorder *measure.Recorder, start time.Tim
 
 // findServiceProcesses returns the brokers and gateways on this host whose
 // command line names directory, an absolute path, with --dir.
-func findServiceProcesses(directory string) map[int]config.Role {
-	roles := map[int]config.Role{}
+func findServiceProcesses(directory string) map[int]config.Identity {
+	nodes := map[int]config.Identity{}
 	processIDs, _ := process.Pids() // Without a list, the service's usage is reported as not measured.
 	for _, processID := range processIDs {
 		candidate := process.Process{Pid: processID}
@@ -70,50 +70,60 @@ func findServiceProcesses(directory string) map[int]config.Role {
 		if err != nil {
 			continue
 		}
-		role, path := parseServiceCommand(arguments)
-		if role == "" {
+		identity, path, isService := parseServiceCommand(arguments)
+		if !isService {
 			continue
 		}
 		if workingDirectory, err := candidate.Cwd(); err == nil && !filepath.IsAbs(path) {
 			path = filepath.Join(workingDirectory, path)
 		}
 		if filepath.Clean(path) == directory {
-			roles[int(processID)] = role
+			nodes[int(processID)] = identity
 		}
 	}
-	return roles
+	return nodes
 }
 
-// parseServiceCommand returns the role and the --dir value of the command line
-// of a broker or gateway, or an empty role. The role must be the first argument,
-// which excludes wrappers such as nohup and timeout.
-func parseServiceCommand(arguments []string) (role config.Role, directory string) {
-	if len(arguments) < 2 || !slices.Contains([]config.Role{config.RoleBroker, config.RoleGateway}, config.Role(arguments[1])) {
-		return "", ""
+// parseServiceCommand recognizes "PROGRAM ROLE --dir DIRECTORY --id ID", with the
+// flags in any order. The role's position excludes wrappers such as nohup.
+func parseServiceCommand(arguments []string) (identity config.Identity, directory string, isService bool) {
+	if len(arguments) < 2 {
+		return identity, "", false
 	}
-	for index, argument := range arguments {
-		if value, hasPrefix := strings.CutPrefix(argument, "--dir="); hasPrefix {
-			return config.Role(arguments[1]), value
-		}
-		if argument == "--dir" && index+1 < len(arguments) {
-			return config.Role(arguments[1]), arguments[index+1]
+	identity.Role = config.Role(arguments[1])
+	if identity.Role != config.RoleBroker && identity.Role != config.RoleGateway {
+		return identity, "", false
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	flags.StringVar(&directory, "dir", "", "")
+	flags.Uint16Var(&identity.ID, "id", 0, "")
+	err := flags.Parse(arguments[2:])
+	return identity, directory, err == nil && directory != "" && identity.ID != 0
+}
+
+// describeService returns the part of a report.Run that names the sampled nodes.
+func describeService(settings *config.Cluster, sampled map[int]config.Identity) report.Run {
+	run := report.Run{NodeCount: len(settings.Brokers) + len(settings.Gateways)}
+	for _, identity := range sampled {
+		if usageCounters[identity.Role] != nil {
+			run.ServiceNodes = append(run.ServiceNodes, identity.String())
 		}
 	}
-	return "", ""
+	slices.Sort(run.ServiceNodes)
+	return run
 }
 
 // SampleService measures the brokers and gateways of a cluster that run on this
 // host, for secondCount seconds from start. The result merges with the workers' reports.
 func SampleService(ctx context.Context, settings *config.Cluster, start time.Time, secondCount int) (*report.Report, error) {
-	listProcesses := func() map[int]config.Role { return findServiceProcesses(settings.Directory) }
-	if len(listProcesses()) == 0 {
-		return nil, fmt.Errorf("no process on this host runs `broker` or `gateway` with --dir %s", settings.Directory)
+	listProcesses := func() map[int]config.Identity { return findServiceProcesses(settings.Directory) }
+	run := describeService(settings, listProcesses())
+	if run.StartedAt = start; len(run.ServiceNodes) == 0 {
+		return nil, fmt.Errorf("no process on this host runs `broker` or `gateway` with --id and --dir %s", settings.Directory)
 	}
 	if err := checkStartTime(start); err != nil {
-		return nil, err
-	}
-	host, err := os.Hostname()
-	if err != nil {
 		return nil, err
 	}
 	recorder, monotonicStart := measure.NewRecorder(secondCount), convertToMonotonic(start)
@@ -121,7 +131,7 @@ func SampleService(ctx context.Context, settings *config.Cluster, start time.Tim
 	if err := sampleUsage(ctx, recorder, monotonicStart, secondCount, listProcesses); err != nil {
 		return nil, err
 	}
-	return report.Build(report.Run{StartedAt: start, ServiceHosts: []string{host}}, recorder.CopyMeasurements()), nil
+	return report.Build(run, recorder.CopyMeasurements()), nil
 }
 
 func checkStartTime(start time.Time) error {

@@ -94,14 +94,9 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		w.Cluster = w.launched.Config
 	}
 	w.recorder = measure.NewRecorder(w.Workload.SecondCount())
-	run := report.Run{Driver: w.Driver.Name, Workload: w.Workload, Scale: w.Scale, WorkerCount: w.WorkerCount, WorkerIndexes: []int{w.WorkerIndex}}
-	if len(w.listServiceProcesses()) > 0 {
-		host, err := os.Hostname()
-		if err != nil {
-			return nil, err
-		}
-		run.ServiceHosts = []string{host}
-	}
+	run := describeService(w.Cluster, w.listServiceProcesses())
+	run.Driver, run.Workload, run.Scale = w.Driver.Name, w.Workload, w.Scale
+	run.WorkerCount, run.WorkerIndexes = w.WorkerCount, []int{w.WorkerIndex}
 	if run.StartedAt, err = w.runGenerators(ctx); err != nil {
 		return nil, err
 	}
@@ -156,15 +151,18 @@ func (w *worker) announcef(format string, arguments ...any) {
 	}
 }
 
-func (w *worker) listServiceProcesses() map[int]config.Role {
-	if w.launched == nil {
-		return findServiceProcesses(w.Cluster.Directory)
+// listServiceProcesses returns none if there are several workers, which could
+// share a host. SampleService measures the service then.
+func (w *worker) listServiceProcesses() map[int]config.Identity {
+	nodes := map[int]config.Identity{}
+	if w.launched != nil {
+		for identity, processID := range w.launched.ProcessIDs() {
+			nodes[processID] = identity
+		}
+	} else if w.WorkerCount == 1 {
+		nodes = findServiceProcesses(w.Cluster.Directory)
 	}
-	roles := map[int]config.Role{}
-	for identity, processID := range w.launched.ProcessIDs() {
-		roles[processID] = identity.Role
-	}
-	return roles
+	return nodes
 }
 
 // runGenerators runs the generator processes to their end, with the faults and
@@ -210,12 +208,12 @@ func (w *worker) runGenerators(ctx context.Context) (start time.Time, err error)
 	monotonicStart := convertToMonotonic(start)
 	w.recorder.SetStart(monotonicStart)
 	group.Go(func() error {
-		return sampleUsage(ctx, w.recorder, monotonicStart, w.Workload.SecondCount(), func() map[int]config.Role {
-			roles := w.listServiceProcesses()
+		return sampleUsage(ctx, w.recorder, monotonicStart, w.Workload.SecondCount(), func() map[int]config.Identity {
+			processes := w.listServiceProcesses()
 			for _, processID := range generators.processIDs {
-				roles[processID] = roleGenerator
+				processes[processID] = config.Identity{Role: roleGenerator}
 			}
-			return roles
+			return processes
 		})
 	})
 	for _, event := range w.Workload.Events {

@@ -40,12 +40,12 @@ func ReadFile(path string) (*Report, error) {
 }
 
 // Merge combines the reports of the workers and service hosts of one run. It
-// refuses reports of different runs, and a host that is covered twice.
+// refuses reports of different runs, and a worker or node that is covered twice.
 func Merge(reports []*Report) (*Report, error) {
 	if len(reports) == 0 {
 		return nil, errors.New("no report to merge")
 	}
-	run := Run{StartedAt: reports[0].Run.StartedAt}
+	run := Run{StartedAt: reports[0].Run.StartedAt, NodeCount: reports[0].Run.NodeCount}
 	measurements := new(measure.Measurements)
 	for index, r := range reports {
 		if err := run.addHosts(r.Run); err != nil {
@@ -72,7 +72,7 @@ func (r *Run) addHosts(other Run) error {
 	}
 	return errors.Join(
 		appendDistinct("worker", &r.WorkerIndexes, other.WorkerIndexes),
-		appendDistinct("service host", &r.ServiceHosts, other.ServiceHosts),
+		appendDistinct("node", &r.ServiceNodes, other.ServiceNodes),
 	)
 }
 

@@ -23,8 +23,10 @@ type Run struct {
 	StartedAt     time.Time          `json:"started_at"`
 	WorkerCount   int                `json:"worker_count"`
 	WorkerIndexes []int              `json:"worker_indexes"`
-	// ServiceHosts names the hosts whose service processes were sampled separately.
-	ServiceHosts []string `json:"service_hosts,omitempty"`
+	// NodeCount is the number of brokers and gateways in the cluster.
+	NodeCount int `json:"node_count"`
+	// ServiceNodes names the brokers and gateways whose usage was sampled.
+	ServiceNodes []string `json:"service_nodes"`
 }
 
 // Report is the result of a run. A nil value was not measured.

@@ -105,6 +105,9 @@ func (r *Report) listWarnings() (warnings []string) {
 	if count := len(r.Run.WorkerIndexes); count < r.Run.WorkerCount {
 		warnings = append(warnings, fmt.Sprintf("this report covers %d of %d workers", count, r.Run.WorkerCount))
 	}
+	if count := len(r.Run.ServiceNodes); count < r.Run.NodeCount {
+		warnings = append(warnings, fmt.Sprintf("the service figures cover %d of %d brokers and gateways", count, r.Run.NodeCount))
+	}
 	if lag := r.Generator.LagP99Millis; lag != nil && *lag > maxLagMillis {
 		warnings = append(warnings, fmt.Sprintf("generator lag p99 exceeds %d ms: add generator cores or lower the scale", maxLagMillis))
 	}

@@ -75,7 +75,13 @@ func Build(source *workload.Workload) *Schedule {
 		titles:     NewZipf(source.Catalog.TitleCount, source.Catalog.ZipfExponent),
 		candidates: map[int32][]int32{anyTitle: nil},
 	}
+	viewerCount, exitCount := source.Viewers.InitialCount, 0
 	for index, event := range source.Events {
+		if event.Type == workload.Join {
+			viewerCount += event.Count
+		} else {
+			exitCount += event.Count
+		}
 		if event.Type != workload.Fault {
 			s.enqueue(step{at: event.At, kind: stepEvent, subject: int32(index)})
 		}
@@ -83,6 +89,10 @@ func Build(source *workload.Workload) *Schedule {
 			s.candidates[int32(*event.Title)] = nil
 		}
 	}
+	// Growing these slices by steps would allocate five times their final size.
+	s.Viewers = make([]Viewer, 0, viewerCount*5/4)
+	s.states = make([]viewerState, 0, cap(s.Viewers))
+	s.Actions = make([]Action, 0, viewerCount*3/2+min(exitCount, viewerCount))
 	for range source.Viewers.InitialCount {
 		s.addViewer(Resume, anyTitle, s.drawPosition())
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -67,10 +68,46 @@ func Parse(input io.Reader) (*Workload, error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("line %d: data follows the JSON object", findLine(data, end))
 	}
+	if err := checkValue(json.NewDecoder(bytes.NewReader(data)), data, ""); err != nil {
+		return nil, err
+	}
 	if err := workload.Validate(); err != nil {
 		return nil, err
 	}
 	return workload, nil
+}
+
+// checkValue reads one value of field from valid JSON, and refuses what
+// encoding/json accepts silently: a repeated field, and null in place of a number.
+func checkValue(decoder *json.Decoder, data []byte, field string) error {
+	token, err := decoder.Token()
+	if err != nil {
+		return err
+	}
+	if token == nil && !slices.Contains([]string{"", "name", "description", "events", "title"}, field) {
+		return fmt.Errorf("line %d: field %q is null: give it a value or omit it", findLine(data, decoder.InputOffset()), field)
+	}
+	if token != json.Delim('{') && token != json.Delim('[') {
+		return nil
+	}
+	seenFields := map[string]bool{}
+	for decoder.More() {
+		if token == json.Delim('{') {
+			key, err := decoder.Token()
+			if err != nil {
+				return err
+			}
+			if field = strings.ToLower(fmt.Sprint(key)); seenFields[field] {
+				return fmt.Errorf("line %d: field %q is repeated", findLine(data, decoder.InputOffset()), field)
+			}
+			seenFields[field] = true
+		}
+		if err := checkValue(decoder, data, field); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 func describeDecodeError(data []byte, err error) error {

@@ -32,10 +32,11 @@ func checkRange[Number ~int | ~float64](v *validator, field string, value, lowes
 	}
 }
 
-func checkChoice[Text ~string](v *validator, field string, value Text, choices ...Text) {
-	if !slices.Contains(choices, value) {
+func checkChoice[Text ~string](v *validator, field string, value Text, choices ...Text) (isValid bool) {
+	if isValid = slices.Contains(choices, value); !isValid {
 		v.failf("%s is %q, expected one of %q", field, value, choices)
 	}
+	return isValid
 }
 
 // Validate returns an error that names every field with an invalid value.
@@ -113,7 +114,9 @@ func (e Event) validate(v *validator, prefix string, duration Seconds) {
 	checkRange(v, prefix+"at_s", e.At, 0, duration)
 	checkRange(v, prefix+"over_s", e.Over, 0, maxDuration)
 	checkRange(v, prefix+"for_s", e.For, 0, maxDuration)
-	checkChoice(v, prefix+"type", e.Type, Join, Leave, Disconnect, Fault)
+	if !checkChoice(v, prefix+"type", e.Type, Join, Leave, Disconnect, Fault) {
+		return
+	}
 	checkApplies := func(field string, isSet bool, types ...EventType) {
 		if isSet && !slices.Contains(types, e.Type) {
 			v.failf("%s%s does not apply to type %q", prefix, field, e.Type)

@@ -1,0 +1,110 @@
+package bench_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/load/bench"
+	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/report"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+// newOptions returns a short run of 100 initial viewers, with every kind of
+// cheater and of exit.
+func newOptions(t *testing.T, duration workload.Seconds, events ...workload.Event) harness.Options {
+	t.Helper()
+	source, err := workload.Load("cheaters")
+	if err != nil {
+		t.Fatal(err)
+	}
+	source.Duration, source.Events = duration, events
+	source.Catalog.TitleCount, source.Cheaters.RingSize, source.Peering.MeanPairLifetime = 2, 3, 30
+	source.Viewers.InitialCount, source.Viewers.MeanSession, source.Viewers.MeanReturn = 100, 60, 1
+	source.Viewers.AbruptExitFraction = 0.5
+	return harness.Options{
+		Driver: bench.Definition, Workload: source, OnEvent: func(message string) { t.Log(message) },
+		Launch: cluster.Options{Executable: clustertest.BuildExecutable(t)},
+	}
+}
+
+// checkReport asserts what holds at any speed of the machine.
+func checkReport(t *testing.T, result *report.Report) {
+	t.Helper()
+	var summary strings.Builder
+	result.WriteSummary(&summary)
+	t.Log("\n" + summary.String())
+	if count, pending := result.CountViolations(), *result.Counts[measure.RedemptionsPending]; count > 0 || pending > 0 {
+		t.Errorf("%d violations and %d pending redemptions, expected none", count, pending)
+	}
+	for _, counter := range []measure.Counter{measure.Payments, measure.ChainsOpened, measure.SignallingMessages} {
+		if *result.Counts[counter] == 0 {
+			t.Errorf("counts.%s is 0", counter)
+		}
+	}
+	if result.Service.CoresPerMillionViewers == nil || *result.Economy.HonestPaidFraction == 0 {
+		t.Error("the key number or the uploaders' credit was not measured")
+	}
+	if *result.Economy.UnearnedCredit != 0 || *result.Economy.MaxRingGain > 0 {
+		t.Errorf("unearned credit is %d and ring gain %d, expected no gain", *result.Economy.UnearnedCredit, *result.Economy.MaxRingGain)
+	}
+}
+
+func TestRunWithOwnClusterAndFault(t *testing.T) {
+	options := newOptions(t, 8,
+		workload.Event{At: 1, Type: workload.Join, Count: 20, Over: 2},
+		workload.Event{At: 2, Type: workload.Disconnect, Count: 30, For: 1},
+		workload.Event{At: 3, Type: workload.Fault, Action: workload.Kill, Target: workload.LedgerLeader, For: 1},
+		workload.Event{At: 6, Type: workload.Leave, Count: 30, Over: 1},
+	)
+	var secondCount atomic.Int64
+	options.OnSecond = func(report.Second) { secondCount.Add(1) }
+	options.GeneratorCount, options.AccountCount = 2, 3000
+	result, err := harness.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkReport(t, result)
+	if *result.Accounts.Count != 3000 || secondCount.Load() == 0 || len(result.Faults) != 1 {
+		t.Errorf("%d accounts, %d progress calls and %d faults, expected 3000, some and 1", *result.Accounts.Count, secondCount.Load(), len(result.Faults))
+	}
+}
+
+func TestReportsOfTwoWorkersMerge(t *testing.T) {
+	options := newOptions(t, 6)
+	options.Cluster = clustertest.Start(t, cluster.Options{}).Config
+	options.WorkerCount, options.StartTime = 2, time.Now().Add(5*time.Second)
+	reports := make([]*report.Report, options.WorkerCount)
+	var workers errgroup.Group
+	for index := range reports {
+		options := options
+		options.WorkerIndex = index
+		workers.Go(func() (err error) {
+			reports[index], err = harness.Run(t.Context(), options)
+			return err
+		})
+	}
+	service, err := harness.SampleService(t.Context(), options.Cluster, options.StartTime, options.Workload.SecondCount())
+	if err := errors.Join(err, workers.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	merged, err := report.Merge(append(reports, service))
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkReport(t, merged)
+	if len(merged.Run.ServiceNodes) != merged.Run.NodeCount {
+		t.Errorf("sampled nodes are %v, expected %d", merged.Run.ServiceNodes, merged.Run.NodeCount)
+	}
+	if *merged.Accounts.Checked != *merged.Accounts.Count {
+		t.Errorf("the workers checked %d accounts, and the ledger has %d", *merged.Accounts.Checked, *merged.Accounts.Count)
+	}
+}
