@@ -20,11 +20,15 @@ func newStatusCommand() *cobra.Command {
 		Use:     "status",
 		GroupID: groupCluster,
 		Short:   "Show each shard's leader and replicas; exit 0 only if all shards serve",
-		Example: "  chunkpay status\n  chunkpay status --json",
+		Example: "  chunkpay status\n  chunkpay status --json\n  chunkpay status --page localhost:7000",
 		Args:    cobra.NoArgs,
 	}
+	pageAddress := command.Flags().String("page", "", "serve a live status page, without login, at this `address`")
 	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
 		client.RetryTimeout = 0
+		if *pageAddress != "" {
+			return serveStatusPage(command, client, *pageAddress)
+		}
 		status, err := client.GetStatus(command.Context())
 		if err != nil {
 			return err
@@ -44,17 +48,8 @@ func printStatus(output io.Writer, status *admin.Status) {
 	defer table.Flush()
 	fmt.Fprintln(table, "BROKER\tADDRESS\tZONE\tLEADERS\tREPLICAS\tSTATE")
 	for _, broker := range status.Brokers {
-		state := "up"
-		switch {
-		case !broker.Reachable:
-			state = "unreachable: " + broker.Error
-		case broker.Draining:
-			state = "draining"
-		case broker.Spare:
-			state = "spare"
-		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\n",
-			broker.ID, broker.Address, cmp.Or(broker.Zone, "-"), broker.LeaderCount, broker.ReplicaCount, state)
+			broker.ID, broker.Address, cmp.Or(broker.Zone, "-"), broker.LeaderCount, broker.ReplicaCount, broker.DescribeState())
 	}
 	fmt.Fprintln(table, "\nSHARD\tLEADER\tREPLICAS\tACCOUNTS\tOPEN CHAINS\tSTATE")
 	for _, shard := range status.Shards {

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/statuspage"
+)
+
+// serveStatusPage serves the status page at address until Ctrl-C.
+func serveStatusPage(command *cobra.Command, client *admin.Client, address string) error {
+	settings, err := loadCluster(command)
+	if err != nil {
+		return err
+	}
+	page, err := statuspage.New(settings, client)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "The status page is at http://%s/\n", listener.Addr())
+	server := &http.Server{Handler: page, ReadTimeout: time.Minute}
+	context.AfterFunc(command.Context(), func() { server.Close() })
+	if err := server.Serve(listener); command.Context().Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+groups:
+  - name: chunkpay
+    rules:
+      - alert: NodeDown
+        expr: up{job="chunkpay"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A broker or gateway does not answer.
+          runbook: docs/monitoring.md#nodedown
+      - alert: ShardUnserved
+        expr: min(chunkpay_broker_unserved_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No broker reaches a leader of some shard.
+          runbook: docs/monitoring.md#shardunserved
+      - alert: LedgerSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(chunkpay_broker_entry_latency_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency of the ledger is above 250 ms.
+          runbook: docs/monitoring.md#ledgerslow
+      - alert: DiskSlow
+        expr: rate(chunkpay_replica_log_sync_seconds_sum[5m]) / rate(chunkpay_replica_log_sync_seconds_count[5m]) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A broker's mean log sync time is above 50 ms.
+          runbook: docs/monitoring.md#diskslow
+      - alert: SettlementBacklog
+        expr: sum(chunkpay_broker_outbox_items) > 1000000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than a million refunds wait for another shard.
+          runbook: docs/monitoring.md#settlementbacklog
+      - alert: GatewayNearLimit
+        expr: chunkpay_gateway_connections / chunkpay_gateway_connection_limit > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway is above 90% of its connection limit.
+          runbook: docs/monitoring.md#gatewaynearlimit
+      - alert: Overloaded
+        expr: sum(rate(chunkpay_gateway_refusals_total{code="overloaded"}[5m])) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The service refuses requests because of overload.
+          runbook: docs/monitoring.md#overloaded
+      - alert: Rebuffering
+        expr: sum(rate(chunkpay_gateway_reported_rebuffer_seconds_total[5m])) / sum(rate(chunkpay_gateway_reported_play_seconds_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Players report stalls for more than 1% of watch time.
+          runbook: docs/monitoring.md#rebuffering

@@ -1,0 +1,105 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+# Each input is healthy for 10 minutes and then fails.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="chunkpay"}', values: 1x10 0x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: NodeDown}
+      - eval_time: 25m
+        alertname: NodeDown
+        exp_alerts:
+          - exp_labels: {job: chunkpay, severity: warning}
+            exp_annotations:
+              summary: A broker or gateway does not answer.
+              runbook: docs/monitoring.md#nodedown
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_unserved_shards', values: 0x10 2x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ShardUnserved}
+      - eval_time: 25m
+        alertname: ShardUnserved
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No broker reaches a leader of some shard.
+              runbook: docs/monitoring.md#shardunserved
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_entry_latency_seconds_bucket{le="0.1"}', values: 0+100x10 1000x20}
+      - {series: 'chunkpay_broker_entry_latency_seconds_bucket{le="1"}', values: 0+100x31}
+      - {series: 'chunkpay_broker_entry_latency_seconds_bucket{le="+Inf"}', values: 0+100x31}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: LedgerSlow}
+      - eval_time: 25m
+        alertname: LedgerSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The p99 latency of the ledger is above 250 ms.
+              runbook: docs/monitoring.md#ledgerslow
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_replica_log_sync_seconds_sum', values: 0+0.1x10 1+20x20}
+      - {series: 'chunkpay_replica_log_sync_seconds_count', values: 0+100x31}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: DiskSlow}
+      - eval_time: 25m
+        alertname: DiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A broker's mean log sync time is above 50 ms.
+              runbook: docs/monitoring.md#diskslow
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_outbox_items', values: 500x10 2000000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: SettlementBacklog}
+      - eval_time: 25m
+        alertname: SettlementBacklog
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: More than a million refunds wait for another shard.
+              runbook: docs/monitoring.md#settlementbacklog
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_connections', values: 100x10 19000x20}
+      - {series: 'chunkpay_gateway_connection_limit', values: 19744x31}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: GatewayNearLimit}
+      - eval_time: 25m
+        alertname: GatewayNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A gateway is above 90% of its connection limit.
+              runbook: docs/monitoring.md#gatewaynearlimit
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_refusals_total{code="overloaded"}', values: 0x10 0+6000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: Overloaded}
+      - eval_time: 25m
+        alertname: Overloaded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The service refuses requests because of overload.
+              runbook: docs/monitoring.md#overloaded
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_reported_rebuffer_seconds_total', values: 0x10 0+50x20}
+      - {series: 'chunkpay_gateway_reported_play_seconds_total', values: 0+1000x31}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: Rebuffering}
+      - eval_time: 25m
+        alertname: Rebuffering
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Players report stalls for more than 1% of watch time.
+              runbook: docs/monitoring.md#rebuffering

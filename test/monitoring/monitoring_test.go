@@ -1,0 +1,123 @@
+// Package monitoring_test checks the files in deploy/ and the status page
+// against a running cluster.
+package monitoring_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/statuspage"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func readFile(path string) string { return string(must(os.ReadFile("../../" + path))) }
+
+func fetchText(httpClient *http.Client, url string) string {
+	response := must(httpClient.Get(url))
+	defer response.Body.Close()
+	return string(must(io.ReadAll(response.Body)))
+}
+
+func findProgram(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip(err)
+	}
+	return must(path, err)
+}
+
+func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile("deploy/alerts.yml"), -1)
+	if len(alerts) == 0 {
+		t.Fatal("deploy/alerts.yml has no alert")
+	}
+	for _, alert := range alerts {
+		if !strings.Contains(readFile("docs/monitoring.md"), "### "+alert[1]+"\n") {
+			t.Errorf("docs/monitoring.md has no section %s", alert[1])
+		}
+		if !strings.Contains(readFile("deploy/alerts_test.yml"), "alertname: "+alert[1]+"\n        exp_alerts:") {
+			t.Errorf("deploy/alerts_test.yml does not fire %s", alert[1])
+		}
+	}
+	if output, err := exec.Command(findProgram(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool: %v\n%s", err, output)
+	}
+}
+
+// connectViewer connects a viewer that reports a peer share of 75% and sends a
+// message that the gateway refuses.
+func connectViewer(t *testing.T, settings *config.Cluster) {
+	t.Helper()
+	viewer := must(client.New(client.Config{
+		Directory: client.StaticGateways(settings.Gateways[0].Address),
+		Login:     client.StaticLogin(must(must(settings.LoadLoginIssuer()).IssueToken("viewer", time.Hour, auth.Claims{}))),
+		Dialer:    &client.TLSDialer{TLS: must(settings.LoadViewerTLS())},
+	}))
+	t.Cleanup(viewer.Abort)
+	viewer.Report(client.Report{PeerKiB: 300, OriginKiB: 100})
+	if viewer.Call(t.Context(), &wire.Welcome{}, &wire.Welcome{}) == nil {
+		t.Fatal("the gateway accepted a Welcome from a viewer")
+	}
+}
+
+func TestMonitoringOfARunningCluster(t *testing.T) {
+	running := clustertest.Start(t, cluster.Options{})
+	settings := running.Config
+	connectViewer(t, settings)
+
+	t.Run("rules and dashboard use exported metrics", func(t *testing.T) {
+		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: must(settings.LoadAdminTLS())}}
+		must(must(admin.NewClient(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
+		var exported string
+		for _, node := range append(settings.Gateways, settings.Brokers...) {
+			exported += fetchText(scraper, "https://"+node.AdminAddress+"/metrics")
+		}
+		for _, name := range regexp.MustCompile(`chunkpay_\w+`).FindAllString(readFile("deploy/alerts.yml")+readFile("deploy/grafana-dashboard.json"), -1) {
+			if !regexp.MustCompile(`(?m)^` + name + `\b`).MatchString(exported) {
+				t.Errorf("no node exports %s", name)
+			}
+		}
+	})
+
+	t.Run("status page", func(t *testing.T) {
+		page := must(statuspage.New(settings, must(admin.NewClient(settings, ""))))
+		foreign := httptest.NewRecorder()
+		if page.ServeHTTP(foreign, httptest.NewRequest(http.MethodGet, "http://example.com:7000/", nil)); foreign.Code != http.StatusForbidden {
+			t.Errorf("status under a foreign host name = %d, expected 403", foreign.Code)
+		}
+		server := httptest.NewServer(page)
+		defer server.Close()
+		browser := exec.Command(findProgram(t, "chromium"), "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking",
+			"--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(), "--dump-dom", server.URL)
+		if os.Geteuid() == 0 {
+			browser.Args = append(browser.Args, "--no-sandbox")
+		}
+		document := string(must(browser.Output()))
+		for _, expected := range []string{"all shards serve", `id="viewers">1<`, `id="peer-share">75.0%<`, "2 of 2 gateways up", ">Balanced<"} {
+			if !strings.Contains(document, expected) {
+				t.Errorf("the page lacks %q:\n%s", expected, document)
+			}
+		}
+	})
+}
