@@ -19,6 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/statuspage"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -38,15 +39,6 @@ func fetchText(httpClient *http.Client, url string) string {
 	return string(must(io.ReadAll(response.Body)))
 }
 
-func findProgram(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip(err)
-	}
-	return must(path, err)
-}
-
 func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile("deploy/alerts.yml"), -1)
 	if len(alerts) == 0 {
@@ -60,7 +52,7 @@ func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
 			t.Errorf("deploy/alerts_test.yml does not fire %s", alert[1])
 		}
 	}
-	if output, err := exec.Command(findProgram(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+	if output, err := exec.Command(publishtest.RequireProgram(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Errorf("promtool: %v\n%s", err, output)
 	}
 }
@@ -108,7 +100,7 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 		}
 		server := httptest.NewServer(page)
 		defer server.Close()
-		browser := exec.Command(findProgram(t, "chromium"), "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking",
+		browser := exec.Command(publishtest.RequireProgram(t, "chromium"), "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking",
 			"--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(), "--dump-dom", server.URL)
 		if os.Geteuid() == 0 {
 			browser.Args = append(browser.Args, "--no-sandbox")
