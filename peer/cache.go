@@ -8,12 +8,17 @@ import (
 
 // cacheIndex tracks the contents of a Store in least-recently-used order.
 type cacheIndex struct {
-	entries map[manifest.ChunkID]*list.Element
+	entries map[cacheKey]*list.Element
 	// order holds *cacheEntry values, least recently used first.
 	order list.List
 	// Invariant: size is the sum of the sizes of entries.
 	size int64
 }
+
+// cacheKey is a ChunkID without padding, for which maps have a faster path.
+type cacheKey uint64
+
+func packID(id manifest.ChunkID) cacheKey { return cacheKey(id.Track)<<32 | cacheKey(id.Index) }
 
 type cacheEntry struct {
 	id     manifest.ChunkID
@@ -26,18 +31,18 @@ type cacheEntry struct {
 }
 
 func newCacheIndex(stored []StoredChunk) *cacheIndex {
-	cache := &cacheIndex{entries: make(map[manifest.ChunkID]*list.Element, len(stored))}
+	cache := &cacheIndex{entries: make(map[cacheKey]*list.Element, len(stored))}
 	for _, chunk := range stored {
 		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore})
 	}
 	return cache
 }
 
-func (c *cacheIndex) contains(id manifest.ChunkID) bool { return c.entries[id] != nil }
+func (c *cacheIndex) contains(id manifest.ChunkID) bool { return c.entries[packID(id)] != nil }
 
 // find returns the entry of id, or nil.
 func (c *cacheIndex) find(id manifest.ChunkID) *cacheEntry {
-	if element := c.entries[id]; element != nil {
+	if element := c.entries[packID(id)]; element != nil {
 		return element.Value.(*cacheEntry)
 	}
 	return nil
@@ -49,22 +54,22 @@ func (c *cacheIndex) insert(entry cacheEntry) bool {
 	if c.contains(entry.id) {
 		return false
 	}
-	c.entries[entry.id] = c.order.PushBack(&entry)
+	c.entries[packID(entry.id)] = c.order.PushBack(&entry)
 	c.size += int64(entry.size)
 	return true
 }
 
 // markUsed makes id the most recently used chunk.
 func (c *cacheIndex) markUsed(id manifest.ChunkID) {
-	if element := c.entries[id]; element != nil {
+	if element := c.entries[packID(id)]; element != nil {
 		c.order.MoveToBack(element)
 	}
 }
 
 func (c *cacheIndex) remove(id manifest.ChunkID) {
-	if element := c.entries[id]; element != nil {
+	if element := c.entries[packID(id)]; element != nil {
 		c.size -= int64(c.order.Remove(element).(*cacheEntry).size)
-		delete(c.entries, id)
+		delete(c.entries, packID(id))
 	}
 }
 

@@ -104,7 +104,7 @@ func (p *Peer) announceLocked(now time.Time) {
 	// Other changes wait for a frame that leaves anyway. An idle uploader sends
 	// none, and would earn nothing until the tracker learns of its capacity.
 	if changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
-		p.client.FindPeers(1)
+		p.client.FlushAnnounce()
 	}
 }
 

@@ -165,24 +165,27 @@ func (d *driver) isHonest(account payword.AccountID) bool {
 	})
 }
 
-// countPairs returns the number of viewers, of those with an uploader, and of pairs.
-func (d *driver) countPairs() (viewerCount, pairedCount, pairCount int) {
+// samplePairs records the new pairs and the current ones, and returns the
+// fraction of viewers that have an uploader. Calls must not be concurrent.
+func (d *driver) samplePairs() (pairedFraction float64) {
 	viewers := d.listViewers()
+	var pairedCount, pairCount, newPairCount int64
 	for _, v := range viewers {
-		uploaderCount := v.peer.Statistics().UploaderCount
-		pairedCount += min(uploaderCount, 1)
-		pairCount += uploaderCount
+		statistics := v.peer.Statistics()
+		pairedCount += int64(min(statistics.UploaderCount, 1))
+		pairCount += int64(statistics.UploaderCount)
+		newPairCount += statistics.PairCount - v.sampledPairCount
+		v.sampledPairCount = statistics.PairCount
 	}
-	return len(viewers), pairedCount, pairCount
+	d.environment.Recorder.AddCount(measure.UploaderSeconds, pairCount)
+	d.environment.Recorder.AddCount(measure.PairsFormed, newPairCount)
+	return float64(pairedCount) / float64(max(len(viewers), 1))
 }
 
 // WaitReady implements harness.Driver. Some viewers have no uploader ahead of
 // them, so it waits for most, and for pairingTimeout at most.
 func (d *driver) WaitReady(ctx context.Context) error {
-	for start := time.Now(); time.Since(start) < pairingTimeout; {
-		if viewerCount, pairedCount, _ := d.countPairs(); float64(pairedCount) >= pairedFractionToBegin*float64(viewerCount) {
-			break
-		}
+	for start := time.Now(); d.samplePairs() < pairedFractionToBegin && time.Since(start) < pairingTimeout; {
 		if err := sleep(ctx, pairingPollInterval); err != nil {
 			return err
 		}
@@ -195,8 +198,7 @@ func (d *driver) BeginRun() {
 	close(d.begun)
 	d.goroutines.Go(func() {
 		for next := time.Now().Add(time.Second / 2); sleepUntil(d.ctx, next) == nil; next = next.Add(time.Second) {
-			_, _, pairCount := d.countPairs()
-			d.environment.Recorder.AddCount(measure.UploaderSeconds, int64(pairCount))
+			d.samplePairs()
 		}
 	})
 }

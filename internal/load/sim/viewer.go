@@ -35,6 +35,9 @@ type viewer struct {
 	// nonpayer is nil unless the viewer is one. Its peer then has no client.
 	nonpayer *nonpayer
 
+	// sampledPairCount is the peer's PairCount at the driver's last sample.
+	sampledPairCount int64
+
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// stopPlayer returns after the current run of play has.
@@ -198,7 +201,6 @@ func (v *viewer) recordPlayback(stillWatching bool) {
 func (v *viewer) recordExit() {
 	v.recordPlayback(false)
 	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
-	recorder.AddCount(measure.PairsFormed, statistics.PairCount)
 	switch v.session.Behavior { //nolint:exhaustive // The other cheaters upload like honest viewers.
 	case workload.Honest:
 		recorder.AddCount(measure.HonestBytesServed, statistics.UploadedBytes)
