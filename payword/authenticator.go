@@ -4,8 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"hash"
-
-	"github.com/novellastream/chunkpay/internal/codec"
 )
 
 // Authenticator computes and checks the tags of anchors under one MAC key. It
@@ -23,13 +21,10 @@ func NewAuthenticator(macKey []byte) *Authenticator {
 // IssueAnchor returns the anchor for the token at index of the chain with the
 // given terms. The caller must have verified the token.
 func (a *Authenticator) IssueAnchor(terms *Terms, index uint16, token Token) Anchor {
-	c := codec.NewEncoder(a.buffer[:0])
-	terms.Code(&c)
-	c.Uint16(&index)
-	c.Array(token[:])
+	input := appendTagInput(a.buffer[:0], terms, index, &token)
 	a.mac.Reset()
-	a.mac.Write(c.Buffer())
-	a.buffer = a.mac.Sum(c.Buffer()[:0])
+	a.mac.Write(input)
+	a.buffer = a.mac.Sum(input[:0])
 	return Anchor{Index: index, Token: token, Tag: Tag(a.buffer)}
 }
 

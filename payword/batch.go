@@ -1,5 +1,60 @@
 package payword
 
+import (
+	"crypto/subtle"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/multisha"
+)
+
+// HashJob holds the arguments of one call of [HashToken].
+type HashJob struct {
+	Salt               Salt
+	Token              Token
+	Index, TargetIndex uint16
+}
+
+// HashTokens replaces the Token of each job with the result of [HashToken]. On
+// processors with AVX-512, it is several times faster for many jobs.
+func HashTokens(jobs []HashJob) {
+	if !multisha.Accelerated || len(jobs) == 1 {
+		for index := range jobs {
+			job := &jobs[index]
+			job.Token = HashToken(job.Salt, job.Token, job.Index, job.TargetIndex)
+		}
+		return
+	}
+	var lanes multisha.ChainLanes
+	var running [multisha.LaneCount]*HashJob
+	var remainingCounts [multisha.LaneCount]int
+	// Each pass gives the free lanes new jobs, and runs until a job ends.
+	for {
+		stepCount := 0
+		for lane := range running {
+			for running[lane] == nil && len(jobs) > 0 {
+				if job := &jobs[0]; job.Index > job.TargetIndex {
+					running[lane], remainingCounts[lane] = job, int(job.Index-job.TargetIndex)
+					lanes.SetLane(lane, (*[16]byte)(&job.Salt), uint32(job.Index), (*multisha.Digest)(&job.Token))
+				}
+				jobs = jobs[1:]
+			}
+			if running[lane] != nil && (stepCount == 0 || remainingCounts[lane] < stepCount) {
+				stepCount = remainingCounts[lane]
+			}
+		}
+		if stepCount == 0 {
+			return
+		}
+		lanes.Advance(stepCount)
+		for lane, job := range running {
+			if remainingCounts[lane] -= stepCount; job != nil && remainingCounts[lane] == 0 {
+				lanes.ReadLane(lane, (*multisha.Digest)(&job.Token))
+				running[lane] = nil
+			}
+		}
+	}
+}
+
 // Check is the verification of one redemption by a broker.
 type Check struct {
 	Redemption *Redemption
@@ -17,24 +72,102 @@ func (r *Redemption) CountHashes() int {
 	return min(int(max(r.Index, r.Anchor.Index)-min(r.Index, r.Anchor.Index)), MaxChainLength)
 }
 
-// CheckRedemptions sets the results of checks. It hashes no token of a
-// redemption whose tag is invalid.
-func (a *Authenticator) CheckRedemptions(checks []Check) {
-	for index := range checks {
-		check := &checks[index]
-		r := check.Redemption
-		check.TagValid = a.VerifyAnchor(&r.Terms, &r.Anchor)
-		check.TokenValid = check.TagValid && r.VerifyToken() == nil
-		if check.TokenValid && !r.Final {
-			check.ReceiptTag = a.IssueAnchor(&r.Terms, r.Index, r.Token).Tag
-		}
-	}
+// BatchAuthenticator does the work of an [Authenticator] for many anchors at
+// once. It reuses its memory, and is not safe for concurrent use.
+type BatchAuthenticator struct {
+	key    *multisha.MACKey
+	inputs multisha.Batch
+	jobs   []HashJob
+	// selected lists the checks that the current step concerns.
+	selected []*Check
+}
+
+// NewBatchAuthenticator returns a BatchAuthenticator for macKey.
+func NewBatchAuthenticator(macKey []byte) *BatchAuthenticator {
+	return &BatchAuthenticator{key: multisha.NewMACKey(macKey)}
+}
+
+var tagInputSize = len(appendTagInput(nil, new(Terms), 0, new(Token)))
+
+// appendTagInput appends what the tag of an anchor authenticates.
+func appendTagInput(output []byte, terms *Terms, index uint16, token *Token) []byte {
+	c := codec.NewEncoder(output)
+	terms.Code(&c)
+	c.Uint16(&index)
+	c.Array(token[:])
+	return c.Buffer()
 }
 
 // TagCommitments sets the tag of each commitment's anchor.
-func (a *Authenticator) TagCommitments(commitments []Commitment) {
+func (a *BatchAuthenticator) TagCommitments(commitments []Commitment) {
+	a.inputs.Reset(len(commitments), tagInputSize)
 	for index := range commitments {
-		commitment := &commitments[index]
-		commitment.Anchor = a.IssueAnchor(&commitment.Terms, commitment.Anchor.Index, commitment.Anchor.Token)
+		m := &commitments[index]
+		appendTagInput(a.inputs.Message(index)[:0], &m.Terms, m.Anchor.Index, &m.Anchor.Token)
+	}
+	for index, mac := range a.inputs.SumMAC(a.key) {
+		commitments[index].Anchor.Tag = Tag(mac[:])
+	}
+}
+
+// CheckRedemptions sets the results of checks. It hashes no token of a
+// redemption whose tag is invalid.
+func (a *BatchAuthenticator) CheckRedemptions(checks []Check) {
+	a.checkTags(checks)
+	a.checkTokens(checks)
+	a.issueReceipts(checks)
+}
+
+func (a *BatchAuthenticator) checkTags(checks []Check) {
+	a.inputs.Reset(len(checks), tagInputSize)
+	for index := range checks {
+		r := checks[index].Redemption
+		appendTagInput(a.inputs.Message(index)[:0], &r.Terms, r.Anchor.Index, &r.Anchor.Token)
+	}
+	macs := a.inputs.SumMAC(a.key)
+	for index := range checks {
+		r := checks[index].Redemption
+		checks[index] = Check{Redemption: r, TagValid: subtle.ConstantTimeCompare(macs[index][:len(Tag{})], r.Anchor.Tag[:]) == 1}
+	}
+}
+
+func (a *BatchAuthenticator) checkTokens(checks []Check) {
+	a.jobs, a.selected = a.jobs[:0], a.selected[:0]
+	for index := range checks {
+		if r := checks[index].Redemption; checks[index].TagValid && max(r.Index, r.Anchor.Index) <= r.Terms.Length {
+			job, _ := r.planHashing()
+			a.jobs, a.selected = append(a.jobs, job), append(a.selected, &checks[index])
+		}
+	}
+	HashTokens(a.jobs)
+	for index, check := range a.selected {
+		_, expected := check.Redemption.planHashing()
+		check.TokenValid = a.jobs[index].Token == *expected
+	}
+}
+
+// planHashing returns the job that hashes the later of the two tokens down to
+// the earlier, and the earlier token.
+func (r *Redemption) planHashing() (HashJob, *Token) {
+	if r.Index < r.Anchor.Index {
+		return HashJob{r.Terms.Salt, r.Anchor.Token, r.Anchor.Index, r.Index}, &r.Token
+	}
+	return HashJob{r.Terms.Salt, r.Token, r.Index, r.Anchor.Index}, &r.Anchor.Token
+}
+
+func (a *BatchAuthenticator) issueReceipts(checks []Check) {
+	a.selected = a.selected[:0]
+	for index := range checks {
+		if check := &checks[index]; check.TokenValid && !check.Redemption.Final {
+			a.selected = append(a.selected, check)
+		}
+	}
+	a.inputs.Reset(len(a.selected), tagInputSize)
+	for index, check := range a.selected {
+		r := check.Redemption
+		appendTagInput(a.inputs.Message(index)[:0], &r.Terms, r.Index, &r.Token)
+	}
+	for index, mac := range a.inputs.SumMAC(a.key) {
+		a.selected[index].ReceiptTag = Tag(mac[:])
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"encoding/hex"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/multisha"
 )
 
 const (
@@ -72,12 +74,12 @@ func (m *Commitment) Verify(publicKey ed25519.PublicKey) error {
 	if len(publicKey) != ed25519.PublicKeySize || len(m.Proof) > maxProofLength || m.LeafIndex>>len(m.Proof) != 0 {
 		return ErrBadSignature
 	}
-	node := m.hashLeaf()
+	node := Digest(sha256.Sum256(m.appendLeaf(make([]byte, 0, leafSize))))
 	for level := range m.Proof {
 		if m.LeafIndex>>level&1 == 0 {
-			node = hashNode(&node, &m.Proof[level])
+			node = sha256.Sum256(appendNode(make([]byte, 0, nodeSize), &node, &m.Proof[level]))
 		} else {
-			node = hashNode(&m.Proof[level], &node)
+			node = sha256.Sum256(appendNode(make([]byte, 0, nodeSize), &m.Proof[level], &node))
 		}
 	}
 	if !ed25519.Verify(publicKey, append([]byte(commitmentDomain), node[:]...), m.Signature[:]) {
@@ -89,20 +91,25 @@ func (m *Commitment) Verify(publicKey ed25519.PublicKey) error {
 // SignCommitments sets LeafIndex, Proof and Signature of each commitment, with
 // one signature for every 128 commitments. It reuses the capacity of Proof.
 func SignCommitments(privateKey ed25519.PrivateKey, commitments []Commitment) {
+	inputs := hashInputPool.Get().(*multisha.Batch)
+	defer hashInputPool.Put(inputs)
 	for batch := range slices.Chunk(commitments, 1<<maxProofLength) {
-		signBatch(privateKey, batch)
+		signBatch(privateKey, batch, inputs)
 	}
 }
 
-func signBatch(privateKey ed25519.PrivateKey, batch []Commitment) {
-	var storage [1 << maxProofLength]Digest
-	nodes := storage[:len(batch)]
+var hashInputPool = sync.Pool{New: func() any { return new(multisha.Batch) }}
+
+func signBatch(privateKey ed25519.PrivateKey, batch []Commitment, inputs *multisha.Batch) {
 	depth := bits.Len(uint(len(batch) - 1))
+	inputs.Reset(len(batch), leafSize)
 	for index := range batch {
-		nodes[index] = batch[index].hashLeaf()
+		batch[index].appendLeaf(inputs.Message(index)[:0])
 		batch[index].LeafIndex = uint8(index)
 		batch[index].Proof = slices.Grow(batch[index].Proof[:0], depth)[:depth]
 	}
+	var storage [1 << maxProofLength]multisha.Digest
+	nodes := append(storage[:0], inputs.Sum()...)
 	for level := range depth {
 		if len(nodes)%2 == 1 {
 			// The zero digest has no known preimage, so it proves no commitment.
@@ -111,10 +118,11 @@ func signBatch(privateKey ed25519.PrivateKey, batch []Commitment) {
 		for index := range batch {
 			batch[index].Proof[level] = nodes[index>>level^1]
 		}
+		inputs.Reset(len(nodes)/2, nodeSize)
 		for parent := range len(nodes) / 2 {
-			nodes[parent] = hashNode(&nodes[2*parent], &nodes[2*parent+1])
+			appendNode(inputs.Message(parent)[:0], (*Digest)(&nodes[2*parent]), (*Digest)(&nodes[2*parent+1]))
 		}
-		nodes = nodes[:len(nodes)/2]
+		nodes = append(nodes[:0], inputs.Sum()...)
 	}
 	signature := Signature(ed25519.Sign(privateKey, append([]byte(commitmentDomain), nodes[0][:]...)))
 	for index := range batch {
@@ -122,17 +130,19 @@ func signBatch(privateKey ed25519.PrivateKey, batch []Commitment) {
 	}
 }
 
-func (m *Commitment) hashLeaf() Digest {
-	var buffer [160]byte
-	c := codec.NewEncoder(append(buffer[:0], leafPrefix))
+const nodeSize = 1 + 2*sha256.Size
+
+var leafSize = len(new(Commitment).appendLeaf(nil))
+
+// appendLeaf appends the input of the commitment's leaf hash.
+func (m *Commitment) appendLeaf(output []byte) []byte {
+	c := codec.NewEncoder(append(output, leafPrefix))
 	m.Terms.Code(&c)
 	m.Anchor.Code(&c)
-	return sha256.Sum256(c.Buffer())
+	return c.Buffer()
 }
 
-func hashNode(left, right *Digest) Digest {
-	input := [1 + 2*sha256.Size]byte{nodePrefix}
-	copy(input[1:], left[:])
-	copy(input[1+sha256.Size:], right[:])
-	return sha256.Sum256(input[:])
+// appendNode appends the input of the hash of an inner node.
+func appendNode(output []byte, left, right *Digest) []byte {
+	return append(append(append(output, nodePrefix), left[:]...), right[:]...)
 }

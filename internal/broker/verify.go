@@ -21,7 +21,7 @@ type worker struct {
 // keyWork collects the cryptographic work under one key, so that it is done in bulk.
 type keyWork struct {
 	key           *config.LedgerKey
-	authenticator *payword.Authenticator
+	authenticator *payword.BatchAuthenticator
 
 	checks []payword.Check
 	// origins[i] says where checks[i] came from.
@@ -50,7 +50,7 @@ func (w *worker) findKeyWork(keyID uint16) *keyWork {
 	if key == nil {
 		return nil
 	}
-	w.keyWork = append(w.keyWork, &keyWork{key: key, authenticator: payword.NewAuthenticator(key.MACKey)})
+	w.keyWork = append(w.keyWork, &keyWork{key: key, authenticator: payword.NewBatchAuthenticator(key.MACKey)})
 	return w.keyWork[len(w.keyWork)-1]
 }
 

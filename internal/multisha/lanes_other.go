@@ -1,0 +1,10 @@
+//go:build !amd64 || purego
+
+package multisha
+
+// Accelerated reports whether the processor hashes LaneCount inputs at once.
+var Accelerated = false
+
+func compressLanes(*laneStates, *state, *byte, int, int) { panic("multisha: Accelerated is false") }
+
+func advanceChains(*ChainLanes, *state, int) { panic("multisha: Accelerated is false") }
