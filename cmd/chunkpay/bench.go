@@ -18,7 +18,7 @@ func newBenchCommand() *cobra.Command {
 		"Load the gateways and brokers with a workload, and check every account",
 		"  chunkpay bench finale.json --scale 0.01 --report finale-report.json\n"+
 			"  chunkpay bench finale.json --dir cluster --worker-count 25 --worker-index 0 --start-at 2027-01-08T20:00:00Z --report worker-0.json")
-	command.AddCommand(newBenchSampleCommand(), newBenchMergeCommand())
+	command.AddCommand(newBenchLedgerCommand(), newBenchSampleCommand(), newBenchMergeCommand())
 	return command
 }
 
