@@ -57,8 +57,10 @@ type testServer struct {
 	disk     *vfs.MemFS
 	// diskGate blocks every sync while it is write-locked.
 	diskGate sync.RWMutex
-	node     *Node
-	machines []*listMachine
+	// realDirectory, if set, replaces disk with a directory of the real file system.
+	realDirectory string
+	node          *Node
+	machines      []*listMachine
 }
 
 // testCluster runs real nodes over loopback TCP, on in-memory disks.
@@ -171,13 +173,17 @@ func (c *testCluster) startNode(id NodeID) {
 		server.machines = append(server.machines, &listMachine{})
 		return server.machines[len(server.machines)-1]
 	}
-	node, err := startOnFS(config, errorfs.Wrap(server.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	var files vfs.FS = errorfs.Wrap(server.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			server.diskGate.RLock()
 			defer server.diskGate.RUnlock()
 		}
 		return nil
-	})))
+	}))
+	if server.realDirectory != "" {
+		files, config.Directory = vfs.Default, server.realDirectory
+	}
+	node, err := startOnFS(config, files)
 	c.requireNoError(err)
 	c.setNode(id, node)
 }

@@ -6,35 +6,68 @@ import (
 )
 
 // placeReplicas returns, for each group, the members that should host it, in
-// order of preference for leadership. It is rendezvous hashing with bounded
-// load. The result depends only on the set of members, so all leaders work
-// towards the same placement without coordination.
+// order of preference for leadership. It is rendezvous hashing, followed by the
+// moves that even out the load. The result depends only on the set of members,
+// so all leaders work towards the same placement without coordination.
 func placeReplicas(members []Member, groupCount, replicaCount int) [][]Member {
-	regular := slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return member.Spare || member.Draining })
-	replicaLimit := (groupCount*replicaCount + len(regular) - 1) / max(len(regular), 1)
-	replicaCounts, leaderCounts := map[NodeID]int{}, map[NodeID]int{}
-	placement := make([][]Member, groupCount)
-	for index := range placement {
-		group := GroupID(index)
-		var chosen []Member
-		for len(chosen) < replicaCount {
-			member, found := chooseMember(group, members, chosen, func(member Member) int {
-				if member.Spare {
-					return spareCost
-				}
-				return replicaCounts[member.ID] / max(replicaLimit, 1)
-			})
-			if !found {
-				break
-			}
-			chosen = append(chosen, member)
-			replicaCounts[member.ID]++
+	getSpareCost := func(member Member) int {
+		if member.Spare {
+			return spareCost
 		}
-		leader := slices.MinFunc(chosen, func(a, b Member) int { return leaderCounts[a.ID] - leaderCounts[b.ID] })
-		leaderCounts[leader.ID]++
-		placement[index] = slices.Insert(slices.DeleteFunc(chosen, func(member Member) bool { return member == leader }), 0, leader)
+		return 0
 	}
+	placement, counts := make([][]Member, groupCount), map[NodeID]int{}
+	for group := range placement {
+		for range replicaCount {
+			member, _ := chooseMember(GroupID(group), members, placement[group], getSpareCost) // validateMembers ensures enough
+			placement[group] = append(placement[group], member)
+			counts[member.ID]++
+		}
+	}
+	getCost := func(member Member) int { return getSpareCost(member) + counts[member.ID] }
+	// Only a member above the mean gives up a replica at first, which keeps
+	// most of the hashed placement, and so limits the moves when members change.
+	meanCount := (groupCount*replicaCount + len(counts) - 1) / len(counts)
+	for _, limit := range [...]int{meanCount, 0} {
+		for moved := true; moved; {
+			moved = false
+			for group, placed := range placement {
+				for index, member := range placed {
+					if counts[member.ID] <= limit {
+						continue
+					}
+					other, _ := chooseMember(GroupID(group), members, slices.Delete(slices.Clone(placed), index, index+1), getCost)
+					if getCost(other)+1 < getCost(member) {
+						counts[member.ID]--
+						counts[other.ID]++
+						placed[index], moved = other, true
+					}
+				}
+			}
+		}
+	}
+	spreadLeaders(placement)
 	return placement
+}
+
+// spreadLeaders reorders each group until no swap evens out the first members.
+func spreadLeaders(placement [][]Member) {
+	counts := map[NodeID]int{}
+	for _, placed := range placement {
+		counts[placed[0].ID]++
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, placed := range placement {
+			for index, other := range placed {
+				if counts[other.ID]+1 < counts[placed[0].ID] {
+					counts[placed[0].ID]--
+					counts[other.ID]++
+					placed[0], placed[index], moved = other, placed[0], true
+				}
+			}
+		}
+	}
 }
 
 // spareCost is the cost at which a spare is the last resort of chooseMember,

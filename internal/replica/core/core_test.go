@@ -1,0 +1,153 @@
+package core
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// manualHost records a Core's effects, and completes its writes only on request.
+type manualHost struct {
+	Host        // the other methods are never reached
+	core        *Core
+	sent        []Message
+	completions []func()
+	finishWrite func()
+}
+
+func (h *manualHost) Send(_ NodeID, messages []Message)        { h.sent = append(h.sent, messages...) }
+func (h *manualHost) WriteLog(_ Stamp, _ []Write, done func()) { h.finishWrite = done }
+func (h *manualHost) SetLeader(GroupID, NodeID)                {}
+func (h *manualHost) Apply(_ GroupID, _ *Batch, done func()) {
+	h.completions = append(h.completions, done)
+}
+func (h *manualHost) Complete(done func(error), outcome error) { done(outcome) }
+func (h *manualHost) LoadSnapshot(_ GroupID, _ Snapshot, done func(error)) {
+	h.completions = append(h.completions, func() { done(nil) })
+}
+
+// startCore starts node 1 of a new cluster with one group.
+func startCore(replicaCount int) *manualHost {
+	layout := Layout{GroupCount: 1, ReplicaCount: replicaCount, Members: buildMembers(replicaCount)}
+	h := &manualHost{}
+	config := Config{ID: 1, Layout: layout, SnapshotLogSize: 1 << 40, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
+	h.core = New(config, h, FormatDisk(1, layout), Stamp{})
+	h.completeAll()
+	return h
+}
+
+func (h *manualHost) completeAll() {
+	for h.core.Flush(); h.finishWrite != nil || len(h.completions) > 0; h.core.Flush() {
+		completions := h.completions
+		if h.finishWrite != nil {
+			completions = append(completions, h.finishWrite)
+		}
+		h.completions, h.finishWrite = nil, nil
+		for _, complete := range completions {
+			complete()
+		}
+	}
+}
+
+func (h *manualHost) advanceTicks(count int) {
+	for range count {
+		h.core.Tick()
+		h.completeAll()
+	}
+}
+
+func (h *manualHost) receiveRaftMessage(from NodeID, message raftMessage) {
+	message.from, message.to = uint64(newReplicaID(1, from)), uint64(newReplicaID(1, 1))
+	h.core.Receive(from, []Message{&message})
+	h.core.Flush()
+}
+
+// finishRecovery answers for nodes 2 and 3, of which 2 has the given term and log.
+func (h *manualHost) finishRecovery(term uint64, last Position) {
+	request := recoveryRequest{nonce: h.core.groups[0].replica.recovery.nonce}
+	h.core.Receive(2, []Message{&recoveryReply{recoveryRequest: request, replica: newReplicaID(1, 2), term: term, last: last}})
+	h.core.Receive(3, []Message{&recoveryReply{recoveryRequest: request, replica: newReplicaID(1, 3)}})
+	h.completeAll()
+}
+
+func (h *manualHost) hasSent(messageType pb.MessageType) bool {
+	return slices.ContainsFunc(h.sent, func(message Message) bool {
+		sent, ok := message.(*raftMessage)
+		return ok && sent.messageType == messageType && !sent.reject
+	})
+}
+
+func TestRecoveredReplicaRestrictsItsVote(t *testing.T) {
+	floor := Position{Term: 4, Index: 20}
+	for _, testCase := range []struct {
+		name            string
+		recovered       bool
+		term            uint64
+		last            Position
+		expectedGranted bool
+	}{
+		{"still recovering", false, 6, floor, false},
+		{"adopted term", true, 5, floor, false},
+		{"shorter log", true, 6, Position{Term: 4, Index: 19}, false},
+		{"longer log of an older term", true, 6, Position{Term: 3, Index: 99}, false},
+		{"later term and log at the floor", true, 6, floor, true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			h := startCore(3)
+			if testCase.recovered {
+				h.finishRecovery(5, floor)
+			}
+			h.receiveRaftMessage(3, raftMessage{messageType: pb.MsgVote, term: testCase.term, logTerm: testCase.last.Term, index: testCase.last.Index})
+			h.advanceTicks(3 * electionTicks)
+			if granted := h.hasSent(pb.MsgVoteResp); granted != testCase.expectedGranted || h.hasSent(pb.MsgPreVote) {
+				t.Errorf("granted is %t, expected %t; campaigned below the floor: %t", granted, testCase.expectedGranted, h.hasSent(pb.MsgPreVote))
+			}
+		})
+	}
+}
+
+func TestVoteRequestWaitsForSync(t *testing.T) {
+	h := startCore(3)
+	h.finishRecovery(0, Position{})
+	h.advanceTicks(2 * electionTicks)
+	if h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgPreVoteResp, term: 1}); h.hasSent(pb.MsgVote) {
+		t.Error("the vote request left before its term was synced")
+	}
+	if h.completeAll(); !h.hasSent(pb.MsgVote) {
+		t.Error("no vote request left after the sync")
+	}
+}
+
+func TestPendingRequestsAreBounded(t *testing.T) {
+	propose := func(size int) func(*Core) error {
+		return func(c *Core) error { return c.Propose(0, Proposal{Data: make([]byte, size)}) }
+	}
+	for name, testCase := range map[string]struct {
+		submit        func(*Core) error
+		expectedCount int
+	}{
+		"proposal count": {propose(1), maxPendingProposals},
+		"proposal size":  {propose(MaxEntrySize), maxPendingProposalSize / MaxEntrySize},
+		"read count":     {func(c *Core) error { return c.Read(0, func(error) {}) }, maxPendingReads},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startCore(1)
+			h.advanceTicks(electionTicks)
+			count, err := 0, testCase.submit(h.core)
+			for ; err == nil && count <= testCase.expectedCount; err = testCase.submit(h.core) {
+				count++
+			}
+			if count != testCase.expectedCount || !errors.Is(err, ErrOverloaded) {
+				t.Errorf("%d requests were accepted before error %v, expected %d before %v", count, err, testCase.expectedCount, ErrOverloaded)
+			}
+			h.completeAll()
+			if err := testCase.submit(h.core); err != nil {
+				t.Errorf("a request after the backlog was applied returned %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,224 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/replica/core"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newOptions(t *testing.T, files vfs.FS) Options {
+	return Options{
+		FS: files, Directory: "/data", Node: 1, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
+		Layout: core.Layout{ClusterID: 7, GroupCount: 3, ReplicaCount: 3, Members: []core.Member{{ID: 1}, {ID: 2}, {ID: 3}}},
+	}
+}
+
+func loadDisk(t *testing.T, options Options) core.Disk {
+	t.Helper()
+	s, disk, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, s.Close())
+	return disk
+}
+
+func encodeDisk(disk core.Disk) []byte {
+	c := codec.NewEncoder(nil)
+	disk.Stamp.Code(&c)
+	for _, group := range disk.Groups {
+		group.State.Code(&c)
+		for _, entry := range group.Entries {
+			core.CodeEntry(&c, &entry, entry.GetIndex())
+			c.Uint64(entry.Index)
+		}
+	}
+	return c.Buffer()
+}
+
+// writeRandomBatch appends, overwrites, compacts or replaces logs, in s and in expected.
+func writeRandomBatch(t *testing.T, random *rand.Rand, s *Store, expected *core.Disk) {
+	var writes []core.Write
+	for range 1 + random.IntN(4) {
+		group := &expected.Groups[random.IntN(len(expected.Groups))]
+		state, keptCount := &group.State.Replica, len(group.Entries)
+		switch random.IntN(12) {
+		case 0:
+			*state, group.Entries, keptCount = core.ReplicaState{ID: state.ID + 1}, nil, 0
+		case 1:
+			state.Snapshot.Index += random.Uint64N(uint64(keptCount) + 3)
+			group.Entries = slices.DeleteFunc(group.Entries, func(entry *pb.Entry) bool { return entry.GetIndex() <= state.Snapshot.Index })
+			keptCount = len(group.Entries)
+		case 2:
+			state.Term, keptCount = state.Term+1, random.IntN(keptCount+1)
+		}
+		group.Entries, state.LastIndex = group.Entries[:keptCount], state.Snapshot.Index+uint64(keptCount)
+		for range random.IntN(4) {
+			state.LastIndex++
+			data := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(2000))
+			group.Entries = append(group.Entries, &pb.Entry{Term: new(state.Term), Index: new(state.LastIndex), Data: data})
+		}
+		writes = append(writes, core.Write{Group: group.Group, State: group.State, Entries: slices.Clone(group.Entries[keptCount:])})
+	}
+	expected.Stamp = core.Stamp{Lineage: 1, Sequence: expected.Stamp.Sequence + 1}
+	requireNoError(t, s.Write(expected.Stamp, writes))
+}
+
+func TestEveryBatchSurvivesPowerLoss(t *testing.T) {
+	for seed := range uint64(5) {
+		random, files := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		requireNoError(t, Format(newOptions(t, files)))
+		expected := core.FormatDisk(1, newOptions(t, files).Layout)
+		for range 8 {
+			s, disk, err := Open(newOptions(t, files))
+			requireNoError(t, err)
+			if !bytes.Equal(encodeDisk(disk), encodeDisk(expected)) {
+				t.Fatalf("seed %d: loaded %+v, expected %+v", seed, disk, expected)
+			}
+			for range 15 {
+				writeRandomBatch(t, random, s, &expected)
+			}
+			files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
+			requireNoError(t, s.Close())
+		}
+	}
+}
+
+// A damaged log must load as an earlier batch, which its stamp exposes, or as a lost disk.
+func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
+	random, files := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	requireNoError(t, Format(newOptions(t, files)))
+	expected := core.FormatDisk(1, newOptions(t, files).Layout)
+	history := [][]byte{encodeDisk(core.Disk{}), encodeDisk(expected)}
+	for range 3 {
+		s, _, err := Open(newOptions(t, files))
+		requireNoError(t, err)
+		for range 20 {
+			writeRandomBatch(t, random, s, &expected)
+			history = append(history, encodeDisk(expected))
+		}
+		requireNoError(t, s.Close())
+	}
+	names, err := files.List("/data/log")
+	requireNoError(t, err)
+	slices.Sort(names)
+	for trial := range 300 {
+		damaged, path := files.CrashClone(vfs.CrashCloneCfg{}), "/data/log/"+names[trial%len(names)]
+		content, err := damaged.UnsafeGetFileDataBuffer(path)
+		if err != nil {
+			continue // the file was never synced
+		}
+		if requireNoError(t, damaged.Remove(path)); len(content) > 0 && random.IntN(10) > 0 {
+			offset := random.IntN(len(content))
+			if content[offset] ^= 1 << random.IntN(8); random.IntN(3) == 0 {
+				content = content[:offset]
+			}
+			file, err := damaged.Create(path, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = file.Write(content)
+			requireNoError(t, errors.Join(err, file.Close()))
+		}
+		loaded := encodeDisk(loadDisk(t, newOptions(t, damaged)))
+		if !slices.ContainsFunc(history, func(batch []byte) bool { return bytes.Equal(batch, loaded) }) {
+			t.Fatalf("trial %d: damage to %s loaded as a state that never existed", trial, path)
+		}
+	}
+}
+
+func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
+	options := newOptions(t, vfs.NewMem())
+	requireNoError(t, Format(options))
+	if err := Format(options); !strings.Contains(fmt.Sprint(err), "not empty") {
+		t.Errorf("second Format returned %v, expected a refusal", err)
+	}
+	for name, modify := range map[string]func(*Options){
+		"node":        func(o *Options) { o.Node++ },
+		"cluster":     func(o *Options) { o.Layout.ClusterID++ },
+		"group count": func(o *Options) { o.Layout.GroupCount++ },
+	} {
+		modified := options
+		modify(&modified)
+		if _, _, err := Open(modified); !errors.Is(err, ErrMismatch) {
+			t.Errorf("Open with another %s returned %v, expected %v", name, err, ErrMismatch)
+		}
+	}
+	s, disk, err := Open(options)
+	if requireNoError(t, err); len(disk.Groups) != 3 {
+		t.Errorf("the directory has %d groups after the refusals, expected 3", len(disk.Groups))
+	}
+	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "another process") {
+		t.Errorf("second Open returned %v, expected a lock error", err)
+	}
+	requireNoError(t, errors.Join(s.db.Set(headerKey, []byte{formatVersion + 1, 0}, nil), s.Close()))
+	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "log format version 2") {
+		t.Errorf("Open of a later format returned %v, expected a refusal that names the version", err)
+	}
+}
+
+func TestOnlyCopyIsNotMovedAside(t *testing.T) {
+	options := newOptions(t, vfs.NewMem())
+	options.Layout.ReplicaCount = 1
+	requireNoError(t, Format(options))
+	s, _, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(s.db.Delete(buildStateKey(1), nil), s.Close()))
+	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "group 1") {
+		t.Errorf("Open returned %v, expected an error that names the group", err)
+	}
+}
+
+func TestSnapshotIsVerifiedBeforeUse(t *testing.T) {
+	files := vfs.NewMem()
+	s, _, err := Open(newOptions(t, files))
+	requireNoError(t, err)
+	defer func() { requireNoError(t, s.Close()) }()
+	file, err := s.SaveSnapshot(strings.NewReader("state"))
+	requireNoError(t, err)
+	var content []byte
+	consume := func(input io.Reader) (err error) { content, err = io.ReadAll(input); return err }
+	if err := s.ReadSnapshot(file, consume); err != nil || string(content) != "state" {
+		t.Errorf("read %q with error %v, expected the saved content", content, err)
+	}
+	stored, err := files.UnsafeGetFileDataBuffer(s.getSnapshotPath(file))
+	requireNoError(t, err)
+	stored[2], content = 'o', nil
+	if err := s.ReadSnapshot(file, consume); !errors.Is(err, core.ErrCorruptSnapshot) || content != nil {
+		t.Errorf("read %q with error %v, expected nothing and %v", content, err, core.ErrCorruptSnapshot)
+	}
+}
+
+func TestRecordKeepsOnlyIntactStamp(t *testing.T) {
+	directory, written := t.TempDir(), core.Stamp{Lineage: 3, Sequence: 9}
+	reopen := func(expected core.Stamp) {
+		t.Helper()
+		record, stamp, err := OpenRecord(directory, 7, 1)
+		requireNoError(t, err)
+		if requireNoError(t, errors.Join(record.Write(written), record.Close())); stamp != expected {
+			t.Errorf("record holds %+v, expected %+v", stamp, expected)
+		}
+	}
+	reopen(core.Stamp{})
+	reopen(written)
+	requireNoError(t, os.WriteFile(getRecordPath(directory, 7, 1), bytes.Repeat([]byte{1}, recordSize), 0o600))
+	reopen(core.Stamp{})
+	requireNoError(t, RemoveRecord(directory, 7, 1))
+	reopen(core.Stamp{})
+}
