@@ -140,3 +140,7 @@ func TestInitRefusesAnExistingCluster(t *testing.T) {
 	s.expectSuccess("init --brokers a,b,c --gateways d,d", "3 brokers, 2 gateways")
 	s.expectFailure("init", "file exists")
 }
+
+func TestDemoEndsWithABalancedAudit(t *testing.T) {
+	shell{t, t.TempDir()}.expectSuccess("demo", "balanced: ")
+}
