@@ -9,6 +9,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -88,22 +89,17 @@ type Config struct {
 // refuses a directory that is not empty. It must run only when the cluster is
 // created: a node that joins later, or that lost its disk, starts without it.
 func Format(directory string, id NodeID, layout Layout) error {
+	return FormatWithState(directory, id, layout, nil)
+}
+
+// FormatWithState is Format for a cluster that is restored from a backup. Each
+// group that the node hosts starts from the snapshot that getState returns,
+// which must be the same on all founding nodes.
+func FormatWithState(directory string, id NodeID, layout Layout, getState func(GroupID) io.WriterTo) error {
 	if err := layout.Validate(); err != nil {
 		return err
 	}
-	result := make(chan error, 1)
-	reportResult := func(err error) {
-		select {
-		case result <- err:
-		default:
-		}
-	}
-	go func() {
-		reportResult(store.Format(store.Options{
-			FS: vfs.Default, Directory: directory, Node: id, Layout: layout, Logger: slog.Default(), OnFatal: reportResult,
-		}))
-	}()
-	if err := <-result; err != nil {
+	if err := store.Format(store.Options{FS: vfs.Default, Directory: directory, Node: id, Layout: layout, Logger: slog.Default()}, getState); err != nil {
 		return fmt.Errorf("format node %d: %w", id, err)
 	}
 	return nil

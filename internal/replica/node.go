@@ -94,20 +94,7 @@ func startOnFS(config Config, files vfs.FS) (*Node, error) {
 
 func (n *Node) openStorage(files vfs.FS) (disk core.Disk, recordedStamp core.Stamp, err error) {
 	config := &n.config
-	opened := make(chan error, 1)
-	var storedDisk core.Disk
-	go func() { // A fatal error in Pebble blocks the goroutine that meets it.
-		var err error
-		n.store, storedDisk, err = store.Open(store.Options{
-			FS: files, Directory: config.Directory, Node: config.ID, Layout: config.Layout, Logger: config.Logger, OnFatal: n.fail,
-		})
-		opened <- err
-	}()
-	select {
-	case err = <-opened:
-	case <-n.Done():
-		err = n.Err()
-	}
+	n.store, disk, err = store.Open(store.Options{FS: files, Directory: config.Directory, Node: config.ID, Layout: config.Layout, Logger: config.Logger})
 	if err != nil {
 		return disk, recordedStamp, err
 	}
@@ -116,7 +103,7 @@ func (n *Node) openStorage(files vfs.FS) (disk core.Disk, recordedStamp core.Sta
 			config.Logger.Warn("runtime record is unavailable; each restart will need a leader or all replicas", "error", err)
 		}
 	}
-	return storedDisk, recordedStamp, nil
+	return disk, recordedStamp, nil
 }
 
 // step runs input on the core and carries out its effects. It reports false,
@@ -162,8 +149,7 @@ func (n *Node) fail(err error) {
 // Done is closed when the node stops, by Close or because of a fatal error.
 func (n *Node) Done() <-chan struct{} { return n.lifetime.Done() }
 
-// Err returns the fatal error that stopped the node, or nil. After one, the
-// process should exit, which releases whatever the failed operation holds.
+// Err returns the fatal error that stopped the node, or nil.
 func (n *Node) Err() error {
 	if err := context.Cause(n.lifetime); !errors.Is(err, ErrStopped) {
 		return err
@@ -206,14 +192,10 @@ func (n *Node) shutDown() error {
 		n.goroutines.Wait()
 		closed <- errors.Join(n.store.Close(), n.record.Close())
 	}()
-	timeout := closeTimeout
-	if n.Err() != nil {
-		timeout = handoverTimeout
-	}
 	select {
 	case err := <-closed:
 		return err
-	case <-time.After(timeout):
-		return fmt.Errorf("node %d did not stop within %v; its disk may be hung", n.config.ID, timeout)
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("node %d did not stop within %v; its disk may be hung", n.config.ID, closeTimeout)
 	}
 }

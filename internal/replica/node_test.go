@@ -195,6 +195,19 @@ func TestOverrideRestartsGroupFromOneSurvivor(t *testing.T) {
 	c.waitForVoters(1, 2, 3)
 }
 
+func TestFormattedStateReachesEmptyNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, newLayout(1, 3, 3))
+	c.acknowledged[0] = []uint64{1000, 1001}
+	for id, server := range c.servers {
+		if server.realDirectory = t.TempDir(); id != 3 {
+			c.requireNoError(FormatWithState(server.realDirectory, id, c.config.Layout, func(GroupID) io.WriterTo { return &listMachine{c.acknowledged[0]} }))
+		}
+		c.startNode(id)
+	}
+	c.waitForVoters(1, 2, 3)
+}
+
 func TestDeadNodeIsRebuiltOnSpare(t *testing.T) {
 	t.Parallel()
 	layout := newLayout(3, 3, 4)

@@ -49,7 +49,7 @@ func (s *server) start() {
 	p.core = core.New(core.Config{
 		ID: s.id, Layout: s.layout, RebuildDelay: s.rebuildDelay, SnapshotLogSize: s.snapshotLogSize,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", s.id),
-	}, p, s.disk.clone().content, s.record)
+	}, p, s.disk.content.Clone(), s.record)
 	// Clocks run at slightly different rates.
 	p.repeat(s.drawDuration(core.TickInterval*9/10, core.TickInterval*11/10), func() {
 		p.core.SetDiskFull(p.diskFull)
@@ -123,7 +123,7 @@ func (p *process) Send(to core.NodeID, messages []core.Message) {
 func (p *process) WriteLog(stamp core.Stamp, writes []core.Write, done func()) {
 	p.finishWrite = func() {
 		p.finishWrite = nil
-		p.disk.storeWrites(stamp, writes)
+		p.disk.content.Apply(stamp, writes)
 	}
 	p.stepAfter(p.drawDiskDelay(4*time.Millisecond), func() {
 		p.finishWrite()

@@ -15,36 +15,7 @@ type disk struct {
 	files map[uint64][]byte
 }
 
-func (d *disk) clone() disk {
-	result := disk{content: core.Disk{Stamp: d.content.Stamp, Groups: slices.Clone(d.content.Groups)}, files: maps.Clone(d.files)}
-	for index := range result.content.Groups {
-		group := &result.content.Groups[index]
-		group.Entries = slices.Clone(group.Entries)
-	}
-	return result
-}
-
-// storeWrites has the effect that package store gives a batch.
-func (d *disk) storeWrites(stamp core.Stamp, writes []core.Write) {
-	d.content.Stamp = stamp
-	for _, write := range writes {
-		for len(d.content.Groups) <= int(write.Group) {
-			d.content.Groups = append(d.content.Groups, core.Write{Group: core.GroupID(len(d.content.Groups))})
-		}
-		stored, state := &d.content.Groups[write.Group], &write.State.Replica
-		if stored.State.Replica.ID != state.ID {
-			stored.Entries = nil
-		}
-		keptIndex := state.LastIndex - uint64(len(write.Entries))
-		for len(stored.Entries) > 0 && stored.Entries[len(stored.Entries)-1].GetIndex() > keptIndex {
-			stored.Entries = stored.Entries[:len(stored.Entries)-1]
-		}
-		for len(stored.Entries) > 0 && stored.Entries[0].GetIndex() <= state.Snapshot.Index {
-			stored.Entries = stored.Entries[1:]
-		}
-		stored.State, stored.Entries = write.State, append(stored.Entries, write.Entries...)
-	}
-}
+func (d *disk) clone() disk { return disk{content: d.content.Clone(), files: maps.Clone(d.files)} }
 
 // server is the machine of one node.
 type server struct {

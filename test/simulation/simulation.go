@@ -100,7 +100,7 @@ func (s *simulation) createCluster() {
 	for index := range len(s.layout.Members) + 1 {
 		added := &server{simulation: s, id: core.NodeID(index + 1), disk: disk{files: map[uint64][]byte{}}}
 		if index < len(s.layout.Members) {
-			added.disk.storeWrites(core.Stamp{}, core.FormatDisk(added.id, s.layout).Groups)
+			added.disk.content.Apply(core.Stamp{}, core.FormatDisk(added.id, s.layout).Groups)
 		}
 		added.backups = []disk{added.disk.clone()}
 		s.servers = append(s.servers, added)

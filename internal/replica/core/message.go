@@ -114,7 +114,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	c.Bool(&m.reject)
 	c.Bytes("context", &m.context, maxRaftContextSize)
 	for offset := range codec.List(c, "entries", &m.entries, maxEntriesPerMessage) {
-		if CodeEntry(c, &m.entries[offset], m.index+1+uint64(offset)); c.Err() != nil {
+		if codeEntry(c, &m.entries[offset], m.index+1+uint64(offset)); c.Err() != nil {
 			return
 		}
 	}
@@ -130,9 +130,9 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	}
 }
 
-// CodeEntry codes the log entry at index. A decoded entry does not alias the
+// codeEntry codes the log entry at index. A decoded entry does not alias the
 // input, so a small entry never keeps a large buffer alive.
-func CodeEntry(c *codec.Codec, entry **pb.Entry, index uint64) {
+func codeEntry(c *codec.Codec, entry **pb.Entry, index uint64) {
 	term, isChange, data := (*entry).GetTerm(), (*entry).GetType() == pb.EntryConfChangeV2, (*entry).GetData()
 	c.Uint64(&term)
 	c.Bool(&isChange)

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"math"
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/novellastream/chunkpay/internal/codec"
@@ -80,10 +83,26 @@ func (s *GroupState) Code(c *codec.Codec) {
 
 // Write replaces the state of Group, and stores Entries at their indexes.
 type Write struct {
-	Group   GroupID
-	State   GroupState
+	Group GroupID
+	State GroupState
+	// Invariant: the last element, if any, is at State.Replica.LastIndex.
 	Entries []*pb.Entry
 }
+
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Codec) {
+	c.Uint16((*uint16)(&w.Group))
+	w.State.Code(c)
+	for offset := range codec.List(c, "entries", &w.Entries, math.MaxInt32) {
+		codeEntry(c, &w.Entries[offset], w.getKeptIndex()+1+uint64(offset))
+	}
+}
+
+// getKeptIndex returns the last index that the write leaves as it was.
+func (w *Write) getKeptIndex() uint64 { return w.State.Replica.LastIndex - uint64(len(w.Entries)) }
+
+// ReplacesAllEntries reports whether the write leaves no earlier entry of its group in use.
+func (w *Write) ReplacesAllEntries() bool { return w.getKeptIndex() <= w.State.Replica.Snapshot.Index }
 
 // Stamp identifies a batch of writes. It is stored with the batch, and then in
 // the runtime record, which survives the process but not the machine. A disk
@@ -110,6 +129,36 @@ type Disk struct {
 	Stamp Stamp
 	// Groups has one element per group, with that group's whole stored log.
 	Groups []Write
+}
+
+// Clone returns a copy that shares only the entries, which are immutable.
+func (d *Disk) Clone() Disk {
+	result := Disk{Stamp: d.Stamp, Groups: slices.Clone(d.Groups)}
+	for index := range result.Groups {
+		result.Groups[index].Entries = slices.Clone(result.Groups[index].Entries)
+	}
+	return result
+}
+
+// Apply updates d with one batch.
+func (d *Disk) Apply(stamp Stamp, writes []Write) {
+	d.Stamp = stamp
+	for index := range writes {
+		write := &writes[index]
+		for len(d.Groups) <= int(write.Group) {
+			d.Groups = append(d.Groups, Write{Group: GroupID(len(d.Groups))})
+		}
+		stored := &d.Groups[write.Group]
+		low, high := 0, len(stored.Entries)
+		for high > 0 && stored.Entries[high-1].GetIndex() > write.getKeptIndex() {
+			high--
+		}
+		for low < high && stored.Entries[low].GetIndex() <= write.State.Replica.Snapshot.Index {
+			low++
+		}
+		clear(stored.Entries[:low])
+		stored.State, stored.Entries = write.State, append(stored.Entries[low:high], write.Entries...)
+	}
 }
 
 // FormatDisk returns the disk of node id in a new cluster. Only a formatted

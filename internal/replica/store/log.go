@@ -1,176 +1,217 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"math/rand/v2"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
-// formatVersion covers the keys and values below, and the snapshot files.
-//
-//	"h"                header
-//	"s" group          core.GroupState
-//	"e" group index    entry (big-endian key, so entries sort by index)
-const formatVersion = 1
+const (
+	defaultSegmentSize = 32 << 20
+	// nextSegmentName is the name of a segment until its first records are synced.
+	nextSegmentName = "next"
+	// maxRetainedBufferSize keeps one large batch from holding memory for good.
+	maxRetainedBufferSize = 16 << 20
+)
 
-var headerKey = []byte("h")
-
-func buildStateKey(group core.GroupID) []byte {
-	return binary.BigEndian.AppendUint16([]byte("s"), uint16(group))
+// segment describes one file of the log.
+type segment struct {
+	number uint64
+	size   int
+	// lastIndexes holds, by group, the highest index in this segment that no
+	// later write has superseded, or 0.
+	lastIndexes []uint64
 }
 
-func buildEntryKey(group core.GroupID, index uint64) []byte {
-	key := append(make([]byte, 0, 11), 'e')
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, uint16(group)), index)
+// log is the append-only log of all groups. Every byte is written once, except
+// that the entries of a slow group are copied forward to free old segments.
+type log struct {
+	// content is what the files hold. It shares its entries with the core.
+	content core.Disk
+	// segments has consecutive numbers, and file is the last of them.
+	segments []segment
+	// reusableCount is the number of oldest segments that a start would skip.
+	reusableCount int
+	file          vfs.File
+	marker        uint64
+	buffer        []byte
 }
 
-// header is rewritten by every batch.
-type header struct {
-	version    uint16
-	clusterID  uint64
-	node       core.NodeID
-	groupCount uint16
-	stamp      core.Stamp
-	// stateHash combines all group states. It exposes a batch that is missing
-	// from the middle of the history, as in a copy of a running directory.
-	stateHash uint64
-}
-
-func (h *header) Code(c *codec.Codec) {
-	if c.Uint16(&h.version); c.Err() == nil && h.version != formatVersion {
-		c.Fail(fmt.Errorf("%w: log format version %d, this build reads version %d", ErrMismatch, h.version, formatVersion))
-	}
-	c.Uint64(&h.clusterID)
-	c.Uint16((*uint16)(&h.node))
-	c.Uint16(&h.groupCount)
-	h.stamp.Code(c)
-	c.Uint64(&h.stateHash)
-}
-
-type storedGroup struct {
-	replica       core.ReplicaID
-	snapshotIndex uint64
-	stateHash     uint64
-}
-
-func describeGroup(group core.GroupID, state *core.GroupState, encodedState []byte) storedGroup {
-	return storedGroup{state.Replica.ID, state.Replica.Snapshot.Index, xxh3.HashSeed(encodedState, uint64(group))}
-}
-
-func (s *Store) buildHeader(stamp core.Stamp) header {
-	result := header{
-		version: formatVersion, clusterID: s.options.Layout.ClusterID, node: s.options.Node,
-		groupCount: uint16(len(s.groups)), stamp: stamp,
-	}
-	for _, group := range s.groups {
-		result.stateHash ^= group.stateHash
-	}
-	return result
+func (s *Store) getSegmentPath(number uint64) string {
+	return s.joinPath(logName, fmt.Sprintf("%016x", number))
 }
 
 // Write stores stamp and writes atomically, with one sync.
 func (s *Store) Write(stamp core.Stamp, writes []core.Write) error {
-	batch := s.db.NewBatch()
-	var err error
-	for index := range writes {
-		err = errors.Join(err, s.addWrite(batch, &writes[index]))
+	if s.segments[len(s.segments)-1].size >= s.options.SegmentSize {
+		if err := s.startSegment(); err != nil {
+			return err
+		}
+		writes = append(s.listRelocations(), writes...)
 	}
-	newHeader := s.buildHeader(stamp)
-	if err = errors.Join(err, batch.Set(headerKey, codec.Append(nil, &newHeader), nil)); err == nil {
-		err = batch.Commit(pebble.Sync)
-	}
-	return errors.Join(err, batch.Close())
+	next := batch{stamp, writes}
+	s.buffer = appendRecord(s.buffer[:0], s.marker, &next)
+	s.trackBatch(&next)
+	return s.syncBuffer()
 }
 
-func (s *Store) addWrite(batch *pebble.Batch, write *core.Write) error {
-	s.scratch = codec.Append(s.scratch[:0], &write.State)
-	previous, next := s.groups[write.Group], describeGroup(write.Group, &write.State, s.scratch)
-	s.groups[write.Group] = next
-	err := batch.Set(buildStateKey(write.Group), s.scratch, nil)
-	if next.replica != previous.replica {
-		err = errors.Join(err, batch.DeleteRange(buildEntryKey(write.Group, 0), buildEntryKey(write.Group, math.MaxUint64), nil))
-	} else if next.snapshotIndex > previous.snapshotIndex {
-		err = errors.Join(err, batch.DeleteRange(buildEntryKey(write.Group, previous.snapshotIndex+1), buildEntryKey(write.Group, next.snapshotIndex+1), nil))
+func (s *Store) syncBuffer() error {
+	last := &s.segments[len(s.segments)-1]
+	if _, err := s.file.WriteAt(s.buffer, int64(last.size)); err != nil {
+		return err
 	}
-	for _, entry := range write.Entries {
-		encoder := codec.NewEncoder(s.scratch[:0])
-		core.CodeEntry(&encoder, &entry, entry.GetIndex())
-		s.scratch = encoder.Buffer()
-		err = errors.Join(err, batch.Set(buildEntryKey(write.Group, entry.GetIndex()), s.scratch, nil))
+	last.size += len(s.buffer)
+	if cap(s.buffer) > maxRetainedBufferSize {
+		s.buffer = nil
 	}
-	return err
+	return s.file.SyncData()
 }
 
-func (s *Store) readValue(key []byte, value codec.Value) error {
-	encoded, closer, err := s.db.Get(key)
+// trackBatch records that the last segment holds b.
+func (l *log) trackBatch(b *batch) {
+	for index := range b.writes {
+		write := &b.writes[index]
+		if write.ReplacesAllEntries() {
+			for _, older := range l.segments {
+				older.lastIndexes[write.Group] = 0
+			}
+		}
+		if lastIndex := &l.segments[len(l.segments)-1].lastIndexes[write.Group]; len(write.Entries) > 0 {
+			*lastIndex = max(*lastIndex, write.State.Replica.LastIndex)
+		}
+	}
+	l.content.Apply(b.stamp, b.writes)
+}
+
+func (s *segment) holdsLiveEntries(group *core.Write) bool {
+	return s.lastIndexes[group.Group] > group.State.Replica.Snapshot.Index
+}
+
+// countDeadSegments returns the number of oldest segments that hold no live
+// entry. The last segment always counts as live.
+func (l *log) countDeadSegments() int {
+	for index := range len(l.segments) - 1 {
+		if slices.ContainsFunc(l.content.Groups, func(group core.Write) bool { return l.segments[index].holdsLiveEntries(&group) }) {
+			return index
+		}
+	}
+	return max(len(l.segments)-1, 0)
+}
+
+// listRelocations returns the whole log of each group that keeps the oldest live
+// segment in use while it writes at less than half the mean rate. Without this,
+// one idle group would make the log grow without bound.
+func (l *log) listRelocations() []core.Write {
+	live := l.segments[l.countDeadSegments():]
+	if len(live) <= 3 {
+		return nil
+	}
+	totalSize, hostedCount := 0, 0
+	for _, s := range live {
+		totalSize += s.size
+	}
+	for _, group := range l.content.Groups {
+		if group.State.Replica.ID != 0 {
+			hostedCount++
+		}
+	}
+	var relocations []core.Write
+	for _, group := range l.content.Groups {
+		if !live[0].holdsLiveEntries(&group) {
+			continue
+		}
+		size := 0
+		for _, entry := range group.Entries {
+			size += len(entry.GetData())
+		}
+		if 2*size*hostedCount < totalSize {
+			group.Entries = slices.Clone(group.Entries)
+			relocations = append(relocations, group)
+		}
+	}
+	return relocations
+}
+
+// startSegment continues the log in a new segment. It overwrites a dead file if
+// there is one, because a sync that allocates no blocks needs no journal commit.
+func (s *Store) startSegment() error {
+	files, nextPath := s.options.FS, s.joinPath(logName, nextSegmentName)
+	header := s.buildHeader()
+	if len(s.segments) > 0 {
+		header.number = s.segments[len(s.segments)-1].number + 1
+		header.firstNumber = s.segments[s.countDeadSegments()].number
+	}
+	err := s.closeSegment()
 	if err != nil {
-		return fmt.Errorf("read key %q: %w", key, err)
+		return err
 	}
-	return errors.Join(codec.Decode(encoded, value), closer.Close())
+	if s.reusableCount > 0 {
+		if err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath); err != nil {
+			return err
+		}
+		s.segments = s.segments[1:]
+	}
+	if s.file, err = files.OpenReadWrite(nextPath, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	checkpoint := batch{stamp: s.content.Stamp}
+	for _, group := range s.content.Groups {
+		checkpoint.writes = append(checkpoint.writes, core.Write{Group: group.Group, State: group.State})
+	}
+	s.marker = rand.Uint64() | 1
+	s.buffer = appendRecord(appendRecord(s.buffer[:0], s.marker, &header), s.marker, &checkpoint)
+	s.segments = append(s.segments, segment{number: header.number, lastIndexes: make([]uint64, header.groupCount)})
+	if err := s.syncBuffer(); err != nil {
+		return err
+	}
+	if err := s.publishSegment(nextPath, s.getSegmentPath(header.number)); err != nil {
+		return err
+	}
+	s.reusableCount = int(header.firstNumber - s.segments[0].number)
+	return s.removeSurplusSegments()
 }
 
-func (s *Store) readDisk() (core.Disk, error) {
-	s.groups = make([]storedGroup, s.options.Layout.GroupCount)
-	var stored header
-	if err := s.readValue(headerKey, &stored); errors.Is(err, pebble.ErrNotFound) {
-		return core.Disk{}, nil
-	} else if err != nil {
-		return core.Disk{}, err
+// publishSegment gives the open segment its final name. The file is closed
+// meanwhile, because Windows renames no open file.
+func (s *Store) publishSegment(temporaryPath, path string) error {
+	err := s.closeSegment()
+	if err == nil {
+		err = s.options.FS.Rename(temporaryPath, path)
 	}
-	if expected := s.buildHeader(stored.stamp); stored.clusterID != expected.clusterID || stored.node != expected.node || stored.groupCount != expected.groupCount {
-		return core.Disk{}, fmt.Errorf("%w: it holds node %d of cluster %x with %d groups, expected node %d of cluster %x with %d groups",
-			ErrMismatch, stored.node, stored.clusterID, stored.groupCount, expected.node, expected.clusterID, expected.groupCount)
+	if err == nil {
+		s.file, err = s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
-	disk := core.Disk{Stamp: stored.stamp, Groups: make([]core.Write, len(s.groups))}
-	for index := range disk.Groups {
-		group := &disk.Groups[index]
-		group.Group = core.GroupID(index)
-		err := s.readValue(buildStateKey(group.Group), &group.State)
-		if err == nil {
-			group.Entries, err = s.readEntries(group.Group, &group.State.Replica)
-		}
-		if err != nil {
-			return core.Disk{}, fmt.Errorf("group %d: %w", index, err)
-		}
-		s.groups[index] = describeGroup(group.Group, &group.State, codec.Append(nil, &group.State))
-	}
-	if s.buildHeader(stored.stamp) != stored {
-		return core.Disk{}, fmt.Errorf("group states do not match the hash in batch %d", stored.stamp.Sequence)
-	}
-	return disk, nil
+	return errors.Join(err, s.syncDirectory(s.joinPath(logName)))
 }
 
-func (s *Store) readEntries(group core.GroupID, state *core.ReplicaState) (entries []*pb.Entry, err error) {
-	iterator, err := s.db.NewIter(&pebble.IterOptions{
-		LowerBound: buildEntryKey(group, state.Snapshot.Index+1), UpperBound: buildEntryKey(group, state.LastIndex+1),
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	previous := state.Snapshot.Position
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		var entry *pb.Entry
-		decoder := codec.NewDecoder(iterator.Value())
-		core.CodeEntry(&decoder, &entry, previous.Index+1)
-		if err := decoder.Finish(); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", previous.Index+1, err)
+// removeSurplusSegments lets the log shrink after a peak, by two files at a time.
+func (s *Store) removeSurplusSegments() error {
+	for range 2 {
+		if s.reusableCount <= len(s.segments)/2 {
+			break
 		}
-		if entry.GetTerm() < previous.Term {
-			return nil, fmt.Errorf("entry %d has term %d, after term %d", entry.GetIndex(), entry.GetTerm(), previous.Term)
+		if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil {
+			return err
 		}
-		entries, previous = append(entries, entry), core.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		s.segments, s.reusableCount = s.segments[1:], s.reusableCount-1
 	}
-	if previous.Index != state.LastIndex {
-		return nil, fmt.Errorf("found %d entries after index %d, expected all through index %d", len(entries), state.Snapshot.Index, state.LastIndex)
+	return nil
+}
+
+func (l *log) closeSegment() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
 	}
-	return entries, nil
+	return file.Close()
+}
+
+func (s *Store) buildHeader() segmentHeader {
+	layout := &s.options.Layout
+	return segmentHeader{version: formatVersion, clusterID: layout.ClusterID, node: s.options.Node, groupCount: uint16(layout.GroupCount)}
 }

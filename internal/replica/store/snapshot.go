@@ -93,13 +93,13 @@ func (s *Store) RemoveSnapshot(file core.SnapshotFile) error {
 
 // removeUnusedSnapshots deletes the files that a crash left behind. Without a
 // log nothing identifies them, and they stay until the next start.
-func (s *Store) removeUnusedSnapshots(disk core.Disk) error {
+func (s *Store) removeUnusedSnapshots() error {
 	names, err := s.options.FS.List(s.joinPath(snapshotsName))
-	if err != nil || len(disk.Groups) == 0 {
+	if err != nil || len(s.content.Groups) == 0 {
 		return err
 	}
 	used := map[string]bool{}
-	for _, group := range disk.Groups {
+	for _, group := range s.content.Groups {
 		used[formatSnapshotName(group.State.Replica.Snapshot.File)] = true
 	}
 	for _, name := range names {

@@ -1,15 +1,16 @@
-// Package store keeps a node's replication data on disk: one Pebble database
-// with the logs of all groups, one file per snapshot, and the runtime record.
+// Package store keeps a node's replication data on disk: one segmented log for
+// all groups, one file per snapshot, and the runtime record.
 //
 // A data directory contains:
 //
 //	LOCK        held by the running process
-//	log/        the Pebble database
+//	log/        segments, named by their number
 //	snapshots/  files named by their ID
 //	damaged/    the last content that failed to load, kept for inspection
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,19 +19,17 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
 const (
-	lockName           = "LOCK"
-	logName            = "log"
-	snapshotsName      = "snapshots"
-	damagedName        = "damaged"
-	corruptionMarkName = "CORRUPT"
-	directoryMode      = 0o700
+	lockName      = "LOCK"
+	logName       = "log"
+	snapshotsName = "snapshots"
+	damagedName   = "damaged"
+	directoryMode = 0o700
 )
 
 // ErrMismatch means that a directory is intact, but belongs to another
@@ -44,9 +43,8 @@ type Options struct {
 	Node      core.NodeID
 	Layout    core.Layout
 	Logger    *slog.Logger
-	// OnFatal receives an error after which the store is unusable. The
-	// operation that met the error may never return.
-	OnFatal func(error)
+	// SegmentSize is the size at which the log starts a new file; 0 selects the default.
+	SegmentSize int
 }
 
 // Store is an open data directory. Write must not be called concurrently with
@@ -54,14 +52,13 @@ type Options struct {
 type Store struct {
 	options Options
 	lock    io.Closer
-	db      *pebble.DB
-	// groups describes the stored state of each group.
-	groups  []storedGroup
-	scratch []byte
+	log
 }
 
-// Format creates the data directory of a founding node. It refuses a directory that is not empty.
-func Format(options Options) error {
+// Format creates the data directory of a founding node. It refuses a directory
+// that is not empty. Unless getState is nil, it supplies each hosted group's
+// first snapshot.
+func Format(options Options, getState func(core.GroupID) io.WriterTo) error {
 	if names, err := options.FS.List(options.Directory); err == nil && len(names) > 0 {
 		return fmt.Errorf("cannot format %s: the directory is not empty", options.Directory)
 	}
@@ -70,6 +67,21 @@ func Format(options Options) error {
 		return err
 	}
 	disk := core.FormatDisk(options.Node, options.Layout)
+	for index := range disk.Groups {
+		group := &disk.Groups[index]
+		if getState == nil || group.State.Replica.ID == 0 {
+			continue
+		}
+		file, err := s.SaveSnapshot(getState(group.Group))
+		if err != nil {
+			return errors.Join(fmt.Errorf("save the state of group %d: %w", group.Group, err), s.Close())
+		}
+		// The snapshot stands for entry 1, so an empty replica cannot do without it.
+		group.State.Replica = core.ReplicaState{
+			ID: group.State.Replica.ID, Term: 1, CommitIndex: 1, LastIndex: 1,
+			Snapshot: core.Snapshot{Position: core.Position{Term: 1, Index: 1}, File: file},
+		}
+	}
 	return errors.Join(s.Write(disk.Stamp, disk.Groups), s.Close())
 }
 
@@ -77,6 +89,7 @@ func Format(options Options) error {
 // opens as a lost disk. So does a corrupt one, after it is moved aside, unless
 // the cluster has no other replica from which to rebuild it.
 func Open(options Options) (*Store, core.Disk, error) {
+	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	s := &Store{options: options}
 	if err := options.FS.MkdirAll(options.Directory, directoryMode); err != nil {
 		return nil, core.Disk{}, err
@@ -85,17 +98,21 @@ func Open(options Options) (*Store, core.Disk, error) {
 	if s.lock, err = options.FS.Lock(s.joinPath(lockName)); err != nil {
 		return nil, core.Disk{}, fmt.Errorf("lock %s, which another process may be using: %w", options.Directory, err)
 	}
-	disk, err := s.load()
+	err = s.load()
 	if isDamage(err) && options.Layout.ReplicaCount > 1 {
 		options.Logger.Error("log is damaged; moving it aside and rebuilding", "directory", s.joinPath(damagedName), "error", err)
 		if err = s.moveAside(); err == nil {
-			disk, err = s.load()
+			err = s.load()
 		}
 	}
-	if err != nil {
-		return nil, core.Disk{}, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), s.lock.Close())
+	if err == nil {
+		// The last segment may end in a torn record, so it is never continued.
+		err = s.startSegment()
 	}
-	return s, disk, nil
+	if err != nil {
+		return nil, core.Disk{}, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), s.Close())
+	}
+	return s, s.content.Clone(), nil
 }
 
 // isDamage tells bad content from a bad environment, such as a permission
@@ -109,31 +126,15 @@ func (s *Store) joinPath(names ...string) string {
 	return s.options.FS.PathJoin(append([]string{s.options.Directory}, names...)...)
 }
 
-func (s *Store) load() (core.Disk, error) {
-	if _, err := s.options.FS.Stat(s.joinPath(logName, corruptionMarkName)); err == nil {
-		return core.Disk{}, errors.New("the previous process found a corrupt table")
+func (s *Store) load() error {
+	files := s.options.FS
+	if err := errors.Join(files.MkdirAll(s.joinPath(logName), directoryMode), files.MkdirAll(s.joinPath(snapshotsName), directoryMode)); err != nil {
+		return err
 	}
-	if err := s.options.FS.MkdirAll(s.joinPath(snapshotsName), directoryMode); err != nil {
-		return core.Disk{}, err
+	if err := s.replayLog(); err != nil {
+		return err
 	}
-	events := &pebbleEvents{store: s}
-	var err error
-	if s.db, err = pebble.Open(s.joinPath(logName), events.buildOptions()); err != nil {
-		return core.Disk{}, err
-	}
-	disk, err := s.readDisk()
-	if err == nil {
-		err = s.removeUnusedSnapshots(disk)
-	}
-	if err == nil {
-		err = errors.Join(s.syncDirectory(s.options.Directory), s.syncDirectory(s.options.FS.PathDir(s.options.Directory)))
-	}
-	if err != nil {
-		_ = s.db.Close() // err is the cause that the caller classifies
-		return core.Disk{}, err
-	}
-	events.loaded.Store(true)
-	return disk, nil
+	return errors.Join(s.removeUnusedSnapshots(), s.syncDirectory(s.options.Directory), s.syncDirectory(files.PathDir(s.options.Directory)))
 }
 
 func (s *Store) moveAside() error {
@@ -167,4 +168,4 @@ func (s *Store) GetFreeSpace() (uint64, error) {
 }
 
 // Close releases the directory.
-func (s *Store) Close() error { return errors.Join(s.db.Close(), s.lock.Close()) }
+func (s *Store) Close() error { return errors.Join(s.closeSegment(), s.lock.Close()) }

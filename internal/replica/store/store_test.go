@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/novellastream/chunkpay/internal/codec"
@@ -28,7 +29,7 @@ func requireNoError(t *testing.T, err error) {
 
 func newOptions(t *testing.T, files vfs.FS) Options {
 	return Options{
-		FS: files, Directory: "/data", Node: 1, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
+		FS: files, Directory: "/data", Node: 1, Logger: slog.New(slog.DiscardHandler), SegmentSize: 16 << 10,
 		Layout: core.Layout{ClusterID: 7, GroupCount: 3, ReplicaCount: 3, Members: []core.Member{{ID: 1}, {ID: 2}, {ID: 3}}},
 	}
 }
@@ -45,9 +46,8 @@ func encodeDisk(disk core.Disk) []byte {
 	c := codec.NewEncoder(nil)
 	disk.Stamp.Code(&c)
 	for _, group := range disk.Groups {
-		group.State.Code(&c)
+		group.Code(&c)
 		for _, entry := range group.Entries {
-			core.CodeEntry(&c, &entry, entry.GetIndex())
 			c.Uint64(entry.Index)
 		}
 	}
@@ -82,30 +82,83 @@ func writeRandomBatch(t *testing.T, random *rand.Rand, s *Store, expected *core.
 	requireNoError(t, s.Write(expected.Stamp, writes))
 }
 
-func TestEveryBatchSurvivesPowerLoss(t *testing.T) {
-	for seed := range uint64(5) {
+// Power is cut before every file operation in turn, on a copy of the disk.
+func TestPowerLossKeepsEverySyncedBatch(t *testing.T) {
+	for seed := range uint64(3) {
 		random, files := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
-		requireNoError(t, Format(newOptions(t, files)))
+		requireNoError(t, Format(newOptions(t, files), nil))
 		expected := core.FormatDisk(1, newOptions(t, files).Layout)
-		for range 8 {
-			s, disk, err := Open(newOptions(t, files))
+		synced := encodeDisk(expected)
+		checkCrash := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+				return nil
+			}
+			crashed := files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			if loaded := encodeDisk(loadDisk(t, newOptions(t, crashed))); !bytes.Equal(loaded, synced) && !bytes.Equal(loaded, encodeDisk(expected)) {
+				t.Fatalf("seed %d: a crash before %+v in batch %d loads neither that batch nor the one before", seed, operation, expected.Stamp.Sequence)
+			}
+			return nil
+		})
+		for range 3 {
+			s, _, err := Open(newOptions(t, errorfs.Wrap(files, checkCrash)))
 			requireNoError(t, err)
-			if !bytes.Equal(encodeDisk(disk), encodeDisk(expected)) {
-				t.Fatalf("seed %d: loaded %+v, expected %+v", seed, disk, expected)
-			}
-			for range 15 {
+			for range 50 {
 				writeRandomBatch(t, random, s, &expected)
+				synced = encodeDisk(expected)
 			}
-			files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
 			requireNoError(t, s.Close())
 		}
 	}
 }
 
+func TestIdleGroupDoesNotRetainSegments(t *testing.T) {
+	options := newOptions(t, vfs.NewMem())
+	requireNoError(t, Format(options, nil))
+	s, expected, err := Open(options)
+	requireNoError(t, err)
+	for index := uint64(1); index <= 1000; index++ {
+		// Group 0 writes once, and group 1 takes a snapshot every 10 entries.
+		write := core.Write{Group: core.GroupID(min(index-1, 1)), Entries: []*pb.Entry{{Index: new(index), Data: make([]byte, 1000)}}}
+		write.State.Replica = core.ReplicaState{ID: 1, LastIndex: index}
+		write.State.Replica.Snapshot.Index = max(index/10*10, min(index, 2)) - 1
+		expected.Apply(core.Stamp{Sequence: index}, []core.Write{write})
+		requireNoError(t, s.Write(expected.Stamp, []core.Write{write}))
+	}
+	numbers, err := s.listSegments()
+	if requireNoError(t, errors.Join(err, s.Close())); len(numbers) > 8 {
+		t.Errorf("%d of about 70 segments remain, expected at most 8", len(numbers))
+	}
+	if loaded := loadDisk(t, options); !bytes.Equal(encodeDisk(loaded), encodeDisk(expected)) || len(loaded.Groups[0].Entries) != 1 {
+		t.Errorf("loaded %+v, expected %+v", loaded, expected)
+	}
+}
+
+func FuzzParseSegment(f *testing.F) {
+	f.Add(codec.Append(nil, &batch{writes: []core.Write{{Entries: []*pb.Entry{{Data: []byte("entry")}}}}}), []byte("torn"))
+	f.Fuzz(func(t *testing.T, payload, tail []byte) {
+		_, _ = parseSegment(tail) // must not panic
+		intact := appendRecord(appendRecord(nil, 1, &segmentHeader{version: formatVersion}), 1, rawPayload(payload))
+		if parsed, err := parseSegment(append(intact, tail...)); err == nil && !bytes.Equal(codec.Append(nil, &parsed.batches[0]), payload) {
+			t.Errorf("payload %x decodes as %+v, which has another encoding", payload, parsed.batches[0])
+		}
+	})
+}
+
+type rawPayload []byte
+
+func (p rawPayload) Code(c *codec.Codec) { c.Array(p) }
+
+func writeFile(t *testing.T, files vfs.FS, path string, content []byte) {
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write(content)
+	requireNoError(t, errors.Join(err, file.Close()))
+}
+
 // A damaged log must load as an earlier batch, which its stamp exposes, or as a lost disk.
 func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
 	random, files := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
-	requireNoError(t, Format(newOptions(t, files)))
+	requireNoError(t, Format(newOptions(t, files), nil))
 	expected := core.FormatDisk(1, newOptions(t, files).Layout)
 	history := [][]byte{encodeDisk(core.Disk{}), encodeDisk(expected)}
 	for range 3 {
@@ -123,18 +176,13 @@ func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
 	for trial := range 300 {
 		damaged, path := files.CrashClone(vfs.CrashCloneCfg{}), "/data/log/"+names[trial%len(names)]
 		content, err := damaged.UnsafeGetFileDataBuffer(path)
-		if err != nil {
-			continue // the file was never synced
-		}
+		requireNoError(t, err)
 		if requireNoError(t, damaged.Remove(path)); len(content) > 0 && random.IntN(10) > 0 {
 			offset := random.IntN(len(content))
 			if content[offset] ^= 1 << random.IntN(8); random.IntN(3) == 0 {
 				content = content[:offset]
 			}
-			file, err := damaged.Create(path, vfs.WriteCategoryUnspecified)
-			requireNoError(t, err)
-			_, err = file.Write(content)
-			requireNoError(t, errors.Join(err, file.Close()))
+			writeFile(t, damaged, path, content)
 		}
 		loaded := encodeDisk(loadDisk(t, newOptions(t, damaged)))
 		if !slices.ContainsFunc(history, func(batch []byte) bool { return bytes.Equal(batch, loaded) }) {
@@ -145,8 +193,8 @@ func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
 
 func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 	options := newOptions(t, vfs.NewMem())
-	requireNoError(t, Format(options))
-	if err := Format(options); !strings.Contains(fmt.Sprint(err), "not empty") {
+	requireNoError(t, Format(options, nil))
+	if err := Format(options, nil); !strings.Contains(fmt.Sprint(err), "not empty") {
 		t.Errorf("second Format returned %v, expected a refusal", err)
 	}
 	for name, modify := range map[string]func(*Options){
@@ -167,7 +215,8 @@ func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "another process") {
 		t.Errorf("second Open returned %v, expected a lock error", err)
 	}
-	requireNoError(t, errors.Join(s.db.Set(headerKey, []byte{formatVersion + 1, 0}, nil), s.Close()))
+	requireNoError(t, s.Close())
+	writeFile(t, options.FS, s.getSegmentPath(9), appendRecord(nil, 1, &segmentHeader{version: formatVersion + 1}))
 	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "log format version 2") {
 		t.Errorf("Open of a later format returned %v, expected a refusal that names the version", err)
 	}
@@ -176,12 +225,17 @@ func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 func TestOnlyCopyIsNotMovedAside(t *testing.T) {
 	options := newOptions(t, vfs.NewMem())
 	options.Layout.ReplicaCount = 1
-	requireNoError(t, Format(options))
-	s, _, err := Open(options)
+	requireNoError(t, Format(options, nil))
+	s, disk, err := Open(options)
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(s.db.Delete(buildStateKey(1), nil), s.Close()))
-	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "group 1") {
-		t.Errorf("Open returned %v, expected an error that names the group", err)
+	offset := s.segments[1].size
+	requireNoError(t, errors.Join(s.Write(disk.Stamp, disk.Groups), s.Write(disk.Stamp, disk.Groups), s.Close()))
+	content, err := s.readFile(s.getSegmentPath(1))
+	requireNoError(t, err)
+	content[offset+lengthOffset] ^= 1
+	writeFile(t, options.FS, s.getSegmentPath(1), content)
+	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("the record at offset %d fails its checksum", offset)) {
+		t.Errorf("Open returned %v, expected an error that names offset %d", err, offset)
 	}
 }
 
