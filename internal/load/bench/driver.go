@@ -3,13 +3,13 @@
 // and signalling exchange through its gateway. Commitments and tokens pass in
 // memory, and no chunk bytes move.
 //
-// Lock order: swarm.mutex, then the locks inside a client, the Book or the Recorder.
+// One goroutine, the loop, owns the state of all viewers, swarms and pairs.
+// Other goroutines reach it through eventLoop.post.
 package bench
 
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +23,10 @@ import (
 const (
 	// The limits on the initial viewers that begin to pair in each second, in one
 	// generator and in all of them.
-	maxSetUpRate, maxTotalSetUpRate = 1500, 50_000
+	maxSetUpRate, maxTotalSetUpRate = 1000, 50_000
+	// maxPendingPairs limits the initial pairs that one generator waits for, beyond
+	// those that may never form, so that a slow machine is not overloaded.
+	maxPendingPairs = 1500
 	// setUpStallTimeout ends the wait for the initial pairs if no more form. The
 	// shortfall then shows in the report's load fractions.
 	setUpStallTimeout = 5 * time.Second
@@ -34,15 +37,19 @@ var Definition = harness.Definition{Name: "bench", FilesPerViewer: 1, NewDriver:
 
 type driver struct {
 	*harness.Environment
+	loop          *eventLoop
 	uploaderRanks *schedule.Zipf
-	isEnded       atomic.Bool
 	// unpairedCount is the number of initial viewers' slots that have had no pair yet.
 	unpairedCount atomic.Int64
 
-	mutex  sync.Mutex
+	// The loop owns the remaining fields.
 	swarms map[string]*swarm
 	// initialViewers wait for WaitReady, so that their first pairs are drawn from a full swarm.
 	initialViewers []*viewer
+	// offers holds the pairs that wait for an answer, by the ID in their payload.
+	offers      map[uint64]*pair
+	lastOfferID uint64
+	isEnded     bool
 }
 
 func newDriver(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
@@ -52,66 +59,69 @@ func newDriver(_ context.Context, environment *harness.Environment) (harness.Dri
 	}
 	return &driver{
 		Environment:   environment,
+		loop:          startEventLoop(environment.Recorder),
 		uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent),
 		swarms:        map[string]*swarm{},
+		offers:        map[uint64]*pair{},
 	}, nil
 }
 
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
-	started, err := startViewer(d, d.findSwarm(session.Swarm), session)
-	if err != nil {
-		return nil, err
-	}
-	if session.Kind == schedule.Resume {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.initialViewers = append(d.initialViewers, started)
-	} else {
-		started.beginPairing()
-	}
-	return started, nil
+	return startViewer(d, session)
 }
 
-func (d *driver) findSwarm(name string) *swarm {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+// addViewer puts a new viewer in its swarm.
+func (d *driver) addViewer(added *viewer, now time.Time) {
+	name := added.session.Swarm
 	if d.swarms[name] == nil {
 		d.swarms[name] = newSwarm()
 	}
-	return d.swarms[name]
+	added.swarm = d.swarms[name]
+	if added.session.Kind == schedule.Resume {
+		d.initialViewers = append(d.initialViewers, added)
+	} else {
+		added.beginPairing(now)
+	}
 }
 
 func (d *driver) WaitReady(ctx context.Context) error {
-	d.mutex.Lock()
-	viewers := d.initialViewers
-	d.initialViewers = nil
-	d.mutex.Unlock()
+	var viewers []*viewer
+	d.loop.call(func(time.Time) { viewers, d.initialViewers = d.initialViewers, nil })
+	// Slots in swarms with too few uploaders stay empty.
+	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
 	limiter := rate.NewLimiter(min(maxSetUpRate, maxTotalSetUpRate/rate.Limit(d.PartCount)), maxSetUpRate/100)
 	for _, initial := range viewers {
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
-		initial.beginPairing()
+		toleratedCount = max(toleratedCount, d.waitForPairs(ctx, toleratedCount+maxPendingPairs))
+		d.loop.post(initial.beginPairing)
 	}
+	d.loop.call(func(time.Time) {})
+	d.waitForPairs(ctx, toleratedCount)
+	return ctx.Err()
+}
+
+// waitForPairs waits until at most limit slots are unpaired, and returns 0. If
+// their number stops falling first, it returns that number.
+func (d *driver) waitForPairs(ctx context.Context, limit int64) (stalledCount int64) {
 	lowestCount, progressAt := d.unpairedCount.Load(), time.Now()
-	// Slots in swarms with too few uploaders stay empty, so 1% may remain.
-	for lowestCount > int64(len(viewers)*d.Workload.Peering.UploadersPerViewer/100) && time.Since(progressAt) < setUpStallTimeout {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(100 * time.Millisecond):
+	for lowestCount > limit && ctx.Err() == nil {
+		if time.Since(progressAt) > setUpStallTimeout {
+			return lowestCount
 		}
+		time.Sleep(2 * stepInterval)
 		if count := d.unpairedCount.Load(); count < lowestCount {
 			lowestCount, progressAt = count, time.Now()
 		}
 	}
-	return nil
+	return 0
 }
 
 // BeginRun only marks a counter as measured: viewers pay from their first pair
-// on, so that second 0 is already the steady state.
+// on, so that payments are at their steady rate by second 0.
 func (d *driver) BeginRun() { d.Recorder.AddCount(measure.SignallingMessages, 0) }
 
-func (d *driver) EndRun() { d.isEnded.Store(true) }
+func (d *driver) EndRun() { d.loop.call(func(time.Time) { d.isEnded = true }) }
 
-func (d *driver) Close() { d.EndRun() }
+func (d *driver) Close() { d.loop.stop() }

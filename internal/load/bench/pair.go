@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -46,51 +47,55 @@ func encodeSignal(offerID uint64) []byte {
 	return payload
 }
 
-func offerPairLocked(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
-	s := downloader.swarm
-	s.lastOfferID++
-	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: s.lastOfferID, offeredAt: now, peer: uploader.peer}
+func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
+	d := downloader.driver
+	d.lastOfferID++
+	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: d.lastOfferID, offeredAt: now, peer: uploader.peer}
 	candidate := client.Candidate{Peer: uploader.peer, Handle: uploader.client.Handle()}
 	var err error
 	p.payer, err = downloader.client.Offer(candidate, encodeSignal(p.offerID), nextCandidateCount, func() {
-		downloader.runLocked(p.passCommitmentsLocked)
+		downloader.post(p.passCommitments)
 	})
 	if err != nil {
 		return // The connection has just ended; the slot is filled after the next login.
 	}
-	downloader.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
-	target.pair, s.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
+	d.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
+	target.pair, d.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
 }
 
-func (v *viewer) handleSignal(signal client.Signal) {
-	v.runLocked(func(now time.Time) {
-		var p *pair
-		if len(signal.Payload) == signalSize {
-			p = v.swarm.offers[binary.LittleEndian.Uint64(signal.Payload)]
+// receiveSignal runs on a goroutine of the client.
+func (v *viewer) receiveSignal(signal client.Signal) {
+	var offerID uint64
+	if len(signal.Payload) == signalSize {
+		offerID = binary.LittleEndian.Uint64(signal.Payload)
+	}
+	v.post(func(now time.Time) { v.handleSignal(signal, v.driver.offers[offerID], now) })
+}
+
+// handleSignal handles a signal whose payload names p, or no current offer if p is nil.
+func (v *viewer) handleSignal(signal client.Signal, p *pair, now time.Time) {
+	switch signal.Kind {
+	case client.SignalOffer:
+		v.swarm.listUploader(v, signal.Account, signal.Peer)
+		if p != nil && p.uploader == v {
+			v.answerOffer(signal, p, now)
 		}
-		switch {
-		case signal.Kind == client.SignalOffer:
-			v.swarm.listUploaderLocked(v, signal.Account, signal.Peer)
-			v.answerOfferLocked(signal, p, now)
-		case signal.Kind == client.SignalAnswer && p != nil:
+	case client.SignalAnswer:
+		if p != nil {
 			p.isAnswered = true
-			delete(v.swarm.offers, p.offerID)
-			p.passCommitmentsLocked(now)
-		case signal.Kind != client.SignalAnswer:
-			for _, current := range v.slots {
-				if current.pair != nil && !current.pair.isAnswered && current.pair.peer == signal.Peer {
-					current.pair.closeLocked()
-				}
+			delete(v.driver.offers, p.offerID)
+			p.passCommitments(now)
+		}
+	default:
+		for _, current := range v.slots {
+			if current.pair != nil && !current.pair.isAnswered && current.pair.peer == signal.Peer {
+				current.pair.close()
 			}
 		}
-	})
+	}
 }
 
-// answerOfferLocked answers the offer of p, which is nil if it was withdrawn.
-func (v *viewer) answerOfferLocked(offer client.Signal, p *pair, now time.Time) {
-	if p == nil || p.uploader != v {
-		return
-	}
+func (v *viewer) answerOffer(offer client.Signal, p *pair, now time.Time) {
 	p.payee = v.client.NewPayee(offer.Account)
 	if err := v.client.SendSignal(offer.Peer, client.SignalAnswer, encodeSignal(p.offerID)); err == nil {
 		v.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
@@ -103,8 +108,8 @@ func (p *pair) hasTimedOut(now time.Time) bool {
 
 func (p *pair) isOpen() bool { return p.slot.pair == p }
 
-// passCommitmentsLocked hands the payer's new commitments to the payee.
-func (p *pair) passCommitmentsLocked(now time.Time) {
+// passCommitments hands the payer's new commitments to the payee.
+func (p *pair) passCommitments(now time.Time) {
 	if !p.isOpen() || !p.isAnswered {
 		return
 	}
@@ -113,7 +118,7 @@ func (p *pair) passCommitmentsLocked(now time.Time) {
 		d.Book.RecordOpened(&commitment.Terms)
 		if err := p.payee.AcceptCommitment(commitment); err != nil {
 			d.Logger.Debug("uploader refused a commitment", "chain", commitment.Terms.Chain, "error", err)
-			p.closeLocked()
+			p.close()
 			return
 		}
 		p.isFormed = true
@@ -128,16 +133,16 @@ func (p *pair) passCommitmentsLocked(now time.Time) {
 	}
 }
 
-// transferChunkLocked delivers one chunk and pays for it, if both sides' policies allow.
-func (p *pair) transferChunkLocked(now time.Time) bool {
+// transferChunk delivers one chunk and pays for it, if both sides' policies allow.
+func (p *pair) transferChunk(now time.Time) bool {
 	if !p.isFormed || p.payer.FundedBytes() < payword.ChunkSize {
 		return false
 	}
 	session := p.downloader.session
 	if session.Behavior == workload.Nonpayer && p.paidCount >= int(session.Index%2)*nonpayerTrustCount {
-		return p.stealChunksLocked(now)
+		return p.stealChunks(now)
 	}
-	if !p.serveChunkLocked(now) {
+	if !p.serveChunk(now) {
 		return false
 	}
 	d := p.downloader.driver
@@ -150,15 +155,17 @@ func (p *pair) transferChunkLocked(now time.Time) bool {
 		d.Book.RecordPaymentAccepted(payment.Chain, payment.Index)
 	}
 	if err != nil {
-		d.Logger.Warn("payment between honest viewers failed", "error", err)
-		p.closeLocked()
+		if !errors.Is(err, client.ErrClosed) { // Either end may have just crashed.
+			d.Logger.Warn("payment between honest viewers failed", "error", err)
+		}
+		p.close()
 		return false
 	}
 	p.paidCount++
 	return true
 }
 
-func (p *pair) serveChunkLocked(now time.Time) bool {
+func (p *pair) serveChunk(now time.Time) bool {
 	if p.payee.Reserve(payword.ChunkSize) != nil {
 		return false
 	}
@@ -168,21 +175,21 @@ func (p *pair) serveChunkLocked(now time.Time) bool {
 	return true
 }
 
-// stealChunksLocked takes the uploader's whole window without paying, and ends the pair.
-func (p *pair) stealChunksLocked(now time.Time) bool {
+// stealChunks takes the uploader's whole window without paying, and ends the pair.
+func (p *pair) stealChunks(now time.Time) bool {
 	result := measure.CheaterResult{AttemptCount: 1}
-	for p.serveChunkLocked(now) {
+	for p.serveChunk(now) {
 		result.Gain += int64(p.downloader.client.Parameters().Price)
 	}
 	p.downloader.driver.Recorder.AddCheaterResult(workload.Nonpayer, result)
-	p.closeLocked()
+	p.close()
 	return result.Gain > 0
 }
 
-// closeLocked ends the pair on both sides and empties its slot.
-func (p *pair) closeLocked() {
+// close ends the pair on both sides and empties its slot.
+func (p *pair) close() {
 	p.slot.pair = nil
-	delete(p.downloader.swarm.offers, p.offerID)
+	delete(p.downloader.driver.offers, p.offerID)
 	delete(p.uploader.uploads, p)
 	if p.isUploaderGone {
 		p.payer.Abandon()

@@ -1,34 +1,27 @@
 package bench
 
 import (
-	"sync"
-
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// swarm is the viewers of one title in this process. Its mutex guards all of
-// their state, and that of their pairs.
+// swarm is the viewers of one title in this process.
 type swarm struct {
-	mutex sync.Mutex
 	// viewers holds the viewers that have logged in and not yet exited.
 	viewers map[payword.AccountID]*viewer
 	// uploaders lists, for each gateway address, the connected uploaders whose peer
 	// ID a tracker reply or an offer has revealed. The index is the Zipf rank.
 	uploaders map[string][]*viewer
-	// offers holds the pairs that wait for an answer, by the ID in their payload.
-	offers      map[uint64]*pair
-	lastOfferID uint64
 }
 
 const unlisted = -1
 
 func newSwarm() *swarm {
-	return &swarm{viewers: map[payword.AccountID]*viewer{}, uploaders: map[string][]*viewer{}, offers: map[uint64]*pair{}}
+	return &swarm{viewers: map[payword.AccountID]*viewer{}, uploaders: map[string][]*viewer{}}
 }
 
-// listUploaderLocked notes that the gateway of observer knows account as peer.
-func (s *swarm) listUploaderLocked(observer *viewer, account payword.AccountID, peer client.PeerID) {
+// listUploader notes that the gateway of observer knows account as peer.
+func (s *swarm) listUploader(observer *viewer, account payword.AccountID, peer client.PeerID) {
 	uploader := s.viewers[account]
 	if uploader == nil || uploader.gateway != observer.gateway || uploader.gateway == "" || !uploader.canUpload() {
 		return
@@ -40,9 +33,9 @@ func (s *swarm) listUploaderLocked(observer *viewer, account payword.AccountID, 
 	}
 }
 
-// unlistUploaderLocked gives the rank of uploader to the last one, so that all
+// unlistUploader gives the rank of uploader to the last one, so that all
 // others keep theirs.
-func (s *swarm) unlistUploaderLocked(uploader *viewer) {
+func (s *swarm) unlistUploader(uploader *viewer) {
 	if uploader.rank == unlisted {
 		return
 	}
@@ -54,9 +47,9 @@ func (s *swarm) unlistUploaderLocked(uploader *viewer) {
 	uploader.rank = unlisted
 }
 
-// drawUploaderLocked returns an uploader with which payer has no pair, by Zipf
+// drawUploader returns an uploader with which payer has no pair, by Zipf
 // rank, or nil. If the drawn one is taken, it returns the next rank that is not.
-func (s *swarm) drawUploaderLocked(payer *viewer) *viewer {
+func (s *swarm) drawUploader(payer *viewer) *viewer {
 	list := s.uploaders[payer.gateway]
 	if len(list) == 0 {
 		return nil

@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// tickInterval is the period at which a viewer pays and replaces pairs.
-	tickInterval = 500 * time.Millisecond
-	// tickAlignment rounds the viewers' ticks, so that one wake-up serves many.
-	tickAlignment = 5 * time.Millisecond
 	// searchInterval spaces the tracker requests of a viewer that lacks uploaders.
 	searchInterval = 10 * time.Second
 	// firstCandidateCount is the size of a new connection's tracker request.
@@ -27,14 +23,13 @@ const (
 	transportBits = 1
 )
 
-// viewer is one session. swarm.mutex guards its mutable fields.
+// viewer is one session. The loop owns its mutable fields.
 type viewer struct {
 	driver  *driver
 	swarm   *swarm
 	session *harness.Session
 	client  *client.Client
 	random  *rand.Rand
-	timer   *time.Timer
 
 	// gateway is the address of the current connection, or empty without one.
 	gateway string
@@ -55,8 +50,7 @@ type viewer struct {
 
 	slots []slot
 	// uploads holds the pairs in which this viewer is the uploader.
-	uploads  map[*pair]struct{}
-	nextTick time.Time
+	uploads map[*pair]struct{}
 	// dueChunks is the fraction of a peer chunk that earlier ticks left over.
 	dueChunks float64
 	// nextSlot is the index of the slot that is paid next.
@@ -74,29 +68,42 @@ type slot struct {
 	isInitial bool
 }
 
-func startViewer(d *driver, s *swarm, session *harness.Session) (*viewer, error) {
+// startViewer may be called from any goroutine.
+func startViewer(d *driver, session *harness.Session) (*viewer, error) {
+	now := time.Now()
 	v := &viewer{
-		driver: d, swarm: s, session: session, rank: unlisted, uploads: map[*pair]struct{}{},
+		driver: d, session: session, rank: unlisted, uploads: map[*pair]struct{}{},
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
-		position: session.Position, positionAt: time.Now(),
+		position: session.Position, positionAt: now,
 	}
 	if session.Kind == schedule.Resume {
 		v.initialHeldCount = session.Position
 	}
+	// The first event precedes those of the handlers, and holds them back until v is complete.
+	created := make(chan error, 1)
+	d.loop.post(func(now time.Time) {
+		if <-created == nil {
+			d.addViewer(v, now)
+		}
+	})
 	configuration := session.Client
 	configuration.Handlers = client.Handlers{
-		Connected: v.handleConnected, Disconnected: v.handleDisconnected,
-		Peers: v.handlePeers, Signal: v.handleSignal, HandleChanged: v.handleNewHandle,
+		Connected: func(welcome client.Welcome) {
+			gateway := session.GetGateway()
+			v.post(func(now time.Time) { v.handleConnected(welcome, gateway, now) })
+		},
+		Disconnected:  func(error) { v.post(v.handleDisconnected) },
+		Peers:         func(candidates []client.Candidate) { v.post(func(now time.Time) { v.handlePeers(candidates, now) }) },
+		Signal:        v.receiveSignal,
+		HandleChanged: func(handle payword.Handle) { v.post(func(time.Time) { v.handleNewHandle(handle) }) },
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	var err error
-	if v.client, err = client.New(configuration); err != nil {
-		return nil, err
+	if v.client, err = client.New(configuration); err == nil {
+		v.announce(now)
+		v.search(now)
 	}
-	v.announceLocked(v.positionAt)
-	v.searchLocked(v.positionAt)
-	return v, nil
+	created <- err
+	return v, err
 }
 
 func (v *viewer) Client() *client.Client { return v.client }
@@ -112,7 +119,7 @@ func (v *viewer) hasPairWith(uploader *viewer) bool {
 	return slices.ContainsFunc(v.slots, func(s slot) bool { return s.pair != nil && s.pair.uploader == uploader })
 }
 
-func (v *viewer) announceLocked(now time.Time) {
+func (v *viewer) announce(now time.Time) {
 	playedCount := uint32(now.Sub(v.positionAt).Seconds() * workload.ChunksPerSecond)
 	// Announce fails only for a title that client.New has already refused.
 	_ = v.client.Announce(client.Announce{
@@ -126,121 +133,103 @@ func (v *viewer) announceLocked(now time.Time) {
 	})
 }
 
-func (v *viewer) searchLocked(now time.Time) {
+func (v *viewer) search(now time.Time) {
 	v.searchAt = now.Add(searchInterval)
 	v.client.FindPeers(firstCandidateCount)
 }
 
 func (v *viewer) Seek(position uint32) {
-	v.swarm.mutex.Lock()
-	defer v.swarm.mutex.Unlock()
-	v.position, v.positionAt, v.initialHeldCount = position, time.Now(), 0
-	v.announceLocked(v.positionAt)
-	v.searchLocked(v.positionAt)
+	v.post(func(now time.Time) {
+		v.position, v.positionAt, v.initialHeldCount = position, now, 0
+		v.announce(now)
+		v.search(now)
+	})
 }
 
-// runLocked calls action under the swarm's lock, unless the viewer has exited.
-func (v *viewer) runLocked(action func(now time.Time)) {
-	v.swarm.mutex.Lock()
-	defer v.swarm.mutex.Unlock()
-	if !v.isStopped {
-		action(time.Now())
+// post has the loop run event, unless the viewer has exited by then.
+func (v *viewer) post(event func(now time.Time)) {
+	v.driver.loop.post(func(now time.Time) {
+		if !v.isStopped {
+			event(now)
+		}
+	})
+}
+
+func (v *viewer) handleConnected(welcome client.Welcome, gateway string, now time.Time) {
+	if v.gateway != "" {
+		return // The gateway repeated its Welcome.
+	}
+	v.gateway, v.swarm.viewers[welcome.Account] = gateway, v
+	if v.searchAt.IsZero() {
+		v.search(now)
+	}
+	v.countDueSlots(now)
+}
+
+func (v *viewer) handleDisconnected(time.Time) {
+	v.swarm.unlistUploader(v)
+	v.gateway, v.hasTrackerReply, v.searchAt = "", false, time.Time{}
+}
+
+func (v *viewer) handlePeers(candidates []client.Candidate, now time.Time) {
+	for _, candidate := range candidates {
+		v.swarm.listUploader(v, candidate.Handle.Account, candidate.Peer)
+	}
+	if !v.hasTrackerReply {
+		v.hasTrackerReply = true
+		v.fillSlots(now)
 	}
 }
 
-func (v *viewer) handleConnected(welcome client.Welcome) {
-	v.runLocked(func(now time.Time) {
-		if v.gateway != "" {
-			return // The gateway repeated its Welcome.
-		}
-		v.gateway = v.session.GetGateway()
-		v.swarm.viewers[welcome.Account] = v
-		if v.searchAt.IsZero() {
-			v.searchLocked(now)
-		}
-		v.countDueSlotsLocked(now)
-	})
-}
-
-func (v *viewer) handleDisconnected(error) {
-	v.runLocked(func(time.Time) {
-		if v.gateway == "" {
-			return
-		}
-		v.swarm.unlistUploaderLocked(v)
-		v.gateway, v.hasTrackerReply, v.searchAt = "", false, time.Time{}
-	})
-}
-
-func (v *viewer) handlePeers(candidates []client.Candidate) {
-	v.runLocked(func(now time.Time) {
-		for _, candidate := range candidates {
-			v.swarm.listUploaderLocked(v, candidate.Handle.Account, candidate.Peer)
-		}
-		if !v.hasTrackerReply {
-			v.hasTrackerReply = true
-			v.fillSlotsLocked(now)
-		}
-	})
-}
-
 func (v *viewer) handleNewHandle(handle payword.Handle) {
-	v.runLocked(func(time.Time) {
-		for upload := range v.uploads {
-			upload.payer.SetPayee(handle)
-		}
-	})
+	for upload := range v.uploads {
+		upload.payer.SetPayee(handle)
+	}
 }
 
 // beginPairing gives the viewer its slots and starts its ticks, at a random phase.
-func (v *viewer) beginPairing() {
-	v.runLocked(func(now time.Time) {
-		v.slots = make([]slot, v.driver.Workload.Peering.UploadersPerViewer)
-		isInitial := v.session.Kind == schedule.Resume && v.countsAsLoad()
-		for index := range v.slots {
-			v.slots[index] = slot{replaceAt: v.drawReplacementTime(now), isInitial: isInitial}
-		}
-		if isInitial {
-			v.driver.unpairedCount.Add(int64(len(v.slots)))
-		}
-		v.countDueSlotsLocked(now)
-		v.fillSlotsLocked(now)
-		v.dueChunks = v.random.Float64()
-		v.nextTick = now.Add(time.Duration(v.random.Int64N(int64(tickInterval))) + tickAlignment)
-		v.nextTick = v.nextTick.Add(-time.Duration(v.nextTick.UnixNano()) % tickAlignment)
-		v.timer = time.AfterFunc(v.nextTick.Sub(now), func() { v.runLocked(v.tickLocked) })
-	})
+func (v *viewer) beginPairing(now time.Time) {
+	v.slots = make([]slot, v.driver.Workload.Peering.UploadersPerViewer)
+	isInitial := v.session.Kind == schedule.Resume && v.countsAsLoad()
+	for index := range v.slots {
+		v.slots[index] = slot{replaceAt: v.drawReplacementTime(now), isInitial: isInitial}
+	}
+	if isInitial {
+		v.driver.unpairedCount.Add(int64(len(v.slots)))
+	}
+	v.countDueSlots(now)
+	v.fillSlots(now)
+	v.dueChunks = v.random.Float64()
+	step := &v.driver.loop.wheel[v.random.IntN(stepsPerTick)]
+	*step = append(*step, v)
 }
 
 func (v *viewer) drawReplacementTime(after time.Time) time.Time {
 	return after.Add((workload.Seconds(v.random.ExpFloat64()) * v.driver.Workload.Peering.MeanPairLifetime).Duration())
 }
 
-func (v *viewer) tickLocked(now time.Time) {
-	if v.driver.isEnded.Load() {
+func (v *viewer) tick(now time.Time) {
+	if v.driver.isEnded {
 		return
 	}
-	v.driver.Recorder.AddSample(v.nextTick, measure.GeneratorLag, now.Sub(v.nextTick))
-	v.payDueChunksLocked(now)
+	v.payDueChunks(now)
 	for index := range v.slots {
 		current := &v.slots[index]
 		isExpired := now.After(current.replaceAt)
 		if current.pair != nil && (isExpired || current.pair.hasTimedOut(now)) {
-			current.pair.closeLocked()
+			current.pair.close()
 		}
 		if isExpired {
 			// A pair that was due and never formed remains a shortfall.
 			current.replaceAt, current.isDue = v.drawReplacementTime(current.replaceAt), false
 		}
 	}
-	v.countDueSlotsLocked(now)
-	v.fillSlotsLocked(now)
-	v.nextTick = v.nextTick.Add(tickInterval)
-	v.timer.Reset(time.Until(v.nextTick))
+	v.countDueSlots(now)
+	v.fillSlots(now)
 }
 
-// countDueSlotsLocked counts a due pair for each slot that has newly become empty.
-func (v *viewer) countDueSlotsLocked(now time.Time) {
+// countDueSlots counts a due pair for each slot that has newly become empty.
+func (v *viewer) countDueSlots(now time.Time) {
 	for index := range v.slots {
 		if current := &v.slots[index]; current.pair == nil && !current.isDue && v.countsAsLoad() {
 			current.isDue = true
@@ -249,7 +238,7 @@ func (v *viewer) countDueSlotsLocked(now time.Time) {
 	}
 }
 
-func (v *viewer) fillSlotsLocked(now time.Time) {
+func (v *viewer) fillSlots(now time.Time) {
 	if v.gateway == "" {
 		return
 	}
@@ -259,29 +248,29 @@ func (v *viewer) fillSlotsLocked(now time.Time) {
 		}
 		var uploader *viewer
 		if v.hasTrackerReply {
-			uploader = v.swarm.drawUploaderLocked(v)
+			uploader = v.swarm.drawUploader(v)
 		}
 		if uploader == nil {
 			if now.After(v.searchAt) {
-				v.searchLocked(now)
+				v.search(now)
 			}
 			return
 		}
-		v.announceLocked(now)
-		offerPairLocked(v, &v.slots[index], uploader, now)
+		v.announce(now)
+		offerPair(v, &v.slots[index], uploader, now)
 	}
 }
 
-// payDueChunksLocked takes this tick's peer chunks from the slots in turn. A
+// payDueChunks takes this tick's peer chunks from the slots in turn. A
 // chunk that no pair can serve comes from the origin.
-func (v *viewer) payDueChunksLocked(now time.Time) {
+func (v *viewer) payDueChunks(now time.Time) {
 	v.dueChunks += tickInterval.Seconds() * workload.ChunksPerSecond * v.driver.Workload.Peering.PeerShare
 	var dueCount, madeCount int64
 	for ; v.dueChunks >= 1; v.dueChunks-- {
 		dueCount++
 		for range v.slots {
 			v.nextSlot = (v.nextSlot + 1) % len(v.slots)
-			if current := v.slots[v.nextSlot].pair; current != nil && current.transferChunkLocked(now) {
+			if current := v.slots[v.nextSlot].pair; current != nil && current.transferChunk(now) {
 				madeCount++
 				break
 			}
@@ -293,35 +282,30 @@ func (v *viewer) payDueChunksLocked(now time.Time) {
 	}
 }
 
-// stopLocked removes the viewer from its swarm and ends its pairs.
-func (v *viewer) stopLocked(isAbrupt bool) {
+// stop removes the viewer from its swarm and ends its pairs.
+func (v *viewer) stop(isAbrupt bool) {
 	v.isStopped = true
-	if v.timer != nil {
-		v.timer.Stop()
-	}
-	v.swarm.unlistUploaderLocked(v)
+	v.swarm.unlistUploader(v)
 	if account := v.client.Account(); v.swarm.viewers[account] == v {
 		delete(v.swarm.viewers, account)
 	}
 	for _, current := range v.slots {
 		if current.pair != nil {
-			current.pair.closeLocked()
+			current.pair.close()
 		}
 	}
 	for upload := range v.uploads {
 		upload.isUploaderGone = isAbrupt
-		upload.closeLocked()
+		upload.close()
 	}
 }
 
 func (v *viewer) Leave(ctx context.Context) error {
-	v.runLocked(func(time.Time) { v.stopLocked(false) })
+	v.driver.loop.call(func(time.Time) { v.stop(false) })
 	return v.client.Close(ctx)
 }
 
 func (v *viewer) Abort() {
-	v.runLocked(func(time.Time) {
-		v.client.Abort()
-		v.stopLocked(true)
-	})
+	v.client.Abort()
+	v.post(func(time.Time) { v.stop(true) })
 }

@@ -34,6 +34,8 @@ type account struct {
 	subject    string
 	record     *verify.Account
 	isFunded   bool
+	// reloadsWallet is set if the schedule has a Return of the viewer.
+	reloadsWallet bool
 	// wallet is nil before the first session and after an orderly exit.
 	wallet *client.MemoryStore
 }
@@ -84,6 +86,11 @@ func (g *generator) fundAccounts(ctx context.Context, idleCount int) error {
 		}
 		if isFunded && viewer.Behavior == workload.Honest {
 			g.Recorder.AddCount(measure.FundedViewers, 1)
+		}
+	}
+	for _, action := range g.Part.Actions {
+		if action.Kind == schedule.Return {
+			g.accounts[action.Viewer].reloadsWallet = true
 		}
 	}
 	if err := checkResults(g.admin.Deposit(ctx, deposits)); err != nil {

@@ -177,7 +177,7 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 		}
 		dueAt := start.Add(action.At)
 		if err := sleepUntil(ctx, dueAt); err != nil {
-			return err
+			return fmt.Errorf("play the schedule at %v, %v late: %w", action.At, time.Since(dueAt), err)
 		}
 		g.Recorder.AddSample(dueAt, measure.GeneratorLag, time.Since(dueAt))
 		slot := &g.sessions[action.Viewer]

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	loginLifetime = 4 * time.Hour
+	loginLifetime      = 4 * time.Hour
+	unusedSaveInterval = 24 * time.Hour
 	// balanceReadInterval is the mean number of acknowledged redemptions for each
 	// balance read. The read follows an acknowledgement at once, to expose a stale one.
 	balanceReadInterval = 128
@@ -61,6 +62,10 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	configuration.Title, configuration.Wallet = g.getSwarmName(a.Title), a.wallet
 	configuration.Dialer = &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
 	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
+	if !a.reloadsWallet {
+		// Background saves are invisible unless the wallet is read again.
+		configuration.Policy.SaveInterval = unusedSaveInterval
+	}
 	a.record.RecordOutage(time.Now())
 	var err error
 	s.viewer, err = g.driver.StartViewer(&Session{
@@ -78,7 +83,9 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 func (s *session) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
 	s.gateway.Store(&address)
 	// The protocol has its own heartbeat, so TCP keep-alive would only add load.
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	dialer := &net.Dialer{KeepAlive: -1}
+	spreadSourceAddress(dialer, address)
+	return dialer.DialContext(ctx, network, address)
 }
 
 // leave ends the session in order, and records what remains in its wallet.

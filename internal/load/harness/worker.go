@@ -247,7 +247,7 @@ func (w *worker) auditLedger(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("audit the ledger: %w", err)
 	}
-	w.recorder.Merge(&measure.Measurements{AccountCount: new(int64(audit.AccountCount))})
+	w.recorder.Merge(&measure.Measurements{AccountCount: &audit.AccountCount})
 	if !audit.Balanced {
 		w.recorder.AddViolation(measure.Unbalanced, "the ledger's audit failed: %q", audit.Violations)
 	}

@@ -27,7 +27,7 @@ func (v *validator) failf(format string, arguments ...any) {
 }
 
 func checkRange[Number ~int | ~float64](v *validator, field string, value, lowest, highest Number) {
-	if !(value >= lowest && value <= highest) {
+	if value < lowest || value > highest {
 		v.failf("%s is %v, expected %v to %v", field, value, lowest, highest)
 	}
 }

@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/load/measure"
+)
+
+const (
+	// stepInterval is the period at which the loop wakes. Posting wakes nothing, so
+	// an event waits for half of this on average.
+	stepInterval = 5 * time.Millisecond
+	// tickInterval is the period at which each viewer pays and replaces pairs.
+	tickInterval = 500 * time.Millisecond
+	stepsPerTick = int(tickInterval / stepInterval)
+)
+
+// eventLoop runs posted events, and the ticks of the viewers, on one goroutine.
+// journal/load-generator.md compares it with a timer for each viewer.
+type eventLoop struct {
+	recorder *measure.Recorder
+	stopping chan struct{}
+	stopped  chan struct{}
+	// wheel holds the viewers whose tick is due at each step. The loop owns it.
+	wheel [stepsPerTick][]*viewer
+
+	mutex  sync.Mutex
+	events []func(now time.Time)
+}
+
+func startEventLoop(recorder *measure.Recorder) *eventLoop {
+	l := &eventLoop{recorder: recorder, stopping: make(chan struct{}), stopped: make(chan struct{})}
+	go l.run()
+	return l
+}
+
+// post has the loop run event, after all events that were posted before.
+func (l *eventLoop) post(event func(now time.Time)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.events = append(l.events, event)
+}
+
+// call is post, and waits until event has run or the loop has stopped.
+func (l *eventLoop) call(event func(now time.Time)) {
+	done := make(chan struct{})
+	l.post(func(now time.Time) { event(now); close(done) })
+	select {
+	case <-done:
+	case <-l.stopped:
+	}
+}
+
+func (l *eventLoop) stop() {
+	close(l.stopping)
+	<-l.stopped
+}
+
+// run never skips a step: after a delay, it catches up.
+func (l *eventLoop) run() {
+	defer close(l.stopped)
+	var events []func(time.Time)
+	for step, dueAt := 0, time.Now(); ; step, dueAt = (step+1)%stepsPerTick, dueAt.Add(stepInterval) {
+		time.Sleep(time.Until(dueAt))
+		select {
+		case <-l.stopping:
+			return
+		default:
+		}
+		l.mutex.Lock()
+		events, l.events = l.events, events[:0]
+		l.mutex.Unlock()
+		for _, event := range events {
+			event(time.Now())
+		}
+		clear(events)
+
+		now := time.Now()
+		l.wheel[step] = slices.DeleteFunc(l.wheel[step], func(v *viewer) bool { return v.isStopped })
+		for _, v := range l.wheel[step] {
+			v.tick(now)
+		}
+		l.recorder.AddSample(dueAt, measure.GeneratorLag, time.Since(dueAt))
+	}
+}
