@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall/js"
 
+	"github.com/novellastream/chunkpay/internal/jsbridge"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
 		url = d.FormatURL(address)
 	}
 	s := &browserSocket{opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}
-	if err := catchException(func() { s.socket = js.Global().Get("WebSocket").New(url) }); err != nil {
+	if err := jsbridge.Try(func() { s.socket = js.Global().Get("WebSocket").New(url) }); err != nil {
 		return nil, err
 	}
 	s.socket.Set("binaryType", "arraybuffer")
@@ -64,21 +65,6 @@ func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
 	return nil, s.closeErr
 }
 
-// catchException returns the JavaScript exception that call throws, or nil.
-func catchException(call func()) (err error) {
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case js.Error:
-			err = recovered
-		default:
-			panic(recovered)
-		}
-	}()
-	call()
-	return nil
-}
-
 // handleEvent runs in the event loop, so it must not block.
 func (s *browserSocket) handleEvent(event js.Value) {
 	switch event.Get("type").String() {
@@ -92,10 +78,8 @@ func (s *browserSocket) handleEvent(event js.Value) {
 			s.closeWithError(fmt.Errorf("WebSocket message is text, or exceeds %d bytes", wire.MaxFrameSize))
 			return
 		}
-		frame := make([]byte, data.Get("byteLength").Int())
-		js.CopyBytesToGo(frame, js.Global().Get("Uint8Array").New(data))
 		select {
-		case s.frames <- frame:
+		case s.frames <- jsbridge.CopyArrayBuffer(data):
 		default:
 			s.closeWithError(fmt.Errorf("more than %d received frames are waiting", maxQueuedFrames))
 		}
@@ -116,9 +100,7 @@ func (s *browserSocket) ReadFrame() ([]byte, error) {
 }
 
 func (s *browserSocket) WriteFrame(frame []byte) error {
-	data := js.Global().Get("Uint8Array").New(len(frame))
-	js.CopyBytesToJS(data, frame)
-	return catchException(func() { s.socket.Call("send", data) })
+	return jsbridge.Try(func() { s.socket.Call("send", jsbridge.NewByteArray(frame)) })
 }
 
 func (s *browserSocket) Close() error {

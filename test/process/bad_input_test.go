@@ -1,0 +1,205 @@
+package process_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// encodedMessage is a message with any type and body.
+type encodedMessage struct {
+	messageType wire.Type
+	body        []byte
+}
+
+func (m encodedMessage) Type() wire.Type     { return m.messageType }
+func (m encodedMessage) Code(c *codec.Codec) { c.Array(m.body) }
+
+// TestBadInputIsRefusedAndHasNoEffect also fails if any process of the cluster exits.
+func TestBadInputIsRefusedAndHasNoEffect(t *testing.T) {
+	h := startCluster(t)
+	for name, test := range map[string]func(*testing.T, *harness){
+		"redemptions":    testForgedRedemptions,
+		"requests":       testInvalidRequests,
+		"altered bodies": testAlteredBodies,
+		"logins":         testInvalidLogins,
+		"frames":         testInvalidFrames,
+	} {
+		h.runSubtest(name, test)
+	}
+	requireNoError(t, h.Err())
+	h.requireBalancedAudit()
+}
+
+func testForgedRedemptions(t *testing.T, h *harness) {
+	payer, payee := h.connectPair()
+	outsider := h.connectDevice(h.createAccount(payword.Cash, 0), 0)
+	chain, otherChain := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
+	wrongKey := payword.NewAuthenticator([]byte("not the broker's key"))
+	for name, testCase := range map[string]struct {
+		sender   device
+		change   func(*payword.Redemption)
+		expected wire.Code
+	}{
+		"invented token":         {payee, func(r *payword.Redemption) { r.Token[0]++ }, wire.CodeBadToken},
+		"higher index":           {payee, func(r *payword.Redemption) { r.Index++ }, wire.CodeBadToken},
+		"index above the length": {payee, func(r *payword.Redemption) { r.Index = math.MaxUint16 }, wire.CodeBadToken},
+		"token of another chain": {payee, func(r *payword.Redemption) { r.Token = otherChain.tokens.Token(r.Index) }, wire.CodeBadToken},
+		"higher price":           {payee, func(r *payword.Redemption) { r.Terms.Price++ }, wire.CodeBadTag},
+		"no fee":                 {payee, func(r *payword.Redemption) { r.Terms.Fee = 0 }, wire.CodeBadTag},
+		"another chain ID":       {payee, func(r *payword.Redemption) { r.Terms.Chain = otherChain.commitment.Terms.Chain }, wire.CodeBadTag},
+		"moved anchor":           {payee, func(r *payword.Redemption) { r.Anchor.Index, r.Index = 5, r.Index+5 }, wire.CodeBadTag},
+		"tag under a wrong key":  {payee, func(r *payword.Redemption) { r.Anchor = wrongKey.IssueAnchor(&r.Terms, 0, r.Anchor.Token) }, wire.CodeBadTag},
+		"unknown key ID":         {payee, func(r *payword.Redemption) { r.Terms.KeyID = 999 }, wire.CodeUnknownKey},
+		"payee replaced":         {outsider, func(r *payword.Redemption) { r.Terms.Payee = outsider.Handle() }, wire.CodeBadTag},
+		"sent by an outsider":    {outsider, func(*payword.Redemption) {}, wire.CodeForbidden},
+		"finalized by the payer": {payer, func(r *payword.Redemption) { r.Final = true }, wire.CodeForbidden},
+	} {
+		redeem := chain.buildRedeem(10, false)
+		testCase.change(&redeem.Redemptions[0])
+		redeem.Shard = redeem.Redemptions[0].Terms.Payee.Account.Shard(h.Config.ShardCount)
+		requireEqual(t, "result for "+name, sendRedeem(h.ctx, testCase.sender, redeem), wire.RedeemResult{Code: testCase.expected})
+	}
+
+	// A genuine redemption must not be credited on a shard other than the payee's.
+	misrouted := chain.buildRedeem(10, false)
+	for _, shard := range []uint16{(misrouted.Shard + 1) % h.Config.ShardCount, math.MaxUint16} {
+		misrouted.Shard = shard
+		requireCode(t, payee.Call(h.ctx, misrouted, new(wire.Redeemed)), wire.CodeInvalidArgument)
+	}
+	requireEqual(t, "outsider's balance", h.readBalance(outsider), client.Balance{})
+	requireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{})
+	requireEqual(t, "tokens that the genuine redemption credited", sendRedeem(h.ctx, payee, chain.buildRedeem(10, false)).CreditedCount, 10)
+}
+
+func testInvalidRequests(t *testing.T, h *harness) {
+	payer, payee := h.connectPair()
+	session, handle := h.startSession(payer), payee.Handle()
+	accepted := buildChain(session, 5, handle, 100)
+	requireNoError(t, accepted.requestCommitment(h.ctx, payer))
+	buildOpen := func(chainCount int) *wire.Open {
+		return &wire.Open{Session: session, Sequence: 6, Chains: slices.Repeat(accepted.open.Chains, chainCount)}
+	}
+	buildSpend := func(purpose wire.Purpose, amount int64) *wire.Spend {
+		return &wire.Spend{Session: h.startSession(payer), Sequence: 1, Purpose: purpose, Amount: amount}
+	}
+	validBody, redeem := codec.Append(nil, buildOpen(1)), accepted.buildRedeem(1, false)
+	redeem.Redemptions = slices.Repeat(redeem.Redemptions, wire.MaxRedemptionsPerRedeem+1)
+	for name, testCase := range map[string]struct {
+		request  wire.Message
+		expected wire.Code
+	}{
+		"reused sequence":            {buildChain(session, 5, handle, 100).open, wire.CodeConflict},
+		"earlier sequence":           {buildChain(session, 4, handle, 100).open, wire.CodeStaleSequence},
+		"session of another account": {buildChain(h.startSession(payee), 1, handle, 100).open, wire.CodeUnknownSession},
+		"no chain":                   {buildOpen(0), wire.CodeInvalidArgument},
+		"too many chains":            {buildOpen(wire.MaxChainsPerOpen + 1), wire.CodeTooLarge},
+		"too many redemptions":       {redeem, wire.CodeTooLarge},
+		"truncated body":             {encodedMessage{wire.TypeOpen, validBody[:len(validBody)-1]}, wire.CodeMalformed},
+		"trailing byte":              {encodedMessage{wire.TypeOpen, append(slices.Clip(validBody), 0)}, wire.CodeMalformed},
+		"empty redemption":           {encodedMessage{wire.TypeRedeem, nil}, wire.CodeMalformed},
+		"reply as a request":         {&wire.Balance{Cash: ampleFunds}, wire.CodeMalformed},
+		"type between services":      {encodedMessage{64, validBody}, wire.CodeMalformed},
+		"negative spend":             {buildSpend(wire.PurposeQuality, -1), wire.CodeInvalidArgument},
+		"overflowing spend":          {buildSpend(wire.PurposeBill, math.MaxInt64), wire.CodeInvalidArgument},
+		"unknown purpose":            {buildSpend(9, 1), wire.CodeInvalidArgument},
+		"spend of an allowance":      {buildSpend(wire.PurposeQuality, 1000), wire.CodeInsufficientFunds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireCode(t, payer.Call(h.ctx, testCase.request, new(wire.Opened)), testCase.expected)
+		})
+	}
+	for _, length := range []uint16{0, payword.MaxChainLength + 1} {
+		requireCode(t, buildChain(h.startSession(payer), 1, handle, length).requestCommitment(h.ctx, payer), wire.CodeInvalidArgument)
+	}
+	requireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
+	requireEqual(t, "connection count", payer.Stats().Connections, 1)
+}
+
+// testAlteredBodies flips one bit in each byte of a genuine redemption.
+func testAlteredBodies(t *testing.T, h *harness) {
+	payer, payee := h.connectPair()
+	chain := h.openChain(payer, payee, 100)
+	genuine := codec.Append(nil, chain.buildRedeem(10, false))
+	seed := rand.Uint64()
+	random := rand.New(rand.NewPCG(seed, 0))
+	// The last byte is Final, either value of which is genuine.
+	for offsets := range slices.Chunk(random.Perm(len(genuine)-1), 32) {
+		var attempts []func()
+		for _, offset := range offsets {
+			altered := slices.Clone(genuine)
+			altered[offset] ^= 1 << random.IntN(8)
+			attempts = append(attempts, func() {
+				var redeemed wire.Redeemed
+				err := payee.CallOnce(h.ctx, encodedMessage{wire.TypeRedeem, altered}, &redeemed)
+				if err == nil && redeemed.Results[0].Code == wire.CodeOK {
+					t.Errorf("seed %d: a redemption that differs at offset %d was acknowledged", seed, offset)
+				}
+			})
+		}
+		runTogether(attempts)
+	}
+	requireEqual(t, "balance", h.readBalance(payee), client.Balance{})
+}
+
+// exchangeFrame sends frame on a new connection, and returns the first refusal,
+// or the error that ends the connection.
+func (h *harness) exchangeFrame(frame []byte) error {
+	conn, err := (&client.TLSDialer{TLS: h.viewerTLS}).Dial(h.ctx, h.Config.Gateways[0].Address)
+	requireNoError(h.t, err)
+	defer conn.Close()
+	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
+	for err = conn.WriteFrame(frame); err == nil; {
+		frame, err = conn.ReadFrame()
+		for _, message := range splitFrame(frame) {
+			if message.Type() == wire.TypeError {
+				return message.Decode(new(wire.Welcome))
+			}
+		}
+	}
+	return err
+}
+
+func buildHello(token string) []byte {
+	return wire.AppendMessage(nil, 1, &wire.Hello{Version: wire.Version, LoginToken: token})
+}
+
+func testInvalidLogins(t *testing.T, h *harness) {
+	_, foreignKey, err := ed25519.GenerateKey(nil)
+	requireNoError(t, err)
+	forged, err := auth.NewIssuer(foreignKey, h.Config.Login.Issuer, h.Config.Login.Audience).IssueToken("alice", time.Hour, auth.Claims{})
+	requireNoError(t, err)
+	genuine := h.issueToken("alice", time.Hour)
+	for name, testCase := range map[string]struct {
+		frame    []byte
+		expected wire.Code
+	}{
+		"wrong key":       {buildHello(forged), wire.CodeUnauthenticated},
+		"truncated token": {buildHello(genuine[:len(genuine)-4]), wire.CodeUnauthenticated},
+		"expired token":   {buildHello(h.issueToken("alice", -time.Hour)), wire.CodeLoginExpired},
+		"oversized token": {buildHello(strings.Repeat("x", wire.MaxLoginTokenSize+1)), wire.CodeTooLarge},
+		"later version":   {wire.AppendMessage(nil, 1, &wire.Hello{Version: wire.Version + 1, LoginToken: genuine}), wire.CodeUnsupportedVersion},
+		"no login":        {wire.AppendMessage(nil, 1, &wire.GetBalance{}), wire.CodeUnauthenticated},
+	} {
+		t.Run(name, func(t *testing.T) { requireCode(t, h.exchangeFrame(testCase.frame), testCase.expected) })
+	}
+}
+
+func testInvalidFrames(t *testing.T, h *harness) {
+	token := h.issueToken("alice", time.Hour)
+	truncated := wire.AppendMessage(buildHello(token), 2, &wire.Spend{})
+	requireCode(t, h.exchangeFrame(truncated[:len(truncated)-1]), wire.CodeMalformed)
+	requireCode(t, h.exchangeFrame(append(buildHello(token), make([]byte, wire.MaxFrameSize)...)), wire.CodeTooLarge)
+	h.readBalance(h.connectDevice("alice", 0))
+}

@@ -1,0 +1,234 @@
+// Package process_test checks the promises about money with the shipped client
+// against clusters of real broker and gateway processes.
+package process_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	price, fee = 100, 10
+	// earning is what a payee receives for one token.
+	earning      = price - fee
+	ampleFunds   = 1_000_000 * price
+	gatewayCount = 2
+	testTimeout  = 3 * time.Minute
+)
+
+// harness is one test's view of a cluster.
+type harness struct {
+	*cluster.Cluster
+	t         *testing.T
+	ctx       context.Context
+	admin     *admin.Client
+	issuer    *auth.Issuer
+	viewerTLS *tls.Config
+}
+
+func startCluster(t *testing.T) *harness {
+	t.Helper()
+	h := &harness{Cluster: clustertest.Start(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 4
+		settings.Payments.Price, settings.Payments.Fee = price, fee
+		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
+	}})}
+	var err error
+	h.admin, err = admin.NewClient(h.Config, "")
+	requireNoError(t, err)
+	h.issuer, err = h.Config.LoadLoginIssuer()
+	requireNoError(t, err)
+	h.viewerTLS, err = h.Config.LoadViewerTLS()
+	requireNoError(t, err)
+	return h.bindTest(t)
+}
+
+func (h *harness) bindTest(t *testing.T) *harness {
+	bound := *h
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	bound.t, bound.ctx = t, ctx
+	return &bound
+}
+
+// runSubtest runs test on the same cluster.
+func (h *harness) runSubtest(name string, test func(t *testing.T, h *harness)) {
+	h.t.Run(name, func(t *testing.T) { test(t, h.bindTest(t)) })
+}
+
+// createAccount returns the subject of a new account with a deposit of amount.
+func (h *harness) createAccount(class payword.Class, amount int64) string {
+	h.t.Helper()
+	subject := "viewer-" + rand.Text()
+	if amount > 0 {
+		results, err := h.admin.Deposit(h.ctx, []admin.Deposit{{Account: subject, Amount: amount, Class: class, Reference: subject}})
+		requireNoError(h.t, err)
+		requireNoError(h.t, results[0].Err())
+	}
+	return subject
+}
+
+func (h *harness) issueToken(subject string, lifetime time.Duration) string {
+	h.t.Helper()
+	token, err := h.issuer.IssueToken(subject, lifetime, auth.Claims{})
+	requireNoError(h.t, err)
+	return token
+}
+
+// device is a client that is connected to one gateway.
+type device struct {
+	*client.Client
+	subject string
+}
+
+func (h *harness) connectDevice(subject string, gatewayIndex int, changes ...func(*client.Config)) device {
+	h.t.Helper()
+	settings := client.Config{
+		Directory: client.StaticGateways(h.Config.Gateways[gatewayIndex%gatewayCount].Address),
+		Login:     client.StaticLogin(h.issueToken(subject, time.Hour)),
+		Dialer:    &client.TLSDialer{TLS: h.viewerTLS},
+	}
+	for _, change := range changes {
+		change(&settings)
+	}
+	started, err := client.New(settings)
+	requireNoError(h.t, err)
+	h.t.Cleanup(started.Abort)
+	requireNoError(h.t, started.WaitConnected(h.ctx))
+	return device{started, subject}
+}
+
+// connectPair returns a funded payer and a payee with no funds, on one gateway.
+func (h *harness) connectPair() (payer, payee device) {
+	return h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0), h.connectDevice(h.createAccount(payword.Cash, 0), 0)
+}
+
+func (h *harness) readBalance(owner device) client.Balance {
+	h.t.Helper()
+	balance, err := owner.GetBalance(h.ctx)
+	requireNoError(h.t, err)
+	return balance
+}
+
+func (h *harness) startSession(owner device) payword.SessionID {
+	h.t.Helper()
+	var started wire.SessionStarted
+	requireNoError(h.t, owner.Call(h.ctx, &wire.StartSession{}, &started))
+	return started.Session
+}
+
+// rawChain is a chain that a test opens and redeems without the client's policy.
+type rawChain struct {
+	open       *wire.Open
+	tokens     *payword.Chain
+	commitment payword.Commitment
+}
+
+func buildChain(session payword.SessionID, sequence uint32, payee payword.Handle, length uint16) *rawChain {
+	tokens := payword.NewChain(payword.DeriveSalt(session, sequence, 0), length)
+	return &rawChain{tokens: tokens, open: &wire.Open{
+		Session: session, Sequence: sequence, Chains: []wire.ChainRequest{{Payee: payee, Root: tokens.Root(), Length: length}},
+	}}
+}
+
+// requestCommitment sends the chain's Open, and returns a refusal of either the
+// request or the chain.
+func (c *rawChain) requestCommitment(ctx context.Context, payer device) error {
+	var opened wire.Opened
+	if err := payer.Call(ctx, c.open, &opened); err != nil {
+		return err
+	}
+	if code := opened.Results[0].Code; code != wire.CodeOK {
+		return wire.NewError(code)
+	}
+	c.commitment = opened.Results[0].Commitment
+	return nil
+}
+
+func (h *harness) openChain(payer, payee device, length uint16) *rawChain {
+	h.t.Helper()
+	chain := buildChain(h.startSession(payer), 1, payee.Handle(), length)
+	requireNoError(h.t, chain.requestCommitment(h.ctx, payer))
+	return chain
+}
+
+func (c *rawChain) buildRedeem(index uint16, final bool) *wire.Redeem {
+	return &wire.Redeem{Shard: c.commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{{
+		Terms: c.commitment.Terms, Anchor: c.commitment.Anchor, Index: index, Token: c.tokens.Token(index), Final: final,
+	}}}
+}
+
+// sendRedeem returns the result of a request with one redemption. A refusal of
+// the whole request is returned as its code.
+func sendRedeem(ctx context.Context, sender device, redeem *wire.Redeem) wire.RedeemResult {
+	var redeemed wire.Redeemed
+	if refusal, refused := errors.AsType[*wire.Error](sender.Call(ctx, redeem, &redeemed)); refused {
+		return wire.RedeemResult{Code: refusal.Reason}
+	}
+	return redeemed.Results[0]
+}
+
+// waitUntil polls condition until it holds or the test times out.
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	for !condition() {
+		select {
+		case <-h.ctx.Done():
+			h.t.Fatalf("timed out waiting until %s", description)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// waitForSettlement returns the payer's balance once nothing is in escrow.
+func (h *harness) waitForSettlement(payer device) (balance client.Balance) {
+	h.t.Helper()
+	h.waitUntil("the escrow is settled", func() bool {
+		balance = h.readBalance(payer)
+		return balance.Escrow == 0
+	})
+	return balance
+}
+
+func (h *harness) requireBalancedAudit() {
+	h.t.Helper()
+	audit, err := h.admin.RunAudit(h.ctx)
+	requireNoError(h.t, err)
+	if !audit.Balanced {
+		h.t.Fatalf("the audit found %v", audit.Violations)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t *testing.T, err error, expected wire.Code) {
+	t.Helper()
+	if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Reason != expected || refusal.Message == "" {
+		t.Fatalf("error is %v, expected code %v with a message", err, expected)
+	}
+}
+
+func requireEqual[Value comparable](t *testing.T, name string, actual, expected Value) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
+	}
+}

@@ -1,0 +1,107 @@
+package process_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func receiveEvent[Event any](h *harness, events <-chan Event) (event Event) {
+	h.t.Helper()
+	select {
+	case event = <-events:
+	case <-h.ctx.Done():
+		h.t.Fatalf("timed out waiting for a %T", event)
+	}
+	return event
+}
+
+// swarmMember is a device that uses the cluster's own directory.
+type swarmMember struct {
+	device
+	peers   chan []client.Candidate
+	signals chan client.Signal
+}
+
+func (h *harness) joinSwarm(subject string, spareKbps uint32) swarmMember {
+	member := swarmMember{peers: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 8)}
+	member.device = h.connectDevice(subject, 0, func(settings *client.Config) {
+		settings.Title = "title"
+		settings.Directory = client.CacheDirectory(client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS), time.Hour)
+		settings.Handlers.Peers = func(candidates []client.Candidate) { member.peers <- candidates }
+		settings.Handlers.Signal = func(signal client.Signal) { member.signals <- signal }
+	})
+	requireNoError(h.t, member.Announce(client.Announce{Title: "title", HeldAhead: 1000, SpareKbps: spareKbps, Transports: 1}))
+	return member
+}
+
+// offerPair finds the only uploader, sends it an offer and waits for the commitment.
+func (h *harness) offerPair(downloader, uploader swarmMember) *client.Payer {
+	h.t.Helper()
+	var candidates []client.Candidate
+	h.waitUntil("the tracker lists the uploader", func() bool {
+		downloader.FindPeers(1)
+		candidates = receiveEvent(h, downloader.peers)
+		return len(candidates) > 0
+	})
+	requireEqual(h.t, "handle", candidates[0].Handle, uploader.Handle())
+	ready := make(chan struct{}, 1)
+	paying, err := downloader.Offer(candidates[0], []byte("offer"), 0, func() { ready <- struct{}{} })
+	requireNoError(h.t, err)
+	requireEqual(h.t, "sender of the offer", receiveEvent(h, uploader.signals).Account, downloader.Account())
+	receiveEvent(h, ready)
+	requireNoError(h.t, paying.Err())
+	return paying
+}
+
+func TestPairOutlivesItsGateway(t *testing.T) {
+	h := startCluster(t)
+	downloader := h.joinSwarm(h.createAccount(payword.Allowance, ampleFunds), 0)
+	uploader := h.joinSwarm(h.createAccount(payword.Cash, 0), 20_000)
+	paying, receiving := h.offerPair(downloader, uploader), uploader.NewPayee(downloader.Account())
+	requireNoError(t, receiving.AcceptCommitment(paying.TakeCommitments()[0]))
+	requireNoError(t, payTokens(paying, receiving, 5))
+
+	directory, err := client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS)(h.ctx)
+	requireNoError(t, err)
+	for _, gateway := range h.Config.Gateways {
+		if gateway.Address == directory.RankGateways("title")[0] {
+			requireNoError(t, h.Kill(cluster.Gateway(gateway.ID)))
+		}
+	}
+	requireNoError(t, payTokens(paying, receiving, 5))
+	h.waitUntil("the downloader has reconnected", func() bool { return downloader.Stats().Connections > 1 && downloader.Connected() })
+
+	// The viewers meet again on the other gateway, and release an unused chain there.
+	h.offerPair(downloader, uploader).Close()
+	h.waitUntil("the uploader has received the release", func() bool {
+		h.readBalance(downloader.device)
+		return uploader.Stats().SignalsReceived == 3
+	})
+	requireNoError(t, uploader.Close(h.ctx))
+	requireEqual(t, "downloader's balance", h.waitForSettlement(downloader.device), client.Balance{Allowance: ampleFunds - 10*price})
+	requireEqual(t, "uploader's cash", h.readBalance(h.connectDevice(uploader.subject, 0, func(settings *client.Config) {
+		settings.Directory = client.StaticDirectory(directory)
+	})).Cash, 10*earning)
+}
+
+func TestClientRefreshesItsLoginOnOneConnection(t *testing.T) {
+	h := startCluster(t)
+	tokens := []string{h.issueToken("alice", 4*time.Second), h.issueToken("alice", time.Hour)}
+	var loginCount atomic.Int32
+	viewer := h.connectDevice("alice", 0, func(settings *client.Config) {
+		settings.Login = func(context.Context) (string, error) { return tokens[min(loginCount.Add(1)-1, 1)], nil }
+	})
+	connectionCount := viewer.Stats().Connections
+	h.waitUntil("the client has fetched a new token", func() bool {
+		h.readBalance(viewer)
+		return loginCount.Load() > 1
+	})
+	h.readBalance(viewer)
+	requireEqual(t, "connection count", viewer.Stats().Connections, connectionCount)
+}
