@@ -46,7 +46,8 @@ type Client struct {
 	welcome    Welcome
 	balance    Balance
 	hasBalance bool
-	stats      Stats
+	// stats is current, except for PendingRedemptions.
+	stats Stats
 
 	connectionState
 	requestState
@@ -128,9 +129,6 @@ func (c *Client) Stats() Stats {
 	defer c.mutex.Unlock()
 	stats := c.stats
 	for _, claim := range c.claims {
-		if claim.source != SourcePayer {
-			stats.UnredeemedTokens += claim.countUnredeemed()
-		}
 		if !claim.findOldest().IsZero() {
 			stats.PendingRedemptions++
 		}

@@ -189,7 +189,7 @@ func (e *Payee) Reserve(byteCount int) error {
 		return ErrUnfunded
 	case e.countUnpaidBytes(byteCount) > int64(windowSize)*payword.ChunkSize:
 		return ErrWindowFull
-	case c.countUnredeemedTokens(e.payer) >= policy.MaxUnredeemedTokens:
+	case c.stats.UnredeemedTokens >= policy.MaxUnredeemedTokens && c.countUnredeemedTokens(e.payer) >= policy.MaxUnredeemedTokens:
 		return ErrUnredeemedLimit
 	case e.paidTokenCount == 0 && c.countStrangerBytes()+int64(byteCount) > int64(policy.MaxStrangerChunks)*payword.ChunkSize:
 		return ErrStrangerLimit
@@ -261,13 +261,16 @@ func (e *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	if index < 0 {
 		return 0, fmt.Errorf("%w: %v", ErrUnknownChain, payment.Chain)
 	}
-	if newTokenCount, err = e.chains[index].acceptPayment(&payment, now); newTokenCount > 0 {
-		terms := &e.chains[index].redemption.Terms
+	chain := e.chains[index]
+	if newTokenCount, err = chain.acceptPayment(&payment, now); newTokenCount > 0 {
+		terms := &chain.redemption.Terms
+		c.stats.UnredeemedTokens += newTokenCount
 		e.paidTokenCount += newTokenCount
 		c.stats.TokensEarned += int64(newTokenCount)
 		c.stats.CreditEarned += int64(newTokenCount) * int64(terms.Price-terms.Fee)
 		c.markWalletChanged(now)
-		c.schedule(now)
+		// A token changes no other deadline, and this path runs for every chunk.
+		c.scheduleAt(findEarliest(c.findClaimDeadline(chain), c.findSaveDeadline()), now)
 	}
 	return newTokenCount, err
 }

@@ -134,7 +134,7 @@ func (c *Client) findRedeemDeadline() (deadline time.Time) {
 // together. A frame with an Open takes them earlier, since its reply is free too.
 // journal/frame-coalescing.md has the measurements behind the two thresholds.
 func (c *Client) startRedemptions(now time.Time, withOpen bool) {
-	horizon := now.Add(c.maxTokenAge / 4)
+	horizon := now.Add(c.maxTokenAge / 8)
 	if withOpen {
 		horizon = now.Add(c.maxTokenAge / 2)
 	}
@@ -215,7 +215,14 @@ func (c *Client) completeSubmission(sent *submission, result wire.RedeemResult, 
 		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
 		return
 	}
-	claim.acknowledgedIndex, claim.refusalCount = event.Index, 0
+	finishedIndex := event.Index
+	if event.Dropped {
+		finishedIndex = claim.redemption.Index
+	}
+	if claim.source != SourcePayer {
+		c.stats.UnredeemedTokens -= int(finishedIndex - claim.acknowledgedIndex)
+	}
+	claim.acknowledgedIndex, claim.refusalCount = finishedIndex, 0
 	if result.ReceiptTag != (payword.Tag{}) {
 		claim.redemption.Anchor = payword.Anchor{Index: event.Index, Token: sent.redemption.Token, Tag: result.ReceiptTag}
 	}

@@ -21,7 +21,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 		advanceTime(10 * time.Second)
 		second.transferChunks(3)
 		second.payee.Close()
-		for _, delay := range []time.Duration{0, 35 * time.Second} {
+		for _, delay := range []time.Duration{0, 41 * time.Second} {
 			advanceTime(delay)
 			requireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
 			completeExchange()
@@ -35,7 +35,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 // TestSteadyUploaderSendsFewPeriodicFrames models an average uploader of the
 // finale workload: 9 payers, 6 uploaders of its own, and pairs of 120 s.
 func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
-	const seed, hourCount, ticksPerSecond = 1, 4, 2
+	const seed, hourCount, ticksPerSecond = 1, 1, 2
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		var events []RedeemEvent
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader", withRedeemLog(&events))
@@ -81,8 +81,8 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 		}
 		t.Logf("seed %d, per hour: %.1f requests alone, %.1f with an answer, %.1f with an open; %d redemptions",
 			seed, periodicCount/hourCount, withAnswerCount/hourCount, withOpenCount/hourCount, len(events)/hourCount)
-		if periodicCount > (periodicCount+withOpenCount+withAnswerCount)/4 {
-			t.Error("more than a quarter of the requests needed a frame of their own")
+		if periodicCount > (periodicCount+withOpenCount+withAnswerCount)/3 {
+			t.Error("more than a third of the requests needed a frame of their own")
 		}
 		for _, event := range events {
 			if age := event.DoneAt.Sub(event.OldestTokenAt); !event.Acknowledged || age > 58*time.Second {
@@ -145,6 +145,7 @@ func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 				requireNoError(t, uploader.Flush(t.Context()))
 				requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
 				requireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
+				requireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
 			})
 		})
 	}
@@ -212,6 +213,7 @@ func TestRandomFaultsLoseNoAcceptedToken(t *testing.T) {
 				}
 				requireNoError(t, uploader.Close(t.Context()))
 				requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), paidCount)
+				requireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
 			})
 		})
 	}

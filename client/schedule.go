@@ -35,14 +35,20 @@ func (b backoff) drawDelay(failureCount int, retryAfter time.Duration) time.Dura
 }
 
 // schedule sets the timer to the next deadline, unless it fires earlier already.
-// Every change of state that can create a deadline ends with this call.
+// Every change of state that can create a deadline ends with this call, or with
+// scheduleAt.
 func (c *Client) schedule(now time.Time) {
-	if c.isStopped() {
-		return
-	}
 	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.findHandleDeadline(), c.findSaveDeadline())
 	if len(c.callbacks) > 0 && !c.dispatching {
 		deadline = now
+	}
+	c.scheduleAt(deadline, now)
+}
+
+// scheduleAt makes the timer fire no later than deadline, which may be zero.
+func (c *Client) scheduleAt(deadline, now time.Time) {
+	if deadline.IsZero() || c.isStopped() {
+		return
 	}
 	if !deadline.After(now) {
 		deadline = now.Add(coalesceDelay)

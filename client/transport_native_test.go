@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -24,8 +25,28 @@ func startTLSServer(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *
 	return server, server.Client().Transport.(*http.Transport).TLSClientConfig
 }
 
+// exchangeTestFrames sends a fragmented message with a ping inside, passes two
+// frames to received, and then announces an oversized frame.
+func exchangeTestFrames(conn net.Conn, received chan<- wsutil.Message) error {
+	for _, frame := range []ws.Frame{
+		ws.NewFrame(ws.OpBinary, false, []byte("ab")), ws.NewPingFrame([]byte("ping")), ws.NewFrame(ws.OpContinuation, true, []byte("c")),
+	} {
+		if err := ws.WriteFrame(conn, frame); err != nil {
+			return err
+		}
+	}
+	for range 2 {
+		messages, err := wsutil.ReadClientMessage(conn, nil)
+		if err != nil {
+			return err
+		}
+		received <- messages[0]
+	}
+	return ws.WriteHeader(conn, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: wire.MaxFrameSize + 1})
+}
+
 func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
-	resumptions, received := make(chan bool, 2), make(chan ws.Frame, 2)
+	resumptions, received := make(chan bool, 2), make(chan wsutil.Message, 2)
 	server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		resumptions <- request.TLS.DidResume
 		conn, _, _, err := ws.UpgradeHTTP(request, writer)
@@ -34,16 +55,9 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 			return
 		}
 		defer conn.Close()
-		for _, frame := range []ws.Frame{
-			ws.NewFrame(ws.OpBinary, false, []byte("ab")), ws.NewPingFrame([]byte("ping")), ws.NewFrame(ws.OpContinuation, true, []byte("c")),
-		} {
-			conn.Write(ws.MustCompileFrame(frame))
+		if err := exchangeTestFrames(conn, received); err != nil {
+			t.Error(err)
 		}
-		for range 2 {
-			frame, _ := ws.ReadFrame(conn)
-			received <- ws.UnmaskFrameInPlace(frame)
-		}
-		ws.WriteHeader(conn, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: wire.MaxFrameSize + 1})
 	})
 	dialer := &TLSDialer{TLS: tlsConfig}
 	for _, expectedResumption := range []bool{false, true} {
@@ -54,7 +68,7 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "frame", string(frame), "abc")
 		requireNoError(t, conn.WriteFrame([]byte("request")))
-		requireEqual(t, "reply to the ping", (<-received).Header.OpCode, ws.OpPong)
+		requireEqual(t, "reply to the ping", (<-received).OpCode, ws.OpPong)
 		requireEqual(t, "payload", string((<-received).Payload), "request")
 		if _, err = conn.ReadFrame(); err == nil || !strings.Contains(err.Error(), "exceed the limit") {
 			t.Errorf("error is %v, expected the size limit", err)
@@ -80,7 +94,9 @@ func TestFetchDirectory(t *testing.T) {
 			http.NotFound(writer, request)
 			return
 		}
-		writer.Write(codec.Append(nil, &Directory{Version: wire.Version, Gateways: []string{"a:1"}}))
+		if _, err := writer.Write(codec.Append(nil, &Directory{Version: wire.Version, Gateways: []string{"a:1"}})); err != nil {
+			t.Error(err)
+		}
 	})
 	directory, err := FetchDirectory(server.URL, tlsConfig)(t.Context())
 	requireNoError(t, err)

@@ -36,6 +36,8 @@ func (c *Client) loadWallet(now time.Time) error {
 		loaded := &claim{redemption: redemption, source: SourceWallet, acknowledgedIndex: redemption.Anchor.Index, unsentSince: now}
 		if redemption.Terms.Payee.Account != contents.account {
 			loaded.source = SourcePayer
+		} else {
+			c.stats.UnredeemedTokens += loaded.countUnredeemed()
 		}
 		c.claims = append(c.claims, loaded)
 	}
