@@ -36,8 +36,9 @@ type Node struct {
 	// code runs under it.
 	mutex sync.Mutex
 	// core is nil once the node has stopped.
-	core    *core.Core
-	senders map[NodeID]*sender
+	core           *core.Core
+	senders        map[NodeID]*sender
+	flushScheduled bool
 
 	logTasks  *queue[func()]
 	callbacks *queue[func()]

@@ -8,11 +8,20 @@ import (
 // maxPendingInspections bounds the calls of Inspect that wait for one group.
 const maxPendingInspections = 1024
 
-// submit runs request on the core, and returns its error or ErrStopped.
+// submit runs request on the core, and returns its error or ErrStopped. Another
+// goroutine flushes the core, so that a burst of requests to many groups shares
+// one sync and one frame per peer.
 func (n *Node) submit(request func() error) error {
-	err := ErrStopped
-	n.step(func() { err = request() })
-	return err
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.core == nil {
+		return ErrStopped
+	}
+	if !n.flushScheduled {
+		n.flushScheduled = true
+		n.callbacks.add(func() { n.step(func() { n.flushScheduled = false }) })
+	}
+	return request()
 }
 
 // Propose replicates one entry. It never blocks, and reports the outcome

@@ -213,7 +213,7 @@ func (s *server) changeMember() {
 			s.count("member changed")
 		}
 	}
-	p.step(func() {
+	p.submit(func() {
 		if s.drawBool(0.5) || p.core.RemoveMember(s.id, done) != nil {
 			_ = p.core.SetMember(choose(s.simulation, member, core.Member{ID: core.NodeID(len(s.servers))}), done)
 		}

@@ -70,6 +70,16 @@ func (p *process) step(input func()) {
 	}
 }
 
+// submit is step for a request, whose flush may come after other inputs.
+func (p *process) submit(request func()) {
+	if p.paused {
+		p.step(request)
+		return
+	}
+	request()
+	p.stepAfter(p.drawLatency(200*time.Microsecond), func() {})
+}
+
 func (p *process) stepAfter(delay time.Duration, input func()) {
 	p.schedule(delay, func() { p.step(input) })
 }

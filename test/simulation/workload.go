@@ -74,7 +74,7 @@ func (s *simulation) scheduleClientRequest(maxInterval time.Duration) {
 	s.schedule(s.drawDuration(0, maxInterval), func() {
 		group := core.GroupID(s.random.IntN(s.layout.GroupCount))
 		if p := s.chooseContact(group); p != nil && s.workload.active {
-			p.step(func() { choose(s, p.readBalance, p.proposeClientBatch, p.proposeClientBatch)(group) })
+			p.submit(func() { choose(s, p.readBalance, p.proposeClientBatch, p.proposeClientBatch)(group) })
 		}
 		s.scheduleClientRequest(maxInterval)
 	})

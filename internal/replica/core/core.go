@@ -5,7 +5,8 @@
 // clock and performs no I/O: time arrives through Tick, randomness through
 // Config.Random, and all effects leave through a Host. Package replica supplies
 // the real host, and the simulation supplies a seeded one. The caller
-// serializes all calls, completion callbacks included, and calls Flush after each.
+// serializes all calls, completion callbacks included, and calls Flush after each;
+// a request such as Propose may leave that to a later call.
 package core
 
 import (

@@ -159,7 +159,10 @@ func (l *leadership) confirmReads(states []raft.ReadState) {
 }
 
 func (l *leadership) tick() {
-	l.node.Tick()
+	// All groups tick Raft in the same phase, so their heartbeats share a frame.
+	if l.core.tickCount%heartbeatTicks == 0 {
+		l.node.Tick()
+	}
 	if l.readRound.elapsedTicks++; l.readRound.elapsedTicks > electionTicks {
 		// A membership change can strand a round. The retry has a new ID.
 		l.waitingReads = append(l.readRound.reads, l.waitingReads...)

@@ -73,8 +73,8 @@ func (raftLogger) Warningf(string, ...any) {}
 func (r *replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.state.ID),
-		ElectionTick:              electionTicks,
-		HeartbeatTick:             heartbeatTicks,
+		ElectionTick:              electionTicks / heartbeatTicks,
+		HeartbeatTick:             1,
 		Storage:                   raftStorage{r},
 		Applied:                   r.state.CommitIndex,
 		AsyncStorageWrites:        true,

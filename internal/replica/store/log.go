@@ -38,8 +38,10 @@ type log struct {
 	// reusableCount is the number of oldest segments that a start would skip.
 	reusableCount int
 	file          vfs.File
-	marker        uint64
-	buffer        []byte
+	// fileSize is a lower bound of the size of file.
+	fileSize int
+	marker   uint64
+	buffer   []byte
 }
 
 func (s *Store) getSegmentPath(number uint64) string {
@@ -62,10 +64,17 @@ func (s *Store) Write(stamp core.Stamp, writes []core.Write) error {
 
 func (s *Store) syncBuffer() error {
 	last := &s.segments[len(s.segments)-1]
-	if _, err := s.file.WriteAt(s.buffer, int64(last.size)); err != nil {
+	offset := last.size
+	last.size += len(s.buffer)
+	// A sync that grows the file also commits the file system's journal, so a
+	// small write that must grow it makes room for many more.
+	if paddingSize := s.options.SegmentSize / 32; last.size > s.fileSize && len(s.buffer) < paddingSize/4 {
+		s.buffer = append(s.buffer, make([]byte, paddingSize)...)
+	}
+	s.fileSize = max(s.fileSize, offset+len(s.buffer))
+	if _, err := s.file.WriteAt(s.buffer, int64(offset)); err != nil {
 		return err
 	}
-	last.size += len(s.buffer)
 	if cap(s.buffer) > maxRetainedBufferSize {
 		s.buffer = nil
 	}
@@ -150,11 +159,11 @@ func (s *Store) startSegment() error {
 	if err != nil {
 		return err
 	}
-	if s.reusableCount > 0 {
+	if s.fileSize = 0; s.reusableCount > 0 {
 		if err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath); err != nil {
 			return err
 		}
-		s.segments = s.segments[1:]
+		s.fileSize, s.segments = s.segments[0].size, s.segments[1:]
 	}
 	if s.file, err = files.OpenReadWrite(nextPath, vfs.WriteCategoryUnspecified); err != nil {
 		return err
