@@ -29,5 +29,6 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint16Var(&id, "id", 1, "ID of the gateway in chunkpay.toml")
+	command.AddCommand(newGatewayAddCommand(), newGatewayRemoveCommand())
 	return command
 }

@@ -67,3 +67,25 @@ func (s *Settings) Validate() error {
 	}
 	return errors.Join(errs...)
 }
+
+// RemoveKey stops publishing a key. Brokers redeem its chains for as long as
+// its file is installed.
+func (s *Settings) RemoveKey(id uint16) {
+	s.PublicKeys = slices.DeleteFunc(s.PublicKeys, func(key wire.PublicKey) bool { return key.ID == id })
+}
+
+// SetGatewayListed adds the gateway at address to the directory, or removes it.
+func (s *Settings) SetGatewayListed(address string, listed bool) {
+	s.Gateways = slices.DeleteFunc(s.Gateways, func(other string) bool { return other == address })
+	if listed {
+		s.Gateways = append(s.Gateways, address)
+	}
+}
+
+// SetTitleWidth spreads the audience of title over width gateways. A width of 1 is the default.
+func (s *Settings) SetTitleWidth(title string, width uint16) {
+	s.TitleWidths = slices.DeleteFunc(s.TitleWidths, func(entry wire.TitleWidth) bool { return entry.Title == title })
+	if width != 1 {
+		s.TitleWidths = append(s.TitleWidths, wire.TitleWidth{Title: title, Width: width})
+	}
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+// configureNodeCommand makes command take the ID of a node, call run, and print
+// the message that run returns.
+func configureNodeCommand(command *cobra.Command, run func(*admin.Client, *config.Cluster, uint16) (string, error)) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		id, err := strconv.ParseUint(arguments[0], 10, 16)
+		if err != nil || id == 0 {
+			return fmt.Errorf("ID %q is not between 1 and 65535", arguments[0])
+		}
+		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		message, err := run(client, settings, uint16(id))
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"id": id, "message": message}, func(output io.Writer) { fmt.Fprintln(output, message) })
+	})
+}
+
+func addAddressFlags(command *cobra.Command, node *config.Node) {
+	command.Flags().StringVar(&node.Address, "address", "", "`host:port` of the node")
+	command.Flags().StringVar(&node.AdminAddress, "admin-address", "", "`host:port` of the node's admin server")
+	command.Flags().StringVar(&node.ListenHost, "listen-host", "", "host that the node binds, such as 0.0.0.0 (default: its own host)")
+	cobra.CheckErr(command.MarkFlagRequired("address"))
+	cobra.CheckErr(command.MarkFlagRequired("admin-address"))
+}
+
+func newBrokerAddCommand() *cobra.Command {
+	var node config.Node
+	command := &cobra.Command{
+		Use:   "add ID",
+		Short: "Add a broker to the running cluster",
+		Long: "Add a broker: list it in chunkpay.toml, issue its certificate, and make it a member.\n" +
+			"Then copy the cluster directory to its host and start it. Replicas move to it unaided.",
+		Example: "  chunkpay broker add 4 --address db4:7100 --admin-address db4:7101 --zone rack-2",
+	}
+	addAddressFlags(command, &node)
+	command.Flags().StringVar(&node.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
+	spare := command.Flags().Bool("spare", false, "host replicas only while too few other brokers are available")
+	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+		node.ID = id
+		if err := settings.AddNode(config.RoleBroker, node); err != nil {
+			return "", err
+		}
+		change := admin.BrokerChange{Address: node.Address, Member: admin.Member{Zone: node.Zone, Spare: *spare}}
+		return fmt.Sprintf("Broker %d is a member. Start it with: chunkpay broker --id %d", id, id), client.SetBroker(command.Context(), id, change)
+	})
+}
+
+func newBrokerDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "drain ID",
+		Short:   "Move all replicas off a broker, running or not, and wait for that",
+		Example: "  chunkpay broker drain 1\n  chunkpay broker drain 1 --cancel",
+	}
+	cancel := command.Flags().Bool("cancel", false, "let the broker host replicas again")
+	return configureNodeCommand(command, func(client *admin.Client, _ *config.Cluster, id uint16) (string, error) {
+		if err := client.SetDraining(command.Context(), id, !*cancel); err != nil || *cancel {
+			return fmt.Sprintf("Broker %d may host replicas.", id), err
+		}
+		return fmt.Sprintf("Broker %d is drained.", id), client.WaitUntilDrained(command.Context(), id, func(replicaCount int) {
+			command.PrintErrf("broker %d hosts %d replicas\n", id, replicaCount)
+		})
+	})
+}
+
+func newBrokerRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove ID",
+		Short:   "Remove a drained broker from the cluster and from chunkpay.toml",
+		Example: "  chunkpay broker drain 1 && chunkpay broker remove 1",
+	}
+	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+		if err := client.RemoveBroker(command.Context(), id); err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Broker %d is removed, and can be stopped.", id), settings.RemoveNode(config.Identity{Role: config.RoleBroker, ID: id})
+	})
+}
+
+func newGatewayAddCommand() *cobra.Command {
+	var node config.Node
+	command := &cobra.Command{
+		Use:   "add ID",
+		Short: "Add a gateway to the running cluster",
+		Long: "Add a gateway: list it in chunkpay.toml and in the viewers' directory, and issue its certificate.\n" +
+			"Then copy the cluster directory to its host and start it. keys/public.crt must cover its host.",
+		Example: "  chunkpay gateway add 3 --address edge2:7200 --admin-address edge2:7201",
+	}
+	addAddressFlags(command, &node)
+	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+		node.ID = id
+		if err := settings.AddNode(config.RoleGateway, node); err != nil {
+			return "", err
+		}
+		_, err := client.UpdateSettings(command.Context(), func(s *admin.Settings) { s.SetGatewayListed(node.Address, true) })
+		return fmt.Sprintf("Gateway %d is listed. Start it with: chunkpay gateway --id %d", id, id), err
+	})
+}
+
+func newGatewayRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove ID",
+		Short:   "Remove a gateway from the viewers' directory and from chunkpay.toml",
+		Example: "  chunkpay gateway remove 2",
+	}
+	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+		identity := config.Identity{Role: config.RoleGateway, ID: id}
+		node, err := settings.FindNode(identity)
+		if err != nil {
+			return "", err
+		}
+		if _, err := client.UpdateSettings(command.Context(), func(s *admin.Settings) { s.SetGatewayListed(node.Address, false) }); err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Gateway %d is not listed. It serves its viewers until it is stopped.", id), settings.RemoveNode(identity)
+	})
+}

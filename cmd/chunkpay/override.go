@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+const overrideRisks = `An override makes one replica the only voter of a shard, and rebuilds the others from it.
+Writes that this replica lacks are lost for good, even acknowledged ones: deposits, earnings and
+spends can vanish, and tokens whose credit was lost can be redeemed again. Chains that it lacks are
+refused. The audit reports the resulting unfunded and lost credit. If the missing brokers can
+come back with their disks, start them instead: nothing is lost then.`
+
+func newBrokerOverrideCommand() *cobra.Command {
+	var shards []uint
+	command := &cobra.Command{
+		Use:   "override ID",
+		Short: "Force waiting shards to serve from the replicas on one broker, at the risk of data loss",
+		Long: "Force waiting shards to serve from the replicas on broker ID, in a new generation.\n" +
+			"Without --accept-data-loss, it only lists those shards and their replicas.\n\n" + overrideRisks,
+		Example: "  chunkpay broker override 2\n  chunkpay broker override 2 --shards 0,5 --accept-data-loss",
+	}
+	command.Flags().UintSliceVar(&shards, "shards", nil, "shards to override (default: every waiting shard with a replica on the broker)")
+	accepted := command.Flags().Bool("accept-data-loss", false, "carry out the override")
+	return configureNodeCommand(command, func(client *admin.Client, _ *config.Cluster, id uint16) (string, error) {
+		status, err := client.GetStatus(command.Context())
+		if err != nil {
+			return "", err
+		}
+		selected := slices.DeleteFunc(status.Shards, func(shard admin.ShardStatus) bool {
+			return shard.Serving || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
+				!slices.ContainsFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == id })
+		})
+		if len(selected) == 0 {
+			return "", fmt.Errorf("no selected shard with a replica on broker %d is waiting", id)
+		}
+		for _, shard := range selected {
+			command.PrintErrln(describeWaitingShard(shard))
+		}
+		if !*accepted {
+			command.PrintErrf("\n%s\n\n", overrideRisks)
+			return "", errors.New("nothing was changed; repeat with --accept-data-loss to override")
+		}
+		for _, shard := range selected {
+			result, err := client.OverrideShard(command.Context(), admin.Override{Shard: shard.Shard, Broker: id, AcceptDataLoss: true})
+			if err != nil {
+				return "", fmt.Errorf("shard %d: %w", shard.Shard, err)
+			}
+			command.PrintErrf("shard %d starts generation %d\n", shard.Shard, result.Generation)
+		}
+		return fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected)), nil
+	})
+}
+
+func describeWaitingShard(shard admin.ShardStatus) string {
+	var replicas []string
+	for _, replica := range shard.Replicas {
+		text := fmt.Sprintf("broker %d is %s", replica.Broker, replica.Role)
+		if replica.LastIndex > 0 {
+			text += fmt.Sprintf(" (term %d, last index %d)", replica.Term, replica.LastIndex)
+		}
+		replicas = append(replicas, text)
+	}
+	return fmt.Sprintf("shard %d waits: %s", shard.Shard, strings.Join(replicas, ", "))
+}

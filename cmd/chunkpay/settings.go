@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+)
+
+func init() {
+	registerCommand(newSettingsCommand)
+	registerCommand(newRotateKeyCommand)
+}
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "settings",
+		GroupID: groupCluster,
+		Short:   "Show or change prices, the rollout and the gateway directory",
+		Long: "Show or change the replicated settings. A change reaches every broker and gateway within about a\n" +
+			"second. Open chains keep their price and fee. Amounts are in micro-credits.",
+		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25 --title-width finale=16",
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	price, fee := flags.Uint32("price", 0, "price of one token"), flags.Uint32("fee", 0, "part of the price that the uploader does not receive")
+	qualityPrice := flags.Uint32("quality-price", 0, "price of one hour of premium quality")
+	rollout := flags.Uint8("rollout", 0, "`percent` of accounts that may use peers")
+	widths := flags.StringToInt("title-width", nil, "spread a title over several gateways, as `TITLE=COUNT`")
+	retiredKey := flags.Uint16("retire-key", 0, "stop publishing the ledger key with this `ID`")
+	changes := map[string]func(*admin.Settings){
+		"price":         func(s *admin.Settings) { s.Price = *price },
+		"fee":           func(s *admin.Settings) { s.Fee = *fee },
+		"quality-price": func(s *admin.Settings) { s.QualityPrice = *qualityPrice },
+		"rollout":       func(s *admin.Settings) { s.RolloutPercent = *rollout },
+		"retire-key":    func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
+		"title-width": func(s *admin.Settings) {
+			for _, title := range slices.Sorted(maps.Keys(*widths)) {
+				s.SetTitleWidth(title, uint16(min(max((*widths)[title], 0), math.MaxUint16)))
+			}
+		},
+	}
+	return configureAdminCommand(command, func(client *admin.Client, _ []string) (err error) {
+		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
+		var settings *admin.Settings
+		if len(changes) == 0 {
+			settings, err = client.GetSettings(command.Context())
+		} else {
+			settings, err = client.UpdateSettings(command.Context(), func(s *admin.Settings) {
+				for _, change := range changes {
+					change(s)
+				}
+			})
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
+	})
+}
+
+func printSettings(output io.Writer, settings *admin.Settings) {
+	var keyIDs []uint16
+	for _, key := range settings.PublicKeys {
+		keyIDs = append(keyIDs, key.ID)
+	}
+	fmt.Fprintf(output, "revision       %d\nprice          %d\nfee            %d\nquality price  %d\nrollout        %d%%\n",
+		settings.Revision, settings.Price, settings.Fee, settings.QualityPrice, settings.RolloutPercent)
+	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
+	for _, entry := range settings.TitleWidths {
+		fmt.Fprintf(output, "title width    %s=%d\n", entry.Title, entry.Width)
+	}
+}
+
+func newRotateKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "rotate-key",
+		GroupID: groupCluster,
+		Short:   "Sign new commitments with a new ledger key; old ones stay redeemable",
+		Long: "Create the next signing and MAC key, publish it to viewers, and then use it for new commitments.\n\n" +
+			"If a broker lacks the new file keys/ledger-ID.key, the command stops before it changes anything\n" +
+			"in the cluster. Copy the file to every broker and run the command again; no restart is needed.",
+		Example: "  chunkpay rotate-key",
+		Args:    cobra.NoArgs,
+	}
+	delay := command.Flags().Duration("delay", 10*time.Second, "time for viewers to learn the key before it is used")
+	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		id, err := client.RotateKey(command.Context(), settings, *delay)
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]uint16{"key_id": id}, func(output io.Writer) { fmt.Fprintf(output, "Key %d signs new commitments.\n", id) })
+	})
+}

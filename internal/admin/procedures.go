@@ -1,0 +1,106 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+// FindBroker returns the status of the member with the given ID.
+func (s *Status) FindBroker(id uint16) (BrokerStatus, error) {
+	index := slices.IndexFunc(s.Brokers, func(broker BrokerStatus) bool { return broker.ID == id })
+	if index < 0 {
+		return BrokerStatus{}, wire.Errorf(wire.CodeNotFound, "broker %d is not a member of the cluster", id)
+	}
+	return s.Brokers[index], nil
+}
+
+// SetDraining starts or cancels the draining of a broker, and keeps its other settings.
+func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	broker, err := status.FindBroker(id)
+	if err != nil {
+		return err
+	}
+	broker.Draining = draining
+	return c.SetBroker(ctx, id, BrokerChange{Member: broker.Member})
+}
+
+// WaitUntilDrained returns once a broker hosts no replica. It calls
+// reportProgress whenever the number of its replicas changes.
+func (c *Client) WaitUntilDrained(ctx context.Context, id uint16, reportProgress func(replicaCount int)) error {
+	for reportedCount := -1; ; {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		broker, err := status.FindBroker(id)
+		if err != nil {
+			return err
+		}
+		if broker.ReplicaCount != reportedCount {
+			reportedCount = broker.ReplicaCount
+			reportProgress(reportedCount)
+		}
+		if broker.ReplicaCount == 0 && status.Serving {
+			return nil
+		}
+		if !sleep(ctx, drainPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// RotateKey makes a new ledger key the one that signs, and returns its ID. It
+// creates the key in the directory of cluster, publishes it once every broker
+// has it, and activates it after propagationDelay, in which viewers learn it.
+// After an error, a repeat continues with the same key.
+func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propagationDelay time.Duration) (uint16, error) {
+	settings, err := c.GetSettings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	key, err := prepareKey(cluster, settings.KeyID)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := c.UpdateSettings(ctx, func(s *Settings) {
+		s.RemoveKey(key.ID)
+		s.PublicKeys = append(s.PublicKeys, key)
+	}); err != nil {
+		return 0, fmt.Errorf("publish key %d (copy keys/ledger-%d.key to every broker, then repeat): %w", key.ID, key.ID, err)
+	}
+	if !sleep(ctx, propagationDelay) {
+		return 0, ctx.Err()
+	}
+	_, err = c.UpdateSettings(ctx, func(s *Settings) { s.KeyID = key.ID })
+	return key.ID, err
+}
+
+// prepareKey returns the newest local key, which it creates unless that is newer than activeID.
+func prepareKey(cluster *config.Cluster, activeID uint16) (wire.PublicKey, error) {
+	keys, err := cluster.LoadLedgerKeys()
+	if err != nil {
+		return wire.PublicKey{}, err
+	}
+	newest := slices.MaxFunc(keys, func(a, b config.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
+	if newest.ID > activeID {
+		return wire.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, nil
+	}
+	key := wire.PublicKey{ID: activeID + 1}
+	if err = cluster.CreateLedgerKey(key.ID); err == nil {
+		key.Key, err = cluster.LoadLedgerPublicKey(key.ID)
+	}
+	return key, err
+}
