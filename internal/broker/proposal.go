@@ -72,7 +72,7 @@ type read struct {
 	kind    wire.CommandKind
 	account *payword.AccountID
 	balance wire.Balance
-	// outcome.Number starts as the metadata version that the sender knows.
+	// outcome.Number starts as the metadata stamp that the sender knows.
 	outcome wire.Outcome
 }
 
@@ -227,9 +227,8 @@ func classifyReplicaError(err error) wire.Code {
 func (r *read) execute(state *ledger.Shard) {
 	switch r.kind {
 	case wire.CommandGetMetadata:
-		version, record := state.Metadata()
-		if version != r.outcome.Number {
-			r.outcome = wire.Outcome{Number: version, Payload: record}
+		if stamp, record := readMetadata(state); stamp != r.outcome.Number {
+			r.outcome = wire.Outcome{Number: stamp, Payload: record}
 		}
 	case wire.CommandGetAccount:
 		account := state.Account(*r.account)

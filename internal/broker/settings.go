@@ -32,7 +32,18 @@ const (
 // activeSettings is an immutable revision of the settings.
 type activeSettings struct {
 	admin.Settings
+	// stamp is the value of readMetadata.
+	stamp          uint64
 	metadataPacket []byte
+}
+
+// readMetadata returns the metadata record and a stamp that orders records: the
+// shard's generation above 32 bits of version. The version alone can fall when a
+// new generation starts.
+func readMetadata(state *ledger.Shard) (stamp uint64, record []byte) {
+	generation := state.Status().Generation
+	version, record := state.Metadata()
+	return uint64(generation)<<32 | version, record
 }
 
 // buildDefaultSettings returns revision 0, which follows the configuration file.
@@ -91,8 +102,8 @@ func (b *broker) listBrokers() []config.Node {
 func (b *broker) followSettings(ctx context.Context) {
 	for {
 		// The local replica is enough to start from while the shard has no leader.
-		if version, record := b.shards[settingsShard].ledger.Metadata(); version > 0 {
-			_ = b.activateSettings(version, record)
+		if stamp, record := readMetadata(b.shards[settingsShard].ledger); len(record) > 0 {
+			_ = b.activateSettings(stamp, record) // GetSettings reports the same error.
 		}
 		if _, failure := b.GetSettings(ctx); failure != nil && !failure.Reason.Retryable() {
 			b.logger.Error("settings cannot be read", "error", failure)
@@ -123,7 +134,7 @@ func (b *broker) loadMissingKeys(publicKeys []wire.PublicKey) {
 func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *wire.Error) {
 	command := wire.Command{Kind: wire.CommandGetMetadata}
 	if current := b.settings.Load(); current != nil {
-		command.Number = current.Revision
+		command.Number = current.stamp
 	}
 	var outcome wire.Outcome
 	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, &outcome); failure != nil {
@@ -137,13 +148,13 @@ func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *wire.Error)
 }
 
 // activateSettings makes record the active settings, unless they are as recent.
-func (b *broker) activateSettings(version uint64, record []byte) *wire.Error {
+func (b *broker) activateSettings(stamp uint64, record []byte) *wire.Error {
 	b.settingsMutex.Lock()
 	defer b.settingsMutex.Unlock()
-	if current := b.settings.Load(); current != nil && current.Revision >= version {
+	if current := b.settings.Load(); current != nil && current.stamp >= stamp {
 		return nil
 	}
-	settings := b.buildDefaultSettings()
+	settings, version := b.buildDefaultSettings(), uint64(uint32(stamp))
 	if version > 0 {
 		var err error
 		if settings, err = decodeSettings(record); err != nil {
@@ -153,14 +164,14 @@ func (b *broker) activateSettings(version uint64, record []byte) *wire.Error {
 	settings.Revision = version
 	b.loadMissingKeys(settings.PublicKeys)
 	metadata := wire.Metadata{
-		Revision: version, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
+		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
 		Directory: wire.Directory{Version: wire.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
 		Parameters: wire.Parameters{
 			ShardCount: b.cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
 			SpendWindowSeconds: uint32(b.policy.SpendWindow / time.Second), PublicKeys: settings.PublicKeys,
 		},
 	}
-	b.settings.Store(&activeSettings{*settings, wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))})
+	b.settings.Store(&activeSettings{*settings, stamp, wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))})
 	b.broadcast((*connection).sendMetadata)
 	return nil
 }
@@ -204,7 +215,7 @@ func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (
 	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome)); failure != nil {
 		return nil, failure
 	}
-	return &settings, b.activateSettings(settings.Revision, command.Payload)
+	return b.GetSettings(ctx)
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that

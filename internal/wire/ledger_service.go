@@ -35,8 +35,8 @@ const (
 	CommandDeliver
 	// CommandSetMetadata: Number (expected version), Payload; Number (version).
 	CommandSetMetadata
-	// CommandGetMetadata: Number (known version); Number (version), and Payload
-	// unless the versions are equal. It is a linearizable read.
+	// CommandGetMetadata: Number (known stamp); Number (generation<<32 | version),
+	// and Payload unless the two are equal. It is a linearizable read.
 	CommandGetMetadata
 	// CommandGetAccount: no field; Payload (AccountState). It is a linearizable read.
 	CommandGetAccount

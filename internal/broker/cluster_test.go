@@ -1,0 +1,113 @@
+package broker_test
+
+import (
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/ledgerbench"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// runCommand runs the command line on the fixture's cluster.
+func (f *fixture) runCommand(arguments ...string) (string, error) {
+	arguments = append(arguments, "--dir", f.cluster.Config.Directory)
+	output, err := exec.CommandContext(f.Context(), clustertest.BuildExecutable(f), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+func (f *fixture) requireCommand(arguments ...string) {
+	f.Helper()
+	if output, err := f.runCommand(arguments...); err != nil {
+		f.Fatalf("chunkpay %v: %v\n%s", arguments, err, output)
+	}
+}
+
+func (f *fixture) findFreeAddress() string {
+	listener := require(net.Listen("tcp", "127.0.0.1:0"))(f)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func TestBrokerIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3, func(settings *config.Cluster) { settings.Broker.BatchWindow = 20 * time.Millisecond })
+	payer, payee := f.createAccount(0), f.createAccount(1)
+	chain := f.open(payer, payee)
+	type outcome struct {
+		result *ledgerbench.Result
+		err    error
+	}
+	load := make(chan outcome, 1)
+	settings := require(config.Load(f.cluster.Config.Directory))(f)
+	go func() {
+		result, err := ledgerbench.Run(f.Context(), settings, ledgerbench.Options{
+			AccountCount: 500, Concurrency: 500, Rate: 1000, Duration: 5 * time.Second, ZipfExponent: 1,
+		})
+		load <- outcome{result, err}
+	}()
+
+	if output, err := f.runCommand("broker", "remove", "1"); err == nil || !strings.Contains(output, "drain it first") {
+		t.Fatalf("removing a broker with replicas printed %q, expected a refusal", output)
+	}
+	f.requireCommand("broker", "add", "4", "--address", f.findFreeAddress(), "--admin-address", f.findFreeAddress())
+	f.expectCode("start broker 4", f.cluster.Restart(cluster.Broker(4)), wire.CodeOK)
+	f.requireCommand("broker", "drain", "1")
+	f.requireCommand("broker", "remove", "1")
+	f.expectCode("stop broker 1", f.cluster.Terminate(cluster.Broker(1)), wire.CodeOK)
+	finished := <-load
+	if result := require(finished.result, finished.err)(f); len(result.Violations) > 0 || result.OperationCount == 0 {
+		t.Fatalf("load had %d operations and violations %v", result.OperationCount, result.Violations)
+	}
+
+	// The majority is now brokers 3 and 4, and the router was never configured with 4.
+	f.expectCode("kill broker 2", f.cluster.Kill(cluster.Broker(2)), wire.CodeOK)
+	f.closeChain(payee, chain, 10)
+	f.expectCode("restart broker 2", f.cluster.Restart(cluster.Broker(2)), wire.CodeOK)
+	f.waitUntil("all replicas are audited", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
+}
+
+func TestOverrideServesFromTheLastReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3, nil)
+	payer, payee := f.createAccount(0), f.createAccount(1)
+	chain := f.open(payer, payee)
+	_, err := f.admin.OverrideShard(f.Context(), admin.Override{Broker: 1, AcceptDataLoss: true})
+	f.expectCode("override of a serving shard", err, wire.CodeConflict)
+	f.waitUntil("all replicas are current", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
+	for _, id := range []uint16{2, 3} {
+		f.expectCode("kill", f.cluster.Kill(cluster.Broker(id)), wire.CodeOK)
+		f.expectCode("wipe", f.cluster.WipeDisk(cluster.Broker(id)), wire.CodeOK)
+	}
+	f.waitUntil("every shard says that it waits for the lost brokers", func() bool {
+		for _, shard := range require(f.admin.GetStatus(f.Context()))(f).Shards {
+			if !strings.Contains(shard.WaitReason, "no leader") || !strings.Contains(shard.WaitReason, "broker 2: unreachable") {
+				return false
+			}
+		}
+		return true
+	})
+	if output, err := f.runCommand("broker", "override", "1"); err == nil || !strings.Contains(output, "lost for good") {
+		t.Fatalf("override without consent printed %q, expected the risks and a failure", output)
+	}
+	f.requireCommand("broker", "override", "1", "--accept-data-loss")
+
+	f.closeChain(payee, chain, 10)
+	if code := f.call(payer.shard, payer.id, buildOpen(payer, payee).request, new(wire.Opened)); code != wire.CodeUnknownSession {
+		t.Errorf("open in a session of the old generation has code %v, expected unknown_session", code)
+	}
+	if generation := f.open(f.createAccount(0), payee).commitment.Terms.Chain.Generation; generation != 1 {
+		t.Errorf("new chain has generation %d, expected 1", generation)
+	}
+	for _, id := range []uint16{2, 3} {
+		f.expectCode("restart", f.cluster.Restart(cluster.Broker(id)), wire.CodeOK)
+	}
+	f.waitUntil("all replicas are rebuilt", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
+	f.waitUntil("the old chain is settled", func() bool { return f.readBalance(payer).Escrow == 0 })
+}

@@ -1,0 +1,195 @@
+package broker_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	testShardCount = 4
+	testTimeout    = time.Minute
+	initialFunds   = 1_000_000
+)
+
+// fixture is a cluster of real processes, with a router that has a gateway's certificate.
+type fixture struct {
+	*testing.T
+	cluster *cluster.Cluster
+	admin   *admin.Client
+	router  *router.Router
+}
+
+func startFixture(t *testing.T, brokerCount int, configure func(*config.Cluster)) *fixture {
+	running := clustertest.Start(t, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1, Configure: func(settings *config.Cluster) {
+		settings.ShardCount, settings.ReplicaCount, settings.Broker.BatchWindow = testShardCount, min(brokerCount, 3), time.Millisecond
+		if configure != nil {
+			configure(settings)
+		}
+	}})
+	f := &fixture{T: t, cluster: running}
+	f.admin = require(admin.NewClient(running.Config, ""))(f)
+	f.router = router.Connect(running.Config, require(running.Config.LoadNetwork(cluster.Gateway(1)))(f), router.Options{})
+	t.Cleanup(f.router.Close)
+	f.waitUntil("the router has metadata", func() bool { return f.router.Metadata() != nil })
+	return f
+}
+
+// run runs a subtest on the same cluster.
+func (f *fixture) run(name string, test func(f *fixture)) {
+	f.Run(name, func(t *testing.T) { test(&fixture{t, f.cluster, f.admin, f.router}) })
+}
+
+// require returns a function that fails the test on err, and otherwise returns value.
+func require[Value any](value Value, err error) func(testing.TB) Value {
+	return func(t testing.TB) Value {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// expectCode checks the code of an error from the admin client.
+func (f *fixture) expectCode(description string, err error, expected wire.Code) {
+	f.Helper()
+	if failure, isFailure := errors.AsType[*wire.Error](err); (err != nil || expected != wire.CodeOK) && (!isFailure || failure.Reason != expected) {
+		f.Fatalf("%s: error is %v, expected code %v", description, err, expected)
+	}
+}
+
+// call repeats a request while the cluster is unavailable, and returns its code.
+func (f *fixture) call(shard uint16, sender payword.AccountID, request, reply wire.Message) (code wire.Code) {
+	f.Helper()
+	f.waitUntil("the request has a definite outcome", func() bool {
+		code = wire.CodeOK
+		if failure := f.router.Call(f.Context(), shard, sender, request, reply); failure != nil {
+			code = failure.Reason
+		}
+		return code != wire.CodeUnknown && code != wire.CodeUnavailable && code != wire.CodeOverloaded
+	})
+	return code
+}
+
+// account is a funded account with a session.
+type account struct {
+	subject  string
+	id       payword.AccountID
+	shard    uint16
+	session  payword.SessionID
+	sequence uint32
+}
+
+// createAccount returns an account on shard with initialFunds of cash.
+func (f *fixture) createAccount(shard uint16) *account {
+	f.Helper()
+	a, accountKey := &account{shard: shard}, require(f.cluster.Config.LoadAccountKey())(f)
+	for a.subject == "" || a.id.Shard(testShardCount) != shard {
+		a.subject = rand.Text()
+		a.id = payword.DeriveAccountID(accountKey, a.subject)
+	}
+	deposit := admin.Deposit{Account: a.subject, Amount: initialFunds, Class: payword.Cash, Reference: a.subject, Disputable: true}
+	f.expectCode("deposit", require(f.admin.Deposit(f.Context(), []admin.Deposit{deposit}))(f)[0].Err(), wire.CodeOK)
+	var started wire.SessionStarted
+	if code := f.call(shard, a.id, &wire.StartSession{}, &started); code != wire.CodeOK {
+		f.Fatalf("session has code %v", code)
+	}
+	a.session = started.Session
+	return a
+}
+
+func (f *fixture) readBalance(a *account) (balance wire.Balance) {
+	f.Helper()
+	if code := f.call(a.shard, a.id, &wire.GetBalance{}, &balance); code != wire.CodeOK {
+		f.Fatalf("balance has code %v", code)
+	}
+	return balance
+}
+
+// openChain is a chain of 100 tokens with its commitment.
+type openChain struct {
+	*payword.Chain
+	request    *wire.Open
+	commitment payword.Commitment
+}
+
+func buildOpen(payer, payee *account) *openChain {
+	payer.sequence++
+	chain := payword.NewChain(payword.DeriveSalt(payer.session, payer.sequence, 0), 100)
+	return &openChain{Chain: chain, request: &wire.Open{
+		Session: payer.session, Sequence: payer.sequence, UseCash: true,
+		Chains: []wire.ChainRequest{{Payee: payword.NewHandle(payee.id), Root: chain.Root(), Length: chain.Length()}},
+	}}
+}
+
+func (f *fixture) open(payer, payee *account) *openChain {
+	f.Helper()
+	chain := buildOpen(payer, payee)
+	var opened wire.Opened
+	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != wire.CodeOK || opened.Results[0].Code != wire.CodeOK {
+		f.Fatalf("open has code %v and results %+v", code, opened.Results)
+	}
+	chain.commitment = opened.Results[0].Commitment
+	f.waitUntil("the commitment verifies with a published key", func() bool {
+		return chain.commitment.Verify(f.router.Metadata().Parameters.FindPublicKey(chain.commitment.Terms.KeyID)) == nil
+	})
+	return chain
+}
+
+func (c *openChain) buildRedemption(index uint16, final bool) payword.Redemption {
+	return payword.Redemption{Terms: c.commitment.Terms, Anchor: c.commitment.Anchor, Index: index, Token: c.Token(index), Final: final}
+}
+
+// redeem checks the code of each redemption.
+func (f *fixture) redeem(sender *account, redemptions []payword.Redemption, expected ...wire.Code) (redeemed wire.Redeemed) {
+	f.Helper()
+	shard := redemptions[0].Terms.Chain.PayeeShard
+	if code := f.call(shard, sender.id, &wire.Redeem{Shard: shard, Redemptions: redemptions}, &redeemed); code != wire.CodeOK {
+		f.Fatalf("redeem has code %v", code)
+	}
+	for index, code := range expected {
+		if result := redeemed.Results[index]; result.Code != code || code != wire.CodeOK && result != (wire.RedeemResult{Code: code}) {
+			f.Fatalf("redemption %d has result %+v, expected code %v", index, result, code)
+		}
+	}
+	return redeemed
+}
+
+// closeChain finalizes chain at index, which must be its first redemption.
+func (f *fixture) closeChain(payee *account, chain *openChain, index uint16) {
+	f.Helper()
+	before := f.readBalance(payee).Earned
+	f.redeem(payee, []payword.Redemption{chain.buildRedemption(index, true)})
+	terms := chain.commitment.Terms
+	if earned, expected := f.readBalance(payee).Earned-before, int64(index)*int64(terms.Price-terms.Fee); earned != expected {
+		f.Fatalf("payee earned %d, expected %d", earned, expected)
+	}
+}
+
+func (f *fixture) expectBalancedAudit() *admin.Audit {
+	f.Helper()
+	audit := require(f.admin.RunAudit(f.Context()))(f)
+	if !audit.Balanced {
+		f.Fatalf("audit found violations: %v", audit.Violations)
+	}
+	return audit
+}

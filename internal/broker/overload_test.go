@@ -1,0 +1,156 @@
+package broker
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
+func newOfflineBroker() *broker {
+	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shard{newShard(0, 1)}, keys: new(keyring)}
+	b.cluster.ShardCount = 1
+	b.keys.keys.Store(&[]config.LedgerKey{{MACKey: []byte("key")}})
+	b.shards[0].setServing(true)
+	b.pipeline = newPipeline(b)
+	return b
+}
+
+func encodeRequests(messages ...wire.Message) (requests []byte) {
+	for _, message := range messages {
+		requests = wire.AppendMessage(append(requests, make([]byte, len(payword.AccountID{}))...), 1, message)
+	}
+	return requests
+}
+
+func parseBatch(c *connection, requests []byte) (*inboundBatch, error) {
+	batch := newInboundBatch(c)
+	batch.packet = append(wire.BeginRequests(nil, 1, 0)[wire.PacketHeaderSize:], requests...)
+	return batch, batch.parse(1)
+}
+
+func decodeBatch(b *broker, batch *inboundBatch, queueDelay time.Duration) *proposal {
+	p := newProposal(b.pipeline)
+	p.shard, p.batches = b.shards[0], []*inboundBatch{batch}
+	p.decode(b.pipeline.limits, batch.arrival.Add(queueDelay))
+	return p
+}
+
+// requestsByPriority starts with the request that overload refuses first.
+var requestsByPriority = encodeRequests(
+	&wire.Redeem{Redemptions: []payword.Redemption{{}}},
+	&wire.Redeem{Redemptions: []payword.Redemption{{}, {Final: true}}}, &wire.Open{Chains: make([]wire.ChainRequest, 1)}, &wire.GetBalance{},
+	&wire.StartSession{}, &wire.Open{Urgent: true, Chains: make([]wire.ChainRequest, 1)},
+)
+
+func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
+	b := newOfflineBroker()
+	batch, err := parseBatch(&connection{broker: b}, requestsByPriority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for queueDelay, refusedCount := range map[time.Duration]int{100 * time.Millisecond: 0, 300 * time.Millisecond: 1, 500 * time.Millisecond: 4, time.Second: 6} {
+		for index, r := range decodeBatch(b, batch, queueDelay).requests {
+			refused := r.failure != nil && r.failure.Reason == wire.CodeOverloaded && r.failure.RetryAfter() > 0
+			if refused != (index < refusedCount) {
+				t.Errorf("after %v, request %d has failure %v, expected the first %d to be overloaded", queueDelay, index, r.failure, refusedCount)
+			}
+		}
+	}
+}
+
+func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
+	b := newOfflineBroker()
+	b.pipeline.maxActiveSize = 0
+	c := &connection{broker: b}
+	requests := bytes.Repeat(encodeRequests(&wire.Redeem{Redemptions: make([]payword.Redemption, 40)}), 50)
+	for range 2 * maxQueuedSize / len(requests) {
+		batch, err := parseBatch(c, requests)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.pipeline.enqueue(batch)
+		if backlog := b.pipeline.measureBacklog(); backlog > maxQueuedSize {
+			t.Fatalf("backlog is %d bytes, maximum %d", backlog, maxQueuedSize)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if refusal := wire.FinishPacket(wire.BeginReplies(nil, 1, wire.CodeOverloaded), 0); !bytes.HasPrefix(c.output, refusal) {
+		t.Errorf("output has %d bytes, expected it to start with the refusal %x", len(c.output), refusal)
+	}
+}
+
+func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
+	limits := newAccountLimits(config.BrokerSettings{AccountRequestRate: 10, AccountFailureRate: 1})
+	busy, now := &payword.AccountID{1}, time.Now()
+	admittedCount := 0
+	for limits.admit(busy, 1, false, now) == nil && admittedCount < 1000 {
+		admittedCount++
+	}
+	if admittedCount != 41 {
+		t.Errorf("burst admitted %d requests, expected 41", admittedCount)
+	}
+	// So many other accounts share every slot with the busy one.
+	for other := range 16 * rateSlotCount {
+		if refusal := limits.admit(&payword.AccountID{2, byte(other), byte(other >> 8), byte(other >> 16)}, 1, false, now); refusal != nil {
+			t.Fatalf("first request of account %d was refused: %v", other, refusal)
+		}
+	}
+	refusal := limits.admit(busy, 1, false, now)
+	if refusal == nil || refusal.Reason != wire.CodeRateLimited {
+		t.Fatalf("request beyond the burst has refusal %v, expected rate_limited", refusal)
+	}
+	if refusal := limits.admit(busy, 1, false, now.Add(refusal.RetryAfter())); refusal != nil {
+		t.Errorf("request after the retry delay was refused: %v", refusal)
+	}
+}
+
+func TestAuditReportsDivergentReplica(t *testing.T) {
+	answers := make([]controlAnswer[[]*Checkpoint], 4)
+	for index, checkpoint := range []*Checkpoint{{Hash: 1}, nil, {Hash: 1}, {Hash: 2}} {
+		answers[index].result = []*Checkpoint{checkpoint}
+	}
+	if round, failure := compareCheckpoints(answers, 1); failure != nil || len(round.divergences) != 1 || round.comparedCount != 3 {
+		t.Errorf("compareCheckpoints = %+v, %v, expected one divergence among 3 replicas", round, failure)
+	}
+}
+
+// FuzzBatch passes a batch through every stage but replication, and checks that
+// each request receives exactly one reply.
+func FuzzBatch(f *testing.F) {
+	f.Add(requestsByPriority, false)
+	f.Add(encodeRequests(&wire.Spend{}, &wire.Command{Kind: wire.CommandDeliver}, &wire.Command{Kind: wire.CommandGetAccount}), true)
+	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
+		b := newOfflineBroker()
+		b.settings.Store(&activeSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}})
+		c := &connection{broker: b, trusted: trusted}
+		batch, err := parseBatch(c, requests)
+		if err != nil {
+			return
+		}
+		p, w := decodeBatch(b, batch, 0), newWorker(b)
+		w.verifyRedemptions([]*proposal{p}, b.pipeline.limits, batch.arrival)
+		if p.buildEntry(batch.arrival); p.entry != nil {
+			if err := b.shards[0].Apply(1, p.entry, p); err != nil {
+				t.Fatalf("the broker built an entry that stops every replica: %v", err)
+			}
+		}
+		w.sendReplies([]*proposal{p})
+		replyCount := 0
+		for rest := c.output[wire.PacketHeaderSize+wire.RepliesHeaderSize:]; len(rest) > 0; replyCount++ {
+			var failure *wire.Error
+			if _, rest, failure = wire.SplitMessage(rest); failure != nil {
+				t.Fatal(failure)
+			}
+		}
+		if replyCount != batch.requestCount {
+			t.Errorf("%d requests received %d replies", batch.requestCount, replyCount)
+		}
+	})
+}

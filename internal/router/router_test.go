@@ -1,0 +1,271 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// The tests run in virtual time, so their durations are exact.
+
+// fakeBroker is a broker of a cluster with one shard. It answers each request
+// with a balance whose Cash is the first byte of the account.
+type fakeBroker struct {
+	mutex      sync.Mutex
+	connection net.Conn
+	// claiming is what the broker says about the shard, and code how it answers batches.
+	claiming bool
+	code     wire.Code
+	// paused brokers read packets but send none.
+	paused, down bool
+	batchCount   int
+}
+
+func (f *fakeBroker) update(change func()) {
+	f.mutex.Lock()
+	change()
+	f.sendLeadershipLocked()
+	f.mutex.Unlock()
+	synctest.Wait()
+}
+
+func (f *fakeBroker) countBatches() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.batchCount
+}
+
+func (f *fakeBroker) sendLocked(packet []byte) {
+	if !f.paused && f.connection != nil {
+		_, _ = f.connection.Write(packet)
+	}
+}
+
+func (f *fakeBroker) sendLeadershipLocked() {
+	serving := []byte{0}
+	if f.claiming {
+		serving[0] = 1
+	}
+	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))
+}
+
+func (f *fakeBroker) dial() (net.Conn, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.down {
+		return nil, errors.New("connection refused")
+	}
+	client, server := net.Pipe()
+	f.connection = server
+	go func() {
+		for {
+			kind, payload, err := wire.ReadPacket(server, nil, wire.MaxRequestsSize)
+			if err != nil {
+				return
+			}
+			f.handlePacket(kind, payload)
+		}
+	}()
+	return client, nil
+}
+
+func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if kind == wire.PacketPing {
+		f.sendLeadershipLocked()
+	}
+	if kind != wire.PacketRequests {
+		return
+	}
+	f.batchCount++
+	batchID, _, requests, _ := wire.SplitRequests(payload)
+	output := wire.BeginReplies(nil, batchID, f.code)
+	for f.code == wire.CodeOK && len(requests) > 0 {
+		account, message, rest, _ := wire.SplitRequest(requests)
+		output, requests = wire.AppendMessage(output, message.RequestID(), &wire.Balance{Cash: int64(account[0])}), rest
+	}
+	f.sendLocked(wire.FinishPacket(output, 0))
+}
+
+type fixture struct {
+	*testing.T
+	router        *Router
+	first, second *fakeBroker
+	replies       chan Reply
+}
+
+// runWithRouter runs test with two brokers, of which the first serves the shard.
+func runWithRouter(t *testing.T, options Options, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, first: &fakeBroker{claiming: true}, second: new(fakeBroker), replies: make(chan Reply, 10_000)}
+		options.ShardCount, options.Addresses, options.Logger = 1, []string{"first", "second"}, slog.New(slog.DiscardHandler)
+		options.Dial = func(_ context.Context, address string) (net.Conn, error) {
+			return map[string]*fakeBroker{"first": f.first, "second": f.second}[address].dial()
+		}
+		options.Deliver = func(replies []Reply) {
+			for _, reply := range replies {
+				f.replies <- Reply{reply.Tag, bytes.Clone(reply.Message)}
+			}
+		}
+		f.router = New(options)
+		defer f.router.Close()
+		synctest.Wait()
+		test(f)
+		time.Sleep(time.Minute)
+		if len(f.replies) > 0 {
+			t.Errorf("router delivered %d replies too many", len(f.replies))
+		}
+	})
+}
+
+func (f *fixture) submit(tag uint64) *wire.Error {
+	return f.router.Submit(0, payword.AccountID{byte(tag)}, wire.AppendMessage(nil, uint32(tag)+100, &wire.GetBalance{}), tag)
+}
+
+func (f *fixture) send(tag uint64) {
+	f.Helper()
+	if failure := f.submit(tag); failure != nil {
+		f.Fatalf("Submit(tag %d): %v", tag, failure)
+	}
+	f.router.Flush()
+	synctest.Wait()
+}
+
+// expectReply checks the next reply, which must come within maxDelay.
+func (f *fixture) expectReply(tag uint64, expected wire.Code, maxDelay time.Duration) {
+	f.Helper()
+	start := time.Now()
+	reply, code := <-f.replies, wire.CodeOK
+	var balance wire.Balance
+	if failure := reply.Message.Decode(&balance); failure != nil {
+		code = failure.Reason
+	} else if balance.Cash != int64(byte(tag)) {
+		f.Errorf("reply with tag %d is for account %d", tag, balance.Cash)
+	}
+	if delay := time.Since(start); reply.Tag != tag || reply.Message.RequestID() != uint32(tag)+100 || code != expected || delay > maxDelay {
+		f.Fatalf("reply has tag %d, request ID %d and code %v after %v, expected tag %d and code %v within %v",
+			reply.Tag, reply.Message.RequestID(), code, delay, tag, expected, maxDelay)
+	}
+}
+
+const maxHoldTime = 1500 * time.Millisecond
+
+func TestRequestsShareBatchesUpToTheLimit(t *testing.T) {
+	runWithRouter(t, Options{FlushDelay: time.Millisecond}, func(f *fixture) {
+		const requestCount = wire.MaxBatchRequests + 5
+		for tag := range uint64(requestCount) {
+			if failure := f.submit(tag); failure != nil {
+				f.Fatal(failure)
+			}
+		}
+		for tag := range uint64(requestCount) {
+			f.expectReply(tag, wire.CodeOK, time.Millisecond)
+		}
+		if count := f.first.countBatches(); count != 2 {
+			f.Errorf("%d requests took %d batches, expected 2", requestCount, count)
+		}
+	})
+}
+
+func TestRedirectedBatchReachesTheNextLeader(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.code = wire.CodeNotLeader })
+		f.send(1)
+		time.Sleep(500 * time.Millisecond)
+		if count := f.first.countBatches(); count > 6 {
+			f.Errorf("redirecting broker received %d batches in 500 ms, expected at most 6", count)
+		}
+		f.first.update(func() { f.first.claiming = false })
+		f.second.update(func() { f.second.claiming = true })
+		f.expectReply(1, wire.CodeOK, 0)
+	})
+}
+
+func TestRequestWithoutLeaderIsRefused(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.claiming = false })
+		f.send(1)
+		f.expectReply(1, wire.CodeUnavailable, maxHoldTime)
+	})
+}
+
+func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.paused = true })
+		f.send(1)
+		time.Sleep(suspicionDelay + 2*sweepInterval)
+		f.send(2)
+		f.second.update(func() { f.second.claiming = true })
+		f.expectReply(2, wire.CodeOK, 0)
+		f.expectReply(1, wire.CodeUnknown, supersededDelay+sweepInterval)
+		if first, second := f.first.countBatches(), f.second.countBatches(); first != 1 || second != 1 {
+			f.Errorf("brokers received %d and %d batches, expected one each", first, second)
+		}
+	})
+}
+
+func TestSilentLeaderEndsInUnknownAndIsUsedAgain(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.paused = true })
+		f.send(1)
+		f.expectReply(1, wire.CodeUnknown, maxHoldTime)
+		time.Sleep(2 * silenceTimeout)
+		f.first.update(func() { f.first.paused = false })
+		f.send(2)
+		f.expectReply(2, wire.CodeOK, maxHoldTime)
+	})
+}
+
+func TestLostConnectionIsUnknownAndKeepsMetadata(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		for _, revision := range []uint64{5, 4} {
+			metadata := wire.Metadata{Revision: revision, Directory: wire.Directory{Version: wire.Version}}
+			f.first.update(func() { f.first.sendLocked(wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))) })
+		}
+		f.first.update(func() { f.first.paused = true })
+		f.send(1)
+		f.first.update(func() { f.first.down = f.first.connection.Close() == nil })
+		f.expectReply(1, wire.CodeUnknown, 0)
+		if metadata := f.router.Metadata(); metadata == nil || metadata.Revision != 5 || f.router.CountServedShards() != 0 {
+			f.Errorf("router has metadata %+v and %d served shards, expected revision 5 and none", metadata, f.router.CountServedShards())
+		}
+	})
+}
+
+func TestFullQueueRefusesUntilRepliesArrive(t *testing.T) {
+	runWithRouter(t, Options{MaxQueuedBytes: len(payword.AccountID{}) + wire.HeaderSize}, func(f *fixture) {
+		f.first.update(func() { f.first.claiming = false })
+		f.send(1)
+		if failure := f.submit(2); failure == nil || failure.Reason != wire.CodeOverloaded || failure.RetryAfter() == 0 {
+			f.Errorf("Submit to a full queue = %v, expected overloaded with a retry delay", failure)
+		}
+		f.first.update(func() { f.first.claiming = true })
+		f.expectReply(1, wire.CodeOK, 0)
+		f.send(3)
+		f.expectReply(3, wire.CodeOK, 0)
+	})
+}
+
+func TestCloseAnswersEveryRequest(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.paused = true })
+		f.send(1)
+		if failure := f.submit(2); failure != nil {
+			f.Fatal(failure)
+		}
+		f.router.Close()
+		f.expectReply(1, wire.CodeUnknown, 0)
+		f.expectReply(2, wire.CodeUnavailable, 0)
+	})
+}
