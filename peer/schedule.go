@@ -89,7 +89,16 @@ func (p *Peer) selectSourceLocked(chunk *manifest.Chunk, slack time.Duration, no
 		if !source.have.Contains(chunk.ID.Index) || !source.canRequestLocked(chunk.Size, now) {
 			continue
 		}
-		if delay := source.estimateDelay(); delay < slack && (best == nil || delay < bestDelay) {
+		delay := source.estimateDelay()
+		if delay >= slack {
+			continue
+		}
+		// A spare source gets a chunk now and then, which keeps the pair alive. That
+		// is cheaper than a new pair when the source is needed.
+		if len(source.requests) == 0 && now.Sub(source.deliveredAt) > p.policy.IdleTimeout/2 {
+			delay = 0
+		}
+		if best == nil || delay < bestDelay {
 			best, bestDelay = source, delay
 		}
 	}

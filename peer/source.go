@@ -45,7 +45,7 @@ type source struct {
 	interestStart uint32
 	requests      []request
 	// delay estimates the time from a request to its last piece. It decays while
-	// the source is idle, so that every source is eventually measured again.
+	// the source is idle, so that one slow period does not exclude a source for good.
 	delay        time.Duration
 	backoffUntil time.Time
 	// deliveredAt is the time of the last verified chunk, and usefulAt the last
