@@ -47,6 +47,8 @@ type discovery struct {
 	searchedAt     time.Time
 	searchInterval time.Duration
 	unfundedUntil  time.Time
+	// seeding is true while the Peer fills its read-ahead from the origin.
+	seeding bool
 	// bufferLowAt is the last time that the buffer was low or a surplus source was dropped.
 	bufferLowAt time.Time
 }
@@ -214,6 +216,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	if !p.canOfferLocked(now) {
 		return
 	}
+	p.electSeederLocked(candidates, now)
 	liveCount, sourceCount := p.countSourcesLocked(now)
 	targetCount := p.policy.MinSources
 	if p.isBufferLowLocked(now) {
@@ -226,7 +229,11 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 			sourceCount >= p.policy.MinSources && candidate.SpareKbps < usefulSpareKbps {
 			continue
 		}
-		if sourceCount >= targetCount || liveCount >= p.policy.MaxSources && !p.dropSlowestSourceLocked(now) {
+		if sourceCount >= targetCount {
+			return
+		}
+		// A replacement costs the service a pair, so it waits until the origin is needed.
+		if liveCount >= p.policy.MaxSources && (!p.origin.isInUse(now) || !p.dropSlowestSourceLocked(now)) {
 			return
 		}
 		p.startSourceLocked(candidate, transport, now)

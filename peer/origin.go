@@ -29,6 +29,8 @@ type originState struct {
 	backoffUntil time.Time
 }
 
+func (o *originState) isInUse(now time.Time) bool { return now.Sub(o.fetchedAt) < time.Second }
+
 func (o *originState) canPrefetch(now time.Time) bool {
 	return len(o.fetches) < maxOriginPrefetches && !now.Before(o.backoffUntil)
 }

@@ -141,7 +141,6 @@ func (r *pair) finish(role string, cause error) {
 	if !errors.Is(cause, peerwire.ErrViolation) {
 		return
 	}
-	p.logger.Info("peer banned", "account", r.account, "cause", cause)
 	p.mutex.Lock()
 	p.exclusions.ban(r.account, time.Now())
 	p.statistics.BanCount++

@@ -70,6 +70,7 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 		source.stopLocked(now)
 	}
 	p.discovery.restart()
+	p.discovery.seeding = false
 	p.announceLocked(now)
 	p.searchLocked(now)
 }

@@ -44,6 +44,8 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		case slack >= 0:
 			if source := p.selectSourceLocked(chunk, slack, now); source != nil {
 				source.requestLocked(chunk, slack+grace/2, now)
+			} else if p.shouldSeedChunkLocked(id.Index) && p.origin.canPrefetch(now) {
+				p.fetchFromOriginLocked(id)
 			}
 		case len(p.waiters[id]) > 0 || p.origin.canPrefetch(now):
 			p.fetchFromOriginLocked(id)
@@ -73,12 +75,7 @@ func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
 // isExpectedFromPeerLocked reports whether a blocked read of id has a reason to
 // wait until the chunk is urgent.
 func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID) bool {
-	for _, source := range p.sources {
-		if source.state == pairConnecting || source.state == pairActive && (source.have.Bitmap == nil || source.have.Contains(id.Index)) {
-			return true
-		}
-	}
-	return p.isRequestedLocked(id) || p.discovery.searching
+	return p.isOfferedLocked(id.Index) || p.isRequestedLocked(id) || p.discovery.searching
 }
 
 // selectSourceLocked returns the source to ask for a chunk that becomes urgent
@@ -147,5 +144,5 @@ func (p *Peer) measureBufferLocked(now time.Time) time.Duration {
 func (p *Peer) isBufferLowLocked(now time.Time) bool {
 	_, incomplete := p.findFirstMissingLocked()
 	return incomplete && p.window.isPlaying(now) &&
-		(p.measureBufferLocked(now) < (p.policy.UrgentWindow+p.getReadAheadLocked())/2 || now.Sub(p.origin.fetchedAt) < time.Second)
+		(p.measureBufferLocked(now) < (p.policy.UrgentWindow+p.getReadAheadLocked())/2 || p.origin.isInUse(now))
 }

@@ -88,7 +88,11 @@ func (s *source) canRequestLocked(size int, now time.Time) bool {
 
 func (s *source) requestLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time) {
 	s.requests = append(s.requests, request{chunk: chunk, sentAt: now, deadline: now.Add(timeout)})
-	s.sendLocked(&peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: encodeMillis(timeout)})
+	message := peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: encodeMillis(timeout)}
+	if p := s.peer; len(p.sinks) > 0 && p.isBufferLowLocked(now) {
+		message.RelayMbps = uint8(min(p.settings.UploadBitsPerSecond/1e6, math.MaxUint8))
+	}
+	s.sendLocked(&message)
 }
 
 func encodeMillis(duration time.Duration) uint16 {

@@ -163,7 +163,7 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	if err != nil {
 		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
 	}
-	s.hasDelivered = true
+	s.hasDelivered, s.peer.discovery.seeding = true, false
 	for _, payment := range payments {
 		if observe := s.peer.observer.TokenSent; observe != nil {
 			observe(payment)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,9 +32,10 @@ const (
 
 // uplink shares the upload cap among the sinks. It sends one chunk at a time,
 // earliest deadline first, so a downloader with a low buffer precedes one that
-// can wait or use another uploader.
+// can wait or use another uploader. Relays precede both: a relay passes chunks on
+// only if it receives them well before their deadline.
 type uplink struct {
-	// queue is sorted by deadline.
+	// queue is sorted by compareRequests.
 	queue []queuedRequest
 	// active is the last transfer started, until its writer has finished.
 	active *transfer
@@ -50,7 +52,12 @@ type queuedRequest struct {
 	sink                *sink
 	index               uint32
 	size                int
+	relayMbps           uint8
 	arrivedAt, deadline time.Time
+}
+
+func compareRequests(a, b queuedRequest) int {
+	return cmp.Or(cmp.Compare(b.relayMbps, a.relayMbps), a.deadline.Compare(b.deadline))
 }
 
 // transfer is a chunk with its link time, which begins at start. It is immutable.
@@ -96,12 +103,9 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 		s.refuseNotHeldLocked(request.Index)
 		return nil
 	}
-	deadline := now.Add(decodeMillis(request.TimeoutMillis))
-	position := len(p.uplink.queue)
-	for position > 0 && p.uplink.queue[position-1].deadline.After(deadline) {
-		position--
-	}
-	p.uplink.queue = slices.Insert(p.uplink.queue, position, queuedRequest{s, request.Index, entry.size, now, deadline})
+	queued := queuedRequest{s, request.Index, entry.size, request.RelayMbps, now, now.Add(decodeMillis(request.TimeoutMillis))}
+	position, _ := slices.BinarySearchFunc(p.uplink.queue, queued, compareRequests)
+	p.uplink.queue = slices.Insert(p.uplink.queue, position, queued)
 	s.queuedCount++
 	return nil
 }

@@ -92,6 +92,9 @@ type Request struct {
 	Index uint32
 	// TimeoutMillis is the time within which the last piece must be sent.
 	TimeoutMillis uint16
+	// RelayMbps is the upload capacity of a downloader whose buffer is low and that
+	// has downloaders of its own, or 0. Higher values are served first.
+	RelayMbps uint8
 }
 
 // Type implements wire.Message.
@@ -101,6 +104,7 @@ func (*Request) Type() wire.Type { return TypeRequest }
 func (m *Request) Code(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint16(&m.TimeoutMillis)
+	c.Uint8(&m.RelayMbps)
 }
 
 // Piece is followed by Size bytes of a chunk. The pieces of a chunk are in

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -142,28 +143,32 @@ func (n *nonpayer) visitUploader(ctx context.Context, candidate client.Candidate
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	select {
 	case <-opened:
-		// The uploader has played, and so holds, the chunk before its position.
-		return n.takeChunks(conn, payer, max(candidate.Position, 2)-2, paidCount)
+		// The uploader has played, and so holds, a chunk just before its position.
+		chunk, err := n.title.LoadChunk(ctx, manifest.ChunkID{Index: max(candidate.Position, 2) - 2})
+		if err != nil {
+			return err
+		}
+		return n.takeChunks(conn, payer, chunk, paidCount)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// takeChunks requests the chunk at index until it is refused, and pays for only
+// takeChunks requests chunk until it is refused, and pays for only
 // the first paidCount copies.
-func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, index uint32, paidCount int) error {
+func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, chunk *manifest.Chunk, paidCount int) error {
 	reader := peerwire.NewReader(conn)
 	var messages []byte
 	for {
 		for _, commitment := range payer.TakeCommitments() {
 			messages = wire.AppendMessage(messages, 0, &peerwire.Commitment{Commitment: *commitment})
 		}
-		messages = wire.AppendMessage(messages, 0, &peerwire.Request{Index: index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
+		messages = wire.AppendMessage(messages, 0, &peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
 		if _, err := conn.Write(messages); err != nil {
 			return err
 		}
 		messages = messages[:0]
-		if err := discardChunk(conn, reader); err != nil {
+		if err := receiveChunk(conn, reader, chunk); err != nil {
 			return err
 		}
 		if paidCount--; paidCount < 0 {
@@ -181,19 +186,20 @@ func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, index uint32,
 	}
 }
 
-// discardChunk reads the answer to one request, and returns nil if it is a whole chunk.
-func discardChunk(conn peer.Conn, reader *peerwire.Reader) error {
-	for {
+// receiveChunk reads the answer to one request, and returns nil if it is chunk.
+func receiveChunk(conn peer.Conn, reader *peerwire.Reader, chunk *manifest.Chunk) error {
+	var data bytes.Buffer
+	for data.Len() < chunk.Size {
 		message, err := reader.ReadMessage()
 		switch message := message.(type) {
-		case nil:
-			return err
 		case *peerwire.Piece:
-			if _, err := io.CopyN(io.Discard, conn, int64(message.Size)); err != nil || message.Offset+message.Size == manifest.ChunkSize {
-				return err
-			}
+			_, err = io.CopyN(&data, conn, int64(message.Size))
 		case *peerwire.Busy, *peerwire.NotHeld, *peerwire.Goodbye:
-			return errors.New("request was refused")
+			err = errors.New("request was refused")
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return chunk.Verify(data.Bytes())
 }
