@@ -94,25 +94,26 @@ func (d *driver) WaitReady(ctx context.Context) error {
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
-		toleratedCount = max(toleratedCount, d.waitForPairs(ctx, toleratedCount+maxPendingPairs))
+		toleratedCount = max(toleratedCount, waitForDecrease(ctx, &d.unpairedCount, toleratedCount+maxPendingPairs))
 		d.loop.post(initial.beginPairing)
 	}
 	d.loop.call(func(time.Time) {})
-	d.waitForPairs(ctx, toleratedCount)
+	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
+	waitForDecrease(ctx, &d.loop.lag, int64(2*stepInterval))
 	return ctx.Err()
 }
 
-// waitForPairs waits until at most limit slots are unpaired, and returns 0. If
-// their number stops falling first, it returns that number.
-func (d *driver) waitForPairs(ctx context.Context, limit int64) (stalledCount int64) {
-	lowestCount, progressAt := d.unpairedCount.Load(), time.Now()
-	for lowestCount > limit && ctx.Err() == nil {
+// waitForDecrease waits until gauge is at most limit, and returns 0. If gauge
+// stops falling first, it returns its lowest value.
+func waitForDecrease(ctx context.Context, gauge *atomic.Int64, limit int64) (stalledValue int64) {
+	lowest, progressAt := gauge.Load(), time.Now()
+	for lowest > limit && ctx.Err() == nil {
 		if time.Since(progressAt) > setUpStallTimeout {
-			return lowestCount
+			return lowest
 		}
 		time.Sleep(2 * stepInterval)
-		if count := d.unpairedCount.Load(); count < lowestCount {
-			lowestCount, progressAt = count, time.Now()
+		if value := gauge.Load(); value < lowest {
+			lowest, progressAt = value, time.Now()
 		}
 	}
 	return 0

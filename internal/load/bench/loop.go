@@ -3,6 +3,7 @@ package bench
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -23,6 +24,8 @@ type eventLoop struct {
 	recorder *measure.Recorder
 	stopping chan struct{}
 	stopped  chan struct{}
+	// lag is how late the last step ended, as a time.Duration.
+	lag atomic.Int64
 	// wheel holds the viewers whose tick is due at each step. The loop owns it.
 	wheel [stepsPerTick][]*viewer
 
@@ -82,6 +85,8 @@ func (l *eventLoop) run() {
 		for _, v := range l.wheel[step] {
 			v.tick(now)
 		}
-		l.recorder.AddSample(dueAt, measure.GeneratorLag, time.Since(dueAt))
+		lag := time.Since(dueAt)
+		l.lag.Store(int64(lag))
+		l.recorder.AddSample(dueAt, measure.GeneratorLag, lag)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	answerTimeout      = 5 * time.Second
 	// nonpayerTrustCount is the number of chunks that every second nonpayer pays
 	// for, so that its window grows before it stops.
-	nonpayerTrustCount = 32
+	nonpayerTrustCount = 24
 )
 
 // pair is the link from a downloader to one uploader, from its offer on.

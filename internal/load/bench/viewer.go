@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// searchInterval spaces the tracker requests of a viewer that lacks uploaders.
-	searchInterval = 10 * time.Second
+	// A viewer that lacks uploaders repeats its tracker request after a delay that
+	// doubles from minSearchDelay to maxSearchDelay.
+	minSearchDelay, maxSearchDelay = time.Second, 16 * time.Second
 	// firstCandidateCount is the size of a new connection's tracker request.
 	firstCandidateCount = 12
 	// transportBits is the same for all viewers, so that any two can pair.
@@ -41,6 +42,7 @@ type viewer struct {
 	hasTrackerReply bool
 	isStopped       bool
 	searchAt        time.Time
+	searchDelay     time.Duration
 
 	// position is the chunk that was playing at positionAt.
 	position   uint32
@@ -134,7 +136,8 @@ func (v *viewer) announce(now time.Time) {
 }
 
 func (v *viewer) search(now time.Time) {
-	v.searchAt = now.Add(searchInterval)
+	v.searchDelay = min(max(2*v.searchDelay, minSearchDelay), maxSearchDelay)
+	v.searchAt = now.Add(v.searchDelay)
 	v.client.FindPeers(firstCandidateCount)
 }
 
@@ -168,7 +171,7 @@ func (v *viewer) handleConnected(welcome client.Welcome, gateway string, now tim
 
 func (v *viewer) handleDisconnected(time.Time) {
 	v.swarm.unlistUploader(v)
-	v.gateway, v.hasTrackerReply, v.searchAt = "", false, time.Time{}
+	v.gateway, v.hasTrackerReply, v.searchAt, v.searchDelay = "", false, time.Time{}, 0
 }
 
 func (v *viewer) handlePeers(candidates []client.Candidate, now time.Time) {
@@ -264,13 +267,19 @@ func (v *viewer) fillSlots(now time.Time) {
 // payDueChunks takes this tick's peer chunks from the slots in turn. A
 // chunk that no pair can serve comes from the origin.
 func (v *viewer) payDueChunks(now time.Time) {
-	v.dueChunks += tickInterval.Seconds() * workload.ChunksPerSecond * v.driver.Workload.Peering.PeerShare
+	peerShare, slotStep := v.driver.Workload.Peering.PeerShare, 1
+	if v.session.Behavior == workload.Nonpayer {
+		// It takes all it can from one uploader, and then from the next.
+		peerShare, slotStep = 1, 0
+	}
+	v.dueChunks += tickInterval.Seconds() * workload.ChunksPerSecond * peerShare
 	var dueCount, madeCount int64
 	for ; v.dueChunks >= 1; v.dueChunks-- {
 		dueCount++
-		for range v.slots {
-			v.nextSlot = (v.nextSlot + 1) % len(v.slots)
-			if current := v.slots[v.nextSlot].pair; current != nil && current.transferChunk(now) {
+		for offset := range v.slots {
+			index := (v.nextSlot + offset) % len(v.slots)
+			if current := v.slots[index].pair; current != nil && current.transferChunk(now) {
+				v.nextSlot = index + slotStep
 				madeCount++
 				break
 			}
