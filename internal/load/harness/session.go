@@ -57,7 +57,7 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	if a.wallet == nil {
 		a.wallet = new(client.MemoryStore)
 	}
-	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind != schedule.Resume}
+	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind == schedule.Arrive}
 	configuration := g.newClientConfig(a)
 	configuration.Title, configuration.Wallet = g.getSwarmName(a.Title), a.wallet
 	configuration.Dialer = &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
