@@ -78,8 +78,8 @@ type worker struct {
 }
 
 // Run performs this worker's share of a run and returns its report. Violations
-// are in the report, and are not errors. If a process of a launched cluster
-// crashed, Run returns both the report and an error.
+// are in the report, and are not errors. If the audit cannot be run, or a process
+// of a launched cluster crashed, Run returns both the report and an error.
 func Run(ctx context.Context, options Options) (result *report.Report, err error) {
 	w := &worker{Options: options}
 	if err := w.applyDefaults(); err != nil {
@@ -101,11 +101,9 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		return nil, err
 	}
 	if w.WorkerIndex == 0 {
-		if err := w.auditLedger(ctx); err != nil {
-			return nil, err
-		}
+		err = w.auditLedger(ctx)
 	}
-	return report.Build(run, w.recorder.CopyMeasurements()), nil
+	return report.Build(run, w.recorder.CopyMeasurements()), err
 }
 
 func (w *worker) applyDefaults() (err error) {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,13 +12,18 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 )
 
-// WriteFile writes the report as JSON.
+// WriteFile writes the report as indented JSON, but for the measurements, which
+// are most of its size and take one line.
 func (r *Report) WriteFile(path string) error {
-	data, err := json.Marshal(r)
-	if err != nil {
+	figures := *r
+	figures.Measurements = nil
+	head, headError := json.MarshalIndent(&figures, "", "  ")
+	tail, tailError := json.Marshal(r.Measurements)
+	if err := errors.Join(headError, tailError); err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	data := fmt.Appendf(bytes.TrimSuffix(head, []byte("\n}")), ",\n  \"measurements\": %s\n}\n", tail)
+	return os.WriteFile(path, data, 0o644)
 }
 
 // ReadFile reads a report that WriteFile wrote.

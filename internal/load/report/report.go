@@ -70,7 +70,7 @@ type Report struct {
 	Timeline   []Second                   `json:"timeline"`
 
 	// Measurements are the raw figures, from which Merge computes the fields above.
-	Measurements *measure.Measurements `json:"measurements"`
+	Measurements *measure.Measurements `json:"measurements,omitempty"`
 }
 
 // Latency summarizes a distribution, in milliseconds.
