@@ -16,6 +16,8 @@ import (
 
 func newBenchLedgerCommand() *cobra.Command {
 	var options ledgerbench.Options
+	brokerSettings := config.NewCluster().Broker
+	brokerSettings.AccountRequestRate = math.MaxInt32
 	command := &cobra.Command{
 		Use:   "ledger",
 		Short: "Load the brokers alone with opens and redemptions, and check every account",
@@ -29,7 +31,7 @@ func newBenchLedgerCommand() *cobra.Command {
 			if err := options.Validate(); err != nil {
 				return err
 			}
-			result, err := runLedgerBenchmark(command, options)
+			result, err := runLedgerBenchmark(command, options, brokerSettings)
 			if err == nil {
 				err = printResult(command, result, func(output io.Writer) { printLedgerResult(output, result) })
 			}
@@ -44,15 +46,17 @@ func newBenchLedgerCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "measured time")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "time under load before the measurement")
 	flags.IntVar(&options.Concurrency, "concurrency", 100_000, "most chains in progress")
+	flags.IntVar(&options.RouterCount, "routers", 8, "number of clients, each with its own connection to every broker")
 	flags.IntVar(&options.Rate, "rate", 0, "operations a second to offer (default: as many as are answered)")
 	flags.Float64Var(&options.ZipfExponent, "zipf", 1.001, "Zipf exponent of the payees")
 	flags.Float64Var(&options.HotFraction, "hot-fraction", 0, "further share of the redemptions that go to one account")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the payees and tokens")
+	flags.DurationVar(&brokerSettings.BatchWindow, "batch-window", brokerSettings.BatchWindow, "broker.batch_window of the cluster that it starts")
 	addJSONFlag(command)
 	return command
 }
 
-func runLedgerBenchmark(command *cobra.Command, options ledgerbench.Options) (_ *ledgerbench.Result, err error) {
+func runLedgerBenchmark(command *cobra.Command, options ledgerbench.Options, brokerSettings config.BrokerSettings) (_ *ledgerbench.Result, err error) {
 	if command.Flag("dir").Changed {
 		settings, err := loadCluster(command)
 		if err != nil {
@@ -61,7 +65,7 @@ func runLedgerBenchmark(command *cobra.Command, options ledgerbench.Options) (_ 
 		return ledgerbench.Run(command.Context(), settings, options)
 	}
 	running, err := cluster.Start(command.Context(), cluster.Options{
-		GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.Broker.AccountRequestRate = math.MaxInt32 },
+		GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.Broker = brokerSettings },
 	})
 	if err != nil {
 		return nil, err

@@ -48,7 +48,7 @@ func TestBrokerIsReplacedUnderLoad(t *testing.T) {
 	settings := require(config.Load(f.cluster.Config.Directory))(f)
 	go func() {
 		result, err := ledgerbench.Run(f.Context(), settings, ledgerbench.Options{
-			AccountCount: 500, Concurrency: 500, Rate: 1000, Duration: 5 * time.Second, ZipfExponent: 1,
+			AccountCount: 500, RouterCount: 2, Concurrency: 500, Rate: 1000, Duration: 5 * time.Second, ZipfExponent: 1,
 		})
 		load <- outcome{result, err}
 	}()

@@ -11,7 +11,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -38,6 +37,8 @@ const (
 type Options struct {
 	AccountCount     int
 	Warmup, Duration time.Duration
+	// RouterCount is the number of gateways that the load stands for.
+	RouterCount int
 	// Concurrency limits the chains between their open and their redemption.
 	Concurrency int
 	// Rate is the number of operations a second to offer. With 0, a new chain
@@ -54,8 +55,8 @@ type Options struct {
 // Validate returns an error that names the first option out of range.
 func (o *Options) Validate() error {
 	switch {
-	case o.AccountCount < 1 || o.Concurrency < 1:
-		return fmt.Errorf("account count %d and concurrency %d must be positive", o.AccountCount, o.Concurrency)
+	case o.AccountCount < 1 || o.Concurrency < 1 || o.RouterCount < 1:
+		return fmt.Errorf("account count %d, concurrency %d and router count %d must be positive", o.AccountCount, o.Concurrency, o.RouterCount)
 	case o.Duration <= 0 || o.Warmup < 0:
 		return fmt.Errorf("duration %v must be positive, and warm-up %v not negative", o.Duration, o.Warmup)
 	case o.Rate < 0 || o.ZipfExponent < 0:
@@ -170,7 +171,7 @@ func (b *benchmark) connectWorkers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	workerCount := min(max(1, runtime.GOMAXPROCS(0)/4), b.options.AccountCount, b.options.Concurrency)
+	workerCount := min(b.options.RouterCount, b.options.AccountCount, b.options.Concurrency)
 	errs := make([]error, workerCount)
 	var starts sync.WaitGroup
 	for index := range workerCount {
