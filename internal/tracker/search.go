@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -10,15 +9,14 @@ import (
 )
 
 const (
-	// smallSwarmSize is the largest uploader count that a search examines in full.
-	smallSwarmSize = 48
-	// searchBuckets is how far ahead of the asker a search looks: 4,096 chunks, or
-	// 1 GiB. It is a power of two, so that every odd stride visits all buckets.
-	searchBuckets = 128
+	// maxScanCount bounds the ranges that a search compares in one list.
+	maxScanCount = 4096
+	// minFillerSample is the least number of uploaders from which a short reply is filled.
+	minFillerSample = 24
 	// minLeadChunks is how far ahead an uploader must play to be expected to
 	// fetch chunks before the asker does.
 	minLeadChunks = 2
-	// probesPerCandidate bounds the uploaders that one pass over an index examines.
+	// probesPerCandidate bounds the uploaders that a scan examines.
 	probesPerCandidate = 4
 	// introductionDecay is how long one introduction lowers an uploader's score.
 	introductionDecay = 2 * time.Second
@@ -64,16 +62,12 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 	*s = search{number: s.number + 1, asker: asker, now: now, matches: s.matches[:0]}
 	_, s.position, s.nextChunk = asker.estimateRange(now)
 
-	if uploaders := asker.swarm.uploaders; len(uploaders) <= smallSwarmSize {
-		t.sampleList(uploaders, smallSwarmSize)
-	} else {
-		if asker.network != 0 {
-			t.sampleBuckets(asker.network, count)
-		}
-		t.sampleBuckets(0, 2*count)
-		if s.holderCount < 2*count {
-			t.sampleList(uploaders, max(smallSwarmSize, 2*count))
-		}
+	if list := asker.swarm.networks[asker.network]; list != nil {
+		t.scanForHolders(list, count)
+	}
+	t.scanForHolders(&asker.swarm.uploaders, 2*count)
+	if s.holderCount < count {
+		t.sampleFillers(asker.swarm.uploaders.members, count)
 	}
 
 	slices.SortFunc(s.matches, func(a, b match) int { return cmp.Compare(b.score, a.score) })
@@ -83,7 +77,7 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 		output = append(output, wire.Candidate{
 			Peer:       uploader.Peer,
 			Handle:     uploader.Handle,
-			Position:   uint32(min(found.position, math.MaxUint32)),
+			Position:   clampChunk(found.position),
 			SpareKbps:  uploader.spareKbps,
 			Transports: uploader.transports,
 			HoldsNext:  found.score > 0,
@@ -95,37 +89,39 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 	return output
 }
 
-// sampleBuckets examines the buckets of network ahead of the asker, in random
-// order, until the search has holderGoal holders or the pass has used its probes.
-func (t *Tracker) sampleBuckets(network uint32, holderGoal int) {
+// scanForHolders examines the uploaders whose range suits the asker, from a random
+// index of list, until the search has holderGoal holders or the scan reaches a bound.
+func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
+	if len(list.ranges) == 0 {
+		return
+	}
 	s := &t.search
+	position, nextChunk := clampChunk(s.position), clampChunk(s.nextChunk)
 	remainingProbes := probesPerCandidate * holderGoal
-	first := uint32(s.position / bucketChunks)
-	offset, stride := t.random.Uint32(), t.random.Uint32()|1
-	for visitCount := 0; visitCount < searchBuckets && remainingProbes > 0 && s.holderCount < holderGoal; visitCount++ {
-		offset += stride
-		// One bucket supplies at most half of the goal. In a flash crowd the first
-		// is full of other joiners, which hold nothing yet.
-		list := s.asker.swarm.buckets[bucketKey{network, first + offset%searchBuckets}]
-		remainingProbes -= t.sampleList(list, (holderGoal+1)/2)
-	}
-}
-
-// sampleList examines up to limit consecutive uploaders of list, from a random
-// index, and returns their number.
-func (t *Tracker) sampleList(list []*Member, limit int) int {
-	if len(list) == 0 {
-		return 0
-	}
-	index := t.random.IntN(len(list))
-	limit = min(limit, len(list))
-	for range limit {
-		t.search.examineUploader(list[index])
-		if index++; index == len(list) {
+	index := t.random.IntN(len(list.ranges))
+	for range min(len(list.ranges), maxScanCount) {
+		if held := list.ranges[index]; held.first <= nextChunk && position < held.end {
+			if remainingProbes == 0 || s.holderCount >= holderGoal {
+				return
+			}
+			remainingProbes--
+			s.examineUploader(list.members[index])
+		}
+		if index++; index == len(list.ranges) {
 			index = 0
 		}
 	}
-	return limit
+}
+
+// sampleFillers examines consecutive members from a random index, whatever they hold.
+func (t *Tracker) sampleFillers(members []*Member, count int) {
+	if len(members) == 0 {
+		return
+	}
+	start := t.random.IntN(len(members))
+	for offset := range min(len(members), max(minFillerSample, 2*count)) {
+		t.search.examineUploader(members[(start+offset)%len(members)])
+	}
 }
 
 // examineUploader adds uploader to the matches, once, if the asker can use it.

@@ -6,82 +6,76 @@ type swarmKey struct {
 	premium   bool
 }
 
-// bucketKey selects the uploaders whose held range ends in one bucket. Network
-// 0 selects all of them, and any other value those with that label.
-type bucketKey struct{ network, bucket uint32 }
+// swarm holds the uploaders of one rendition.
+type swarm struct {
+	key swarmKey
+	// memberCount includes the members that do not upload.
+	memberCount int
+	uploaders   uploaderList
+	// networks lists again the uploaders that have a label. Invariant: no list is empty.
+	networks map[uint32]*uploaderList
+}
 
 // listKind names one of the lists that an uploader is in.
 type listKind int
 
 const (
 	swarmList listKind = iota
-	positionList
 	networkList
 	listKindCount
 )
 
-// swarm indexes the uploaders of one rendition. The lists are unordered, so
-// that insertion, removal and random sampling take constant time.
-type swarm struct {
-	key swarmKey
-	// memberCount includes the members that do not upload.
-	memberCount int
-	uploaders   []*Member
-	// Invariant: no list is empty.
-	buckets map[bucketKey][]*Member
+// chunkRange contains every chunk that an uploader may hold before its next refresh.
+type chunkRange struct{ first, end uint32 }
+
+// uploaderList is unordered, so that insertion, removal and random sampling take
+// constant time. The ranges are stored apart from the members: a search scans eight
+// per cache line, and follows only the pointers of likely holders.
+type uploaderList struct {
+	members []*Member
+	// Invariant: ranges[i] belongs to members[i].
+	ranges []chunkRange
 }
 
-func (s *swarm) addUploader(member *Member, bucket uint32) {
+func (l *uploaderList) addMember(member *Member, kind listKind) {
+	member.slots[kind] = int32(len(l.members))
+	l.members, l.ranges = append(l.members, member), append(l.ranges, chunkRange{})
+}
+
+// removeMember moves the last element into the slot of member.
+func (l *uploaderList) removeMember(member *Member, kind listKind) {
+	lastIndex, slot := len(l.members)-1, member.slots[kind]
+	l.members[slot], l.ranges[slot] = l.members[lastIndex], l.ranges[lastIndex]
+	l.members[slot].slots[kind] = slot
+	l.members[lastIndex] = nil
+	l.members, l.ranges = l.members[:lastIndex], l.ranges[:lastIndex]
+}
+
+func (s *swarm) addUploader(member *Member) {
 	member.listed = true
-	s.uploaders = appendMember(s.uploaders, swarmList, member)
-	s.addToBuckets(member, bucket)
+	s.uploaders.addMember(member, swarmList)
+	if member.network == 0 {
+		return
+	}
+	if s.networks[member.network] == nil {
+		s.networks[member.network] = new(uploaderList)
+	}
+	s.networks[member.network].addMember(member, networkList)
 }
 
 func (s *swarm) removeUploader(member *Member) {
 	member.listed = false
-	s.uploaders = removeMember(s.uploaders, swarmList, member)
-	s.removeFromBuckets(member)
-}
-
-func (s *swarm) addToBuckets(member *Member, bucket uint32) {
-	member.bucket = bucket
-	s.updateBuckets(member, appendMember)
-}
-
-func (s *swarm) removeFromBuckets(member *Member) { s.updateBuckets(member, removeMember) }
-
-// updateBuckets applies update to the position list of member, and to its
-// network list if it has a label. A saturated member is in neither.
-func (s *swarm) updateBuckets(member *Member, update func([]*Member, listKind, *Member) []*Member) {
-	if member.isSaturated() {
-		return
-	}
-	key := bucketKey{bucket: member.bucket}
-	s.storeBucket(key, update(s.buckets[key], positionList, member))
-	if member.network != 0 {
-		key.network = member.network
-		s.storeBucket(key, update(s.buckets[key], networkList, member))
+	s.uploaders.removeMember(member, swarmList)
+	if list := s.networks[member.network]; list != nil {
+		if list.removeMember(member, networkList); len(list.members) == 0 {
+			delete(s.networks, member.network)
+		}
 	}
 }
 
-func (s *swarm) storeBucket(key bucketKey, list []*Member) {
-	if len(list) == 0 {
-		delete(s.buckets, key)
-	} else {
-		s.buckets[key] = list
+func (s *swarm) setRange(member *Member, held chunkRange) {
+	s.uploaders.ranges[member.slots[swarmList]] = held
+	if list := s.networks[member.network]; list != nil {
+		list.ranges[member.slots[networkList]] = held
 	}
-}
-
-func appendMember(list []*Member, kind listKind, member *Member) []*Member {
-	member.slots[kind] = int32(len(list))
-	return append(list, member)
-}
-
-// removeMember moves the last element of list into the slot of member.
-func removeMember(list []*Member, kind listKind, member *Member) []*Member {
-	lastIndex, slot := len(list)-1, member.slots[kind]
-	list[slot] = list[lastIndex]
-	list[slot].slots[kind] = slot
-	list[lastIndex] = nil
-	return list[:lastIndex]
 }

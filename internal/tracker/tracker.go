@@ -1,12 +1,14 @@
 // Package tracker matches the viewers of one gateway with uploaders that hold
 // the chunks they need next. Its state is soft: viewers rebuild it by announcing.
 //
-// Every operation takes time independent of the size of the swarm. The package
+// The time of every operation has a bound that is independent of the size of the
+// swarm. The package
 // reads no clock; now is the time since any fixed instant. Its types are not
 // safe for concurrent use.
 package tracker
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -16,16 +18,13 @@ import (
 
 const (
 	// RefreshInterval is how often the caller must pass each member to
-	// [Tracker.Refresh] for the position index to stay accurate.
+	// [Tracker.Refresh] for its indexed range to stay accurate.
 	RefreshInterval = 8 * time.Second
-	// bucketChunks is the width of a bucket of the position index. It is the
-	// distance that a viewer plays in RefreshInterval at four chunks a second.
-	bucketChunks = 32
 	// minCacheChunks is the cache size that the tracker assumes when it
 	// extrapolates the held range of an uploader whose cache is still filling.
 	minCacheChunks = 128
-	// minIndexedKbps is the spare capacity below which an uploader is left out of the
-	// position index. Where upload is scarce, most are saturated and would hide the rest.
+	// minIndexedKbps is the spare capacity below which an uploader's range is not
+	// indexed. Where upload is scarce, most are saturated and would hide the rest.
 	minIndexedKbps = 500
 )
 
@@ -68,9 +67,8 @@ type Member struct {
 	spareKbps, network              uint32
 	chunksPerMinute                 uint16
 	transports                      uint8
-	// listed is true while the member is in the indexes of swarm, under bucket.
+	// listed is true while the member is in the lists of swarm.
 	listed bool
-	bucket uint32
 	// slots holds the member's index in each list that contains it.
 	slots [listKindCount]int32
 }
@@ -84,13 +82,17 @@ func (m *Member) estimateRange(now time.Duration) (first, position, end int64) {
 	return position - behind, position, position + int64(m.heldAhead)
 }
 
-func (m *Member) isSaturated() bool { return m.spareKbps < minIndexedKbps }
-
-// findBucket returns the bucket of the end of the held range at now.
-func (m *Member) findBucket(now time.Duration) uint32 {
-	_, _, end := m.estimateRange(now)
-	return uint32(end / bucketChunks)
+// computeIndexedRange returns the chunks that m may hold from now to its next refresh.
+func (m *Member) computeIndexedRange(now time.Duration) chunkRange {
+	if m.spareKbps < minIndexedKbps {
+		return chunkRange{}
+	}
+	first, _, _ := m.estimateRange(now)
+	_, _, end := m.estimateRange(now + RefreshInterval)
+	return chunkRange{first: clampChunk(first), end: clampChunk(end)}
 }
+
+func clampChunk(chunk int64) uint32 { return uint32(min(max(chunk, 0), math.MaxUint32)) }
 
 // CanReach reports whether m may ask uploader for a connection: both watch the
 // same title, and m has proved an entitlement if the uploader's rendition needs one.
@@ -124,7 +126,7 @@ func (t *Tracker) Announce(member *Member, announce *wire.Announce, now time.Dur
 		}
 		t.joinSwarm(member, key)
 	}
-	if announce.SpareKbps == 0 || announce.Network != member.network || (announce.SpareKbps < minIndexedKbps) != member.isSaturated() {
+	if announce.SpareKbps == 0 || announce.Network != member.network {
 		t.Unlist(member)
 	}
 	member.Handle.Nonce = announce.Nonce
@@ -138,7 +140,7 @@ func (t *Tracker) Announce(member *Member, announce *wire.Announce, now time.Dur
 func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
 	member.swarm = t.swarms[key]
 	if member.swarm == nil {
-		member.swarm = &swarm{key: key, buckets: make(map[bucketKey][]*Member)}
+		member.swarm = &swarm{key: key, networks: make(map[uint32]*uploaderList)}
 		t.swarms[key] = member.swarm
 	}
 	member.swarm.memberCount++
@@ -149,13 +151,11 @@ func (t *Tracker) Refresh(member *Member, now time.Duration) {
 	if member.swarm == nil || member.spareKbps == 0 {
 		return
 	}
-	if bucket := member.findBucket(now); !member.listed {
-		member.swarm.addUploader(member, bucket)
+	if !member.listed {
+		member.swarm.addUploader(member)
 		t.uploaderCount++
-	} else if bucket != member.bucket {
-		member.swarm.removeFromBuckets(member)
-		member.swarm.addToBuckets(member, bucket)
 	}
+	member.swarm.setRange(member, member.computeIndexedRange(now))
 }
 
 // Unlist stops introducing member until the next Announce or Refresh.

@@ -218,8 +218,8 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	for _, member := range f.members {
 		current := member.swarm
 		f.Remove(member)
-		if current != nil && current.memberCount == 0 && len(current.buckets)+len(current.uploaders) != 0 {
-			t.Errorf("empty swarm has %d buckets and %d uploaders", len(current.buckets), len(current.uploaders))
+		if current != nil && current.memberCount == 0 && len(current.networks)+len(current.uploaders.members) != 0 {
+			t.Errorf("empty swarm has %d networks and %d uploaders", len(current.networks), len(current.uploaders.members))
 		}
 	}
 	if f.SwarmCount() != 0 || f.UploaderCount() != 0 {
