@@ -25,6 +25,9 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := gateway.TuneRuntime(&cluster.Gateway); err != nil {
+				return err
+			}
 			return gateway.Run(command.Context(), cluster, id, slog.With("gateway", id))
 		},
 	}

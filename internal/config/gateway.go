@@ -3,10 +3,14 @@ package config
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // MaxGatewayConnections is the limit on GatewaySettings.MaxConnections.
 const MaxGatewayConnections = 1 << 20
+
+// maxGatewayDelay keeps the delays of a gateway below the timeouts of clients.
+const maxGatewayDelay = 500 * time.Millisecond
 
 // GatewaySettings is the [gateway] table, which applies to every gateway.
 type GatewaySettings struct {
@@ -14,6 +18,13 @@ type GatewaySettings struct {
 	MaxConnections int `toml:"max_connections"`
 	// MaxAccountConnections limits the WebSockets of one account on one gateway.
 	MaxAccountConnections int `toml:"max_account_connections"`
+	// Tick is the period at which the Linux event loop polls while it has traffic. A
+	// longer one saves CPU time and adds up to twice its length to each request.
+	// With 0, and on other systems, each connection has its own goroutine.
+	Tick time.Duration `toml:"tick"`
+	// ReplyHold is how long the event loop holds a reply for the others that the
+	// same viewer awaits, to send them in one write.
+	ReplyHold time.Duration `toml:"reply_hold"`
 	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
 	LedgerRequests Rate `toml:"ledger_requests"`
 	// SwarmMessages limits an account's logins and its tracker and signalling messages.
@@ -32,6 +43,8 @@ func newGatewaySettings() GatewaySettings {
 	return GatewaySettings{
 		MaxConnections:        100_000,
 		MaxAccountConnections: 16,
+		Tick:                  25 * time.Millisecond,
+		ReplyHold:             100 * time.Millisecond,
 		LedgerRequests:        Rate{PerMinute: 1200, Burst: 200},
 		SwarmMessages:         Rate{PerMinute: 1200, Burst: 200},
 		Offers:                Rate{PerMinute: 30, Burst: 48},
@@ -39,6 +52,9 @@ func newGatewaySettings() GatewaySettings {
 }
 
 func (s *GatewaySettings) validate() error {
+	if min(s.Tick, s.ReplyHold) < 0 || max(s.Tick, s.ReplyHold) > maxGatewayDelay {
+		return fmt.Errorf("gateway.tick is %v and gateway.reply_hold is %v, expected 0 to %v", s.Tick, s.ReplyHold, maxGatewayDelay)
+	}
 	return errors.Join(
 		validateGatewayRange("max_connections", s.MaxConnections, MaxGatewayConnections),
 		validateGatewayRange("max_account_connections", s.MaxAccountConnections, MaxGatewayConnections),

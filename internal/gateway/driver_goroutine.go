@@ -23,6 +23,8 @@ type goroutineDriver struct {
 	goroutines sync.WaitGroup
 }
 
+func (d *goroutineDriver) start() {}
+
 func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }
 
 func (d *goroutineDriver) attach(connection *tls.Conn, input []byte) {

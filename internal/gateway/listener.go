@@ -1,30 +1,52 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/filelimit"
 )
 
 // reservedFileCount is the part of the open-file limit that is kept for brokers,
 // the admin address and key files.
 const reservedFileCount = 256
 
-// computeConnectionLimit returns the number of viewer connections that fit both
-// configuredLimit and an open-file limit of fileLimit.
+// findConnectionLimit returns the number of viewer connections that this process accepts.
+func findConnectionLimit(settings *config.GatewaySettings) (int, error) {
+	fileLimit, err := filelimit.Read()
+	return computeConnectionLimit(settings.MaxConnections, fileLimit), err
+}
+
 func computeConnectionLimit(configuredLimit, fileLimit int) int {
 	return min(configuredLimit, fileLimit-min(reservedFileCount, fileLimit/2))
 }
 
-// limitListener resets connections beyond a limit before they cost a TLS
-// handshake, so that their viewers try the next gateway at once.
+// limitListener admits connections to the public address.
 type limitListener struct {
 	*net.TCPListener
 	metrics   *metrics
 	limit     int64
 	openCount atomic.Int64
+	// handshakeGate has one element for each handshake that is computing. Without it,
+	// a storm of handshakes fills the scheduler's queue, and the goroutines that
+	// serve established connections wait behind them for seconds.
+	handshakeGate chan struct{}
 }
 
-func (l *limitListener) Accept() (net.Conn, error) {
+func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics) *limitListener {
+	return &limitListener{
+		TCPListener: listener, metrics: metrics, limit: int64(limit),
+		handshakeGate: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
+}
+
+// acceptWithinLimit returns the next connection. It resets those beyond the limit
+// before they cost a TLS handshake, so their viewers try another gateway at once.
+func (l *limitListener) acceptWithinLimit() (*acceptedConn, error) {
 	for {
 		connection, err := l.AcceptTCP()
 		if err != nil {
@@ -32,7 +54,7 @@ func (l *limitListener) Accept() (net.Conn, error) {
 		}
 		if l.openCount.Load() < l.limit {
 			l.openCount.Add(1)
-			return &countedConn{TCPConn: connection, listener: l}, nil
+			return &acceptedConn{Conn: connection, transport: connection, listener: l}, nil
 		}
 		l.metrics.refusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
@@ -41,17 +63,55 @@ func (l *limitListener) Accept() (net.Conn, error) {
 	}
 }
 
-// countedConn counts against the limit of listener until it is closed.
-type countedConn struct {
-	*net.TCPConn
-	listener *limitListener
-	closed   atomic.Bool
+// acceptedConn is the socket under a viewer's TLS connection. It occupies one slot
+// of listener until it is closed.
+type acceptedConn struct {
+	// Conn is nil once the event loop has taken the socket.
+	net.Conn
+	transport io.ReadWriter
+	listener  *limitListener
+	released  atomic.Bool
+	// insideGate is true only during the handshake, which one goroutine performs.
+	insideGate bool
 }
 
-func (c *countedConn) Close() error {
-	err := c.TCPConn.Close()
-	if !c.closed.Swap(true) {
+// enterGate is a tls.Config.GetConfigForClient. It runs between reading the
+// ClientHello and computing the key exchange and the signature.
+func enterGate(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*acceptedConn)
+	c.listener.handshakeGate <- struct{}{}
+	c.insideGate = true
+	// Other runnable handshakes now reach the gate and leave the scheduler's queue.
+	runtime.Gosched()
+	return nil, nil
+}
+
+func (c *acceptedConn) leaveGate() {
+	if c.insideGate {
+		c.insideGate = false
+		<-c.listener.handshakeGate
+	}
+}
+
+// Read and Write leave the gate first, so that no client can stall in it.
+
+func (c *acceptedConn) Read(buffer []byte) (int, error) {
+	c.leaveGate()
+	return c.transport.Read(buffer)
+}
+
+func (c *acceptedConn) Write(data []byte) (int, error) {
+	c.leaveGate()
+	return c.transport.Write(data)
+}
+
+func (c *acceptedConn) Close() error {
+	defer c.releaseSlot()
+	return c.Conn.Close()
+}
+
+func (c *acceptedConn) releaseSlot() {
+	if !c.released.Swap(true) {
 		c.listener.openCount.Add(-1)
 	}
-	return err
 }

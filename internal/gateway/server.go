@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/filelimit"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -40,6 +39,7 @@ const (
 
 // driver is an I/O layer.
 type driver interface {
+	start()
 	// attach takes over an upgraded connection, from which input has already been read.
 	attach(connection *tls.Conn, input []byte)
 	// scheduleFlush implements hubOptions.scheduleFlush.
@@ -60,7 +60,9 @@ type Server struct {
 	publicTLS    *tls.Config
 	ticketSecret []byte
 
-	listener      *limitListener
+	listener *limitListener
+	// httpListener carries the connections of listener that are not WebSockets.
+	httpListener  *handoffListener
 	adminListener net.Listener
 }
 
@@ -71,9 +73,8 @@ func Run(ctx context.Context, cluster *config.Cluster, id uint16, logger *slog.L
 	if err != nil {
 		return err
 	}
-	var listenConfig net.ListenConfig
 	// Heartbeats detect dead viewers, so TCP keep-alive would only add packets.
-	listenConfig.KeepAlive = -1
+	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListener}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(ctx, "tcp", node.ListenAddress())
 	if err != nil {
@@ -100,16 +101,17 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	certificate, certificateErr := cluster.LoadPublicCertificate()
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
 	verifyLogin, loginErr := loadLoginVerifier(ctx, cluster)
-	fileLimit, limitErr := filelimit.Read()
+	connectionLimit, limitErr := findConnectionLimit(&cluster.Gateway)
 	if err := errors.Join(networkErr, certificateErr, ticketErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
 	s := &Server{
 		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), ticketSecret: ticketSecret,
 		publicTLS: &tls.Config{
-			Certificates: []tls.Certificate{certificate},
-			MinVersion:   tls.VersionTLS13,
-			NextProtos:   []string{"http/1.1"},
+			Certificates:       []tls.Certificate{certificate},
+			MinVersion:         tls.VersionTLS13,
+			NextProtos:         []string{"http/1.1"},
+			GetConfigForClient: enterGate,
 			// A frame is useful only when complete, so small records gain nothing.
 			DynamicRecordSizingDisabled: true,
 		},
@@ -117,22 +119,36 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.rotateTicketKeys()
 	s.metrics = newMetrics(s.registry)
-	s.listener = &limitListener{
-		TCPListener: listener, metrics: s.metrics,
-		limit: int64(computeConnectionLimit(cluster.Gateway.MaxConnections, fileLimit)),
-	}
+	s.listener = newLimitListener(listener, connectionLimit, s.metrics)
+	s.httpListener = newHandoffListener(listener.Addr())
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
 		verifyLogin: verifyLogin,
 	})
-	s.driver = &goroutineDriver{hub: s.hub}
+	flushDelay, err := s.selectDriver(&cluster.Gateway)
+	if err != nil {
+		return nil, err
+	}
 	s.hub.scheduleFlush = s.driver.scheduleFlush
 	s.router = router.Connect(cluster, network, router.Options{
-		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: goroutineFlushDelay, Logger: logger,
+		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: flushDelay, Logger: logger,
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()
 	return s, nil
+}
+
+// selectDriver creates the I/O layer and returns the FlushDelay that its router needs.
+func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, error) {
+	if settings.Tick > 0 {
+		loop, err := newLoopDriver(s.hub, settings.Tick, func() { s.router.Flush() })
+		if !errors.Is(err, errors.ErrUnsupported) {
+			s.driver, s.hub.holdTime = loop, settings.ReplyHold
+			return 0, err
+		}
+	}
+	s.driver = &goroutineDriver{hub: s.hub}
+	return goroutineFlushDelay, nil
 }
 
 func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token string) (login, *wire.Error), error) {
@@ -204,12 +220,15 @@ func (s *Server) serve(ctx context.Context) error {
 		"connection_limit", s.listener.limit)
 	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return public.Serve(tls.NewListener(s.listener, s.publicTLS)) })
+	s.driver.start()
+	go s.acceptConnections()
+	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	s.runTimers(ctx)
 
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
+	s.listener.Close()
 	admin.Close()
 	if public.Shutdown(shutdownContext) != nil {
 		public.Close()

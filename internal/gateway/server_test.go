@@ -17,13 +17,18 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// runServerTest runs test with a limit of 8 connections and without rate limits.
+// runServerTest runs test on each I/O layer, with a limit of 8 connections and
+// without rate limits.
 func runServerTest(t *testing.T, test func(t *testing.T, f *serverFixture)) {
 	t.Parallel()
-	test(t, startServerFixture(t, func(settings *config.GatewaySettings) {
-		settings.MaxConnections = 8
-		settings.SwarmMessages.Burst, settings.LedgerRequests.Burst = 1_000_000, 1_000_000
-	}))
+	for name, tick := range map[string]time.Duration{"goroutines": 0, "event loop": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			test(t, startServerFixture(t, func(settings *config.GatewaySettings) {
+				settings.Tick, settings.MaxConnections = tick, 8
+				settings.SwarmMessages.Burst, settings.LedgerRequests.Burst = 1_000_000, 1_000_000
+			}))
+		})
+	}
 }
 
 func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const testUpgradeRequest = "GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
+	"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+
+// corkedConn collects writes while corked is true, so a test controls TCP segments.
+type corkedConn struct {
+	net.Conn
+	corked  bool
+	pending []byte
+}
+
+func (c *corkedConn) Write(data []byte) (int, error) {
+	if !c.corked {
+		return c.Conn.Write(data)
+	}
+	c.pending = append(c.pending, data...)
+	return len(data), nil
+}
+
+// rawClient is a viewer that controls its TLS records and TCP segments.
+type rawClient struct {
+	t          *testing.T
+	socket     *corkedConn
+	connection *tls.Conn
+	reader     *bufio.Reader
+}
+
+func (f *serverFixture) dialRawClient() *rawClient {
+	c := &rawClient{t: f.t, socket: &corkedConn{Conn: must(net.Dial("tcp", f.cluster.Gateways[0].Address))}}
+	f.t.Cleanup(func() { c.socket.Close() })
+	settings := f.tls.Clone()
+	settings.ServerName = "localhost"
+	c.connection = tls.Client(c.socket, settings)
+	c.reader = bufio.NewReader(c.connection)
+	if c.socket.SetDeadline(time.Now().Add(testTimeout)) != nil || c.connection.Handshake() != nil {
+		f.t.Fatal("TLS handshake failed")
+	}
+	c.socket.corked = true
+	return c
+}
+
+// encryptRecords returns one TLS record for each of pieces, without sending them.
+func (c *rawClient) encryptRecords(pieces ...[]byte) []byte {
+	c.socket.pending = nil
+	for _, piece := range pieces {
+		must(c.connection.Write(piece))
+	}
+	return c.socket.pending
+}
+
+func (c *rawClient) sendSegment(data []byte) { must(c.socket.Conn.Write(data)) }
+
+func (c *rawClient) expectStatus(expected int) {
+	c.t.Helper()
+	response, err := http.ReadResponse(c.reader, nil)
+	if err != nil || response.StatusCode != expected {
+		c.t.Fatalf("response = %+v (%v), expected status %d", response, err, expected)
+	}
+	response.Body.Close()
+}
+
+// expectTypes reads frames until it has seen messages of the expected types.
+func (c *rawClient) expectTypes(expected ...wire.Type) {
+	c.t.Helper()
+	var types []wire.Type
+	for len(types) < len(expected) {
+		frame := make([]byte, must(ws.ReadHeader(c.reader)).Length)
+		must(io.ReadFull(c.reader, frame))
+		for _, message := range splitFrame(c.t, frame) {
+			types = append(types, message.Type())
+		}
+	}
+	if !slices.Equal(types, expected) {
+		c.t.Fatalf("received message types %v, expected %v", types, expected)
+	}
+}
+
+func TestFramesMayFollowTheUpgradeRequestInAnyRecords(t *testing.T) {
+	runServerTest(t, func(_ *testing.T, f *serverFixture) {
+		input := slices.Concat([]byte(testUpgradeRequest),
+			encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour)))),
+			// This frame exceeds the buffers of the upgrade.
+			encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.Signal{Kind: wire.SignalRelease, Payload: make([]byte, 8000)}, &wire.GetBalance{})))
+		for _, recordSize := range []int{len(input), len(testUpgradeRequest), len(testUpgradeRequest) - 1, 10} {
+			c := f.dialRawClient()
+			c.sendSegment(c.encryptRecords(slices.Collect(slices.Chunk(input, recordSize))...))
+			c.expectStatus(http.StatusSwitchingProtocols)
+			c.expectTypes(wire.TypeWelcome, wire.TypeSignal, wire.TypeBalance)
+		}
+	})
+}
+
+func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
+	runServerTest(t, func(_ *testing.T, f *serverFixture) {
+		c, other := f.dialRawClient(), f.joinSwarm(0, "bob")
+		c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour))))))
+		c.expectStatus(http.StatusSwitchingProtocols)
+		c.expectTypes(wire.TypeWelcome)
+		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}))
+		for segment := range slices.Chunk(c.encryptRecords(request, request), 4) {
+			c.sendSegment(segment)
+			other.send(&wire.GetBalance{})
+			other.expect(&wire.Balance{})
+		}
+		c.expectTypes(wire.TypeBalance, wire.TypeBalance)
+
+		forged := c.encryptRecords(request)
+		forged[len(forged)-1] ^= 1
+		c.sendSegment(forged)
+		waitUntil(f.t, "the forged record ends the connection", func() bool { return f.servers[0].listener.openCount.Load() == 1 })
+	})
+}
+
+func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		plain := must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+		defer plain.Close()
+		must(plain.Write([]byte(testUpgradeRequest)))
+		// The gateway closes the connection, with or without a reset.
+		_, _ = io.Copy(io.Discard, plain)
+
+		c := f.dialRawClient()
+		c.sendSegment(c.encryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
+		c.expectStatus(http.StatusBadRequest)
+		listener := f.servers[0].listener
+		waitUntil(t, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakeGate) == 0 })
+	})
+}
