@@ -25,6 +25,11 @@ const (
 // reconnectBackoff spreads an audience that lost its gateways over 8 s.
 var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
 
+// outageBackoff is how long a gateway may fail to reach the ledger before the
+// client tries another: 10 to 40 s at first. It grows, since the ledger itself
+// may be down, and then no gateway is better.
+var outageBackoff = backoff{initial: 40 * time.Second, limit: 10 * time.Minute}
+
 var (
 	errTitleMoved = errors.New("client: the new title is on another gateway")
 	errSuspended  = errors.New("client: Disconnect was called")
@@ -61,6 +66,9 @@ type link struct {
 	writing bool
 	// leaving ends the connection after the next frame.
 	leaving bool
+	// outageDeadline is zero unless every ledger reply since some time has been
+	// CodeUnavailable or CodeUnknown. The first such reply after it ends the link.
+	outageDeadline time.Time
 	// signals holds encoded messages for the next frame.
 	signals [][]byte
 }
@@ -75,6 +83,9 @@ type connectionState struct {
 	gatewaySeed   uint64
 	// avoidedAddress is tried last in the next round.
 	avoidedAddress string
+	// outageCount is the number of links that an outageDeadline has ended since the
+	// ledger last answered.
+	outageCount int
 	// connectNotBefore follows from Disconnect or from a gateway's retry time.
 	connectNotBefore time.Time
 }
@@ -274,6 +285,23 @@ func (c *Client) findLinkDeadline() time.Time {
 		return c.link.openedAt.Add(replyTimeout)
 	}
 	return findEarliest(c.link.receivedAt.Add(wire.IdleTimeout), c.findReplyDeadline())
+}
+
+// checkLedgerReply notes the outcome of a ledger request, and returns an error
+// if the gateway has not reached the ledger for too long.
+func (c *Client) checkLedgerReply(refusal *Error, now time.Time) error {
+	link := c.link
+	switch {
+	case refusal == nil || refusal.Reason != wire.CodeUnavailable && refusal.Reason != CodeUnknown:
+		link.outageDeadline, c.outageCount = time.Time{}, 0
+	case link.outageDeadline.IsZero():
+		link.outageDeadline = now.Add(outageBackoff.drawDelay(c.outageCount+1, 0))
+	case now.After(link.outageDeadline) && len(link.directory.Gateways) > 1:
+		c.outageCount++
+		c.avoidedAddress = link.address
+		return fmt.Errorf("client: gateway %s cannot reach the ledger: %w", link.address, refusal)
+	}
+	return nil
 }
 
 // dropLink closes the connection, if there is one, because of cause.

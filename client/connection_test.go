@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -310,4 +311,42 @@ func FuzzGatewayFrame(fuzzer *testing.F) {
 			}
 		})
 	})
+}
+
+func TestClientLeavesGatewayThatCannotReachTheLedger(t *testing.T) {
+	for _, code := range []Code{wire.CodeUnavailable, CodeUnknown} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			f.update(func() {
+				f.intercept = func(message wire.RawMessage) (*Error, bool) {
+					if message.Type() == wire.TypeGetBalance && f.dials[len(f.dials)-1].address == f.dials[0].address {
+						return wire.NewError(code), false
+					}
+					return nil, false
+				}
+			})
+			start := time.Now()
+			_, err := client.GetBalance(t.Context())
+			requireNoError(t, err)
+			requireEqual(t, "dial count", f.countDials(), 2)
+			if elapsed := time.Since(start); elapsed < outageBackoff.initial/4 || elapsed > time.Minute {
+				t.Errorf("after %v, the read took %v, expected %v to a minute", code, elapsed, outageBackoff.initial/4)
+			}
+		})
+	}
+}
+
+func TestLedgerOutageCausesFewReconnections(t *testing.T) {
+	for outage, maxDialCount := range map[time.Duration]int{8 * time.Second: 1, time.Hour: 30} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			f.interceptNext(math.MaxInt, wire.TypeGetBalance, wire.NewError(wire.CodeUnavailable), false)
+			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
+			_, err := client.GetBalance(t.Context())
+			requireNoError(t, err)
+			if dialCount := f.countDials(); dialCount > maxDialCount {
+				t.Errorf("an outage of %v caused %d dials, expected at most %d", outage, dialCount, maxDialCount)
+			}
+		})
+	}
 }

@@ -48,8 +48,11 @@ func (c *Client) handleFrame(frame []byte, now time.Time) error {
 
 func (c *Client) handleMessage(message wire.RawMessage, now time.Time) error {
 	if request := c.findRequest(message.RequestID()); request != nil {
-		c.handleReply(request, message, now)
-		return nil
+		refusal := c.handleReply(request, message, now)
+		if wire.RawMessage(request.encoded).Type() < wire.TypeStartSession {
+			return nil
+		}
+		return c.checkLedgerReply(refusal, now)
 	}
 	switch message.Type() {
 	case wire.TypeWelcome:

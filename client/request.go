@@ -157,21 +157,24 @@ func (c *Client) appendRequests(frame []byte, now time.Time) []byte {
 	return frame
 }
 
-func (c *Client) handleReply(pending *request, message wire.RawMessage, now time.Time) {
+// handleReply completes pending or arranges its next attempt, and returns the
+// gateway's refusal, if the reply is one.
+func (c *Client) handleReply(pending *request, message wire.RawMessage, now time.Time) *Error {
 	refusal := message.Decode(pending.reply)
 	if refusal != nil && message.Type() != wire.TypeError {
 		c.completeRequest(pending, now, wire.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
-		return
+		return nil
 	}
 	if refusal != nil && refusal.Reason == wire.CodeLoginExpired && c.link.loggedIn {
 		c.refreshLogin()
 	}
 	if refusal == nil || !refusal.Reason.Retryable() && c.link.loggedIn || pending.once {
 		c.completeRequest(pending, now, refusal)
-		return
+		return refusal
 	}
 	pending.id = 0
 	pending.attemptAt = now.Add(requestBackoff.drawDelay(pending.AttemptCount, refusal.RetryAfter()))
+	return refusal
 }
 
 func (c *Client) completeRequest(pending *request, now time.Time, refusal *Error) {
