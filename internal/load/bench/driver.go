@@ -3,13 +3,16 @@
 // and signalling exchange through its gateway. Commitments and tokens pass in
 // memory, and no chunk bytes move.
 //
-// One goroutine, the loop, owns the state of all viewers, swarms and pairs.
-// Other goroutines reach it through eventLoop.post.
+// The goroutine of one eventLoop owns the state of a swarm, its viewers and their
+// pairs. Other goroutines reach that state through eventLoop.post.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +26,7 @@ import (
 const (
 	// The limits on the initial viewers that begin to pair in each second, in one
 	// generator and in all of them.
-	maxSetUpRate, maxTotalSetUpRate = 1000, 50_000
+	maxSetUpRate, maxTotalSetUpRate = 2000, 50_000
 	// maxPendingPairs limits the initial pairs that one generator waits for, beyond
 	// those that may never form, so that a slow machine is not overloaded.
 	maxPendingPairs = 1500
@@ -37,19 +40,11 @@ var Definition = harness.Definition{Name: "bench", FilesPerViewer: 1, NewDriver:
 
 type driver struct {
 	*harness.Environment
-	loop          *eventLoop
+	// loops share the swarms, by title.
+	loops         []*eventLoop
 	uploaderRanks *schedule.Zipf
 	// unpairedCount is the number of initial viewers' slots that have had no pair yet.
 	unpairedCount atomic.Int64
-
-	// The loop owns the remaining fields.
-	swarms map[string]*swarm
-	// initialViewers wait for WaitReady, so that their first pairs are drawn from a full swarm.
-	initialViewers []*viewer
-	// offers holds the pairs that wait for an answer, by the ID in their payload.
-	offers      map[uint64]*pair
-	lastOfferID uint64
-	isEnded     bool
 }
 
 func newDriver(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
@@ -57,36 +52,24 @@ func newDriver(_ context.Context, environment *harness.Environment) (harness.Dri
 	if peering.UploadersPerViewer == 0 {
 		return nil, errors.New(`the workload has no "peering" section, which bench requires`)
 	}
-	return &driver{
-		Environment:   environment,
-		loop:          startEventLoop(environment.Recorder),
-		uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent),
-		swarms:        map[string]*swarm{},
-		offers:        map[uint64]*pair{},
-	}, nil
+	d := &driver{Environment: environment, uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent)}
+	// The other half of the threads is for the clients' own goroutines.
+	for range max(runtime.GOMAXPROCS(0)/2, 1) {
+		d.loops = append(d.loops, startEventLoop(environment.Recorder))
+	}
+	return d, nil
 }
 
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
-	return startViewer(d, session)
-}
-
-// addViewer puts a new viewer in its swarm.
-func (d *driver) addViewer(added *viewer, now time.Time) {
-	name := added.session.Swarm
-	if d.swarms[name] == nil {
-		d.swarms[name] = newSwarm()
-	}
-	added.swarm = d.swarms[name]
-	if added.session.Kind == schedule.Resume {
-		d.initialViewers = append(d.initialViewers, added)
-	} else {
-		added.beginPairing(now)
-	}
+	return startViewer(d, d.loops[int(session.Title)%len(d.loops)], session)
 }
 
 func (d *driver) WaitReady(ctx context.Context) error {
 	var viewers []*viewer
-	d.loop.call(func(time.Time) { viewers, d.initialViewers = d.initialViewers, nil })
+	for _, loop := range d.loops {
+		loop.call(func(time.Time) { viewers, loop.initialViewers = append(viewers, loop.initialViewers...), nil })
+	}
+	slices.SortFunc(viewers, func(a, b *viewer) int { return cmp.Compare(a.session.Index, b.session.Index) })
 	// Slots in swarms with too few uploaders stay empty.
 	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
 	limiter := rate.NewLimiter(min(maxSetUpRate, maxTotalSetUpRate/rate.Limit(d.PartCount)), maxSetUpRate/100)
@@ -95,11 +78,15 @@ func (d *driver) WaitReady(ctx context.Context) error {
 			return err
 		}
 		toleratedCount = max(toleratedCount, waitForDecrease(ctx, &d.unpairedCount, toleratedCount+maxPendingPairs))
-		d.loop.post(initial.beginPairing)
+		initial.post(initial.beginPairing)
 	}
-	d.loop.call(func(time.Time) {})
+	for _, loop := range d.loops {
+		loop.call(func(time.Time) {}) // The last beginPairing precedes this event.
+	}
 	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
-	waitForDecrease(ctx, &d.loop.lag, int64(2*stepInterval))
+	for _, loop := range d.loops {
+		waitForDecrease(ctx, &loop.lag, int64(2*stepInterval))
+	}
 	return ctx.Err()
 }
 
@@ -123,6 +110,14 @@ func waitForDecrease(ctx context.Context, gauge *atomic.Int64, limit int64) (sta
 // on, so that payments are at their steady rate by second 0.
 func (d *driver) BeginRun() { d.Recorder.AddCount(measure.SignallingMessages, 0) }
 
-func (d *driver) EndRun() { d.loop.call(func(time.Time) { d.isEnded = true }) }
+func (d *driver) EndRun() {
+	for _, loop := range d.loops {
+		loop.call(func(time.Time) { loop.isEnded = true })
+	}
+}
 
-func (d *driver) Close() { d.loop.stop() }
+func (d *driver) Close() {
+	for _, loop := range d.loops {
+		loop.stop()
+	}
+}

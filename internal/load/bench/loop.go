@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/schedule"
 )
 
 const (
@@ -26,17 +27,43 @@ type eventLoop struct {
 	stopped  chan struct{}
 	// lag is how late the last step ended, as a time.Duration.
 	lag atomic.Int64
-	// wheel holds the viewers whose tick is due at each step. The loop owns it.
-	wheel [stepsPerTick][]*viewer
 
 	mutex  sync.Mutex
 	events []func(now time.Time)
+
+	// The loop's goroutine owns the remaining fields.
+	swarms map[string]*swarm
+	// wheel holds the viewers whose tick is due at each step.
+	wheel [stepsPerTick][]*viewer
+	// initialViewers wait for WaitReady, so that their first pairs are drawn from a full swarm.
+	initialViewers []*viewer
+	// offers holds the pairs that wait for an answer, by the ID in their payload.
+	offers      map[uint64]*pair
+	lastOfferID uint64
+	isEnded     bool
 }
 
 func startEventLoop(recorder *measure.Recorder) *eventLoop {
-	l := &eventLoop{recorder: recorder, stopping: make(chan struct{}), stopped: make(chan struct{})}
+	l := &eventLoop{
+		recorder: recorder, stopping: make(chan struct{}), stopped: make(chan struct{}),
+		swarms: map[string]*swarm{}, offers: map[uint64]*pair{},
+	}
 	go l.run()
 	return l
+}
+
+// addViewer puts a new viewer in its swarm.
+func (l *eventLoop) addViewer(added *viewer, now time.Time) {
+	name := added.session.Swarm
+	if l.swarms[name] == nil {
+		l.swarms[name] = newSwarm()
+	}
+	added.swarm = l.swarms[name]
+	if added.session.Kind == schedule.Resume {
+		l.initialViewers = append(l.initialViewers, added)
+	} else {
+		added.beginPairing(now)
+	}
 }
 
 // post has the loop run event, after all events that were posted before.

@@ -48,9 +48,9 @@ func encodeSignal(offerID uint64) []byte {
 }
 
 func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
-	d := downloader.driver
-	d.lastOfferID++
-	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: d.lastOfferID, offeredAt: now, peer: uploader.peer}
+	d, loop := downloader.driver, downloader.loop
+	loop.lastOfferID++
+	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: loop.lastOfferID, offeredAt: now, peer: uploader.peer}
 	candidate := client.Candidate{Peer: uploader.peer, Handle: uploader.client.Handle()}
 	var err error
 	p.payer, err = downloader.client.Offer(candidate, encodeSignal(p.offerID), nextCandidateCount, func() {
@@ -60,7 +60,7 @@ func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time
 		return // The connection has just ended; the slot is filled after the next login.
 	}
 	d.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
-	target.pair, d.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
+	target.pair, loop.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
 }
 
 // receiveSignal runs on a goroutine of the client.
@@ -69,7 +69,7 @@ func (v *viewer) receiveSignal(signal client.Signal) {
 	if len(signal.Payload) == signalSize {
 		offerID = binary.LittleEndian.Uint64(signal.Payload)
 	}
-	v.post(func(now time.Time) { v.handleSignal(signal, v.driver.offers[offerID], now) })
+	v.post(func(now time.Time) { v.handleSignal(signal, v.loop.offers[offerID], now) })
 }
 
 // handleSignal handles a signal whose payload names p, or no current offer if p is nil.
@@ -83,7 +83,7 @@ func (v *viewer) handleSignal(signal client.Signal, p *pair, now time.Time) {
 	case client.SignalAnswer:
 		if p != nil {
 			p.isAnswered = true
-			delete(v.driver.offers, p.offerID)
+			delete(v.loop.offers, p.offerID)
 			p.passCommitments(now)
 		}
 	default:
@@ -189,7 +189,7 @@ func (p *pair) stealChunks(now time.Time) bool {
 // close ends the pair on both sides and empties its slot.
 func (p *pair) close() {
 	p.slot.pair = nil
-	delete(p.downloader.driver.offers, p.offerID)
+	delete(p.downloader.loop.offers, p.offerID)
 	delete(p.uploader.uploads, p)
 	if p.isUploaderGone {
 		p.payer.Abandon()

@@ -27,6 +27,7 @@ const (
 // viewer is one session. The loop owns its mutable fields.
 type viewer struct {
 	driver  *driver
+	loop    *eventLoop
 	swarm   *swarm
 	session *harness.Session
 	client  *client.Client
@@ -71,10 +72,10 @@ type slot struct {
 }
 
 // startViewer may be called from any goroutine.
-func startViewer(d *driver, session *harness.Session) (*viewer, error) {
+func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer, error) {
 	now := time.Now()
 	v := &viewer{
-		driver: d, session: session, rank: unlisted, uploads: map[*pair]struct{}{},
+		driver: d, loop: loop, session: session, rank: unlisted, uploads: map[*pair]struct{}{},
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
 		position: session.Position, positionAt: now,
 	}
@@ -83,9 +84,9 @@ func startViewer(d *driver, session *harness.Session) (*viewer, error) {
 	}
 	// The first event precedes those of the handlers, and holds them back until v is complete.
 	created := make(chan error, 1)
-	d.loop.post(func(now time.Time) {
+	loop.post(func(now time.Time) {
 		if <-created == nil {
-			d.addViewer(v, now)
+			loop.addViewer(v, now)
 		}
 	})
 	configuration := session.Client
@@ -151,7 +152,7 @@ func (v *viewer) Seek(position uint32) {
 
 // post has the loop run event, unless the viewer has exited by then.
 func (v *viewer) post(event func(now time.Time)) {
-	v.driver.loop.post(func(now time.Time) {
+	v.loop.post(func(now time.Time) {
 		if !v.isStopped {
 			event(now)
 		}
@@ -203,7 +204,7 @@ func (v *viewer) beginPairing(now time.Time) {
 	v.countDueSlots(now)
 	v.fillSlots(now)
 	v.dueChunks = v.random.Float64()
-	step := &v.driver.loop.wheel[v.random.IntN(stepsPerTick)]
+	step := &v.loop.wheel[v.random.IntN(stepsPerTick)]
 	*step = append(*step, v)
 }
 
@@ -212,7 +213,7 @@ func (v *viewer) drawReplacementTime(after time.Time) time.Time {
 }
 
 func (v *viewer) tick(now time.Time) {
-	if v.driver.isEnded {
+	if v.loop.isEnded {
 		return
 	}
 	v.payDueChunks(now)
@@ -310,7 +311,7 @@ func (v *viewer) stop(isAbrupt bool) {
 }
 
 func (v *viewer) Leave(ctx context.Context) error {
-	v.driver.loop.call(func(time.Time) { v.stop(false) })
+	v.loop.call(func(time.Time) { v.stop(false) })
 	return v.client.Close(ctx)
 }
 

@@ -66,9 +66,9 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 	if g.viewerTLS, err = g.Cluster.LoadViewerTLS(); err != nil {
 		return nil, 0, err
 	}
-	g.directory = newDirectory(g.Cluster.Gateways...)
 	audience := schedule.Build(work.Workload)
 	g.Workload, g.Part, g.PartCount = work.Workload, audience.ExtractPart(work.PartIndex, work.PartCount), work.PartCount
+	g.directory = g.buildDirectory(audience.PeakCount)
 	g.Recorder, g.Logger = measure.NewRecorder(g.Workload.SecondCount()), logger
 	g.Book = verify.NewBook(g.Recorder, g.Cluster.Payments.SpendWindow)
 	g.sessions = make([]atomic.Pointer[session], len(g.Part.Viewers))
@@ -81,18 +81,6 @@ func newAdminClient(settings *config.Cluster) (*admin.Client, error) {
 		adminClient.RetryTimeout = adminRetryTimeout
 	}
 	return adminClient, err
-}
-
-func newDirectory(gateways ...config.Node) client.DirectorySource {
-	addresses := make([]string, len(gateways))
-	for index, gateway := range gateways {
-		addresses[index] = gateway.Address
-	}
-	return client.StaticGateways(addresses...)
-}
-
-func (g *generator) getSwarmName(title int32) string {
-	return fmt.Sprintf("title-%d-%d-%s", title, g.job.PartIndex, g.job.RunID)
 }
 
 // connectInitialViewers starts the Resume actions and waits for their logins.
