@@ -154,3 +154,18 @@ func FuzzBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestThreadCountRisesAtOnceAndFallsSlowly(t *testing.T) {
+	governor := threadGovernor{count: 16, maxCount: 16}
+	for index, step := range []struct {
+		busyCores             float64
+		reviewCount, expected int
+	}{{0.1, calmReviewCount - 1, 16}, {0.1, 1, 2}, {1.9, 1, 8}, {7, 1, 16}, {1, calmReviewCount, 3}} {
+		for range step.reviewCount {
+			governor.review(step.busyCores)
+		}
+		if governor.count != step.expected {
+			t.Fatalf("step %d: thread count is %d, expected %d", index, governor.count, step.expected)
+		}
+	}
+}

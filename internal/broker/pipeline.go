@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -21,6 +22,7 @@ const (
 	// replies to a few tens of milliseconds of work. Excess load therefore waits
 	// in the queues, where its age is known and it can be refused by priority.
 	maxActiveSizePerCore = 1 << 20
+	maxActiveCoreCount   = 8
 	maxQueuedSize        = 64 << 20
 
 	maxActiveProposalsPerShard = 4
@@ -34,12 +36,10 @@ const (
 // pipeline schedules the work on batches. It has no goroutine of its own.
 //
 // A round cuts the queues of all shards at once, so that their entries share
-// one fsync and one message per follower. The first batch after an idle window
-// starts a round at once; under load, rounds are one window apart; and a full
-// queue is cut without waiting.
+// one fsync and one message per follower. Package pacing times the rounds, and a
+// full queue is cut without waiting for one.
 type pipeline struct {
 	broker        *broker
-	window        time.Duration
 	maxActiveSize int
 	limits        *accountLimits
 	roundTimer    *time.Timer
@@ -60,7 +60,7 @@ type pipeline struct {
 	committedSize int
 
 	roundScheduled bool
-	lastRound      time.Time
+	pacer          pacing.Pacer
 	// nextShard is where the next cut begins, so that all shards share the active size.
 	nextShard int
 }
@@ -80,20 +80,14 @@ func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.upkeep.isE
 
 func newPipeline(b *broker) *pipeline {
 	p := &pipeline{
-		broker: b, window: b.cluster.Broker.BatchWindow, limits: newAccountLimits(b.cluster.Broker),
-		maxActiveSize: maxActiveSizePerCore * runtime.GOMAXPROCS(0), queues: make([]shardQueue, len(b.shards)),
+		broker: b, pacer: pacing.NewBrokerPacer(b.cluster.Broker.BatchWindow), limits: newAccountLimits(b.cluster.Broker),
+		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(b.shards)),
 	}
 	p.proposalPool.New = func() any { return newProposal(p) }
 	p.workerPool.New = func() any { return newWorker(b) }
-	p.roundTimer = newStoppedTimer(p.runRound)
-	p.replyTimer = newStoppedTimer(p.answerCommitted)
+	p.roundTimer = pacing.NewStoppedTimer(p.runRound)
+	p.replyTimer = pacing.NewStoppedTimer(p.answerCommitted)
 	return p
-}
-
-func newStoppedTimer(callback func()) *time.Timer {
-	timer := time.AfterFunc(time.Hour, callback)
-	timer.Stop()
-	return timer
 }
 
 // enqueue takes ownership of batch, and answers it exactly once.
@@ -112,6 +106,7 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 		batch.release()
 		return
 	}
+	p.pacer.RecordRequests(batch.arrival, batch.requestCount)
 	queue.batches = append(queue.batches, batch)
 	queue.size += len(batch.requests)
 	p.queuedSize += len(batch.requests)
@@ -151,15 +146,16 @@ func (p *pipeline) popLocked(queue *shardQueue) *inboundBatch {
 func (p *pipeline) scheduleRoundLocked() {
 	if !p.roundScheduled {
 		p.roundScheduled = true
-		p.roundTimer.Reset(p.window - time.Since(p.lastRound))
+		p.roundTimer.Reset(p.pacer.FindDelay(time.Now()))
 	}
 }
 
 func (p *pipeline) runRound() {
 	p.mutex.Lock()
-	p.roundScheduled, p.lastRound = false, time.Now()
+	p.roundScheduled = false
+	now := time.Now()
 	for shard := range p.queues {
-		p.expireLocked(&p.queues[shard], p.lastRound)
+		p.expireLocked(&p.queues[shard], now)
 		p.queues[shard].due = !p.queues[shard].isEmpty()
 	}
 	proposals := p.cutDueLocked()

@@ -84,16 +84,9 @@ func newSettler(b *broker) *settler {
 }
 
 func (s *settler) run(ctx context.Context) {
-	ticker := time.NewTicker(settlementInterval)
-	defer ticker.Stop()
-	for round := 1; ; round++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.runRound(round%int(tickInterval/settlementInterval) == 0)
-			s.broker.router.Flush()
-		}
+	for round := 1; waitForAlignedTime(ctx, settlementInterval); round++ {
+		s.runRound(round%int(tickInterval/settlementInterval) == 0)
+		s.broker.router.Flush()
 	}
 }
 

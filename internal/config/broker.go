@@ -9,8 +9,8 @@ const maxBatchWindow = 100 * time.Millisecond
 
 // BrokerSettings is the [broker] table, which applies to every broker.
 type BrokerSettings struct {
-	// BatchWindow is the shortest interval between two rounds of log entries,
-	// unless an entry is full. A longer one saves CPU time and adds latency.
+	// BatchWindow is the interval between two rounds of log entries under load.
+	// A longer one saves CPU time and adds latency.
 	BatchWindow time.Duration `toml:"batch_window"`
 	// AccountRequestRate limits the requests a second of one account, after a
 	// burst of four seconds' worth. Every 256 hashes count as a further request.
@@ -47,7 +47,7 @@ func (c *Cluster) RecordFounders() {
 }
 
 func newBrokerSettings() BrokerSettings {
-	return BrokerSettings{BatchWindow: 20 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute}
+	return BrokerSettings{BatchWindow: 50 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute}
 }
 
 func (s *BrokerSettings) validate() error {

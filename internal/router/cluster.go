@@ -10,12 +10,13 @@ import (
 )
 
 // Connect starts a Router for the brokers of cluster, over the mutual TLS of
-// network. It sets ShardCount, Addresses and Dial of options, and follows the
-// brokers that are later added to or removed from the metadata.
+// network. It sets ShardCount, Addresses, Window and Dial of options, and follows
+// the brokers that are later added to or removed from the metadata.
 func Connect(cluster *config.Cluster, network *config.Network, options Options) *Router {
 	// brokerIDs maps each address to the ID that its certificate must name.
 	var brokerIDs sync.Map
 	options.ShardCount, options.Addresses = cluster.ShardCount, nil
+	options.Window = cluster.Broker.BatchWindow
 	for _, broker := range cluster.Brokers {
 		brokerIDs.Store(broker.Address, broker.ID)
 		options.Addresses = append(options.Addresses, broker.Address)

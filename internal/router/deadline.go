@@ -92,6 +92,7 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 		state := &r.shards[shard]
 		state.held = slices.DeleteFunc(state.held, remove)
 		if state.open != nil && remove(state.open) {
+			r.openBytes -= state.open.requestBytes()
 			state.open = nil
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -27,6 +28,9 @@ const (
 	DefaultTimeout        = 1400 * time.Millisecond
 	DefaultMaxQueuedBytes = 32 << 20
 )
+
+// maxPacedBytes is the size of requests that is worth a write before the window ends.
+const maxPacedBytes = 256 << 10
 
 // Options configures a Router.
 type Options struct {
@@ -44,6 +48,9 @@ type Options struct {
 	// FlushDelay is the longest time that a request waits for others to join
 	// its batch. With 0, the caller must call Flush after Submit.
 	FlushDelay time.Duration
+	// Window is the cluster's batch window. Under load, Flush takes effect at the
+	// next window, since a broker would hold the requests until then anyway.
+	Window time.Duration
 	// Timeout limits the time from Submit to the reply.
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
@@ -67,8 +74,9 @@ type Router struct {
 	goroutines sync.WaitGroup
 	// sweepSignal wakes the goroutine that enforces deadlines.
 	sweepSignal chan struct{}
-	flushTimer  *time.Timer
-	batchPool   sync.Pool
+	// flushTimer ends Options.FlushDelay, and sendTimer the wait for the window.
+	flushTimer, sendTimer *time.Timer
+	batchPool             sync.Pool
 	// followBrokers, if set, receives the broker list of each new metadata.
 	followBrokers func(*Router, []wire.BrokerAddress)
 
@@ -81,10 +89,14 @@ type Router struct {
 	links  []*link
 	shards []shardState
 	// Invariant: queuedBytes is the size of all batches that are open, held or in flight.
-	queuedBytes    int
-	lastBatchID    uint32
-	lastClaim      uint64
-	flushScheduled bool
+	queuedBytes int
+	lastBatchID uint32
+	lastClaim   uint64
+	pacer       pacing.Pacer
+	// openBytes is the size of the open batches.
+	openBytes int
+	// flushScheduled and sendScheduled are true while their timers run.
+	flushScheduled, sendScheduled bool
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
 }
@@ -105,12 +117,11 @@ func start(options Options, followBrokers func(*Router, []wire.BrokerAddress)) *
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r := &Router{
-		options: options, followBrokers: followBrokers,
+		options: options, followBrokers: followBrokers, pacer: pacing.NewRouterPacer(options.Window),
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
-	r.flushTimer = time.AfterFunc(time.Hour, r.Flush)
-	r.flushTimer.Stop()
+	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
 	r.SetAddresses(options.Addresses)
 	r.goroutines.Go(r.enforceDeadlines)
 	return r
@@ -180,13 +191,14 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.R
 	if state.open == nil {
 		state.open = r.newBatchLocked(shard)
 		r.startSweepingLocked()
-		if r.options.FlushDelay > 0 && !r.flushScheduled {
+		if r.options.FlushDelay > 0 && !r.flushScheduled && !r.sendScheduled {
 			r.flushScheduled = true
 			r.flushTimer.Reset(r.options.FlushDelay)
 		}
 	}
 	state.open.add(account, message, to)
 	r.queuedBytes += size
+	r.openBytes += size
 	return nil
 }
 
@@ -195,6 +207,25 @@ func (r *Router) Flush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flushScheduled = false
+	if r.openBytes == 0 || r.sendScheduled && r.openBytes < maxPacedBytes {
+		return
+	}
+	if delay := r.pacer.FindDelay(time.Now()); delay > 0 && r.openBytes < maxPacedBytes {
+		r.sendScheduled = true
+		r.sendTimer.Reset(delay)
+		return
+	}
+	r.dispatchAllLocked()
+}
+
+func (r *Router) sendAtWindow() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendScheduled = false
+	r.dispatchAllLocked()
+}
+
+func (r *Router) dispatchAllLocked() {
 	for shard := range r.options.ShardCount {
 		if r.shards[shard].open != nil {
 			r.dispatchLocked(shard)
@@ -206,6 +237,8 @@ func (r *Router) Flush() {
 func (r *Router) dispatchLocked(shard uint16) {
 	state := &r.shards[shard]
 	wire.FinishPacket(state.open.packet, 0)
+	r.openBytes -= state.open.requestBytes()
+	r.pacer.RecordRequests(time.Now(), len(state.open.recipients))
 	state.held, state.open = append(state.held, state.open), nil
 	r.sendHeldLocked(shard)
 }
@@ -265,6 +298,7 @@ func (r *Router) Close() {
 	r.cancel()
 	r.goroutines.Wait()
 	r.flushTimer.Stop()
+	r.sendTimer.Stop()
 
 	r.mutex.Lock()
 	unsent := r.removeUnsentLocked(nil, func(*batch) bool { return true })

@@ -269,3 +269,21 @@ func TestCloseAnswersEveryRequest(t *testing.T) {
 		f.expectReply(2, wire.CodeUnavailable, 0)
 	})
 }
+
+func TestLoadIsSentOncePerWindow(t *testing.T) {
+	const window, requestCount = 50 * time.Millisecond, 1000
+	runWithRouter(t, Options{Window: window}, func(f *fixture) {
+		f.send(0)
+		f.expectReply(0, wire.CodeOK, 0)
+		for tag := range uint64(requestCount) {
+			f.send(tag)
+			time.Sleep(time.Millisecond)
+		}
+		for tag := range uint64(requestCount) {
+			f.expectReply(tag, wire.CodeOK, window)
+		}
+		if count := f.first.countBatches(); count > 80 {
+			f.Errorf("%d requests in 20 windows took %d batches, expected at most 80, the first burst included", requestCount, count)
+		}
+	})
+}

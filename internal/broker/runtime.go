@@ -1,0 +1,89 @@
+package broker
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/novellastream/chunkpay/internal/pacing"
+)
+
+const (
+	// gcPercent is low because the ledger's tables hold no pointers: a
+	// collection is cheap, and memory that the heap grows into is not.
+	gcPercent = 30
+
+	threadReviewInterval = 200 * time.Millisecond
+	// calmReviewCount is the number of reviews after which threads are given up.
+	calmReviewCount = 10
+	// With minThreadCount, a snapshot or a collection does not delay requests.
+	minThreadCount = 2
+	// targetUtilization leaves room for the bursts of a round.
+	targetUtilization    = 0.35
+	saturatedUtilization = 0.7
+)
+
+// TuneRuntime adapts the Go runtime of a broker process until ctx ends. The
+// variables GOGC and GOMAXPROCS take precedence.
+//
+// The runtime wakes an idle thread whenever a goroutine becomes runnable, which
+// under light load costs more than the work itself. So the number of threads
+// follows the CPU use. journal/batch-windows.md has the measurements.
+func TuneRuntime(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	governor := threadGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
+	self := process.Process{Pid: int32(os.Getpid())}
+	previousSeconds, previousTime := 0.0, time.Now()
+	for waitForAlignedTime(ctx, threadReviewInterval) {
+		times, err := self.Times()
+		if err != nil {
+			runtime.SetDefaultGOMAXPROCS()
+			return
+		}
+		seconds, now := times.User+times.System, time.Now()
+		runtime.GOMAXPROCS(governor.review((seconds - previousSeconds) / now.Sub(previousTime).Seconds()))
+		previousSeconds, previousTime = seconds, now
+	}
+}
+
+// waitForAlignedTime waits for the next multiple of interval, when the process
+// is likely to be awake anyway. It returns false if ctx ends first.
+func waitForAlignedTime(ctx context.Context, interval time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pacing.FindAlignedDelay(time.Now(), interval)):
+		return true
+	}
+}
+
+// threadGovernor adds threads at once, and gives them up slowly.
+type threadGovernor struct {
+	count, maxCount int
+	// peakNeed is the highest need in the last reviewCount reviews, all of which
+	// were below count.
+	peakNeed, reviewCount int
+}
+
+// review returns the thread count for a process that used busyCores.
+func (g *threadGovernor) review(busyCores float64) int {
+	need := max(minThreadCount, int(math.Ceil(busyCores/targetUtilization)))
+	if busyCores > saturatedUtilization*float64(g.count) {
+		need = 4 * g.count
+	}
+	g.peakNeed, g.reviewCount = max(g.peakNeed, need), g.reviewCount+1
+	if need >= g.count || g.reviewCount == calmReviewCount {
+		g.count, g.peakNeed, g.reviewCount = min(g.peakNeed, g.maxCount), 0, 0
+	}
+	return g.count
+}

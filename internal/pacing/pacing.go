@@ -1,0 +1,62 @@
+// Package pacing decides when routers send and when brokers propose.
+//
+// A wake-up, a write or an fsync costs as much as dozens of requests. Under
+// load, all processes therefore act once per window, at the same multiples of
+// the window in wall time: each router writes once to each broker, and the
+// brokers' entries share frames and syncs. Clocks that disagree cost CPU time
+// and at most one window of latency, and nothing else. journal/batch-windows.md
+// has the measurements.
+package pacing
+
+import "time"
+
+const (
+	// Load counts as light below one request per lightInterval, after a burst of
+	// lightBurst's worth. Light load is not delayed.
+	lightInterval = 10 * time.Millisecond
+	lightBurst    = 500 * time.Millisecond
+)
+
+// Pacer spaces the actions of one process. It is not safe for concurrent use.
+type Pacer struct {
+	// Actions are due at Offset past each multiple of Interval. With an Interval
+	// of 0, they are always due.
+	Interval, Offset time.Duration
+	// lightAt is when the recorded requests are within the light rate.
+	lightAt time.Time
+}
+
+// NewRouterPacer returns the pacer of a router's writes.
+func NewRouterPacer(window time.Duration) Pacer { return Pacer{Interval: window} }
+
+// NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
+// routers' writes closely. Batches that miss it get one half a window later.
+func NewBrokerPacer(window time.Duration) Pacer {
+	return Pacer{Interval: window / 2, Offset: window / 8}
+}
+
+// RecordRequests counts the requests of an action towards the load.
+func (p *Pacer) RecordRequests(now time.Time, count int) {
+	excess := max(p.lightAt.Sub(now), 0) + time.Duration(count)*lightInterval
+	p.lightAt = now.Add(min(excess, 2*lightBurst))
+}
+
+// FindDelay returns the time until the next action is due.
+func (p *Pacer) FindDelay(now time.Time) time.Duration {
+	if p.Interval == 0 || p.lightAt.Sub(now) <= lightBurst {
+		return 0
+	}
+	return FindAlignedDelay(now.Add(-p.Offset), p.Interval)
+}
+
+// FindAlignedDelay returns the time until the next multiple of interval in wall time.
+func FindAlignedDelay(now time.Time, interval time.Duration) time.Duration {
+	return now.Truncate(interval).Add(interval).Sub(now)
+}
+
+// NewStoppedTimer returns a timer that calls action after each Reset.
+func NewStoppedTimer(action func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, action)
+	timer.Stop()
+	return timer
+}
