@@ -15,8 +15,6 @@ import (
 const (
 	// maxPendingLedgerRequests limits the unanswered ledger requests of a connection.
 	maxPendingLedgerRequests = 64
-	// maxRefusalsPerSweep limits the refusals of a connection in one cycle of sweeps.
-	maxRefusalsPerSweep = 1000
 	// maxDeferredInputSize limits the input that waits for the check of a Hello.
 	maxDeferredInputSize = 4 * wire.MaxFrameSize
 )
@@ -188,8 +186,7 @@ func (h *hub) handleMessage(v *viewer, message wire.RawMessage) {
 // refuseRequest sends refusal. It also ends a connection that has no login, or
 // that keeps sending requests regardless of refusals.
 func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *wire.Error) {
-	v.refusalCount++
-	if v.account == nil || v.refusalCount > maxRefusalsPerSweep {
+	if v.account == nil || v.exceedsWasteLimit() {
 		h.rejectViewer(v, requestID, refusal)
 	} else {
 		h.sendRefusal(v, requestID, refusal)

@@ -50,15 +50,14 @@ type driver interface {
 
 // Server is one gateway.
 type Server struct {
-	logger       *slog.Logger
-	shardCount   uint16
-	registry     *prometheus.Registry
-	metrics      *metrics
-	hub          *hub
-	driver       driver
-	router       *router.Router
-	publicTLS    *tls.Config
-	ticketSecret []byte
+	logger      *slog.Logger
+	shardCount  uint16
+	registry    *prometheus.Registry
+	metrics     *metrics
+	hub         *hub
+	driver      driver
+	router      *router.Router
+	credentials *credentials
 
 	listener *limitListener
 	// httpListener carries the connections of listener that are not WebSockets.
@@ -98,26 +97,16 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger,
 ) (*Server, error) {
 	network, networkErr := cluster.LoadNetwork(identity)
-	certificate, certificateErr := cluster.LoadPublicCertificate()
-	ticketSecret, ticketErr := cluster.LoadTicketKey()
+	credentials, credentialsErr := loadCredentials(cluster)
 	verifyLogin, loginErr := loadLoginVerifier(ctx, cluster)
 	connectionLimit, limitErr := findConnectionLimit(&cluster.Gateway)
-	if err := errors.Join(networkErr, certificateErr, ticketErr, loginErr, limitErr); err != nil {
+	if err := errors.Join(networkErr, credentialsErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
 	s := &Server{
-		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), ticketSecret: ticketSecret,
-		publicTLS: &tls.Config{
-			Certificates:       []tls.Certificate{certificate},
-			MinVersion:         tls.VersionTLS13,
-			NextProtos:         []string{"http/1.1"},
-			GetConfigForClient: enterGate,
-			// A frame is useful only when complete, so small records gain nothing.
-			DynamicRecordSizingDisabled: true,
-		},
+		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), credentials: credentials,
 		adminListener: tls.NewListener(adminListener, network.AdminServerTLS()),
 	}
-	s.rotateTicketKeys()
 	s.metrics = newMetrics(s.registry)
 	s.listener = newLimitListener(listener, connectionLimit, s.metrics)
 	s.httpListener = newHandoffListener(listener.Addr())
@@ -167,10 +156,6 @@ func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token
 		}
 		return login{account: payword.DeriveAccountID(accountKey, claims.Subject), claims: claims}, nil
 	}, nil
-}
-
-func (s *Server) rotateTicketKeys() {
-	s.publicTLS.SetSessionTicketKeys(deriveTicketKeys(s.ticketSecret, time.Now()))
 }
 
 func (s *Server) addGauges() {
@@ -254,7 +239,9 @@ func (s *Server) runTimers(ctx context.Context) {
 		case <-sweepTicker.C:
 			s.hub.sweepViewers()
 		case <-keyTicker.C:
-			s.rotateTicketKeys()
+			if err := s.credentials.refresh(); err != nil {
+				s.logger.Warn("keeping the previous public certificate", "error", err)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -146,6 +147,23 @@ func TestShutdownClosesWebSockets(t *testing.T) {
 			t.Errorf("read after the shutdown returned %v, expected a close frame", err)
 		}
 	})
+}
+
+func TestRefreshInstallsOnlyACompleteCertificate(t *testing.T) {
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	// The node's own key pair stands in for a renewed one.
+	for _, step := range []struct{ extension, expectedName string }{{".crt", "chunkpay gateway"}, {".key", "gateway-1"}} {
+		renewed := must(os.ReadFile(f.cluster.ResolvePath("keys/gateway-1" + step.extension)))
+		if err := os.WriteFile(f.cluster.ResolvePath("keys/public"+step.extension), renewed, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		err := f.servers[0].credentials.refresh()
+		connection := must(tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls))
+		connection.Close()
+		if name := connection.ConnectionState().PeerCertificates[0].Subject.CommonName; name != step.expectedName {
+			t.Errorf("after replacing public%s (%v), the certificate is %q, expected %q", step.extension, err, name, step.expectedName)
+		}
+	}
 }
 
 func TestComputeConnectionLimit(t *testing.T) {

@@ -44,7 +44,7 @@ func (s *Server) acceptConnections() {
 // serveConnection performs the TLS handshake. If the first request is a WebSocket
 // upgrade, it answers it directly; all other connections go to net/http.
 func (s *Server) serveConnection(socket *acceptedConn) {
-	connection := tls.Server(socket, s.publicTLS)
+	connection := tls.Server(socket, s.credentials.tls)
 	reader := requestReaders.Get().(*bufio.Reader)
 	reader.Reset(connection)
 	defer func() {

@@ -37,8 +37,8 @@ type viewer struct {
 	// offeredAt is the time of the oldest offer since the last received frame, or 0.
 	offeredAt time.Duration
 
-	// refusalCount counts the refused requests since the last sweep.
-	refusalCount       uint16
+	// wastedCount counts the refused requests and WebSocket pings since the last sweep.
+	wastedCount        uint16
 	pendingLedgerCount uint8
 	// pendingOfferCount counts the unanswered offers sent since holdUntil last passed.
 	pendingOfferCount uint8
@@ -58,6 +58,15 @@ type viewer struct {
 	deferredInput []byte
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
+}
+
+// maxWastedRequests is the limit on viewer.wastedCount.
+const maxWastedRequests = 1000
+
+// exceedsWasteLimit counts one wasted request and reports whether there are too many.
+func (v *viewer) exceedsWasteLimit() bool {
+	v.wastedCount++
+	return v.wastedCount > maxWastedRequests
 }
 
 // awaitsReplies reports whether more output is expected soon.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -118,7 +119,10 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 	case header.OpCode == ws.OpClose:
 		w.hub.removeViewer(w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
-		if !w.writeMessage(ws.OpPong, payload) {
+		// Each ping costs a write, and no rate limit of an account covers it.
+		if w.viewer.exceedsWasteLimit() {
+			w.hub.rejectViewer(w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxWastedRequests, tracker.RefreshInterval))
+		} else if !w.writeMessage(ws.OpPong, payload) {
 			w.hub.removeViewer(w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:

@@ -101,6 +101,15 @@ func TestWebSocketRefusesInvalidFrames(t *testing.T) {
 	}
 }
 
+func TestWebSocketPingsAreLimited(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		output := feedWebSocket(f, bytes.Repeat(encodeClientFrame(ws.OpPing, true, nil), 2*maxWastedRequests), 1000)
+		if pongCount := bytes.Count(output.Bytes(), ws.CompiledPong); pongCount != maxWastedRequests || !output.closed {
+			t.Errorf("received %d pongs and closed = %t, expected %d and true", pongCount, output.closed, maxWastedRequests)
+		}
+	})
+}
+
 func FuzzWebSocket(f *testing.F) {
 	f.Add(encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}, &wire.FindPeers{})), uint8(3))
 	f.Add(slices.Concat(encodeClientFrame(ws.OpBinary, false, []byte{1}), encodeClientFrame(ws.OpPing, true, nil)), uint8(0))

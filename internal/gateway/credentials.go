@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+// ticketKeyPeriod is the time for which one key encrypts new session tickets.
+const ticketKeyPeriod = 12 * time.Hour
+
+// credentials holds the TLS keys that the gateway shows to viewers.
+type credentials struct {
+	tls          *tls.Config
+	cluster      *config.Cluster
+	ticketSecret []byte
+	certificate  atomic.Pointer[tls.Certificate]
+}
+
+func loadCredentials(cluster *config.Cluster) (*credentials, error) {
+	ticketSecret, err := cluster.LoadTicketKey()
+	if err != nil {
+		return nil, err
+	}
+	c := &credentials{cluster: cluster, ticketSecret: ticketSecret}
+	c.tls = &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{"http/1.1"},
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		GetConfigForClient: enterGate,
+		// A frame is useful only when complete, so small records gain nothing.
+		DynamicRecordSizingDisabled: true,
+	}
+	return c, c.refresh()
+}
+
+// refresh rotates the ticket keys and reads the certificate again. After an error,
+// the previous certificate stays in use.
+func (c *credentials) refresh() error {
+	c.tls.SetSessionTicketKeys(deriveTicketKeys(c.ticketSecret, time.Now()))
+	certificate, err := c.cluster.LoadPublicCertificate()
+	if err == nil {
+		c.certificate.Store(&certificate)
+	}
+	return err
+}
+
+// deriveTicketKeys returns the TLS session ticket keys for the time now; the first
+// encrypts. Gateways that share secret resume each other's sessions without
+// coordination. A ticket stays valid for 24 to 36 hours, and the key of the next
+// period is accepted in case another gateway's clock runs ahead.
+func deriveTicketKeys(secret []byte, now time.Time) [][32]byte {
+	period := now.Unix() / int64(ticketKeyPeriod/time.Second)
+	var keys [][32]byte
+	for _, offset := range []int64{0, -1, -2, 1} {
+		mac := hmac.New(sha256.New, secret)
+		mac.Write(binary.LittleEndian.AppendUint64(nil, uint64(period+offset)))
+		keys = append(keys, [32]byte(mac.Sum(nil)))
+	}
+	return keys
+}
