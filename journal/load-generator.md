@@ -1,0 +1,58 @@
+# The load generator
+
+**Problem.** `bench` must stand in for 2.3 million viewers, each with the shipped client and its own TLS connection, on about 200 cores of 4 GiB.
+It must not flatter the service by doing less than real viewers, and it must not blame the service for its own delays.
+
+Unless stated, figures are from a 32-core virtual machine that other work kept at a load average of 40 to 160. They are inflated, and only their ratios mean much.
+
+## Where pairs meet
+
+Tokens may not pass through a gateway, and a hot title has more viewers than a process has sockets.
+
+| option | verdict |
+| --- | --- |
+| Sockets between generators | Not built. 3.2 million payments a second would cross hosts, and so would the records needed to check a chain against both of its ends. |
+| Every title split over all generators | Not built. At 200 generators, the median title (about 40 viewers) would leave most viewers alone. |
+| **Whole titles packed into parts; only large ones split into cells** | Chosen. Both ends of each chain are in one process, so the check needs no communication, and reports merge by addition. |
+
+Every generator builds the whole schedule from the seed and keeps its part, so hosts share only a start time. At full size that took 6.0 s and allocated 2.1 GB; sizing the slices first cut it to 0.74 GB.
+
+Cells alone were not enough. Hashing cells of about 2,700 viewers onto 160 gateways gives a standard deviation near 5,000 around a mean of 14,400 (calculated, not run), so about one gateway in six would pass its 19,000 sockets.
+A joiner that a full gateway refuses may land where its title has nobody, and waits for a commitment that has no payee. The generators therefore widen large titles in the directory, until the capacity is three standard deviations above the mean.
+
+## Driving the viewers
+
+**First design: a timer for each viewer and a mutex for each swarm.** It passed at 2,000 viewers. On `finale.json` at scale 0.01, the generator with the 7,000-viewer swarm fell behind during the leave event (18,298 viewers still connected at second 170, for 13,000 scheduled) and never caught up.
+It used 473 s of CPU in 270 s. Thousands of timer goroutines queued on one mutex, whose hand-over needs a thread wake-up each time; late answers then timed out and were offered again.
+On quiet machines the same design gave a first-commitment p50 of 0.56 to 1 s, which was first read as a fault of the service.
+
+**Second: one goroutine with a timing wheel,** which polls a queue of events every 5 ms. With the three changes below, 16,400 viewers in two generators had a first-commitment p99 of 96 ms and a lag p99 of 21 ms. The changes were made together, so only the profile tells their shares:
+
+| change | share of the first design's profile |
+| --- | --- |
+| The client no longer walks all its chains for each token | about 10% (`schedule` and `Reserve`) |
+| No background wallet saves for viewers that the schedule never restarts | 4%, plus a timer and a goroutine for each save |
+| Random loopback source addresses | 3%: `connect` took 3.5 ms once one source had over half the ephemeral ports to one gateway |
+
+One loop still saturated at 10,000 viewers while it got less than a core (lag p99 4.8 and 9.3 s), so there is now one loop for every two threads, with the swarms divided by title.
+What remains is flat and mostly cache misses: each payment touches two clients that nothing has touched for half a second.
+
+**Rejected: paying four chunks at a time to one uploader.** It would amortize those misses, but a chain's oldest unredeemed token would be younger, so the service would get fewer redemptions.
+
+## Wrong guesses
+
+- A lag of one second in second 0 looked like the start of the profiler. It was the loop's backlog from pairing. Set-up now waits for the loop to catch up.
+- Nonpayers that first earn a larger window made 0 attempts in a 90 s run: spread over six uploaders, they needed two minutes to earn it. They now take every chunk from one uploader.
+- `first_commitment` had outliers of 17 s without any fault. It also counted returning viewers, which can wait for their own escrow, and now counts only new ones.
+
+## What is asked of the service
+
+The design's estimate is 50,000 new pairs a second for a million viewers (6 uploaders, 120 s). `bench` forms about 60,000, because a pair also ends when either end exits, and each replacement viewer forms six.
+Stretching the lifetime to compensate would lower the key number without any change to the service, so it was not done.
+
+Pairs due are counted by a Poisson process that does not wait for the service. Counting a pair as due only when a slot was free again would have made `pair_fraction` 1 for a service of any speed.
+
+## Checking accounts
+
+The ledger's own audit proves only that its counters add up. The generators' record is independent: it knows the highest token that each payer revealed and the highest that the ledger acknowledged, and the final balance must lie between the two.
+They differ only where a crash lost a reply. An `already_final` answer to a payee is taken as an acknowledgement, so that if the token was not in fact credited, the account shows as `lost`.
