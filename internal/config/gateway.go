@@ -19,7 +19,7 @@ type GatewaySettings struct {
 	// MaxAccountConnections limits the WebSockets of one account on one gateway.
 	MaxAccountConnections int `toml:"max_account_connections"`
 	// Tick is the period at which the Linux event loop polls while it has traffic. A
-	// longer one saves CPU time and adds up to twice its length to each request.
+	// longer one saves CPU time and adds latency. It should divide the batch window.
 	// With 0, and on other systems, each connection has its own goroutine.
 	Tick time.Duration `toml:"tick"`
 	// ReplyHold is how long the event loop holds a reply for the others that the

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -18,6 +19,9 @@ const (
 	// maxReadSize is the most that one connection is read in a tick. It fits a
 	// full frame with its headers.
 	maxReadSize = wire.MaxFrameSize + 1024
+	// tickLead is how long before a multiple of the tick, in wall time, the loop runs.
+	// Its requests then join the batch window that ends there.
+	tickLead = 5 * time.Millisecond
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
@@ -113,7 +117,6 @@ func (d *loopDriver) runLoop() {
 	for blocked := false; ; {
 		eventCount := pollEvents(d.epollFD, events, blocked)
 		d.hub.lock()
-		tickEnd := d.hub.wallTime.Add(d.tick)
 		for _, event := range events[:eventCount] {
 			// A stale event for a reused descriptor causes only a read that finds nothing.
 			if fd := int(event.Fd); fd < len(d.streams) && d.streams[fd] != nil {
@@ -121,7 +124,6 @@ func (d *loopDriver) runLoop() {
 			}
 		}
 		hadOutput := len(d.hub.dirtyViewers) > 0
-		// Requests leave first, so that brokers work while the viewers are written to.
 		d.flushRequests()
 		d.hub.flushOutput()
 		blocked = eventCount == 0 && !hadOutput
@@ -133,7 +135,7 @@ func (d *loopDriver) runLoop() {
 			return
 		}
 		if !blocked && eventCount < len(events) {
-			time.Sleep(time.Until(tickEnd))
+			time.Sleep(pacing.FindAlignedDelay(time.Now().Add(tickLead), d.tick))
 		}
 	}
 }

@@ -29,9 +29,11 @@ type loopStream struct {
 	input []byte
 	// queue holds the records that the socket has not accepted. Invariant: the
 	// socket is watched for EPOLLOUT exactly while queue is not nil.
-	queue     []byte
-	webSocket webSocket
-	socket    *acceptedConn
+	queue []byte
+	// disconnected is true once the viewer has closed its end, so no close frame is due.
+	disconnected bool
+	webSocket    webSocket
+	socket       *acceptedConn
 }
 
 func (s *loopStream) handleEvents(events uint32) {
@@ -47,6 +49,7 @@ func (s *loopStream) handleEvents(events uint32) {
 	if size, errno := receiveFromSocket(s.fd, buffer); size > 0 {
 		s.decryptInput(buffer[:size])
 	} else if errno != unix.EAGAIN {
+		s.disconnected = true
 		s.driver.hub.removeViewer(v, causeDisconnected)
 	}
 }
@@ -114,6 +117,9 @@ func (s *loopStream) writeQueue() error {
 }
 
 func (s *loopStream) write(data []byte) bool {
+	if s.disconnected {
+		return false
+	}
 	_, err := s.connection.Write(data)
 	return err == nil
 }
