@@ -144,6 +144,7 @@ func (c *Core) Tick() {
 		}
 		g.markChanged()
 	}
+	c.saveMostUrgentSnapshot()
 }
 
 // Receive processes messages from a peer.

@@ -110,7 +110,7 @@ func (r *replica) tick() {
 		r.tickElection()
 	}
 	if r.core.tickCount%maintenanceIntervalTicks == 0 {
-		r.maintainSnapshots()
+		r.truncateLog()
 	}
 }
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -49,18 +50,38 @@ func (r *replica) loadSnapshot() {
 	})
 }
 
-func (r *replica) maintainSnapshots() {
-	r.truncateLog()
-	snapshot := r.state.Snapshot
+// saveMostUrgentSnapshot starts the next snapshot. A node saves one at a time,
+// which bounds the memory of copied pages and leaves disk time for the log.
+func (c *Core) saveMostUrgentSnapshot() {
+	if c.savingSnapshot {
+		return
+	}
+	var mostUrgent *replica
+	highestUrgency := 1.0
+	for _, g := range c.groups {
+		if r := g.replica; r != nil && r.applier.loaded && c.tickCount >= r.snapshots.nextSaveTick {
+			if urgency := r.getSnapshotUrgency(); urgency >= highestUrgency {
+				mostUrgent, highestUrgency = r, urgency
+			}
+		}
+	}
+	if mostUrgent != nil {
+		mostUrgent.saveSnapshot()
+	}
+}
+
+// getSnapshotUrgency returns at least 1 if a snapshot is due.
+func (r *replica) getSnapshotUrgency() float64 {
+	if r.snapshots.replaceFile {
+		return math.Inf(1)
+	}
 	// The log may grow to half the size of the state, which bounds both the
 	// write amplification and the replay at start. The threshold varies by
 	// replica, so that the replicas of a group do not all save at once.
+	snapshot := r.state.Snapshot
 	threshold := max(r.core.config.SnapshotLogSize, int(snapshot.File.Size/2))
 	threshold += threshold / 64 * int(hashPair(r.group.id, r.core.config.ID)%16)
-	isDue := r.snapshots.replaceFile || r.log.getSize(snapshot.Index, r.applier.dispatchedIndex) >= threshold
-	if isDue && r.applier.loaded && !r.core.savingSnapshot && r.core.tickCount >= r.snapshots.nextSaveTick {
-		r.saveSnapshot()
-	}
+	return float64(r.log.getSize(snapshot.Index, r.applier.dispatchedIndex)) / float64(threshold)
 }
 
 func (r *replica) saveSnapshot() {
