@@ -251,11 +251,25 @@ func TestLeaderWithHungDiskStepsDown(t *testing.T) {
 	leader := c.waitForLeader(0)
 	c.servers[leader].diskGate.Lock()
 	defer c.servers[leader].diskGate.Unlock()
-	if err := proposeAndWait(c.getNode(leader), 0, make([]byte, 8)); err == nil {
-		t.Fatal("a leader acknowledged an entry that it has not synced")
-	}
+	c.writeValues(5)
+	c.waitUntil("another node leads", func() bool { return c.waitForLeader(0) != leader })
 	c.writeValues(5)
 	c.checkValues()
+}
+
+func TestLeaderWithBlockedStateMachineStepsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newLayout(1, 3, 3))
+	c.writeValues(5)
+	leader, release := c.waitForLeader(0), make(chan struct{})
+	defer close(release)
+	c.getNode(leader).Inspect(0, func(_ uint64, err error) {
+		if err == nil {
+			<-release
+		}
+	})
+	c.getNode(leader).Propose(0, Proposal{Data: make([]byte, 8), Done: func(error) {}})
+	c.waitUntil("another node leads", func() bool { return c.waitForLeader(0) != leader })
 }
 
 func TestLeaderWithFullDiskStepsDown(t *testing.T) {

@@ -33,6 +33,16 @@ func (s *simulation) listFaults() []fault {
 			s.scheduleHeal()
 		}},
 		{"hung disk", func(target *server) { target.diskHungUntil = s.now + s.drawOutage() }},
+		{"slow disk", func(target *server) {
+			target.slowSyncDelay = s.drawDuration(0, time.Second)
+			s.scheduleUndo(func() { target.slowSyncDelay = 0 })
+		}},
+		{"stalled state machine", func(target *server) {
+			if p := target.process; p != nil {
+				shard := choose(s, p.shards...)
+				shard.busyUntil = max(shard.busyUntil, s.now+s.drawOutage())
+			}
+		}},
 		{"full disk", func(target *server) {
 			target.diskFull = true
 			s.schedule(s.drawOutage(), func() { target.diskFull = false })

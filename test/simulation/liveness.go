@@ -23,7 +23,7 @@ func (s *simulation) healCluster() {
 	s.faultsActive = false
 	clear(s.network.blocked)
 	for _, target := range s.servers {
-		target.diskFull = false
+		target.diskFull, target.slowSyncDelay = false, 0
 		if target.hasCorruptFile() {
 			target.kill() // only a start detects the damage
 		}
@@ -166,7 +166,7 @@ func (s *simulation) checkFinalBalances() {
 func (s *simulation) runLastScenario() {
 	if s.layout.ReplicaCount > 1 {
 		s.workload.active = true
-		choose(s, s.checkFailover, s.checkFailover, s.checkOverride)()
+		choose(s, s.checkFailover, s.checkFailover, s.checkSlowDisk, s.checkOverride)()
 	}
 }
 
@@ -188,18 +188,40 @@ func (s *simulation) waitForAcknowledgement(timeout time.Duration, group core.Gr
 	})
 }
 
-func (s *simulation) checkFailover() {
-	// Placement settles, and the last delayed messages and disk stalls pass.
+// chooseSettledLeader waits until placement has settled and the last delayed
+// messages and probations have passed, and returns a group and its leader.
+func (s *simulation) chooseSettledLeader() (core.GroupID, *process) {
 	s.runFor(maxLateDelay)
 	s.checkConvergence()
 	group := core.GroupID(s.random.IntN(s.layout.GroupCount))
 	leader, _ := s.findLeader(group)
+	return group, leader
+}
+
+// checkSlowDisk requires that a leader with slow syncs hands over for good, and
+// that its group keeps committing faster than that disk could.
+func (s *simulation) checkSlowDisk() {
+	group, slow := s.chooseSettledLeader()
+	s.logger.Info("slow disk", "group", group, "target", slow.id)
+	s.count("slow leader")
+	slow.slowSyncDelay = s.drawDuration(500*time.Millisecond, time.Second)
+	for start := s.now; s.now < start+8*time.Second; {
+		s.waitForAcknowledgement(400*time.Millisecond, group)
+		if s.now > start+5*time.Second && slow.shards[group].leader == slow.id {
+			s.failf("node %d leads group %d after %v of syncs that take %v", slow.id, group, s.now-start, slow.slowSyncDelay)
+		}
+	}
+}
+
+func (s *simulation) checkFailover() {
+	group, leader := s.chooseSettledLeader()
 	s.logger.Info("failover", "group", group, "target", leader.id)
 	s.count("failover")
 	choose(s,
 		leader.cutPower,
 		func() { leader.paused = true },
 		func() { s.network.isolate(leader.id, true, true) },
+		func() { leader.shards[group].busyUntil = s.now + time.Hour },
 		func() { leader.diskHungUntil = s.now + time.Hour })()
 	s.waitForAcknowledgement(failoverTimeout, group)
 }

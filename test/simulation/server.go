@@ -30,6 +30,8 @@ type server struct {
 	process *process
 
 	diskHungUntil time.Duration
+	// slowSyncDelay is added to every sync.
+	slowSyncDelay time.Duration
 	diskFull      bool
 	clockOffset   time.Duration
 	// lostData is set from a disk fault until the cluster has repaired it.
@@ -74,7 +76,7 @@ func (s *server) closeConnections() {
 
 // drawDiskDelay returns the time until an operation that starts now is synced.
 func (s *server) drawDiskDelay(typical time.Duration) time.Duration {
-	return max(s.diskHungUntil-s.now, 0) + s.drawLatency(typical)
+	return max(s.diskHungUntil-s.now, 0) + s.slowSyncDelay + s.drawLatency(typical)
 }
 
 // hasCorruptFile reports whether the stored state names a corrupt snapshot.

@@ -17,9 +17,19 @@ type applyProgress struct {
 	// loadCount identifies the latest load; results of earlier work are ignored.
 	loadCount int
 	// Invariant: appliedIndex <= dispatchedIndex <= readyIndex, which is the
-	// last entry that is both committed and durable on this node.
+	// last committed entry whose membership change, if any, is in effect.
 	appliedIndex, dispatchedIndex, readyIndex uint64
+	// busyTicks is the time since the last progress, while entries are dispatched.
+	busyTicks int
 }
+
+func (p *applyProgress) tick() {
+	if p.appliedIndex < p.dispatchedIndex {
+		p.busyTicks++
+	}
+}
+
+func (p *applyProgress) isStalled() bool { return p.busyTicks >= stallTicks }
 
 // Batch is a run of committed entries, followed by reads.
 type Batch struct {
@@ -91,7 +101,7 @@ func (r *replica) dispatchBatch() {
 	r.core.host.Apply(r.group.id, batch, func() {
 		releaseRequests()
 		if loadCount == progress.loadCount {
-			progress.appliedIndex = lastIndex
+			progress.appliedIndex, progress.busyTicks = lastIndex, 0
 			r.group.markChanged()
 		}
 	})
@@ -126,7 +136,7 @@ func (r *replica) getApplyBacklogSize() int {
 
 // isCurrent reports whether the replica could serve soon after an election.
 func (r *replica) isCurrent() bool {
-	return r.node != nil && r.canCampaign() && r.getApplyBacklogSize() <= maxCurrentBacklogSize
+	return r.node != nil && r.canCampaign() && !r.applier.isStalled() && r.getApplyBacklogSize() <= maxCurrentBacklogSize
 }
 
 // HasState reports whether the state machine of group holds a replica's state.

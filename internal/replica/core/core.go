@@ -78,6 +78,7 @@ type Core struct {
 	writer    logWriter
 
 	tickCount         int
+	degradedUntilTick int
 	reportDue         bool
 	stopping          bool
 	savingSnapshot    bool

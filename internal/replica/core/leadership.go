@@ -88,7 +88,8 @@ func (c *Core) Propose(group GroupID, proposal Proposal) error {
 	if err != nil {
 		return err
 	}
-	if l.pendingProposalCount >= maxPendingProposals || l.pendingProposalSize >= maxPendingProposalSize || c.writer.full {
+	if l.pendingProposalCount >= maxPendingProposals || l.pendingProposalSize >= maxPendingProposalSize ||
+		c.writer.full || c.writer.writesSize >= maxUnsyncedSize {
 		return ErrOverloaded
 	}
 	l.pendingProposalCount++

@@ -29,6 +29,8 @@ type replica struct {
 	log   memoryLog
 	// node is nil while the replica is recovering or damaged, and once it is closed.
 	node *raft.RawNode
+	// raftAppliedIndex is the last entry that node has handed out. It may read any later one.
+	raftAppliedIndex uint64
 	// leader is the leader of the current term, or 0.
 	leader ReplicaID
 	// leadership is non-nil exactly while this replica is the leader.
@@ -51,8 +53,7 @@ func (g *group) startReplica(state ReplicaState, entries []*pb.Entry) {
 	g.replica = r
 	g.markChanged()
 	r.loadSnapshot()
-	r.applier.readyIndex = state.CommitIndex
-	g.adoptCommittedChanges(r.log.getEntries(state.Snapshot.Index, state.CommitIndex))
+	r.releaseCommittedEntries()
 	switch {
 	case r.isClosed():
 	case state.Recovering:
@@ -91,7 +92,7 @@ func (r *replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("group %d: invalid Raft configuration: %v", r.group.id, err))
 	}
-	r.node = node
+	r.node, r.raftAppliedIndex = node, r.state.CommitIndex
 	r.election = electionTimer{silentTicks: leaseTicks}
 	r.core.reportDue = true
 	r.group.markChanged()
@@ -104,6 +105,7 @@ func (r *replica) stopRaft() {
 
 func (r *replica) tick() {
 	r.tickRecovery()
+	r.applier.tick()
 	if r.leadership != nil {
 		r.leadership.tick()
 	} else if r.node != nil {
@@ -175,14 +177,14 @@ func (r *replica) handleReady(ready raft.Ready) {
 	// A vote request waits for the sync of its term. Otherwise a candidate
 	// could crash, reuse the term with a shorter log, and count the old votes.
 	var afterSync []*pb.Message
-	var committed *pb.Message
+	var applyResponses []*pb.Message
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case pb.MsgStorageAppend:
 			r.storeAppend(message)
 			afterSync = append(afterSync, message.GetResponses()...)
 		case pb.MsgStorageApply:
-			committed = message
+			applyResponses = message.GetResponses()
 		case pb.MsgVote:
 			afterSync = append(afterSync, message)
 		case pb.MsgSnap:
@@ -199,12 +201,20 @@ func (r *replica) handleReady(ready raft.Ready) {
 	if r.leadership != nil {
 		r.leadership.confirmReads(ready.ReadStates)
 	}
-	if committed != nil {
-		entries := committed.GetEntries()
-		r.applier.readyIndex = entries[len(entries)-1].GetIndex()
-		r.step(committed.GetResponses()[0])
-		r.group.adoptCommittedChanges(entries)
+	// Raft hands out only entries that this node has synced. A committed entry
+	// is durable on a majority anyway, so the local disk need not hold it up.
+	for _, response := range applyResponses {
+		r.raftAppliedIndex = response.GetEntries()[len(response.GetEntries())-1].GetIndex()
+		r.step(response)
 	}
+	r.releaseCommittedEntries()
+}
+
+// releaseCommittedEntries may close the replica, if an entry removes it.
+func (r *replica) releaseCommittedEntries() {
+	entries := r.log.getEntries(r.applier.readyIndex, r.state.CommitIndex)
+	r.applier.readyIndex = r.state.CommitIndex
+	r.group.adoptCommittedChanges(entries)
 }
 
 // storeAppend updates the state and the log, and writes them unless only the

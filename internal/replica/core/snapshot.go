@@ -122,7 +122,7 @@ func (r *replica) truncateLog() {
 			}
 		})
 	}
-	r.log.discardThrough(index)
+	r.log.discardThrough(min(index, r.raftAppliedIndex))
 }
 
 // describeSnapshot returns Raft's metadata for a snapshot. It names the current

@@ -8,6 +8,7 @@ import (
 const (
 	// transferTimeoutTicks exceeds Raft's own limit of electionTicks.
 	transferTimeoutTicks = electionTicks + 2
+	drainTicks           = 4
 	// transferRetryTicks is the delay after a transfer that timed out.
 	transferRetryTicks = 40
 )
@@ -42,6 +43,9 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 	targets := l.getTargetMembers()
 	var best ReplicaID
 	bestHealth, bestRank := l.core.getHealth(), getRank(targets, l.core.config.ID)
+	if l.applier.isStalled() {
+		bestHealth = failed
+	}
 	for _, other := range l.group.membership.Replicas {
 		if other.Learner || other.ID == l.state.ID {
 			continue
@@ -59,13 +63,16 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 }
 
 func (l *leadership) tickTransfer(isMaintenanceTick bool) {
+	if l.applier.isStalled() && l.applier.appliedIndex >= l.firstIndex {
+		l.core.startProbation("the state machine is stalled")
+	}
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 && l.transferTarget != 0 {
 			l.transferTarget, l.transferStarted, l.transferTicks = 0, false, transferRetryTicks
 		}
 		return
 	}
-	if l.core.getHealth() == failed || isMaintenanceTick && l.isServing() && l.change == nil {
+	if l.core.getHealth() == failed || l.applier.isStalled() || isMaintenanceTick && l.isServing() && l.change == nil {
 		if l.transferTarget = l.chooseSuccessor(); l.transferTarget != 0 {
 			l.transferTicks = transferTimeoutTicks
 		}
@@ -73,12 +80,13 @@ func (l *leadership) tickTransfer(isMaintenanceTick bool) {
 }
 
 // startDrainedTransfer hands over once the accepted requests are complete, so
-// that none ends as unknown. With a hung disk they cannot complete.
+// that none ends as unknown. A node that is not healthy waits only briefly.
 func (l *leadership) startDrainedTransfer() {
 	if l.transferTarget == 0 || l.transferStarted {
 		return
 	}
-	if l.pendingProposalCount+l.pendingReadCount == 0 && l.change == nil || !l.core.writer.isUsable() {
+	isDrained := l.pendingProposalCount+l.pendingReadCount == 0 && l.change == nil
+	if isDrained || l.core.getHealth() != healthy && l.transferTicks <= transferTimeoutTicks-drainTicks {
 		l.transferStarted, l.transferTicks = true, transferTimeoutTicks
 		l.node.TransferLeader(uint64(l.transferTarget))
 	}

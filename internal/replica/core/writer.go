@@ -3,20 +3,26 @@ package core
 import pb "go.etcd.io/raft/v3/raftpb"
 
 const (
-	// diskStallTicks is the duration of one write at which the disk counts as hung.
-	diskStallTicks = 16
-	// diskProbationTicks is how long a node stays degraded after its disk
-	// recovers, so that leadership does not return between two stalls.
-	diskProbationTicks = 100
+	// stallTicks is the duration of one write, or of one apply batch, at which it counts as hung.
+	stallTicks = 16
+	// A disk is slow if slowWriteCount writes in a row take slowWriteTicks or more.
+	slowWriteTicks = 4
+	slowWriteCount = 3
+	// probationTicks is how long a node stays degraded after it recovers, so
+	// that leadership does not return between two stalls.
+	probationTicks = 100
+	// maxUnsyncedSize is the size of waiting entries at which a leader refuses
+	// proposals. Its followers can commit them faster than it stores them.
+	maxUnsyncedSize = 64 << 20
 )
 
 // health orders nodes by their fitness to lead; lower is better.
 type health uint8
 
 const (
-	healthy health = iota
-	degraded
-	failed // the disk is hung or full, or the node is stopping
+	healthy  health = iota
+	degraded        // the disk is slow, or the node has just recovered
+	failed          // the disk is hung or full, or the node is stopping
 )
 
 // logWriter batches the writes of all groups: whatever accumulates during one
@@ -25,14 +31,17 @@ type logWriter struct {
 	// stamp belongs to the last batch that was started.
 	stamp  Stamp
 	writes []Write
+	// writesSize is the size of the entries in writes.
+	writesSize int
 	// syncedSequence is the last batch that this process has synced, or 0.
 	syncedSequence uint64
 	// waiters is in the order in which the callbacks must run.
-	waiters        []syncWaiter
-	inProgress     bool
-	elapsedTicks   int
-	probationTicks int
-	full           bool
+	waiters      []syncWaiter
+	inProgress   bool
+	elapsedTicks int
+	// slowCount is the number of consecutive slow writes.
+	slowCount int
+	full      bool
 }
 
 type syncWaiter struct {
@@ -48,13 +57,13 @@ func (c *Core) SetDiskFull(full bool) {
 	}
 }
 
-func (w *logWriter) isUsable() bool { return !w.full && w.elapsedTicks < diskStallTicks }
+func (w *logWriter) isUsable() bool { return !w.full && w.elapsedTicks < stallTicks }
 
 func (c *Core) getHealth() health {
 	switch {
 	case c.stopping || !c.writer.isUsable():
 		return failed
-	case c.writer.probationTicks > 0:
+	case c.tickCount < c.degradedUntilTick:
 		return degraded
 	}
 	return healthy
@@ -63,16 +72,21 @@ func (c *Core) getHealth() health {
 func (c *Core) tickWriter() {
 	w := &c.writer
 	if w.inProgress {
-		if w.elapsedTicks++; w.elapsedTicks == diskStallTicks {
+		if w.elapsedTicks++; w.elapsedTicks == stallTicks {
 			c.reportDue = true
-			c.config.Logger.Warn("log write is stalled", "duration", diskStallTicks*TickInterval)
 		}
 	}
-	if w.isUsable() {
-		w.probationTicks = max(w.probationTicks-1, 0)
-	} else {
-		w.probationTicks = diskProbationTicks
+	if !w.isUsable() {
+		c.startProbation("the disk is hung or full")
 	}
+}
+
+func (c *Core) startProbation(reason string) {
+	if c.tickCount >= c.degradedUntilTick {
+		c.reportDue = true
+		c.config.Logger.Warn("node is degraded and hands its groups over", "reason", reason)
+	}
+	c.degradedUntilTick = c.tickCount + probationTicks
 }
 
 // persist adds the group's current state and entries to the next batch.
@@ -83,6 +97,9 @@ func (g *group) persist(entries []*pb.Entry) {
 	}
 	w := &g.core.writer
 	w.writes = append(w.writes, Write{Group: g.id, State: state, Entries: entries})
+	for _, entry := range entries {
+		w.writesSize += len(entry.GetData())
+	}
 	g.writeSequence = w.stamp.Sequence + 1
 }
 
@@ -100,12 +117,17 @@ func (c *Core) startWrite() {
 	}
 	w.stamp.Sequence++
 	writes := w.writes
-	w.writes, w.inProgress = nil, true
+	w.writes, w.writesSize, w.inProgress = nil, 0, true
 	c.host.WriteLog(w.stamp, writes, c.finishWrite)
 }
 
 func (c *Core) finishWrite() {
 	w := &c.writer
+	if w.elapsedTicks < slowWriteTicks {
+		w.slowCount = 0
+	} else if w.slowCount++; w.slowCount >= slowWriteCount {
+		c.startProbation("the disk is slow")
+	}
 	w.syncedSequence, w.inProgress, w.elapsedTicks = w.stamp.Sequence, false, 0
 	waiters := w.waiters
 	w.waiters = nil
