@@ -106,8 +106,9 @@ type Chunk struct {
 	Offset   int64
 	Size     int
 	FileSize int64
-	// Start and Duration are the chunk's share of its segment's play time, in
-	// whole milliseconds. Invariant: Start never decreases along a track.
+	// Start and Duration are the play time of the chunk's segment, in whole
+	// milliseconds. A player decodes only whole segments, so all chunks of one are
+	// due at its Start. Invariant: Start never decreases along a track.
 	Start, Duration time.Duration
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/origin"
+	"github.com/novellastream/chunkpay/internal/origin/playerpage"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
 )
 
@@ -18,6 +19,7 @@ func init() { registerCommand(newOriginCommand) }
 func newOriginCommand() *cobra.Command {
 	var (
 		listenAddress     string
+		playerDirectory   string
 		syntheticCount    int
 		syntheticSeed     uint64
 		syntheticDuration time.Duration
@@ -51,12 +53,17 @@ func newOriginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			handler := origin.NewHandler(options)
+			if err := playerpage.Register(handler, cluster, playerDirectory); err != nil {
+				slog.Info("the player page is disabled", "cause", err)
+			}
 			slog.Info("origin is serving", "address", listener.Addr(), "directory", options.Directory)
-			return origin.Serve(command.Context(), listener, origin.NewHandler(options))
+			return origin.Serve(command.Context(), listener, handler)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&listenAddress, "listen", "", "address to bind (default: the origin's address in the configuration)")
+	flags.StringVar(&playerDirectory, "player-dir", "web/build/player", "directory of the built player page, which a cluster on loopback serves at /")
 	flags.IntVar(&syntheticCount, "synthetic-titles", 0, "number of generated titles to add, for simulations")
 	flags.Uint64Var(&syntheticSeed, "synthetic-seed", 1, "seed of the generated titles")
 	flags.DurationVar(&syntheticDuration, "synthetic-duration", 45*time.Minute, "duration of each generated title")

@@ -5,11 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,8 +15,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/watch"
@@ -34,12 +30,12 @@ func init() { registerCommand(newWatchCommand) }
 const watchCloseTimeout = 10 * time.Second
 
 type watchFlags struct {
-	account, loginToken, listen, titleURL, stateDirectory, entitlement string
-	uploadMbit                                                         float64
-	cacheMiB                                                           uint32
-	useCash, loopbackPeers                                             bool
-	iceServer                                                          webrtc.ICEServer
-	relayOnly                                                          bool
+	account, loginToken, listen, titleURL, entitlement string
+	uploadMbit                                         float64
+	cacheMiB                                           uint32
+	useCash, loopbackPeers                             bool
+	iceServer                                          webrtc.ICEServer
+	relayOnly                                          bool
 }
 
 func newWatchCommand() *cobra.Command {
@@ -59,7 +55,6 @@ func newWatchCommand() *cobra.Command {
 	set.StringVar(&flags.loginToken, "login-token", "", "the account's login token (default: signed with the cluster's login key)")
 	set.StringVar(&flags.listen, "listen", "127.0.0.1:0", "loopback address for the player")
 	set.StringVar(&flags.titleURL, "title-url", "", "URL of the title's directory on a CDN, with any signed query (default: the cluster's origin)")
-	set.StringVar(&flags.stateDirectory, "state-dir", "", "directory of the wallet and cache (default: under viewers/ in the cluster directory)")
 	set.StringVar(&flags.entitlement, "entitlement", "", "entitlement to premium renditions, as printed by the spend command")
 	set.Float64Var(&flags.uploadMbit, "upload-mbit", 20, "upload limit in Mbit/s; 0 switches uploading off")
 	set.Uint32Var(&flags.cacheMiB, "cache-mib", 1024, "cache size in MiB")
@@ -75,7 +70,7 @@ func newWatchCommand() *cobra.Command {
 }
 
 func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
-	if err := errors.Join(manifest.ValidateName(name), auth.ValidateSubject(flags.account)); err != nil {
+	if err := manifest.ValidateName(name); err != nil {
 		return err
 	}
 	if !origin.IsLoopback(flags.listen) {
@@ -118,7 +113,7 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	closeErr := viewer.Peer.Close(closeCtx)
 	printer.printFinalStatus()
 	if closeErr != nil {
-		slog.Warn("tokens that are not redeemed stay in the wallet for the next run", "directory", options.StateDirectory, "error", closeErr)
+		slog.Warn("tokens that are not redeemed stay in the wallet for the next run", "error", closeErr)
 	}
 	return err
 }
@@ -128,11 +123,21 @@ func (f *watchFlags) buildOptions(cluster *config.Cluster, name string) (options
 	if err != nil {
 		return options, err
 	}
+	// Each title has its own wallet, so that an account can watch several at once.
+	viewerConfig, err := newViewerConfig(cluster, f.account, f.loginToken, "watch-"+name)
+	if err != nil {
+		return options, err
+	}
+	viewerConfig.UseCash = f.useCash
+	viewerDirectory, err := createViewerDirectory(cluster, f.account)
+	if err != nil {
+		return options, err
+	}
 	options = watch.Options{
 		Name: name, PublisherKeys: []ed25519.PublicKey{publisherKey},
 		TitleURL:       cmp.Or(f.titleURL, origin.FormatTitleURL(cluster.OriginURL(), name)),
-		StateDirectory: cmp.Or(f.stateDirectory, filepath.Join(cluster.ResolvePath("viewers"), "account-"+url.QueryEscape(f.account), name)),
-		Peer: peer.Config{Logger: slog.Default(), Settings: peer.Settings{
+		CacheDirectory: filepath.Join(viewerDirectory, "cache", name),
+		Peer: peer.Config{Client: &viewerConfig, Logger: slog.Default(), Settings: peer.Settings{
 			UploadBitsPerSecond: int64(f.uploadMbit * 1e6), CacheSize: max(1, int64(f.cacheMiB)<<20),
 		}},
 	}
@@ -156,30 +161,7 @@ func (f *watchFlags) buildOptions(cluster *config.Cluster, name string) (options
 		return options, err
 	}
 	options.Peer.Transports = []peer.Transport{transport}
-	options.Peer.Client, err = f.buildClientConfig(cluster)
-	return options, err
-}
-
-func (f *watchFlags) buildClientConfig(cluster *config.Cluster) (*client.Config, error) {
-	tlsConfig, err := cluster.LoadViewerTLS()
-	if err != nil {
-		return nil, err
-	}
-	result := &client.Config{Login: client.StaticLogin(f.loginToken), Dialer: &client.TLSDialer{TLS: tlsConfig}, UseCash: f.useCash}
-	// The client calls Directory again after a failure, which tries the next gateway.
-	attemptCount := 0
-	result.Directory = func(ctx context.Context) (*client.Directory, error) {
-		attemptCount++
-		return client.FetchDirectory("https://"+cluster.Gateways[attemptCount%len(cluster.Gateways)].Address, tlsConfig)(ctx)
-	}
-	if f.loginToken == "" {
-		issuer, err := cluster.LoadLoginIssuer()
-		if err != nil {
-			return nil, fmt.Errorf("%w (pass --login-token instead)", err)
-		}
-		result.Login = func(context.Context) (string, error) { return issuer.IssueToken(f.account, time.Hour, auth.Claims{}) }
-	}
-	return result, nil
+	return options, nil
 }
 
 // watchStatus is one line of output. Spent and Earned are in micro-credits.

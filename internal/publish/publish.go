@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -77,12 +76,12 @@ func (l *Layout) splitTrack(track trackLayout) iter.Seq[[]manifest.Chunk] {
 		batch := make([]manifest.Chunk, 0, manifest.PageLength)
 		for _, span := range track.spans {
 			chunkCount := (span.size + manifest.ChunkSize - 1) / manifest.ChunkSize
-			chunkSize, duration := (span.size+chunkCount-1)/chunkCount, span.duration/time.Duration(chunkCount)
+			chunkSize := (span.size + chunkCount - 1) / chunkCount
 			for index := range chunkCount {
 				batch = append(batch, manifest.Chunk{
 					Path: span.path, FileSize: l.fileSizes[span.path],
 					Offset: span.offset + index*chunkSize, Size: int(min(chunkSize, span.size-index*chunkSize)),
-					Start: span.start + time.Duration(index)*duration, Duration: duration,
+					Start: span.start, Duration: span.duration,
 				})
 				if len(batch) == cap(batch) {
 					if !yield(batch) {

@@ -10,10 +10,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/payword"
@@ -24,7 +22,6 @@ import (
 
 const (
 	manifestTimeout = 30 * time.Second
-	walletFileName  = "wallet"
 	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
 	originConnectionCount = 8
 )
@@ -35,11 +32,11 @@ type Options struct {
 	// TitleURL is the title's directory on the origin.
 	TitleURL      string
 	PublisherKeys []ed25519.PublicKey
-	// StateDirectory holds the wallet and the cache of one account and title.
-	StateDirectory string
+	// CacheDirectory must not be shared with another title or process.
+	CacheDirectory string
 	// Entitlement is nil for a viewer without premium renditions.
 	Entitlement *payword.Entitlement
-	// Peer configures the peer, except for its Title, Store and wallet.
+	// Peer configures the peer, except for its Title and Store.
 	Peer peer.Config
 }
 
@@ -67,12 +64,8 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 	}
 	config := options.Peer
 	config.Title = viewer.Title
-	if config.Store, err = diskstore.Open(options.StateDirectory, viewer.Title.ID()); err != nil {
+	if config.Store, err = diskstore.Open(options.CacheDirectory, viewer.Title.ID()); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
-	}
-	if config.Client != nil {
-		config.Client = new(*config.Client)
-		config.Client.Wallet = client.NewFileStore(filepath.Join(options.StateDirectory, walletFileName))
 	}
 	if viewer.Peer, err = peer.New(config); err != nil {
 		return nil, err

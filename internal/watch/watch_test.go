@@ -46,7 +46,7 @@ func startOrigin(t *testing.T, titleDirectory string, premiumPlaylists ...string
 	t.Cleanup(server.Close)
 	return &fixture{filepath.Join(directory, "title"), watch.Options{
 		Name: "title", TitleURL: origin.FormatTitleURL(server.URL, "title"), PublisherKeys: publishtest.PublicKeys,
-		StateDirectory: t.TempDir(), Peer: peer.Config{Logger: slog.New(slog.DiscardHandler)},
+		CacheDirectory: t.TempDir(), Peer: peer.Config{Logger: slog.New(slog.DiscardHandler)},
 	}}
 }
 
