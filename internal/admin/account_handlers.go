@@ -70,7 +70,7 @@ func (b BillAmount) Validate() error {
 }
 
 func (b BillAmount) buildCommand() (string, wire.Command) {
-	return b.Account, wire.Command{Kind: wire.CommandSetBillAmount, Amount: b.Amount, Number: uint64(b.Period)}
+	return b.Account, wire.Command{Kind: wire.CommandSetBillAmount, Amount: b.Amount, Number: uint64(b.Period), Payload: []byte(b.Account)}
 }
 
 // Validate returns an error that names each field out of range.

@@ -71,6 +71,9 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 		if answer.result.findGroup(override.Shard) != nil {
 			newest = max(newest, answer.result.Ledgers[override.Shard].Generation)
 		}
+		for _, other := range answer.result.Ledgers {
+			newest = max(newest, other.PeerGenerations[override.Shard])
+		}
 	}
 	if newest == math.MaxUint16 {
 		return nil, wire.Errorf(wire.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)

@@ -96,7 +96,7 @@ func (p *proposal) reset() {
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry(now time.Time) {
 	b := p.pipeline.broker
-	if p.shard.ledger.Status().Policy != b.policy {
+	if p.shard.ledger.Policy() != b.policy {
 		p.batch.SetPolicy(b.policy)
 	}
 	p.upkeep.appendOperations(p.batch)
@@ -172,7 +172,7 @@ func (p *proposal) appendCommand(account payword.AccountID, command *wire.Comman
 	case wire.CommandChargeBack:
 		p.batch.ChargeBack(account, command.Reference)
 	case wire.CommandSetBillAmount:
-		p.batch.SetBillAmount(account, uint32(command.Number), command.Amount)
+		p.batch.SetBillAmount(account, command.Payload, uint32(command.Number), command.Amount)
 	case wire.CommandSetFrozen:
 		p.batch.SetFrozen(account, command.Flag)
 	case wire.CommandClosePeriod:

@@ -43,6 +43,8 @@ type accountExtension struct {
 	// bills is indexed by the parity of the period, so the last closed period
 	// stays exportable until the next close.
 	bills [2]bill
+	// The account's name starts at row nameIndex of the names.
+	nameIndex, nameLength uint32
 }
 
 type bill struct{ period, amount, spent int64 }

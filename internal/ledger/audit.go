@@ -8,9 +8,10 @@ import (
 // Report holds a shard's counters together with sums that are computed from its
 // tables, so that [Audit] compares two independent records.
 type Report struct {
-	Shard      uint16 `json:"shard"`
-	Generation uint16 `json:"generation"`
-	Totals     Totals `json:"totals"`
+	Shard uint16 `json:"shard"`
+	// MayHaveLostEntries turns this shard's differences from others into reported losses.
+	MayHaveLostEntries bool   `json:"may_have_lost_entries"`
+	Totals             Totals `json:"totals"`
 
 	AccountCount int64 `json:"account_count"`
 	// OverdrawnCount is the number of accounts with a negative amount.
@@ -36,7 +37,7 @@ type PeerReport struct {
 
 // Report scans all accounts and chains.
 func (s *Snapshot) Report() Report {
-	report := Report{Shard: s.id, Generation: s.generation, Totals: s.totals, AccountCount: int64(s.accounts.rowCount)}
+	report := Report{Shard: s.id, MayHaveLostEntries: s.mayHaveLostEntries, Totals: s.totals, AccountCount: int64(s.accounts.rowCount)}
 	for index := range s.accounts.rowCount {
 		account := &s.accounts.readRow(index).value
 		report.Available.Add(account.available)
@@ -165,7 +166,7 @@ func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
 	earlyPayer, latePayer := &first[payer].Peers[payee], &second[payer].Peers[payee]
 	earlyPayee, latePayee := &first[payee].Peers[payer], &second[payee].Peers[payer]
 	funded := latePayer.Escrowed - latePayer.Refunded
-	if payer != payee && (second[payer].Generation > 0 || second[payee].Generation > 0) {
+	if payer != payee && (second[payer].MayHaveLostEntries || second[payee].MayHaveLostEntries) {
 		r.UnfundedCredit += max(0, earlyPayee.Redeemed-funded)
 		r.LostCredit += max(0, earlyPayer.Settled-latePayee.Redeemed)
 		return

@@ -168,9 +168,10 @@ func (b *Batch) ChargeBack(account payword.AccountID, reference Reference) {
 
 // SetBillAmount sets the most that account may spend on its bill in period,
 // which must be the open period, or 0 to select it. It sets Result.Number to
-// the open period.
-func (b *Batch) SetBillAmount(account payword.AccountID, period uint32, amount int64) {
-	b.appendOperation(&operation{kind: kindSetBillAmount, account: account, sequence: period, amount: amount})
+// the open period. The export of bill credits identifies the account by name,
+// which has at most MaxNameLength bytes and never changes.
+func (b *Batch) SetBillAmount(account payword.AccountID, name []byte, period uint32, amount int64) {
+	b.appendOperation(&operation{kind: kindSetBillAmount, account: account, payload: name, sequence: period, amount: amount})
 }
 
 // SetFrozen stops or resumes the opens and spends of account. A frozen account
@@ -224,4 +225,11 @@ func (b *Batch) SetMetadata(expectedVersion uint64, record []byte) {
 // had; a repeat of the current one sets Result.Duplicate.
 func (b *Batch) StartGeneration(generation uint16) {
 	b.appendOperation(&operation{kind: kindStartGeneration, generation: generation})
+}
+
+// StartConsistentGeneration is StartGeneration for the shards of a cluster that
+// is restored as a whole to a consistent cut; see [Shard.HasDependencies]. Unlike
+// StartGeneration, it does not relax the checks of [Audit] between shards.
+func (b *Batch) StartConsistentGeneration(generation uint16) {
+	b.appendOperation(&operation{kind: kindStartGeneration, generation: generation, flag: true})
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,8 +84,9 @@ func TestQualityExtendsTheEntitlement(t *testing.T) {
 
 func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	const name = "a name of more than one fragment"
 	setBillAmount := func(period uint32) wire.Code {
-		return d.applyBatch(0, func(b *Batch) { b.SetBillAmount(payer, period, 1000) }).Code
+		return d.applyBatch(0, func(b *Batch) { b.SetBillAmount(payer, []byte(name), period, 1000) }).Code
 	}
 	expectEqual(t, "code with no bill amount", d.spendCash(wire.PurposeBill, 1).Code, wire.CodeBillLimit)
 	setBillAmount(1)
@@ -101,13 +103,11 @@ func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 
 	snapshot := d.shards[0].Snapshot()
 	defer snapshot.Release()
-	credits := map[payword.AccountID]int64{}
-	visit := func(account payword.AccountID, amount int64) { credits[account] += amount }
-	if err := snapshot.VisitBillCredits(1, visit); err != nil || len(credits) != 1 || credits[payer] != 600 {
-		t.Fatalf("VisitBillCredits(1) gave %v and error %v, expected 600 for the payer", credits, err)
+	if credits, nextOffset, err := snapshot.ListBillCredits(1, 0, 1); err != nil || nextOffset != 0 || !slices.Equal(credits, []BillCredit{{name, 600}}) {
+		t.Fatalf("ListBillCredits(1) = (%v, %d, %v), expected only 600 for the payer", credits, nextOffset, err)
 	}
-	if snapshot.VisitBillCredits(2, visit) == nil {
-		t.Fatal("VisitBillCredits(2) succeeded for the open period")
+	if _, _, err := snapshot.ListBillCredits(2, 0, 1); err == nil {
+		t.Fatal("ListBillCredits(2) succeeded for the open period")
 	}
 	expectEqual(t, "closing liability", snapshot.ClosedPeriods()[0].Totals.Liability(), ClassAmounts{Cash: 999_400})
 }

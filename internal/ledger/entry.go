@@ -65,7 +65,8 @@ const (
 // operation is the union of the parameters of all kinds; code lists those of each.
 type operation struct {
 	kind operationKind
-	// flag is UseCash of an open, Disputable of a deposit, or the frozen state.
+	// flag is UseCash of an open, Disputable of a deposit, the frozen state, or
+	// whether a generation starts from a consistent cut.
 	flag       bool
 	class      payword.Class
 	purpose    wire.Purpose
@@ -145,6 +146,7 @@ func (op *operation) code(c *codec.Codec, items *itemArena) {
 	case kindSetBillAmount:
 		c.Uint32(&op.sequence)
 		c.Int64(&op.amount)
+		c.Bytes("name", &op.payload, math.MaxInt32)
 	case kindSetFrozen:
 		c.Bool(&op.flag)
 	case kindClosePeriod:
@@ -162,6 +164,7 @@ func (op *operation) code(c *codec.Codec, items *itemArena) {
 		c.Bytes("metadata", &op.payload, math.MaxInt32)
 	case kindStartGeneration:
 		c.Uint16(&op.generation)
+		c.Bool(&op.flag)
 	default:
 		c.Fail(fmt.Errorf("%w: operation kind %d", ErrUnsupportedVersion, op.kind))
 	}

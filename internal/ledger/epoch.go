@@ -107,6 +107,7 @@ func (s *Shard) startGeneration(op *operation, result *Result) wire.Code {
 		})
 		peer.issued = append(peer.issued, newIssuedChains(op.generation))
 	}
+	s.mayHaveLostEntries = s.mayHaveLostEntries || !op.flag
 	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0
 	return wire.CodeOK
 }

@@ -32,8 +32,8 @@ type Event struct {
 	Kind EventKind `json:"kind"`
 	// TimeMillis is the wall time of the entry, in Unix milliseconds.
 	TimeMillis int64             `json:"time_ms"`
-	Account    payword.AccountID `json:"account"`
-	Class      payword.Class     `json:"class"`
+	Account    payword.AccountID `json:"account,omitzero"`
+	Class      payword.Class     `json:"class,omitzero"`
 	Amount     int64             `json:"amount"`
 	Refund     int64             `json:"refund,omitempty"`
 	Fee        int64             `json:"fee,omitempty"`

@@ -153,7 +153,8 @@ func TestSealRefundsAbandonedChains(t *testing.T) {
 	redeemed, untouched := d.openChain(payee, 100), d.openChain(payee, 100)
 	snapshot := d.shards[0].Snapshot()
 	expected := OpenChain{Chain: untouched.Chain, Class: payword.Cash, Amount: 10_000, ReleaseIn: 35 * time.Second}
-	expectEqual(t, "second open chain", snapshot.ListOpenChains(payer)[1], expected)
+	_, chains := snapshot.ReadEscrow(payer)
+	expectEqual(t, "second open chain", chains[1], expected)
 	snapshot.Release()
 
 	d.serveFor(35 * time.Second)
@@ -209,6 +210,7 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 	restoreShard(t, d.shards[0], backup)
 	d.applyBatch(0, func(b *Batch) { b.StartGeneration(2) })
 	d.drainOutboxes()
+	expectEqual(t, "generation known to the payee's shard", d.shards[1].Status().PeerGenerations[0], 2)
 	expectEqual(t, "code of an old session", d.applyOpen(d.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
 	expectEqual(t, "credit of a lost chain", d.redeemChain(lost, 8, false), Credit{Code: wire.CodeChainLost})
 	expectEqual(t, "credit of a lost generation", d.redeemChain(lostGeneration, 8, false), Credit{Code: wire.CodeChainLost})

@@ -112,6 +112,14 @@ func (p *peer) ensureReceived(generation uint16) *receivedChains {
 	return &p.received[len(p.received)-1]
 }
 
+func (p *peer) findNewestGeneration() uint16 {
+	newest := p.inboxCursor.Generation
+	for index := range p.received {
+		newest = max(newest, p.received[index].generation, p.received[index].successor)
+	}
+	return newest
+}
+
 // isLost reports whether the peer has lost the escrow of a chain that it issued.
 func (p *peer) isLost(generation uint16, sequence uint64) bool {
 	for index := range p.received {

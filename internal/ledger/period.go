@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/wire"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 // ClosedPeriod is a shard's cutoff of one billing period.
@@ -13,6 +13,22 @@ type ClosedPeriod struct {
 	ClosedAtMillis int64
 	// Totals are cumulative from the start of the shard.
 	Totals Totals
+}
+
+// nameFragment is one of the consecutive rows that hold a name.
+type nameFragment [16]byte
+
+func countFragments(nameLength uint32) uint64 {
+	const size = uint64(len(nameFragment{}))
+	return (uint64(nameLength) + size - 1) / size
+}
+
+func (s *state) readName(extension *accountExtension) string {
+	var name []byte
+	for offset := range uint32(countFragments(extension.nameLength)) {
+		name = append(name, s.names.readRow(extension.nameIndex + offset)[:]...)
+	}
+	return string(name[:extension.nameLength])
 }
 
 func (s *state) openPeriod() uint32 { return uint32(len(s.closedPeriods)) + 1 }
@@ -32,14 +48,21 @@ func (e *accountExtension) editBill(period uint32) *bill {
 func (s *Shard) setBillAmount(op *operation, result *Result) wire.Code {
 	period := s.openPeriod()
 	result.Number = uint64(period)
-	if op.amount < 0 || op.amount > MaxAmount {
+	if op.amount < 0 || op.amount > MaxAmount || len(op.payload) > MaxNameLength {
 		return wire.CodeInvalidArgument
 	}
 	if op.sequence != 0 && op.sequence != period {
 		return wire.CodeConflict
 	}
 	_, row := s.ensureAccount(&op.account)
-	s.ensureExtension(&row.value).editBill(period).amount = op.amount
+	extension := s.ensureExtension(&row.value)
+	extension.editBill(period).amount = op.amount
+	if extension.nameLength == 0 {
+		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(op.payload))
+		for fragment := range slices.Chunk(op.payload, len(nameFragment{})) {
+			copy(s.names.editRow(&s.versions, s.names.appendRow(&s.versions))[:], fragment)
+		}
+	}
 	result.Balance = s.readBalance(&row.value)
 	return wire.CodeOK
 }
@@ -62,18 +85,28 @@ func (s *Shard) closePeriod(op *operation, result *Result) wire.Code {
 // caller must not modify them.
 func (s *Snapshot) ClosedPeriods() []ClosedPeriod { return s.closedPeriods }
 
-// VisitBillCredits calls visit for each account that spent on its bill in
-// period, in a repeatable order. Only the last closed period is available.
-func (s *Snapshot) VisitBillCredits(period uint32, visit func(account payword.AccountID, amount int64)) error {
+// BillCredit is what one account spent on its bill in one period.
+type BillCredit struct {
+	// Account is the name that was passed to [Batch.SetBillAmount].
+	Account string `json:"account"`
+	Amount  int64  `json:"amount"`
+}
+
+// ListBillCredits returns at most limit bill credits of period from offset on,
+// and the offset of the next call, or 0 after the last. The first offset is 0. The
+// list is the same in every snapshot until the next close, after which it is gone.
+func (s *Snapshot) ListBillCredits(period, offset uint32, limit int) (credits []BillCredit, nextOffset uint32, err error) {
 	if period == 0 || period != s.openPeriod()-1 {
-		return fmt.Errorf("period %d is not the last closed period of shard %d, whose open period is %d", period, s.id, s.openPeriod())
+		return nil, 0, fmt.Errorf("period %d is not the last closed period of shard %d, whose open period is %d", period, s.id, s.openPeriod())
 	}
-	for index := range s.accounts.rowCount {
-		if row := s.accounts.readRow(index); row.value.extensionNumber != 0 {
-			if spent := s.extensions.readRow(row.value.extensionNumber - 1).readBill(period).spent; spent > 0 {
-				visit(row.key, spent)
+	for index := offset; index < s.extensions.rowCount; index++ {
+		extension := s.extensions.readRow(index)
+		if spent := extension.readBill(period).spent; spent > 0 {
+			if len(credits) == limit {
+				return credits, index, nil
 			}
+			credits = append(credits, BillCredit{Account: s.readName(extension), Amount: spent})
 		}
 	}
-	return nil
+	return credits, 0, nil
 }

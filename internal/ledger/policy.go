@@ -17,6 +17,8 @@ const (
 	MaxAmount = 1_000_000_000_000_000
 	// MaxTick is the most serving time that one tick adds.
 	MaxTick = 10 * time.Second
+	// MaxNameLength is the limit on the name of an account, in bytes.
+	MaxNameLength = 1024
 	// MaxMetadataSize is the limit on the metadata record, in bytes.
 	MaxMetadataSize = 1 << 20
 

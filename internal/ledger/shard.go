@@ -39,8 +39,13 @@ type Shard struct {
 type state struct {
 	id, shardCount uint16
 	generation     uint16
-	entryCount     uint64
-	policy         Policy
+	// mayHaveLostEntries is set for good by Batch.StartGeneration.
+	mayHaveLostEntries bool
+	entryCount         uint64
+	historyHash        uint64
+	// wallMillis is the wall time of the last entry.
+	wallMillis int64
+	policy     Policy
 
 	// servingTime is the sum of all ticks.
 	servingTime time.Duration
@@ -57,9 +62,11 @@ type state struct {
 
 	accounts   keyedTable[account]
 	extensions table[accountExtension]
-	deposits   keyedTable[depositRecord]
-	claims     keyedTable[referenceClaim]
-	sessions   table[session]
+	// names holds the account names that bill amounts have carried.
+	names    table[nameFragment]
+	deposits keyedTable[depositRecord]
+	claims   keyedTable[referenceClaim]
+	sessions table[session]
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	// peers is indexed by shard, and includes this one.
@@ -117,7 +124,7 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 		result.Code = s.applyOperation(&operations[index], result, results)
 		operations[index].payload = nil
 	}
-	s.entryCount++
+	s.entryCount, s.historyHash, s.wallMillis = s.entryCount+1, HashEntry(s.historyHash, entry), s.entry.wallMillis
 	return nil
 }
 
@@ -213,6 +220,15 @@ type Status struct {
 	// OutboxLength is the number of settlement items that are not acknowledged.
 	OutboxLength int
 	Totals       Totals
+	// PeerGenerations has the highest generation of each shard that this one has heard of.
+	PeerGenerations []uint16
+}
+
+// Policy returns the current policy.
+func (s *Shard) Policy() Policy {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.policy
 }
 
 // Status returns the current status. It scans no table.
@@ -226,6 +242,7 @@ func (s *Shard) Status() Status {
 	for index := range s.peers {
 		status.OpenChainCount += int(s.peers[index].openChainCount)
 		status.OutboxLength += len(s.peers[index].outbox)
+		status.PeerGenerations = append(status.PeerGenerations, s.peers[index].findNewestGeneration())
 	}
 	return status
 }

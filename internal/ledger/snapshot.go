@@ -30,7 +30,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.accounts = keyedTable[account]{table: s.accounts.clone()}
 	snapshot.deposits = keyedTable[depositRecord]{table: s.deposits.clone()}
 	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
-	snapshot.extensions, snapshot.sessions = s.extensions.clone(), s.sessions.clone()
+	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.peers = make([]peer, len(s.peers))
 	for index := range s.peers {
 		snapshot.peers[index] = s.peers[index].clone()
@@ -42,8 +42,11 @@ func (s *Shard) Snapshot() *Snapshot {
 // second call has no effect.
 func (s *Snapshot) Release() { s.release() }
 
-// EntryCount returns the number of entries that the state includes.
-func (s *Snapshot) EntryCount() uint64 { return s.entryCount }
+// Position returns the position after the last entry that the state includes.
+func (s *Snapshot) Position() Position { return s.getPosition() }
+
+// Time returns the wall time of the last entry that the state includes.
+func (s *Snapshot) Time() time.Time { return time.UnixMilli(s.wallMillis).UTC() }
 
 // Hash returns a digest of the whole state. Replicas that applied the same
 // entries have the same hash, whichever snapshots they restored on the way.
@@ -74,14 +77,20 @@ type OpenChain struct {
 	ReleaseIn time.Duration `json:"release_in_ns"`
 }
 
-// ListOpenChains returns the unsettled chains of payer. It scans the shard's
-// accounts and chains.
-func (s *Snapshot) ListOpenChains(payer payword.AccountID) []OpenChain {
+// ReadEscrow returns the balance and the unsettled chains of payer. It scans the
+// shard's accounts and chains.
+func (s *Snapshot) ReadEscrow(payer payword.AccountID) (balance wire.Balance, chains []OpenChain) {
 	var payerIndex uint32
 	for payerIndex < s.accounts.rowCount && s.accounts.readRow(payerIndex).key != payer {
 		payerIndex++
 	}
-	var chains []OpenChain
+	if payerIndex < s.accounts.rowCount {
+		balance = s.readBalance(&s.accounts.readRow(payerIndex).value)
+	}
+	chains = []OpenChain{}
+	if balance.Escrow == 0 {
+		return balance, chains
+	}
 	for payeeShard := range s.shardCount {
 		for index := range s.peers[payeeShard].issued {
 			issued := &s.peers[payeeShard].issued[index]
@@ -95,7 +104,7 @@ func (s *Snapshot) ListOpenChains(payer payword.AccountID) []OpenChain {
 			}
 		}
 	}
-	return chains
+	return balance, chains
 }
 
 func (s *state) estimateSealTime(issued *issuedChains, sequence uint64) time.Duration {

@@ -25,7 +25,7 @@ func expectRowSize[Row any](t *testing.T, expected int) {
 // A change of these sizes requires a new snapshotVersion.
 func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[accountRow](t, 80)
-	expectRowSize[accountExtension](t, 88)
+	expectRowSize[accountExtension](t, 96)
 	expectRowSize[keyedRow[depositRecord]](t, 40)
 	expectRowSize[keyedRow[referenceClaim]](t, 20)
 	expectRowSize[session](t, 112)
@@ -78,7 +78,7 @@ func buildBusyShard(t testing.TB) (shard *Shard, entries [][]byte) {
 	f.applyBatch(0, func(b *Batch) {
 		b.ClaimReference(deposit.Reference, payer)
 		b.Deposit(&deposit)
-		b.SetBillAmount(payer, 0, 5)
+		b.SetBillAmount(payer, []byte("payer"), 0, 5)
 		b.SetMetadata(0, []byte("metadata"))
 		b.StartGeneration(1)
 	})

@@ -45,7 +45,10 @@ func (s *state) Code(c *codec.Codec) {
 	c.Uint16(&s.id)
 	c.Uint16(&s.shardCount)
 	c.Uint16(&s.generation)
+	c.Bool(&s.mayHaveLostEntries)
 	c.Uint64(&s.entryCount)
+	c.Uint64(&s.historyHash)
+	c.Int64(&s.wallMillis)
 	s.policy.Code(c)
 	c.Int64((*int64)(&s.servingTime))
 	c.Int64((*int64)(&s.epochStart))
@@ -109,7 +112,7 @@ type section interface {
 }
 
 func (s *state) listSections() []section {
-	sections := []section{&s.accounts.table, &s.extensions, &s.deposits.table, &s.claims.table, &s.sessions}
+	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.deposits.table, &s.claims.table, &s.sessions}
 	for peerIndex := range s.peers {
 		peer := &s.peers[peerIndex]
 		for index := range peer.issued {
@@ -303,6 +306,11 @@ func (s *state) checkStructure() error {
 		account := &s.accounts.readRow(index).value
 		if account.extensionNumber > s.extensions.rowCount || account.flags&flagInDebt != 0 && account.extensionNumber == 0 {
 			return fmt.Errorf("account %d has the invalid extension %d", index, account.extensionNumber)
+		}
+	}
+	for index := range s.extensions.rowCount {
+		if extension := s.extensions.readRow(index); uint64(extension.nameIndex)+countFragments(extension.nameLength) > uint64(s.names.rowCount) {
+			return fmt.Errorf("extension %d has a name beyond %d fragments", index, s.names.rowCount)
 		}
 	}
 	var requiredCount uint64

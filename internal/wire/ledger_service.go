@@ -25,7 +25,7 @@ const (
 	CommandDeposit
 	// CommandChargeBack: Reference; Amount, Duplicate.
 	CommandChargeBack
-	// CommandSetBillAmount: Amount, Number (period); Number (open period).
+	// CommandSetBillAmount: Amount, Number (period), Payload (subject); Number (open period).
 	CommandSetBillAmount
 	// CommandSetFrozen: Flag.
 	CommandSetFrozen

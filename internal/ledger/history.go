@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+)
+
+// Position identifies a shard's state by the entries that led to it. The zero
+// value is the position of a new shard.
+type Position struct {
+	Generation uint16
+	EntryCount uint64
+	// Hash chains all entries, so it tells apart histories that forked.
+	Hash uint64
+}
+
+// HashEntry returns the Position.Hash after entry, given the one before it.
+func HashEntry(previousHash uint64, entry []byte) uint64 { return xxh3.HashSeed(entry, previousHash) }
+
+func (s *state) getPosition() Position {
+	return Position{Generation: s.generation, EntryCount: s.entryCount, Hash: s.historyHash}
+}
+
+// Position returns the position after the last applied entry.
+func (s *Shard) Position() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getPosition()
+}
+
+// Frontier is how far a shard has come in all that other shards depend on.
+type Frontier struct {
+	generation uint16
+	peers      []peerFrontier
+}
+
+type peerFrontier struct {
+	nextSequence, outboxEnd uint64
+	inboxCursor             Cursor
+}
+
+// Frontier returns the shard's current frontier.
+func (s *Shard) Frontier() Frontier {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frontier := Frontier{generation: s.generation, peers: make([]peerFrontier, len(s.peers))}
+	for index := range s.peers {
+		peer := &s.peers[index]
+		frontier.peers[index] = peerFrontier{peer.currentIssued().next, peer.outboxOffset + uint64(len(peer.outbox)), peer.inboxCursor}
+	}
+	return frontier
+}
+
+// HasDependencies reports whether the shards, at frontiers, have done everything
+// that entry results from: issued the chains that it redeems, sent the items that
+// it delivers, and applied the items that it acknowledges. A replay of all shards
+// that applies only such entries is always at a consistent cut. What a superseded
+// generation did counts as done.
+func (s *Shard) HasDependencies(entry []byte, frontiers []Frontier) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.entry.decode(entry); err != nil {
+		return false, err
+	}
+	awaitsChain := func(claim tokenClaim) bool {
+		if claim.payerShard == s.id || claim.payerShard >= s.shardCount {
+			return false
+		}
+		payer := &frontiers[claim.payerShard]
+		return Cursor{payer.generation, payer.peers[s.id].nextSequence}.isBefore(Cursor{claim.generation, claim.sequence + 1})
+	}
+	awaitsSettlement := func(op operation) bool { return s.awaitsSettlement(&op, frontiers) }
+	return !slices.ContainsFunc(s.entry.items.claims, awaitsChain) && !slices.ContainsFunc(s.entry.operations, awaitsSettlement), nil
+}
+
+func (s *Shard) awaitsSettlement(op *operation, frontiers []Frontier) bool {
+	if op.kind == kindAcknowledge && op.peer < s.shardCount {
+		destination := &frontiers[op.peer]
+		return destination.generation <= s.peers[op.peer].inboxCursor.Generation &&
+			destination.peers[s.id].inboxCursor.isBefore(Cursor{op.generation, op.number})
+	}
+	if op.kind != kindDeliver {
+		return false
+	}
+	message, c := &s.message, codec.NewDecoder(op.payload)
+	if message.code(&c); c.Finish() != nil || message.source >= s.shardCount {
+		return false
+	}
+	source := &frontiers[message.source]
+	end := Cursor{message.start.Generation, message.start.Offset + uint64(len(message.items))}
+	return Cursor{source.generation, source.peers[s.id].outboxEnd}.isBefore(end)
+}
+
+func (m Cursor) isBefore(other Cursor) bool {
+	return m.Generation < other.Generation || m.Generation == other.Generation && m.Offset < other.Offset
+}
