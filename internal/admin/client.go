@@ -122,12 +122,16 @@ func (c *Client) UpdateSettings(ctx context.Context, change func(*Settings)) (*S
 
 // GetAccount reads one account.
 func (c *Client) GetAccount(ctx context.Context, subject string) (*Account, error) {
+	return Call[Account](ctx, c, http.MethodGet, buildAccountPath(subject), nil)
+}
+
+func buildAccountPath(subject string) string {
 	// Unescaped, the subjects "." and ".." would be removed from the path.
 	escaped := url.PathEscape(subject)
 	if subject == "." || subject == ".." {
 		escaped = "%2E" + subject[1:]
 	}
-	return Call[Account](ctx, c, http.MethodGet, pathAccounts+escaped, nil)
+	return pathAccounts + escaped
 }
 
 // GetBalances reads the balance of each subject, linearizably.

@@ -30,6 +30,8 @@ const (
 
 // Backend performs the operations that concern the cluster as a whole.
 type Backend interface {
+	BillingBackend
+	FeedBackend
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *Status
@@ -88,11 +90,15 @@ func (s *Server) listRoutes() []route {
 		{"DELETE " + pathBrokers + "{id}", operator, s.handleDeleteBroker},
 		{"POST " + pathOverrides, operator, s.handleOverride},
 		{"GET " + pathAccounts + "{account}", accountReaders, s.handleAccount},
+		{"GET " + pathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"POST " + pathBalances, accountReaders, s.handleBalances},
 		{"POST " + pathDeposits, billing, newWriteHandler[Deposit](s)},
 		{"POST " + pathBillAmounts, billing, newWriteHandler[BillAmount](s)},
 		{"POST " + pathChargebacks, billing, newWriteHandler[Chargeback](s)},
 		{"POST " + pathFreezes, billing, newWriteHandler[Freeze](s)},
+		{"POST " + pathPeriods + "{period}/close", billing, s.handleClosePeriod},
+		{"GET " + pathPeriods + "{period}", billing, s.handleGetPeriod},
+		{"GET " + pathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
 	}
 }
 
@@ -116,6 +122,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		httpjson.WriteResponse(writer, nil, wire.Errorf(wire.CodeNotFound, "%s %s is not an operation of the admin API", request.Method, request.URL.Path))
 	})
+	s.addFeed()
 	s.addMonitoring()
 	return s, nil
 }

@@ -149,6 +149,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { adminServer.Serve(serving, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.followSettings(serving) })
 	goroutines.Go(func() { b.settler.run(serving) })
+	goroutines.Go(func() { b.flushSpools(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 
 	select {
@@ -190,6 +191,9 @@ func newBroker(options Options) (*broker, error) {
 	}
 	for id := range cluster.ShardCount {
 		b.shards = append(b.shards, newShard(id, cluster.ShardCount))
+	}
+	if err := b.openSpools(options.DataDirectory); err != nil {
+		return nil, err
 	}
 	b.pipeline, b.settler = newPipeline(b), newSettler(b)
 	return b, nil

@@ -137,7 +137,7 @@ func FuzzBatch(f *testing.F) {
 		p, w := decodeBatch(b, batch, 0), newWorker(b)
 		w.verifyRedemptions([]*proposal{p}, b.pipeline.limits, batch.arrival)
 		if p.buildEntry(batch.arrival); p.entry != nil {
-			if err := b.shards[0].Apply(1, p.entry, p); err != nil {
+			if err := b.shards[0].ledger.Apply(p.entry, &p.results); err != nil {
 				t.Fatalf("the broker built an entry that stops every replica: %v", err)
 			}
 		}

@@ -2,8 +2,10 @@ package broker
 
 import (
 	"io"
+	"log/slog"
 	"sync/atomic"
 
+	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -12,6 +14,7 @@ type shard struct {
 	id          uint16
 	shardCount  uint16
 	ledger      *ledger.Shard
+	spool       *feed.Spool
 	checkpoints checkpointStore
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
@@ -39,9 +42,11 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 	if p, isProposal := proposalContext.(*proposal); isProposal {
 		results = &p.results
 	}
+	previousHash := s.ledger.Position().Hash
 	if err := s.ledger.Apply(entry, results); err != nil {
 		return err
 	}
+	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: entry})
 	if isCheckpointEntry(entry) {
 		s.checkpoints.capture(index, s.ledger)
 		if appliedIndex, isProposer := proposalContext.(*uint64); isProposer {
@@ -52,7 +57,7 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 }
 
 // Snapshot implements replica.StateMachine.
-func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.ledger.Snapshot()} }
+func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.ledger.Snapshot(), s.spool} }
 
 // Restore implements replica.StateMachine.
 func (s *shard) Restore(snapshot io.Reader) error { return s.ledger.Restore(snapshot) }
@@ -61,9 +66,17 @@ func (s *shard) Restore(snapshot io.Reader) error { return s.ledger.Restore(snap
 func (s *shard) Reset() { s.ledger.Reset() }
 
 // singleUseSnapshot releases its snapshot once it is written.
-type singleUseSnapshot struct{ snapshot *ledger.Snapshot }
+type singleUseSnapshot struct {
+	snapshot *ledger.Snapshot
+	spool    *feed.Spool
+}
 
 func (s singleUseSnapshot) WriteTo(writer io.Writer) (int64, error) {
 	defer s.snapshot.Release()
+	// A restart does not apply the entries in the snapshot again, so the spool
+	// must have them. A gap in one spool is no reason to let the log grow.
+	if err := s.spool.Sync(); err != nil {
+		slog.Error("feed cannot be synced", "error", err)
+	}
 	return s.snapshot.WriteTo(writer)
 }

@@ -24,6 +24,9 @@ type BrokerSettings struct {
 	// RebuildDelay is how long a broker must be silent before its replicas are
 	// rebuilt on another.
 	RebuildDelay time.Duration `toml:"rebuild_delay"`
+	// FeedRetentionMiB is the disk space for recent log entries, from which
+	// `chunkpay backup` continues an archive.
+	FeedRetentionMiB int `toml:"feed_retention_mib"`
 	// Founders records the brokers with which the cluster was created. It must
 	// never change, even when brokers are added or removed.
 	Founders []Founder `toml:"founders"`
@@ -47,13 +50,15 @@ func (c *Cluster) RecordFounders() {
 }
 
 func newBrokerSettings() BrokerSettings {
-	return BrokerSettings{BatchWindow: 50 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute}
+	return BrokerSettings{BatchWindow: 50 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute, FeedRetentionMiB: 2048}
 }
 
 func (s *BrokerSettings) validate() error {
 	switch {
 	case s.BatchWindow < 0 || s.BatchWindow > maxBatchWindow:
 		return fmt.Errorf("broker.batch_window is %v, expected 0s to %v", s.BatchWindow, maxBatchWindow)
+	case s.FeedRetentionMiB < 1:
+		return fmt.Errorf("broker.feed_retention_mib is %d, expected at least 1", s.FeedRetentionMiB)
 	case s.RebuildDelay < time.Second:
 		return fmt.Errorf(`broker.rebuild_delay is %v, expected at least "1s"`, s.RebuildDelay)
 	case s.AccountRequestRate < 1 || s.AccountFailureRate < 1:

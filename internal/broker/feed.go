@@ -1,0 +1,81 @@
+package broker
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// spoolFlushInterval bounds only memory: a read of the feed flushes first, and a
+// restart applies the unflushed entries again.
+const spoolFlushInterval = time.Second
+
+func (b *broker) openSpools(dataDirectory string) (err error) {
+	maxSize := int64(b.cluster.Broker.FeedRetentionMiB) << 20 / int64(len(b.shards))
+	for _, s := range b.shards {
+		if s.spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", fmt.Sprintf("shard-%04d", s.id)), maxSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushSpools runs until ctx ends, and then closes the spools.
+func (b *broker) flushSpools(ctx context.Context) {
+	ticker := time.NewTicker(spoolFlushInterval)
+	defer ticker.Stop()
+	for write, stopped := (*feed.Spool).Flush, false; !stopped; {
+		select {
+		case <-ctx.Done():
+			write, stopped = (*feed.Spool).Close, true
+		case <-ticker.C:
+		}
+		for _, s := range b.shards {
+			if err := write(s.spool); err != nil {
+				b.logger.Error("feed cannot be written", "shard", s.id, "error", err)
+			}
+		}
+	}
+}
+
+// readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
+func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *wire.Error {
+	done := make(chan error, 1)
+	b.node.Read(replica.GroupID(shard), func(err error) {
+		if err == nil {
+			read(b.shards[shard].ledger)
+		}
+		done <- err
+	})
+	if err := <-done; err != nil {
+		return wire.Errorf(classifyReplicaError(err), "broker %d: %v", b.id, err)
+	}
+	return nil
+}
+
+// ReadPosition implements admin.FeedBackend.
+func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *wire.Error) {
+	failure = b.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
+	return position, failure
+}
+
+// TakeSnapshot implements admin.FeedBackend.
+func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *wire.Error) {
+	failure = b.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
+	return snapshot, failure
+}
+
+// ReadSpool implements admin.FeedBackend.
+func (b *broker) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
+	spool := b.shards[shard].spool
+	if err := spool.Flush(); err != nil {
+		return nil, err
+	}
+	return spool.Read(after)
+}

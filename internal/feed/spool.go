@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+const (
+	spoolSegmentSize = 4 << 20
+	// maxPendingSize bounds the memory of a spool whose disk hangs.
+	maxPendingSize = 64 << 20
+)
+
+// Spool is a broker's bounded copy of the recent feed of one shard. Add never
+// waits for the disk and never fails: a record that one broker drops is a gap
+// that an archive fills from another.
+type Spool struct {
+	log *Log
+	// resumePosition is where the previous process stopped. Entries up to it
+	// are applied again after a restart, and are not stored again.
+	resumePosition ledger.Position
+
+	// flushMutex orders writes, and is taken before mutex.
+	flushMutex sync.Mutex
+	flushing   []byte
+
+	mutex        sync.Mutex
+	pending      []byte
+	droppedCount int
+}
+
+// OpenSpool opens the spool in directory, which keeps about maxSize bytes.
+func OpenSpool(directory string, maxSize int64) (*Spool, error) {
+	log, err := OpenLog(directory, LogOptions{SegmentSize: min(spoolSegmentSize, maxSize/4), MaxSize: maxSize})
+	if err != nil {
+		return nil, err
+	}
+	return &Spool{log: log, resumePosition: log.End()}, nil
+}
+
+// Add copies record to memory.
+func (s *Spool) Add(record Record) {
+	// Within one generation, an entry count always names the same entry.
+	if record.Position.Generation == s.resumePosition.Generation && record.Position.EntryCount <= s.resumePosition.EntryCount {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.pending) > maxPendingSize {
+		s.droppedCount++
+		return
+	}
+	c := codec.NewEncoder(s.pending)
+	record.Code(&c)
+	s.pending = c.Buffer()
+}
+
+// Flush writes the added records to the file system.
+func (s *Spool) Flush() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.mutex.Lock()
+	s.flushing, s.pending = s.pending, s.flushing[:0]
+	droppedCount := s.droppedCount
+	s.droppedCount = 0
+	s.mutex.Unlock()
+
+	err := s.log.Append(s.flushing)
+	if cap(s.flushing) > 2*spoolSegmentSize && len(s.flushing) < cap(s.flushing)/4 {
+		s.flushing = nil
+	}
+	if droppedCount > 0 {
+		err = errors.Join(err, fmt.Errorf("dropped %d feed records, because more than %d bytes waited for the disk", droppedCount, maxPendingSize))
+	}
+	return err
+}
+
+// Sync makes the added records durable.
+func (s *Spool) Sync() error { return errors.Join(s.Flush(), s.log.Sync()) }
+
+// Read is [Log.Read] on the flushed records.
+func (s *Spool) Read(after ledger.Position) ([]byte, error) { return s.log.Read(after) }
+
+// Close makes the added records durable and closes the files.
+func (s *Spool) Close() error { return errors.Join(s.Flush(), s.log.Close()) }
