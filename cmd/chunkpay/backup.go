@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/archive"
+	"github.com/novellastream/chunkpay/internal/broker"
+)
+
+func init() {
+	registerCommand(newBackupCommand)
+	registerCommand(newRestoreCommand)
+}
+
+// addArchiveFlag adds the flag --archive, which getArchiveDirectory reads.
+func addArchiveFlag(command *cobra.Command) {
+	command.Flags().String("archive", "", "archive `directory` (default: archive in the cluster directory)")
+}
+
+func getArchiveDirectory(command *cobra.Command) string {
+	return cmp.Or(command.Flag("archive").Value.String(), filepath.Join(getDirectory(command), "archive"))
+}
+
+// openArchive opens the archive for reading.
+func openArchive(command *cobra.Command) (*archive.Archive, error) {
+	settings, err := loadCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	return archive.Open(getArchiveDirectory(command), settings.ID)
+}
+
+// updateArchive calls update with the archive locked for writing.
+func updateArchive(command *cobra.Command, update func(*archive.Writer) error) error {
+	settings, err := loadCluster(command)
+	if err != nil {
+		return err
+	}
+	writer, err := archive.OpenWriter(getArchiveDirectory(command), settings.ID, settings.ShardCount)
+	if err != nil {
+		return err
+	}
+	return errors.Join(update(writer), writer.Close())
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "backup",
+		GroupID: groupCluster,
+		Short:   "Copy the ledger's feed into an archive, once or continuously",
+		Long: "Copy the ledger's feed into an archive, and continue an existing archive where it ends.\n" +
+			"The archive serves restore, statement, events, rings and audit --offline.\n" +
+			"It holds no keys: back up the cluster directory's configuration and keys separately.",
+		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow",
+		Args:    cobra.NoArgs,
+	}
+	addArchiveFlag(command)
+	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
+	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+		ctx, source := command.Context(), client.NewFeedClient()
+		return updateArchive(command, func(writer *archive.Writer) error {
+			if err := writer.Fetch(ctx, source); err != nil {
+				return err
+			}
+			if *follow {
+				slog.Info("archive is current; following the feed", "archive", getArchiveDirectory(command))
+				writer.Follow(ctx, source, slog.Default())
+			} else if err := writer.Summarize(ctx, source); err != nil {
+				return err
+			}
+			ends := writer.ListEnds()
+			return printResult(command, ends, func(output io.Writer) {
+				fmt.Fprintf(output, "Archived %d shards in %s.\n", len(ends), getArchiveDirectory(command))
+			})
+		})
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options archive.RestoreOptions
+	command := &cobra.Command{
+		Use:     "restore",
+		GroupID: groupCluster,
+		Short:   "Create the brokers' data directories from an archive",
+		Long: "Create the data directories of the founding brokers from an archive, under data/ in the cluster directory.\n" +
+			"Stop every broker and move its old data directory away first; never start one on that again.",
+		Example: "  chunkpay restore --archive /backup/chunkpay",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := loadCluster(command)
+			if err != nil {
+				return err
+			}
+			if _, err := openArchive(command); err != nil {
+				return err
+			}
+			if err := broker.CheckRestoreTargets(settings); err != nil {
+				return err
+			}
+			return updateArchive(command, func(writer *archive.Writer) error {
+				restored, err := writer.Restore(command.Context(), options)
+				if err == nil {
+					err = broker.FormatRestored(settings, restored.Shards)
+				}
+				if err != nil {
+					return err
+				}
+				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored) })
+			})
+		},
+	}
+	addArchiveFlag(command)
+	addJSONFlag(command)
+	command.Flags().BoolVar(&options.IncludeUnmatched, "include-unmatched", false,
+		"also apply the last entries whose causes on other shards are not archived")
+	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
+		"lowest generation to start; needed if the cluster had generations that this archive never saw")
+	return command
+}
+
+func printRestored(output io.Writer, restored *archive.Restored) {
+	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
+		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
+	if restored.SkippedEntryCount > 0 {
+		fmt.Fprintf(output, "Skipped %d entries whose causes are not archived; --include-unmatched applies them.\n", restored.SkippedEntryCount)
+	}
+	if !restored.Consistent {
+		fmt.Fprintln(output, "The shards end at different times; `chunkpay audit` reports the resulting loss.")
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/archive"
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+func init() { registerCommand(newEventsCommand) }
+
+type eventLine struct {
+	Shard  uint16         `json:"shard"`
+	Cursor archive.Cursor `json:"cursor"`
+	*ledger.Event
+}
+
+func newEventsCommand() *cobra.Command {
+	var shard uint16
+	var after archive.Cursor
+	command := &cobra.Command{
+		Use:     "events",
+		GroupID: groupMoney,
+		Short:   "Print the archived movements of credit as JSON lines",
+		Long: "Print the archived movements of credit as JSON lines, shard by shard and in order.\n" +
+			"The events of one log entry share a cursor. To resume, pass the last cursor whose events are all stored.",
+		Example: "  chunkpay backup && chunkpay events\n  chunkpay events --shard 3 --after 0-18250",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			oneShard := command.Flags().Changed("shard")
+			if command.Flags().Changed("after") && !oneShard {
+				return errors.New("--after needs --shard, because each shard has its own cursors")
+			}
+			stored, err := openArchive(command)
+			if err != nil {
+				return err
+			}
+			if oneShard {
+				return printEvents(command, stored, shard, after)
+			}
+			for _, end := range stored.ListEnds() {
+				if err := printEvents(command, stored, end.Shard, after); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+	addArchiveFlag(command)
+	command.Flags().Uint16Var(&shard, "shard", 0, "print only this shard")
+	command.Flags().TextVar(&after, "after", archive.Cursor{}, "print only the events after this `cursor`")
+	return command
+}
+
+func printEvents(command *cobra.Command, stored *archive.Archive, shard uint16, after archive.Cursor) error {
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
+	output := bufio.NewWriter(command.OutOrStdout())
+	encoder := json.NewEncoder(output)
+	err := stored.ReplayShard(ctx, shard, after, func(cursor archive.Cursor, event *ledger.Event) {
+		if err := encoder.Encode(eventLine{shard, cursor, event}); err != nil {
+			cancel(err)
+		}
+	})
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return errors.Join(err, output.Flush())
+}

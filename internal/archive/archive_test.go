@@ -1,0 +1,252 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// expectStatements checks every account's statement against its balance, and
+// returns the number of days with an unitemized change.
+func (c *testCluster) expectStatements(directory string, since time.Time) (unitemizedCount int) {
+	c.t.Helper()
+	stored := c.openArchive(directory)
+	for _, account := range c.accounts {
+		statement, err := stored.ReadStatement(account, since)
+		requireNoError(c.t, err)
+		total := statement.OpeningTotal
+		for _, day := range statement.Days {
+			if total += day.sumChange(); day.Date < since.Format(time.DateOnly) {
+				c.t.Fatalf("statement since %v lists %s", since, day.Date)
+			}
+			if day.Unitemized != 0 {
+				unitemizedCount++
+			}
+		}
+		if expected := SumBalance(c.getBalance(account)); total != expected || statement.ClosingTotal != expected {
+			c.t.Fatalf("statement %+v sums to %d, expected %d", statement, total, expected)
+		}
+	}
+	return unitemizedCount
+}
+
+func (c *testCluster) expectAudit(directory string, expectedGapCount int) {
+	c.t.Helper()
+	audit, err := c.openArchive(directory).Audit(c.t.Context())
+	if err != nil || !audit.Balanced || audit.EventCount == 0 || audit.GapCount != expectedGapCount {
+		c.t.Fatalf("Audit = (%+v, %v), expected it balanced with events and %d gaps", audit, err, expectedGapCount)
+	}
+}
+
+func (c *testCluster) forceSnapshots(directory string) {
+	c.updateArchive(directory, func(writer *Writer) {
+		requireNoError(c.t, writer.Summarize(c.t.Context(), c))
+		for _, shard := range writer.shards {
+			shard.indexer.snapshotDistance = 0
+		}
+		requireNoError(c.t, writer.Summarize(c.t.Context(), c))
+	})
+}
+
+func listFiles(t *testing.T, directory, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "shard-0000", pattern))
+	requireNoError(t, err)
+	return paths
+}
+
+func TestStatementsExplainEveryBalance(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	for round := range 6 {
+		c.runSteps(300)
+		c.now = c.now.Add(15 * time.Hour)
+		c.backUp(directory)
+		if round%2 == 0 {
+			c.forceSnapshots(directory)
+		}
+		if count := c.expectStatements(directory, c.now.Add(-48*time.Hour)); count != 0 {
+			t.Fatalf("%d days have unitemized changes, expected none", count)
+		}
+	}
+	if paths := listFiles(t, directory, "timeline-*/*.snapshot"); len(paths) != 2 {
+		t.Errorf("snapshots are %q, expected the first and the last", paths)
+	}
+	c.expectAudit(directory, 0)
+
+	requireNoError(t, os.RemoveAll(listFiles(t, directory, summaryDirectoryName)[0]))
+	c.backUp(directory)
+	c.expectStatements(directory, time.Time{})
+}
+
+func TestGapIsBookedAsUnitemized(t *testing.T) {
+	c, directory := newTestCluster(t, 2), t.TempDir()
+	c.runSteps(300)
+	c.backUp(directory)
+	c.runSteps(300)
+	c.dropRecords()
+	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.Fetch(t.Context(), c)) })
+	c.runSteps(300)
+	c.backUp(directory)
+	c.backUp(directory)
+	if c.expectStatements(directory, time.Time{}) == 0 {
+		t.Error("no day has an unitemized change")
+	}
+	c.expectAudit(directory, testShardCount)
+}
+
+func TestEventsResumeAtACursor(t *testing.T) {
+	c, directory := newTestCluster(t, 3), t.TempDir()
+	listEvents := func(after Cursor) (events []ledger.Event, last Cursor) {
+		requireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(cursor Cursor, event *ledger.Event) {
+			events, last = append(events, *event), cursor
+		}))
+		return events, last
+	}
+	var resumed []ledger.Event
+	var cursor Cursor
+	for round := range 4 {
+		if c.runSteps(200); round == 2 {
+			c.dropRecords()
+		}
+		c.backUp(directory)
+		c.forceSnapshots(directory)
+		var events []ledger.Event
+		events, cursor = listEvents(cursor)
+		resumed = append(resumed, events...)
+	}
+	all, _ := listEvents(Cursor{})
+	if !slices.Equal(resumed, all) || !slices.ContainsFunc(all, func(event ledger.Event) bool { return event.Kind == EventGap }) {
+		t.Fatalf("resuming gave %d events, expected the same %d as one pass, with a gap", len(resumed), len(all))
+	}
+}
+
+func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
+	for seed := range uint64(6) {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		if c.runSteps(500); seed%2 == 0 {
+			c.dropRecords()
+		}
+		var earnedBefore []int64
+		for _, account := range c.accounts {
+			earnedBefore = append(earnedBefore, c.getBalance(account).Earned)
+		}
+		c.stepsPerRead = 40
+		c.backUp(directory)
+		c.stepsPerRead = 0
+
+		// Restore fails unless the exact audit passes.
+		if restored := c.restore(directory, RestoreOptions{}); !restored.Consistent || restored.Generation != 1 {
+			t.Fatalf("Restore = %+v, expected a consistent generation 1", restored)
+		}
+		for index, account := range c.accounts {
+			if earned := c.getBalance(account).Earned; earned < earnedBefore[index] {
+				t.Fatalf("account %v has earned %d, expected at least the %d from before the backup", account, earned, earnedBefore[index])
+			}
+		}
+		// This also redeems chains from the lost entries.
+		c.runSteps(500)
+		c.backUp(directory)
+		c.runSteps(100)
+		c.backUp(directory)
+		c.expectStatements(directory, time.Time{})
+		c.expectAudit(directory, testShardCount*int(2-seed%2))
+	}
+}
+
+func TestRestoreOfAnUnmatchedRedemption(t *testing.T) {
+	c, directory := newTestCluster(t, 4), t.TempDir()
+	payer, payee := payword.AccountID{0}, payword.AccountID{1}
+	c.applyBatch(0, func(b *ledger.Batch) { b.Deposit(&ledger.Deposit{Account: payer, Amount: 1e6, Class: payword.Cash}) })
+	c.backUp(directory)
+	terms, _ := c.openChain(payer, payee)
+	c.redeemChain(terms, 7, false)
+	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
+
+	if restored := c.restore(directory, RestoreOptions{}); restored.SkippedEntryCount != 1 || c.getBalance(payee).Cash != 0 {
+		t.Errorf("Restore = %+v, expected it to skip the redemption", restored)
+	}
+	restored := c.restore(directory, RestoreOptions{IncludeUnmatched: true})
+	if restored.Consistent || restored.Generation != 2 || restored.Audit.UnfundedCredit != 700 || c.getBalance(payee).Cash != 630 {
+		t.Errorf("Restore = %+v, expected generation 2 with the redemption as unfunded credit", restored)
+	}
+	if credit := c.redeemChain(terms, 8, false); credit.Code != wire.CodeChainLost {
+		t.Errorf("redemption of the lost chain gave %+v, expected chain_lost", credit)
+	}
+}
+
+func TestAuditDetectsEventsThatDoNotExplainABalance(t *testing.T) {
+	c := newTestCluster(t, 5)
+	auditor := &shardAuditor{balances: map[payword.AccountID]wire.Balance{}}
+	c.shards[0].SetObserver(func(event *ledger.Event) {
+		if event.Kind != ledger.EventSpentQuality {
+			auditor.applyEvent(event)
+		}
+	})
+	c.runSteps(1000)
+	snapshot := c.shards[0].Snapshot()
+	defer snapshot.Release()
+	if auditor.compareBalances(snapshot); len(auditor.violations) == 0 {
+		t.Fatal("the audit found no violation although spends were omitted")
+	}
+}
+
+func TestDamageIsReported(t *testing.T) {
+	c, directory := newTestCluster(t, 6), t.TempDir()
+	c.runSteps(300)
+	c.backUp(directory)
+	flipBit := func(path string) {
+		data, err := os.ReadFile(path)
+		requireNoError(t, err)
+		data[len(data)/2] ^= 1
+		requireNoError(t, os.WriteFile(path, data, 0o600))
+	}
+	flipBit(listFiles(t, directory, "summaries/*"+summarySuffix)[0])
+	if !slices.ContainsFunc(c.accounts, func(account payword.AccountID) bool {
+		_, err := c.openArchive(directory).ReadStatement(account, time.Time{})
+		return err != nil
+	}) {
+		t.Error("no statement failed on a damaged summary")
+	}
+
+	// A second segment makes the damage in the first differ from a torn write.
+	segment := listFiles(t, directory, "timeline-*/*.entries")[0]
+	data, err := os.ReadFile(segment)
+	requireNoError(t, errors.Join(err, os.WriteFile(segment, append(data, 0), 0o600)))
+	c.runSteps(100)
+	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.Fetch(t.Context(), c)) })
+	flipBit(segment)
+	if _, err := c.openArchive(directory).Audit(t.Context()); err == nil || !strings.Contains(err.Error(), "damaged or missing") {
+		t.Errorf("Audit returned %v, expected a damaged entry", err)
+	}
+}
+
+func TestArchiveHasOneWriterAndOneCluster(t *testing.T) {
+	c, directory := newTestCluster(t, 7), t.TempDir()
+	c.updateArchive(directory, func(*Writer) {
+		if _, err := OpenWriter(directory, testClusterID, testShardCount); !errors.Is(err, ErrLocked) {
+			t.Errorf("second OpenWriter returned %v, expected ErrLocked", err)
+		}
+	})
+	if _, err := OpenWriter(directory, "other", testShardCount); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
+		t.Errorf("OpenWriter for another cluster returned %v, expected a refusal", err)
+	}
+}
+
+func FuzzSummary(f *testing.F) {
+	f.Add((&summaryRow{}).appendTo([]byte(summaryMagic + strings.Repeat("\x00", 16))))
+	path := filepath.Join(f.TempDir(), "day"+summarySuffix)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		requireNoError(t, os.WriteFile(path, data, 0o600))
+		if _, err := findMovements(path, payword.AccountID{}); err == nil && (len(data)-summaryHeaderSize)%summaryRowSize != 0 {
+			t.Fatalf("a summary of %d bytes was accepted", len(data))
+		}
+	})
+}

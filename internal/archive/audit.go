@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// maxListedMismatches bounds the violations about accounts, for each shard.
+const maxListedMismatches = 10
+
+// Audit is the result of [Archive.Audit].
+type Audit struct {
+	ledger.AuditResult
+	EventCount int64 `json:"event_count"`
+	// GapCount is the number of times that balances were taken from a snapshot,
+	// because the archive lacks the entries before it.
+	GapCount int `json:"gap_count"`
+}
+
+// shardAuditor computes one shard's balances from its events alone.
+type shardAuditor struct {
+	id         uint16
+	balances   map[payword.AccountID]wire.Balance
+	violations []string
+	eventCount int64
+	gapCount   int
+}
+
+// Audit replays the whole archive up to its last consistent cut. It recomputes
+// every balance from the events, checks after each event that none is negative,
+// compares them with the ledger's accounts, and checks conservation exactly.
+func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
+	replayers, err := a.newReplayers(acceptNone)
+	if err != nil {
+		return nil, err
+	}
+	auditors := make([]*shardAuditor, len(replayers))
+	for id, r := range replayers {
+		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]wire.Balance{}}
+		r.state.SetObserver(auditors[id].applyEvent)
+		r.onGap = auditors[id].crossGap
+	}
+	if err := advanceToCut(ctx, replayers); err != nil {
+		return nil, err
+	}
+	audit := &Audit{AuditResult: auditShards(replayers)}
+	for id, auditor := range auditors {
+		snapshot := replayers[id].state.Snapshot()
+		auditor.compareBalances(snapshot)
+		snapshot.Release()
+		audit.Violations = append(audit.Violations, auditor.violations...)
+		audit.EventCount += auditor.eventCount
+		audit.GapCount += auditor.gapCount
+	}
+	audit.Balanced = len(audit.Violations) == 0
+	return audit, nil
+}
+
+func auditShards(replayers []*replayer) ledger.AuditResult {
+	var reports []ledger.Report
+	for _, r := range replayers {
+		snapshot := r.state.Snapshot()
+		reports = append(reports, snapshot.Report())
+		snapshot.Release()
+	}
+	return ledger.Audit(reports, reports)
+}
+
+func selectClass(balance *wire.Balance, class payword.Class) *int64 {
+	switch class {
+	case payword.Allowance:
+		return &balance.Allowance
+	case payword.Promo:
+		return &balance.Promo
+	default:
+		return &balance.Cash
+	}
+}
+
+func (a *shardAuditor) applyEvent(event *ledger.Event) {
+	balance := a.balances[event.Account]
+	available := selectClass(&balance, event.Class)
+	switch event.Kind {
+	case ledger.EventDeposited:
+		*available += event.Amount
+	case ledger.EventEscrowed:
+		*available -= event.Amount
+		balance.Escrow += event.Amount
+	case ledger.EventSettled:
+		*available += event.Refund
+		balance.Escrow -= event.Amount + event.Refund
+	case ledger.EventEarned:
+		*selectClass(&balance, event.Class.Earned()) += event.Amount
+		balance.Earned += event.Amount
+	case ledger.EventSpentQuality, ledger.EventSpentBill, ledger.EventChargedBack:
+		*available -= event.Amount
+	case ledger.EventDebtIncurred:
+		balance.Debt += event.Amount
+	case ledger.EventDebtRepaid:
+		*available -= event.Amount
+		balance.Debt -= event.Amount
+	}
+	if min(balance.Allowance, balance.Promo, balance.Cash, balance.Escrow, balance.Debt) < 0 {
+		a.addViolation("account %v is overdrawn after a %s event: %+v", event.Account, event.Kind, balance)
+	}
+	a.balances[event.Account] = balance
+	a.eventCount++
+}
+
+func (a *shardAuditor) crossGap(before, after *ledger.Snapshot) {
+	a.compareBalances(before)
+	a.balances = maps.Collect(after.Balances())
+	a.gapCount++
+}
+
+// compareBalances empties a.balances.
+func (a *shardAuditor) compareBalances(snapshot *ledger.Snapshot) {
+	for account, stored := range snapshot.Balances() {
+		if computed := a.balances[account]; computed != stored {
+			a.addViolation("account %v holds %+v, but its events give %+v", account, stored, computed)
+		}
+		delete(a.balances, account)
+	}
+	for account := range a.balances {
+		a.addViolation("account %v has events but does not exist", account)
+	}
+	clear(a.balances)
+}
+
+func (a *shardAuditor) addViolation(format string, arguments ...any) {
+	if len(a.violations) < maxListedMismatches {
+		a.violations = append(a.violations, fmt.Sprintf("shard %d: ", a.id)+fmt.Sprintf(format, arguments...))
+	}
+}

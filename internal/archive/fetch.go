@@ -1,0 +1,172 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+const (
+	// fetchInterval is how far Follow lets the archive lag.
+	fetchInterval = time.Second
+	// Follow rewrites the day's summaries at most a tenth of the time, within these intervals.
+	minSummaryInterval, maxSummaryInterval = 5 * time.Second, time.Minute
+	// fetchRetryTimeout is long enough for an election.
+	fetchRetryTimeout = 10 * time.Second
+	fetchRetryDelay   = 200 * time.Millisecond
+)
+
+// Source is a running cluster. admin.FeedClient implements it and documents the methods.
+type Source interface {
+	ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error)
+	ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error
+}
+
+// Fetch archives, durably, every entry that was committed before the call.
+func (w *Writer) Fetch(ctx context.Context, source Source) error {
+	// A downloaded snapshot needs one more round, for the entries of other shards
+	// that it depends on.
+	for complete := false; !complete; {
+		var startCount int
+		_ = w.editManifest(func(*manifest) { startCount = w.downloadEventCount }) // changes nothing, so it cannot fail
+		if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.fetchShard(ctx, source, shard) }); err != nil {
+			return err
+		}
+		err := w.editManifest(func(content *manifest) {
+			complete = w.downloadEventCount == startCount
+			content.Incomplete = content.Incomplete && !complete
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forEachShard calls run concurrently, and returns the first error.
+func forEachShard[Shard any](shards []Shard, run func(Shard) error) error {
+	var group errgroup.Group
+	for _, shard := range shards {
+		group.Go(func() error { return run(shard) })
+	}
+	return group.Wait()
+}
+
+func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArchive) error {
+	shard.fetchMutex.Lock()
+	defer shard.fetchMutex.Unlock()
+	var target *ledger.Position
+	deadline := time.Now().Add(fetchRetryTimeout)
+	for {
+		current, err := shard.fetchEntries(ctx, source)
+		if hasCode(err, wire.CodeNotFound) {
+			current, err = w.startTimeline(ctx, source, shard)
+			target = nil
+		}
+		switch {
+		case hasCode(err, wire.CodeUnavailable) && ctx.Err() == nil && time.Now().Before(deadline):
+			time.Sleep(fetchRetryDelay)
+			continue
+		case err != nil:
+			return fmt.Errorf("archive shard %d: %w", shard.id, err)
+		case target == nil:
+			target = current
+		}
+		if _, end := shard.findEnd(); target != nil && end.EntryCount >= target.EntryCount {
+			return nil
+		}
+		deadline = time.Now().Add(fetchRetryTimeout)
+	}
+}
+
+func hasCode(err error, code wire.Code) bool {
+	failure, isFailure := errors.AsType[*wire.Error](err)
+	return isFailure && failure.Reason == code
+}
+
+// fetchEntries makes one request, and returns the shard's position if the leader answered.
+func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
+	timeline, end := s.findEnd()
+	records, current, err := source.ReadEntries(ctx, s.id, end)
+	if err != nil || len(records) == 0 {
+		return current, err
+	}
+	if size, _ := feed.MeasureRun(records, end); size != len(records) {
+		return nil, fmt.Errorf("only %d of %d received bytes are valid records after entry %d", size, len(records), end.EntryCount)
+	}
+	return current, errors.Join(timeline.log.Append(records), timeline.log.Sync())
+}
+
+// startTimeline downloads a snapshot, and returns its position.
+func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (start *ledger.Position, err error) {
+	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
+	if err := w.editManifest(markIncomplete); err != nil {
+		return nil, err
+	}
+	last, _ := shard.findEnd()
+	next, err := shard.openTimeline(last.number + 1)
+	if err != nil {
+		return nil, err
+	}
+	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
+		start = &position
+		return shard.addSnapshot(snapshotFile{next, position}, func(output io.Writer) error {
+			_, err := io.Copy(output, input)
+			return err
+		})
+	})
+	return start, errors.Join(err, w.editManifest(markIncomplete))
+}
+
+// Follow keeps the archive current until ctx ends. It logs failures and retries.
+func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger) {
+	var tasks sync.WaitGroup
+	repeatTask := func(minInterval, maxInterval time.Duration, task func() error) {
+		tasks.Go(func() {
+			ticker := time.NewTicker(minInterval)
+			defer ticker.Stop()
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-ticker.C:
+				}
+				start := time.Now()
+				if err := task(); err != nil && ctx.Err() == nil {
+					logger.Error("archive is falling behind", "error", err)
+				}
+				ticker.Reset(min(max(10*time.Since(start), minInterval), maxInterval))
+			}
+		})
+	}
+	for _, shard := range w.shards {
+		repeatTask(fetchInterval, fetchInterval, func() error { return w.fetchShard(ctx, source, shard) })
+	}
+	repeatTask(minSummaryInterval, maxSummaryInterval, func() error { return w.Summarize(ctx, source) })
+	tasks.Wait()
+}
+
+// End is the last archived state of one shard.
+type End struct {
+	Shard  uint16 `json:"shard"`
+	Cursor Cursor `json:"cursor"`
+}
+
+// ListEnds returns the end of each shard.
+func (a *Archive) ListEnds() (ends []End) {
+	for _, shard := range a.shards {
+		timeline, position := shard.findEnd()
+		ends = append(ends, End{Shard: shard.id, Cursor: Cursor{timeline.number, position.EntryCount}})
+	}
+	return ends
+}

@@ -1,0 +1,42 @@
+// Package billcsv writes the bill credits of a period for a billing system or a
+// spreadsheet.
+package billcsv
+
+import (
+	"encoding/csv"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// Write writes a header and one row for each credit.
+func Write(output io.Writer, period uint32, credits []ledger.BillCredit) error {
+	writer, periodText := csv.NewWriter(output), strconv.FormatUint(uint64(period), 10)
+	// The writer keeps its first error for Error.
+	_ = writer.Write([]string{"account", "period", "amount"})
+	for _, credit := range credits {
+		_ = writer.Write([]string{escapeFormulas(credit.Account), periodText, strconv.FormatInt(credit.Amount, 10)})
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// escapeFormulas inserts an apostrophe wherever a spreadsheet could see a formula
+// begin: at the start of text, and after a character that some locale takes for a
+// separator. An apostrophe in those positions is doubled, so that removing one
+// from each restores text.
+func escapeFormulas(text string) string {
+	var escaped strings.Builder
+	atCellStart := true
+	for _, character := range text {
+		if atCellStart && strings.ContainsRune("=+-@'", character) {
+			escaped.WriteByte('\'')
+		}
+		escaped.WriteRune(character)
+		atCellStart = strings.ContainsRune(";\t\r\n", character) || atCellStart && (unicode.IsSpace(character) || character == '"')
+	}
+	return escaped.String()
+}

@@ -1,0 +1,171 @@
+package process_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/archive"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// runCommand runs the chunkpay command on the cluster's directory.
+func (h *harness) runCommand(line string) (string, error) {
+	arguments := append(strings.Fields(line), "--dir", h.Config.Directory)
+	output, err := exec.CommandContext(h.ctx, clustertest.BuildExecutable(h.t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+func (h *harness) requireOutput(line string, expectSuccess bool, expectedOutput string) {
+	h.t.Helper()
+	if output, err := h.runCommand(line); (err == nil) != expectSuccess || !strings.Contains(output, expectedOutput) {
+		h.t.Fatalf("chunkpay %s: %v, expected success=%t with %q:\n%s", line, err, expectSuccess, expectedOutput, output)
+	}
+}
+
+func (h *harness) applyToBrokers(action func(config.Identity) error) {
+	h.t.Helper()
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		requireNoError(h.t, action(broker))
+	}
+}
+
+func (h *harness) restartBrokers() {
+	h.t.Helper()
+	h.applyToBrokers(h.Restart)
+	requireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+}
+
+// redeemUntilFinal repeats a redemption until it is acknowledged or refused for good.
+func (h *harness) redeemUntilFinal(payee device, redeem *wire.Redeem) (result wire.RedeemResult) {
+	h.t.Helper()
+	h.waitUntil("the redemption has an outcome", func() bool {
+		result = sendRedeem(h.ctx, payee, redeem)
+		return !result.Code.Retryable()
+	})
+	return result
+}
+
+func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
+	h := startCluster(t)
+	payer, payee := h.connectPair()
+	closed, open := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
+	h.requireOutput("backup", true, "Archived 4 shards")
+
+	// The archive follows the feed while a broker loses its disk.
+	directory := filepath.Join(h.Config.Directory, "archive")
+	writer, err := archive.OpenWriter(directory, h.Config.ID, h.Config.ShardCount)
+	requireNoError(t, err)
+	following, stopFollowing := context.WithCancel(h.ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() { writer.Follow(following, h.admin.NewFeedClient(), slog.New(slog.DiscardHandler)) })
+	defer follower.Wait()
+	defer stopFollowing()
+	h.redeemUntilFinal(payee, closed.buildRedeem(30, true))
+	failed := h.ListRole(config.RoleBroker)[0]
+	requireNoError(t, h.Kill(failed))
+	requireNoError(t, h.WipeDisk(failed))
+	depositor := h.createAccount(payword.Cash, 777)
+	requireNoError(t, h.Restart(failed))
+	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
+	payeeID := payee.Handle().Account
+	h.waitUntil("the archive has summarized the last redemption", func() bool {
+		statement, err := writer.ReadStatement(payeeID, time.Time{})
+		return err == nil && statement.ClosingTotal == 40*earning
+	})
+	stopFollowing()
+	follower.Wait()
+	requireNoError(t, writer.Close())
+	h.requireOutput("statement "+payer.subject, true, open.commitment.Terms.Chain.String())
+	h.requireOutput("audit --offline", true, "across 0 gaps")
+
+	lost := h.openChain(payer, payee, 100)
+	h.applyToBrokers(h.Kill)
+	h.requireOutput("restore", false, "is not empty")
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore", true, "in generation 1")
+	h.restartBrokers()
+
+	requireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, wire.CodeAlreadyFinal)
+	requireEqual(t, "code of a lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1, false)).Code, wire.CodeChainLost)
+	requireEqual(t, "code of an open chain", h.redeemUntilFinal(payee, open.buildRedeem(15, true)).Code, wire.CodeOK)
+	requireEqual(t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
+	requireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-45*price)
+	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")
+	h.requireBalancedAudit()
+
+	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
+	h.requireOutput("audit --offline", true, "across 4 gaps")
+	h.requireOutput("events", true, `"kind":"earned"`)
+}
+
+func TestPeriodCloseSurvivesACrash(t *testing.T) {
+	h := startCluster(t)
+	payer, payee := h.connectPair()
+	chain := h.openChain(payer, payee, 100)
+	h.redeemUntilFinal(payee, chain.buildRedeem(20, false))
+	h.requireOutput("bill-amount "+payee.subject+" 1000", true, "1000")
+	h.requireOutput("spend "+payee.subject+" 600 --on bill", true, "")
+
+	// The close reaches only shard 0 before all brokers crash.
+	network, err := h.Config.LoadNetwork(h.ListRole(config.RoleBroker)[0])
+	requireNoError(t, err)
+	brokers := router.Connect(h.Config, network, router.Options{Logger: slog.New(slog.DiscardHandler)})
+	defer brokers.Close()
+	h.waitUntil("shard 0 has closed the period", func() bool {
+		return brokers.Call(h.ctx, 0, payword.AccountID{}, &wire.Command{Kind: wire.CommandClosePeriod, Number: 1}, new(wire.Outcome)) == nil
+	})
+	h.applyToBrokers(h.Kill)
+	h.restartBrokers()
+	h.requireOutput("period export 1", false, "period 1 is not closed")
+	h.requireOutput("period close 2", false, "period 1 is not closed")
+
+	closePeriod := func(period uint32) admin.PeriodReport {
+		report, err := h.admin.ClosePeriod(h.ctx, period)
+		requireNoError(t, err)
+		return *report
+	}
+	first := closePeriod(1)
+	requireEqual(t, "closing allowance", first.ClosingLiability.Allowance, ampleFunds-20*price)
+	requireEqual(t, "closing cash", first.ClosingLiability.Cash, 20*earning-600)
+	h.redeemUntilFinal(payee, chain.buildRedeem(50, true))
+	requireEqual(t, "report of a repeated close", closePeriod(1), first)
+	for range 2 {
+		output, err := h.runCommand("period export 1")
+		requireNoError(t, err)
+		requireEqual(t, "export", output, "account,period,amount\n"+payee.subject+",1,600\n")
+	}
+
+	second := closePeriod(2)
+	requireEqual(t, "opening liability of period 2", second.OpeningLiability, first.ClosingLiability)
+	requireEqual(t, "value redeemed in period 2", second.Movements.Redeemed.Allowance, 30*price)
+	output, err := h.runCommand("period export 2")
+	requireNoError(t, err)
+	requireEqual(t, "export of period 2", output, "account,period,amount\n")
+}
+
+func TestRingIsReportedFromTheFeed(t *testing.T) {
+	h := startCluster(t)
+	var members [3]device
+	for index := range members {
+		members[index] = h.connectDevice(h.createAccount(payword.Promo, ampleFunds), 0)
+	}
+	for index, payer := range members {
+		payee := members[(index+1)%len(members)]
+		h.redeemUntilFinal(payee, h.openChain(payer, payee, 500).buildRedeem(500, true))
+	}
+	h.requireOutput("rings", false, "is not an archive")
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("rings", true, "3 accounts paid each other 150000 micro-credits")
+}
