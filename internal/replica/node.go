@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 	"github.com/novellastream/chunkpay/internal/replica/store"
 )
@@ -32,8 +33,8 @@ type Node struct {
 	metrics *metrics
 
 	// mutex serializes the core. Whichever goroutine has an event steps the
-	// core itself, which saves a hand-over per message. No I/O and no caller's
-	// code runs under it.
+	// core itself, which saves a hand-over per message. Apart from the logger, no
+	// I/O and no caller's code runs under it.
 	mutex sync.Mutex
 	// core is nil once the node has stopped.
 	core           *core.Core
@@ -120,13 +121,16 @@ func (n *Node) step(input func()) bool {
 	return true
 }
 
+// runPeriodically calls action at the multiples of interval in wall time, when
+// a process under load wakes up anyway. It skips the periods that it misses.
 func (n *Node) runPeriodically(interval time.Duration, action func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-timer.C:
 			action()
+			timer.Reset(max(pacing.FindAlignedDelay(time.Now(), interval), interval/2))
 		case <-n.Done():
 			return
 		}

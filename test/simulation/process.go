@@ -116,6 +116,7 @@ func (p *process) enqueueTask(group core.GroupID, typical time.Duration, task fu
 }
 
 func (p *process) Send(to core.NodeID, messages []core.Message) {
+	p.count("frame sent")
 	p.frameBuffer = p.frameBuffer[:0]
 	for _, message := range messages {
 		p.frameBuffer = core.AppendMessage(p.frameBuffer, message)

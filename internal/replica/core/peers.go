@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 const (
 	reportIntervalTicks = 10
 	// peerTimeoutTicks is the silence after which a peer's report is disregarded.
@@ -14,8 +16,10 @@ type peer struct {
 	// report is the last one received, or nil. It has one element per group.
 	report *report
 	outbox []Message
-	// flushDue is set if outbox must not wait for the next tick.
+	// flushDue is set if outbox must not wait any longer.
 	flushDue bool
+	// idleTicks counts from the last frame sent.
+	idleTicks int
 }
 
 func (c *Core) getPeer(id NodeID) *peer {
@@ -58,7 +62,8 @@ func (c *Core) isDead(id NodeID) bool {
 }
 
 // send queues message for the end of the current Flush. A deferrable message
-// waits for the next other message or tick, which saves a frame and a wake-up.
+// waits up to heartbeatTicks for another, which saves a frame and a wake-up.
+// Under load, the only frames are then appends and their acknowledgements.
 func (c *Core) send(to NodeID, message Message, deferrable bool) {
 	p := c.getPeer(to)
 	p.outbox = append(p.outbox, message)
@@ -68,9 +73,11 @@ func (c *Core) send(to NodeID, message Message, deferrable bool) {
 func (c *Core) tickPeers() {
 	for _, p := range c.peers {
 		p.silentTicks++
-		p.flushDue = len(p.outbox) > 0
+		p.idleTicks++
 	}
-	c.reportDue = c.reportDue || c.tickCount%reportIntervalTicks == 0
+	if c.tickCount%reportIntervalTicks == 0 {
+		c.sendReport(true)
+	}
 }
 
 func (c *Core) flushPeers() {
@@ -80,20 +87,29 @@ func (c *Core) flushPeers() {
 		}
 		return
 	}
-	var ownReport *report
 	if c.reportDue {
-		ownReport, c.reportDue = c.buildReport(), false
+		c.reportDue = false
+		c.sendReport(false)
 	}
 	for _, p := range c.peers {
-		if ownReport != nil && c.needsReports(p) {
-			// The report goes first, because it may create the replica that
-			// the other messages address.
-			p.outbox, p.flushDue = append([]Message{ownReport}, p.outbox...), true
-		}
-		if p.flushDue {
+		if p.flushDue || len(p.outbox) > 0 && p.idleTicks >= heartbeatTicks {
 			c.host.Send(p.id, p.outbox)
-			p.outbox, p.flushDue = nil, false
+			p.outbox, p.flushDue, p.idleTicks = nil, false, 0
 		}
+	}
+}
+
+func (c *Core) sendReport(deferrable bool) {
+	ownReport := c.buildReport()
+	for _, p := range c.peers {
+		if !c.needsReports(p) {
+			continue
+		}
+		// The report goes first, because it may create the replica that the
+		// other messages address. It supersedes a report that still waits.
+		p.outbox = slices.DeleteFunc(p.outbox, func(message Message) bool { return message.kind() == kindReport })
+		p.outbox = slices.Insert(p.outbox, 0, Message(ownReport))
+		p.flushDue = p.flushDue || !deferrable
 	}
 }
 

@@ -190,8 +190,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		case pb.MsgSnap:
 			r.sendSnapshot(ReplicaID(message.GetTo()))
 		default:
-			// An append without entries mostly announces a commit index.
-			r.sendRaftMessage(message, message.GetType() == pb.MsgApp && len(message.GetEntries()) == 0)
+			r.sendRaftMessage(message, isDeferrable(message))
 		}
 	}
 	if ready.SoftState != nil {
@@ -208,6 +207,18 @@ func (r *replica) handleReady(ready raft.Ready) {
 		r.step(response)
 	}
 	r.releaseCommittedEntries()
+}
+
+// isDeferrable reports whether no request waits for message.
+func isDeferrable(message *pb.Message) bool {
+	switch message.GetType() {
+	case pb.MsgApp:
+		return len(message.GetEntries()) == 0 // it mostly announces a commit index
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
+		return len(message.GetContext()) == 0 // a context belongs to a read
+	default:
+		return false
+	}
 }
 
 // releaseCommittedEntries may close the replica, if an entry removes it.

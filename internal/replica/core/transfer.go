@@ -16,7 +16,7 @@ const (
 // isCaughtUp reports whether follower replicates without lag and could serve.
 func (l *leadership) isCaughtUp(follower ReplicaID) bool {
 	report := l.core.getLiveReport(follower.Node())
-	if report == nil || l.core.getPeer(follower.Node()).silentTicks > 2*heartbeatTicks {
+	if report == nil || l.core.getPeer(follower.Node()).silentTicks > 3*heartbeatTicks {
 		return false
 	}
 	if entry := &report.groups[l.group.id]; entry.replica != follower || !entry.current {
