@@ -28,7 +28,7 @@ func newBrokerCommand() *cobra.Command {
 			}
 			options.DataDirectory = cmp.Or(options.DataDirectory, options.Cluster.DataDirectory(options.ID))
 			options.Logger = slog.Default()
-			go broker.TuneRuntime(command.Context())
+			broker.TuneRuntime(command.Context(), options.Logger)
 			return broker.Run(command.Context(), options)
 		},
 	}

@@ -28,7 +28,7 @@ const (
 	maxActiveProposalsPerShard = 4
 	// replyDelay is how long committed proposals wait for the others of their
 	// round, with which they share signatures and writes.
-	replyDelay = 3 * time.Millisecond
+	replyDelay = 8 * time.Millisecond
 	// drainTimeout limits the wait for the last replies when the broker stops.
 	drainTimeout = time.Second
 )

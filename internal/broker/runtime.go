@@ -2,6 +2,7 @@ package broker
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"os"
 	"runtime"
@@ -11,12 +12,16 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/timerslack"
 )
 
 const (
 	// gcPercent is low because the ledger's tables hold no pointers: a
 	// collection is cheap, and memory that the heap grows into is not.
 	gcPercent = 30
+
+	// timerSlack is well below the lead of the routers' writes over a round.
+	timerSlack = time.Millisecond
 
 	threadReviewInterval = 200 * time.Millisecond
 	// calmReviewCount is the number of reviews after which threads are given up.
@@ -29,18 +34,24 @@ const (
 )
 
 // TuneRuntime adapts the Go runtime of a broker process until ctx ends. The
-// variables GOGC and GOMAXPROCS take precedence.
-//
-// The runtime wakes an idle thread whenever a goroutine becomes runnable, which
-// under light load costs more than the work itself. So the number of threads
-// follows the CPU use. journal/batch-windows.md has the measurements.
-func TuneRuntime(ctx context.Context) {
+// variables GOGC and GOMAXPROCS take precedence. It must be called before Run,
+// because [timerslack.Raise] may restart the program.
+func TuneRuntime(ctx context.Context, logger *slog.Logger) {
+	if err := timerslack.Raise(timerSlack); err != nil {
+		logger.Warn("timer slack is unchanged", "error", err)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if os.Getenv("GOMAXPROCS") != "" {
-		return
+	if os.Getenv("GOMAXPROCS") == "" {
+		go adaptThreadCount(ctx)
 	}
+}
+
+// adaptThreadCount makes GOMAXPROCS follow the CPU use. The runtime wakes an idle
+// thread whenever a goroutine becomes runnable, which under light load costs
+// more than the work itself. journal/batch-windows.md has the measurements.
+func adaptThreadCount(ctx context.Context) {
 	governor := threadGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
 	self := process.Process{Pid: int32(os.Getpid())}
 	previousSeconds, previousTime := 0.0, time.Now()
