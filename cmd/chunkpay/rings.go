@@ -20,7 +20,7 @@ func newRingsCommand() *cobra.Command {
 		GroupID: groupMoney,
 		Short:   "Report groups of accounts that seem to pay each other for no video",
 		Long: "Report suspected rings from the archive, with the evidence for each. Accounts appear by ID;\n" +
-			"`chunkpay balance --json` shows the ID of a named account. A suspicion is not proof.",
+			"`chunkpay statement --json` shows the ID of a named account. A suspicion is not proof.",
 		Example: "  chunkpay backup && chunkpay rings\n  chunkpay rings --window 6h --json",
 		Args:    cobra.NoArgs,
 	}

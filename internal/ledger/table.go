@@ -54,7 +54,7 @@ func (p *page[Row]) unshare(v *versions) {
 // appendRow appends a zero row and returns its index.
 func (t *table[Row]) appendRow(v *versions) uint32 {
 	if t.rowCount%rowsPerPage == 0 {
-		t.pages = append(t.pages, page[Row]{rows: make([]Row, rowsPerPage), version: v.current})
+		t.pages = append(t.pages, page[Row]{rows: allocateWritable[Row](rowsPerPage), version: v.current})
 	}
 	t.rowCount++
 	return t.rowCount - 1
@@ -110,7 +110,7 @@ func (t *keyedTable[Value]) insertRow(v *versions, key *[16]byte) uint32 {
 	t.editRow(v, index).key = *key
 	if slotCount := countSlots(t.rowCount); slotCount > len(t.slots) {
 		oldSlots := t.slots
-		t.slots = make([]uint64, slotCount)
+		t.slots = allocateWritable[uint64](slotCount)
 		for _, slot := range oldSlots {
 			if slot != 0 {
 				insertSlot(t.slots, slot)
@@ -123,7 +123,7 @@ func (t *keyedTable[Value]) insertRow(v *versions, key *[16]byte) uint32 {
 
 // rebuildIndex derives the index from the rows.
 func (t *keyedTable[Value]) rebuildIndex() {
-	t.slots = make([]uint64, countSlots(t.rowCount))
+	t.slots = allocateWritable[uint64](countSlots(t.rowCount))
 	// Hashing a page before inserting it lets the cache misses overlap.
 	pending := make([]uint64, 0, rowsPerPage)
 	for index := range t.rowCount {
@@ -150,4 +150,13 @@ func insertSlot(slots []uint64, slot uint64) {
 		position = (position + 1) & (len(slots) - 1)
 	}
 	slots[position] = slot
+}
+
+// allocateWritable is make, followed by a write to every page. If a read came
+// first, the kernel would map its shared zero page, and the write would then
+// fault again and interrupt every other core to flush its TLB.
+func allocateWritable[Element any](count int) []Element {
+	elements := make([]Element, count)
+	clear(elements)
+	return elements
 }
