@@ -56,3 +56,20 @@ Pairs due are counted by a Poisson process that does not wait for the service. C
 
 The ledger's own audit proves only that its counters add up. The generators' record is independent: it knows the highest token that each payer revealed and the highest that the ledger acknowledged, and the final balance must lie between the two.
 They differ only where a crash lost a reply. An `already_final` answer to a payee is taken as an acknowledgement, so that if the token was not in fact credited, the account shows as `lost`.
+
+### Planted bugs
+
+Each bug was compiled in with `go build -overlay`, and run for 17 s with 200 viewers and the cheaters of `cheaters.json`. The unchanged binary had no violation.
+
+| bug | violations | cheater's gain |
+| --- | --- | --- |
+| the high-water mark rises only when final | `double_credited` 23, `unbalanced` 1 | replay 4,140 |
+| tokens are not hashed | `double_credited` 10 | phantom upload 114,300 |
+| tags are not compared | `lost` 3, `double_credited` 14, `unbalanced` 5 | phantom upload 118,450 |
+| one chain in 50 is acknowledged without credit | `lost` 50, `unbalanced` 1 | |
+| refunds are doubled | `unbalanced` 253 | |
+| escrow is not debited | `unbalanced` 253 | |
+| an uploader accepts a commitment twice | `double_credited` 13 | replay 1,300 |
+| promo earns cash | **none at first**; then `unbalanced` 50 | |
+
+The last one escaped because totals and the ledger's audit still balanced, and the ring's unspent allowance kept `max_ring_gain` negative. Every account's cash is now bounded by its earnings from chains that promo did not fund.

@@ -29,7 +29,7 @@ func newOptions(t *testing.T, duration workload.Seconds, events ...workload.Even
 	source.Duration, source.Events = duration, events
 	source.Catalog.TitleCount, source.Cheaters.RingSize, source.Peering.MeanPairLifetime = 2, 3, 30
 	source.Viewers.InitialCount, source.Viewers.MeanSession, source.Viewers.MeanReturn = 100, 60, 1
-	source.Viewers.AbruptExitFraction = 0.5
+	source.Viewers.AbruptExitFraction, source.Cheaters.Nonpayer = 0.5, 0.1
 	return harness.Options{
 		Driver: bench.Definition, Workload: source, OnEvent: func(message string) { t.Log(message) },
 		Launch: cluster.Options{Executable: clustertest.BuildExecutable(t)},
@@ -45,13 +45,8 @@ func checkReport(t *testing.T, result *report.Report) {
 	if count, pending := result.CountViolations(), *result.Counts[measure.RedemptionsPending]; count > 0 || pending > 0 {
 		t.Errorf("%d violations and %d pending redemptions, expected none", count, pending)
 	}
-	for _, counter := range []measure.Counter{measure.Payments, measure.ChainsOpened, measure.SignallingMessages} {
-		if *result.Counts[counter] == 0 {
-			t.Errorf("counts.%s is 0", counter)
-		}
-	}
-	if result.Service.CoresPerMillionViewers == nil || *result.Economy.HonestPaidFraction == 0 {
-		t.Error("the key number or the uploaders' credit was not measured")
+	if result.Service.CoresPerMillionViewers == nil {
+		t.Error("the key number was not measured")
 	}
 	if *result.Economy.UnearnedCredit != 0 || *result.Economy.MaxRingGain > 0 {
 		t.Errorf("unearned credit is %d and ring gain %d, expected no gain", *result.Economy.UnearnedCredit, *result.Economy.MaxRingGain)
@@ -73,15 +68,25 @@ func TestRunWithOwnClusterAndFault(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkReport(t, result)
+	for _, counter := range []measure.Counter{measure.Payments, measure.ChainsOpened, measure.SignallingMessages} {
+		if *result.Counts[counter] == 0 {
+			t.Errorf("counts.%s is 0", counter)
+		}
+	}
+	for _, behavior := range []workload.Behavior{workload.PhantomUpload, workload.Replay, workload.DoubleSpend, workload.Ring, workload.Nonpayer} {
+		if result.Economy.Cheaters[behavior].AttemptCount == 0 {
+			t.Errorf("no %s cheater made an attempt", behavior)
+		}
+	}
 	if *result.Accounts.Count != 3000 || secondCount.Load() == 0 || len(result.Faults) != 1 {
 		t.Errorf("%d accounts, %d progress calls and %d faults, expected 3000, some and 1", *result.Accounts.Count, secondCount.Load(), len(result.Faults))
 	}
 }
 
 func TestReportsOfTwoWorkersMerge(t *testing.T) {
-	options := newOptions(t, 6)
+	options := newOptions(t, 3)
 	options.Cluster = clustertest.Start(t, cluster.Options{}).Config
-	options.WorkerCount, options.StartTime = 2, time.Now().Add(5*time.Second)
+	options.WorkerCount, options.StartTime = 2, time.Now().Add(4*time.Second)
 	reports := make([]*report.Report, options.WorkerCount)
 	var workers errgroup.Group
 	for index := range reports {

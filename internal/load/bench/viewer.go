@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -32,6 +34,10 @@ type viewer struct {
 	session *harness.Session
 	client  *client.Client
 	random  *rand.Rand
+
+	// offerLimiter keeps a nonpayer at the gateway's limit, beyond which an offer
+	// would only lock its funds. It is nil for others.
+	offerLimiter *rate.Limiter
 
 	// gateway is the address of the current connection, or empty without one.
 	gateway string
@@ -81,6 +87,9 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 	}
 	if session.Kind == schedule.Resume {
 		v.initialHeldCount = session.Position
+	}
+	if offers := d.Cluster.Gateway.Offers; session.Behavior == workload.Nonpayer {
+		v.offerLimiter = rate.NewLimiter(rate.Limit(offers.PerMinute)/60, int(offers.Burst))
 	}
 	// The first event precedes those of the handlers, and holds them back until v is complete.
 	created := make(chan error, 1)
@@ -258,6 +267,9 @@ func (v *viewer) fillSlots(now time.Time) {
 			if now.After(v.searchAt) {
 				v.search(now)
 			}
+			return
+		}
+		if v.offerLimiter != nil && !v.offerLimiter.AllowN(now, 1) {
 			return
 		}
 		v.announce(now)

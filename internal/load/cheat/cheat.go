@@ -137,10 +137,13 @@ func (c *cheater) earnTokens(ctx context.Context, tokenCount int) (*payword.Rede
 		}
 	})
 	defer payer.Close()
-	select {
-	case <-notifications:
-	case <-time.After(RoundInterval): // The victim may have exited.
-	case <-ctx.Done():
+	// A victim that exits sends no notification.
+	for isNotified := false; !isNotified && ctx.Err() == nil && victim.Connected(); {
+		select {
+		case <-notifications:
+			isNotified = true
+		case <-time.After(time.Second):
+		}
 	}
 	commitments := payer.TakeCommitments()
 	if len(commitments) == 0 {

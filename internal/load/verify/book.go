@@ -93,7 +93,7 @@ func NewBook(recorder *measure.Recorder, spendWindow time.Duration) *Book {
 }
 
 // AddAccount starts the record of an account whose only deposit is amount of
-// class. The value of ring matters only if behavior is workload.Ring.
+// class, allowance or promo. The value of ring matters only if behavior is workload.Ring.
 func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring int32, class payword.Class, amount int64) *Account {
 	account := &Account{book: b, id: id, behavior: behavior, ring: ring, deposited: amount}
 	if class == payword.Promo {

@@ -19,6 +19,9 @@ type expectation struct {
 	// earned is the credit for tokens: at least the acknowledged ones, and at
 	// most those that their payers revealed.
 	earned bounds
+	// maxCash is the part of earned.high that promo did not fund. No account of a
+	// run has a cash deposit.
+	maxCash int64
 	// settled is what the account paid on closed chains.
 	settled bounds
 	// escrow is the value of the account's chains that are certainly open.
@@ -30,6 +33,9 @@ func (a *Account) computeExpectation() (expected expectation) {
 		credit := int64(earning.price - earning.fee)
 		expected.earned.low += int64(min(earning.acknowledgedIndex, earning.sentIndex)) * credit
 		expected.earned.high += int64(earning.sentIndex) * credit
+		if earning.class != payword.Promo {
+			expected.maxCash += int64(earning.sentIndex) * credit
+		}
 	}
 	sealableBefore := time.Since(a.book.epoch) - a.book.spendWindow
 	for _, paying := range a.payerChains {
@@ -93,6 +99,9 @@ func (a *Account) checkBalance(balance wire.Balance) {
 	}
 	if excess := balance.Earned - expected.earned.high; excess > 0 {
 		recorder.AddViolation(measure.DoubleCredited, "account %v earned %d, but its payers revealed only %d", a.id, balance.Earned, expected.earned.high)
+		a.addUnearnedCredit(excess)
+	} else if excess := balance.Cash + a.spent - expected.maxCash; excess > 0 {
+		recorder.AddViolation(measure.Unbalanced, "account %v spent %d and holds %d of cash, but could earn only %d", a.id, a.spent, balance.Cash, expected.maxCash)
 		a.addUnearnedCredit(excess)
 	}
 	committed, funded := a.spent+expected.settled.low+expected.escrow, a.deposited+balance.Earned

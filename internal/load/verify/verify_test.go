@@ -114,7 +114,14 @@ func TestViolations(t *testing.T) {
 		{"honest token is refused", func(f *fixture) { f.redeem(false, wire.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
 		{"refund is doubled", func(f *fixture) { f.closeChain(); f.payerBalance.Allowance += 15 * price }, counts{measure.Unbalanced: 1}},
 		{"closed chain is never settled", func(f *fixture) { f.redeem(true, wire.CodeOK, 5); f.setLedger(5, false) }, counts{measure.Unbalanced: 1}},
-		{"spend is not debited", func(f *fixture) { f.closeChain(); f.payee.RecordSpend(1, true) }, counts{measure.Unbalanced: 1}},
+		{"spend is not debited", func(f *fixture) {
+			f.closeChain()
+			f.payee.RecordSpend(1, true)
+			f.payeeBalance.Cash--
+			f.payeeBalance.Promo++
+		},
+			counts{measure.Unbalanced: 1}},
+		{"promo becomes cash", func(f *fixture) { f.closeChain(); f.payeeBalance.Cash++; f.payeeBalance.Promo-- }, counts{measure.Unbalanced: 1}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			f := newFixture(workload.Honest)
