@@ -109,11 +109,15 @@ func checkReportPath(command *cobra.Command) error {
 	if path == "" {
 		return nil
 	}
+	_, statError := os.Lstat(path)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}
-	return file.Close()
+	if err := file.Close(); err != nil || statError == nil {
+		return err
+	}
+	return os.Remove(path) // A run that fails leaves no empty report.
 }
 
 // writeReport prints result and writes it to --report. It fails if result has violations.
