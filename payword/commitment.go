@@ -56,6 +56,9 @@ func (m *Commitment) Code(c *codec.Codec) {
 	m.Terms.Code(c)
 	m.Anchor.Code(c)
 	c.Uint8(&m.LeafIndex)
+	if c.Decoding() && m.Proof == nil {
+		m.Proof = []Digest{} // In JSON, an empty proof is a list and not null.
+	}
 	for index := range codec.List(c, "proof", &m.Proof, maxProofLength) {
 		c.Array(m.Proof[index][:])
 	}
@@ -106,7 +109,7 @@ func signBatch(privateKey ed25519.PrivateKey, batch []Commitment, inputs *multis
 	for index := range batch {
 		batch[index].appendLeaf(inputs.Message(index)[:0])
 		batch[index].LeafIndex = uint8(index)
-		batch[index].Proof = slices.Grow(batch[index].Proof[:0], depth)[:depth]
+		batch[index].Proof = slices.Grow(batch[index].Proof[:0], maxProofLength)[:depth]
 	}
 	var storage [1 << maxProofLength]multisha.Digest
 	nodes := append(storage[:0], inputs.Sum()...)

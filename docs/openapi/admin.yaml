@@ -1,0 +1,581 @@
+openapi: 3.0.3
+info:
+  title: chunkpay admin API
+  version: '1'
+  description: Every broker serves it for all shards. Amounts are in micro-credits, and an account is a login subject. A token needs one of the roles in
+    x-roles. Every write is idempotent.
+servers:
+- {url: 'https://{address}', variables: {address: {default: '127.0.0.1:7101'}}}
+security:
+- {bearer: []}
+paths:
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe every broker and shard
+      x-roles: [support, billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/audit:
+    post:
+      operationId: runAudit
+      summary: Check conservation and compare the replicas
+      x-roles: [billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Audit'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: Read the replicated settings
+      x-roles: [support, billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
+        default: {$ref: '#/components/responses/Failure'}
+    put:
+      operationId: replaceSettings
+      summary: Replace the settings, if revision is the current one
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/brokers/{id}:
+    parameters:
+    - {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+    put:
+      operationId: setBroker
+      summary: Add a broker, or change or drain one
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/BrokerChange'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Failure'}
+    delete:
+      operationId: removeBroker
+      summary: Remove a drained broker
+      x-roles: [operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/overrides:
+    post:
+      operationId: overrideShard
+      summary: Force a waiting shard to serve from one replica, at the risk of data loss
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Override'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/OverrideResult'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/accounts/{account}:
+    parameters:
+    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    get:
+      operationId: getAccount
+      summary: Read one account
+      x-roles: [support, billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Account'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/accounts/{account}/escrow:
+    parameters:
+    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    get:
+      operationId: getEscrow
+      summary: List an account's open chains
+      x-roles: [support, billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Escrow'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/balances:
+    post:
+      operationId: getBalances
+      summary: Read many balances
+      x-roles: [support, billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Subjects'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Balances'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/deposits:
+    post:
+      operationId: deposit
+      summary: Add cash or promo, or top up allowances
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Deposits'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/bill-amounts:
+    post:
+      operationId: setBillAmounts
+      summary: Set what accounts may spend on their bills
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/BillAmounts'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/chargebacks:
+    post:
+      operationId: chargeBack
+      summary: Reverse disputable deposits
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Chargebacks'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/freezes:
+    post:
+      operationId: setFrozen
+      summary: Freeze or unfreeze accounts
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Freezes'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/periods/{period}/close:
+    parameters:
+    - {name: period, in: path, required: true, schema: {type: integer, format: int64}}
+    post:
+      operationId: closePeriod
+      summary: Close a billing period
+      x-roles: [billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PeriodReport'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/periods/{period}:
+    parameters:
+    - {name: period, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: getPeriod
+      summary: Report on a closed period
+      x-roles: [billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PeriodReport'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/periods/{period}/bill-credits:
+    parameters:
+    - {name: period, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: listBillCredits
+      summary: Read a page of one shard's bill credits
+      x-roles: [billing]
+      parameters:
+      - {name: shard, in: query, required: true, schema: {type: integer, format: int64}}
+      - {name: offset, in: query, required: false, schema: {type: integer, format: int64}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/BillCreditPage'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/shards/{shard}/entries:
+    parameters:
+    - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: readEntries
+      summary: Read the feed of this broker's replica
+      x-roles: [billing, operator]
+      parameters:
+      - {name: after, in: query, required: true, schema: {type: string, description: A value of the response header Chunkpay-Position.}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/shards/{shard}/snapshot:
+    parameters:
+    - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: readSnapshot
+      summary: Read a snapshot of a shard that this broker leads
+      x-roles: [billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Failure'}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, bearerFormat: JWT}
+  responses:
+    Failure:
+      description: A refusal, or with status 504 an unknown outcome. After 429, 503 and 504, repeat the request unchanged.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  schemas:
+    Empty:
+      type: object
+      additionalProperties: false
+    Deposits:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Deposit'}, maxItems: 10000}
+    Deposit:
+      type: object
+      additionalProperties: false
+      required: [account, amount, class, reference]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        amount: {type: integer, format: int64, description: 'For allowance, the level to top up to.'}
+        class: {$ref: '#/components/schemas/Class'}
+        reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
+        disputable: {type: boolean, description: Allows a chargeback.}
+    BillAmounts:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/BillAmount'}, maxItems: 10000}
+    BillAmount:
+      type: object
+      additionalProperties: false
+      required: [account, amount]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        amount: {type: integer, format: int64}
+        period: {type: integer, format: int64, description: 'Must be the open period, which is the default.'}
+    Chargebacks:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Chargeback'}, maxItems: 10000}
+    Chargeback:
+      type: object
+      additionalProperties: false
+      required: [account, reference]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        reference: {type: string, minLength: 1, maxLength: 255}
+    Freezes:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Freeze'}, maxItems: 10000}
+    Freeze:
+      type: object
+      additionalProperties: false
+      required: [account, frozen]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        frozen: {type: boolean}
+    Results:
+      type: object
+      description: One result for each item, in order.
+      additionalProperties: false
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/Result'}}
+    Result:
+      type: object
+      additionalProperties: false
+      required: [code]
+      properties:
+        code: {$ref: '#/components/schemas/Code'}
+        amount: {type: integer, format: int64, description: What was credited or reversed.}
+        duplicate: {type: boolean, description: An earlier attempt had the effect.}
+    Subjects:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {type: string, minLength: 1, maxLength: 255}, maxItems: 10000}
+    Balances:
+      type: object
+      additionalProperties: false
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/Balance'}}
+    Account:
+      type: object
+      additionalProperties: false
+      required: [account, id, shard, exists, cash, allowance, promo, escrow, debt, earned, frozen, bill_amount, bill_spent, quality_expires_at]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        id: {type: string, pattern: '^[0-9a-f]{32}$'}
+        shard: {type: integer, format: int64}
+        exists: {type: boolean}
+        cash: {type: integer, format: int64}
+        allowance: {type: integer, format: int64}
+        promo: {type: integer, format: int64}
+        escrow: {type: integer, format: int64, description: Full value of the unsettled chains.}
+        debt: {type: integer, format: int64}
+        earned: {type: integer, format: int64, description: 'Sum of all redemptions, net of fees.'}
+        frozen: {type: boolean}
+        bill_amount: {type: integer, format: int64}
+        bill_spent: {type: integer, format: int64}
+        quality_expires_at: {type: integer, format: int64, description: 'Unix seconds, or 0.'}
+    Escrow:
+      type: object
+      additionalProperties: false
+      required: [id, balance, chains]
+      properties:
+        id: {type: string, pattern: '^[0-9a-f]{32}$'}
+        balance: {$ref: '#/components/schemas/Balance'}
+        chains: {type: array, items: {$ref: '#/components/schemas/OpenChain'}}
+    OpenChain:
+      type: object
+      additionalProperties: false
+      required: [chain, class, amount, release_in_ns]
+      properties:
+        chain: {$ref: '#/components/schemas/ChainID'}
+        class: {$ref: '#/components/schemas/Class'}
+        amount: {type: integer, format: int64}
+        release_in_ns: {type: integer, format: int64, description: Estimated time until the seal.}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [serving, brokers, shards]
+      properties:
+        serving: {type: boolean}
+        brokers: {type: array, items: {$ref: '#/components/schemas/BrokerStatus'}}
+        shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
+    BrokerStatus:
+      type: object
+      additionalProperties: false
+      required: [id, address, reachable, leader_count, replica_count, key_ids]
+      properties:
+        id: {type: integer, format: int64}
+        address: {type: string}
+        zone: {type: string}
+        spare: {type: boolean}
+        draining: {type: boolean}
+        reachable: {type: boolean}
+        error: {type: string}
+        leader_count: {type: integer, format: int64}
+        replica_count: {type: integer, format: int64}
+        key_ids: {type: array, items: {type: integer, format: int64}}
+    ShardStatus:
+      type: object
+      additionalProperties: false
+      required: [shard, serving, leader, replicas, generation, period, account_count, open_chain_count, outbox_length]
+      properties:
+        shard: {type: integer, format: int64}
+        serving: {type: boolean}
+        leader: {type: integer, format: int64, description: 'A broker ID, or 0.'}
+        wait_reason: {type: string}
+        replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
+        generation: {type: integer, format: int64}
+        period: {type: integer, format: int64}
+        account_count: {type: integer, format: int64}
+        open_chain_count: {type: integer, format: int64}
+        outbox_length: {type: integer, format: int64}
+    ReplicaStatus:
+      type: object
+      additionalProperties: false
+      required: [broker, role, term, last_index, applied_index]
+      properties:
+        broker: {type: integer, format: int64}
+        role: {type: string, enum: [leader, follower, candidate, learner, recovering, damaged, absent, unreachable]}
+        wait_reason: {type: string}
+        term: {type: integer, format: int64}
+        last_index: {type: integer, format: int64}
+        applied_index: {type: integer, format: int64}
+    Audit:
+      type: object
+      additionalProperties: false
+      required: [balanced, violations, account_count, open_chain_count, totals, available, escrow, debt, unfunded_credit, lost_credit, compared_replica_count]
+      properties:
+        balanced: {type: boolean}
+        violations: {type: array, items: {type: string}}
+        account_count: {type: integer, format: int64}
+        open_chain_count: {type: integer, format: int64}
+        totals: {$ref: '#/components/schemas/Totals'}
+        available: {$ref: '#/components/schemas/ClassAmounts'}
+        escrow: {$ref: '#/components/schemas/ClassAmounts'}
+        debt: {type: integer, format: int64}
+        unfunded_credit: {type: integer, format: int64}
+        lost_credit: {type: integer, format: int64}
+        compared_replica_count: {type: integer, format: int64}
+    Totals:
+      type: object
+      additionalProperties: false
+      required: [deposited, charged_back, debt_incurred, debt_repaid, redeemed, earned, fees, settled, spent_quality, spent_bill]
+      properties:
+        deposited: {$ref: '#/components/schemas/ClassAmounts'}
+        charged_back: {$ref: '#/components/schemas/ClassAmounts'}
+        debt_incurred: {type: integer, format: int64}
+        debt_repaid: {$ref: '#/components/schemas/ClassAmounts'}
+        redeemed: {$ref: '#/components/schemas/ClassAmounts'}
+        earned: {$ref: '#/components/schemas/ClassAmounts'}
+        fees: {type: integer, format: int64}
+        settled: {$ref: '#/components/schemas/ClassAmounts'}
+        spent_quality: {type: integer, format: int64}
+        spent_bill: {type: integer, format: int64}
+    ClassAmounts:
+      type: object
+      additionalProperties: false
+      required: [allowance, promo, cash]
+      properties:
+        allowance: {type: integer, format: int64}
+        promo: {type: integer, format: int64}
+        cash: {type: integer, format: int64}
+    Settings:
+      type: object
+      additionalProperties: false
+      required: [revision, price, fee, quality_price, key_id, public_keys, rollout_percent, gateways, title_widths, brokers]
+      properties:
+        revision: {type: integer, format: int64}
+        price: {type: integer, format: int64}
+        fee: {type: integer, format: int64}
+        quality_price: {type: integer, format: int64, description: Per hour.}
+        key_id: {type: integer, format: int64}
+        public_keys: {type: array, items: {$ref: '#/components/schemas/PublicKey'}, maxItems: 16}
+        rollout_percent: {type: integer, format: int64}
+        gateways: {type: array, items: {type: string}}
+        title_widths: {type: array, items: {$ref: '#/components/schemas/TitleWidth'}}
+        brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
+    BrokerAddress:
+      type: object
+      additionalProperties: false
+      required: [id, address]
+      properties:
+        id: {type: integer, format: int64}
+        address: {type: string}
+    BrokerChange:
+      type: object
+      additionalProperties: false
+      properties:
+        address: {type: string, description: Required for a new broker.}
+        zone: {type: string}
+        spare: {type: boolean}
+        draining: {type: boolean}
+    Override:
+      type: object
+      additionalProperties: false
+      required: [shard, broker, accept_data_loss]
+      properties:
+        shard: {type: integer, format: int64}
+        broker: {type: integer, format: int64}
+        accept_data_loss: {type: boolean}
+    OverrideResult:
+      type: object
+      additionalProperties: false
+      required: [generation]
+      properties:
+        generation: {type: integer, format: int64}
+    PeriodReport:
+      type: object
+      additionalProperties: false
+      required: [period, closed_at, opening_liability, movements, closing_liability]
+      properties:
+        period: {type: integer, format: int64}
+        closed_at: {type: string, format: date-time}
+        opening_liability: {$ref: '#/components/schemas/ClassAmounts'}
+        movements: {$ref: '#/components/schemas/Totals'}
+        closing_liability: {$ref: '#/components/schemas/ClassAmounts'}
+    BillCreditPage:
+      type: object
+      additionalProperties: false
+      required: [credits, next_offset]
+      properties:
+        credits: {type: array, items: {$ref: '#/components/schemas/BillCredit'}}
+        next_offset: {type: integer, format: int64, description: 0 on the last page.}
+    BillCredit:
+      type: object
+      additionalProperties: false
+      required: [account, amount]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        amount: {type: integer, format: int64}
+    Code:
+      type: string
+      description: Every code but ok and unknown is a refusal, which had no effect.
+      enum: [ok, unknown, unavailable, overloaded, rate_limited, unknown_key, not_leader, gateway_full, login_expired, malformed, too_large, unsupported_version,
+        unauthenticated, forbidden, not_found, invalid_argument, conflict, unknown_session, stale_sequence, insufficient_funds, escrow_limit, overflow,
+        bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled]
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {$ref: '#/components/schemas/Code'}
+        retry_after_ms: {type: integer, format: int64}
+        message: {type: string}
+    Class:
+      type: string
+      enum: [allowance, promo, cash]
+    Balance:
+      type: object
+      additionalProperties: false
+      required: [cash, allowance, promo, escrow, debt, earned]
+      properties:
+        cash: {type: integer, format: int64}
+        allowance: {type: integer, format: int64}
+        promo: {type: integer, format: int64}
+        escrow: {type: integer, format: int64, description: Full value of the unsettled chains.}
+        debt: {type: integer, format: int64}
+        earned: {type: integer, format: int64, description: 'Sum of all redemptions, net of fees.'}
+    ChainID:
+      type: object
+      additionalProperties: false
+      required: [payer_shard, generation, payee_shard, sequence]
+      properties:
+        payer_shard: {type: integer, format: int64}
+        generation: {type: integer, format: int64}
+        payee_shard: {type: integer, format: int64}
+        sequence: {type: integer, format: int64}
+    PublicKey:
+      type: object
+      additionalProperties: false
+      required: [id, key]
+      properties:
+        id: {type: integer, format: int64}
+        key: {type: string, format: byte, description: Ed25519.}
+    TitleWidth:
+      type: object
+      additionalProperties: false
+      required: [title, width]
+      properties:
+        title: {type: string}
+        width: {type: integer, format: int64}
