@@ -105,7 +105,12 @@ func (n *Node) openStorage(files vfs.FS) (disk core.Disk, recordedStamp core.Sta
 			config.Logger.Warn("runtime record is unavailable; each restart will need a leader or all replicas", "error", err)
 		}
 	}
-	return disk, recordedStamp, nil
+	if config.Layout.ReplicaCount == 1 && disk.Stamp.Lineage == recordedStamp.Lineage && disk.Stamp.Sequence < recordedStamp.Sequence {
+		err = errors.Join(fmt.Errorf(
+			"%s ends at batch %d, but batch %d was synced, and no other replica has the rest; to accept the loss, delete %s",
+			config.Directory, disk.Stamp.Sequence, recordedStamp.Sequence, n.record.Path()), n.store.Close(), n.record.Close())
+	}
+	return disk, recordedStamp, err
 }
 
 // step runs input on the core and carries out its effects. It reports false,

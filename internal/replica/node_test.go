@@ -159,6 +159,20 @@ func TestOldDiskDoesNotFormQuorumWithLaggingReplica(t *testing.T) {
 	c.checkValues()
 }
 
+func TestOnlyReplicaRefusesOldDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newLayout(1, 1, 1))
+	c.writeValues(1)
+	oldDisk := c.copyDisk(1)
+	c.writeValues(1)
+	c.killNode(1)
+	config := c.config
+	config.ID = 1
+	if _, err := startOnFS(config, oldDisk); !strings.Contains(fmt.Sprint(err), "to accept the loss") {
+		t.Errorf("start from an old disk returned %v, expected a refusal", err)
+	}
+}
+
 func TestRestartedMajorityServesWithRuntimeRecords(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, newLayout(2, 3, 3))

@@ -13,6 +13,7 @@ import (
 
 const (
 	defaultSegmentSize = 32 << 20
+	paddingWriteSize   = 16 << 10
 	// nextSegmentName is the name of a segment until its first records are synced.
 	nextSegmentName = "next"
 	// maxRetainedBufferSize keeps one large batch from holding memory for good.
@@ -64,21 +65,36 @@ func (s *Store) Write(stamp core.Stamp, writes []core.Write) error {
 
 func (s *Store) syncBuffer() error {
 	last := &s.segments[len(s.segments)-1]
-	offset := last.size
-	last.size += len(s.buffer)
-	// A sync that grows the file also commits the file system's journal, so a
-	// small write that must grow it makes room for many more.
-	if paddingSize := s.options.SegmentSize / 32; last.size > s.fileSize && len(s.buffer) < paddingSize/4 {
-		s.buffer = append(s.buffer, make([]byte, paddingSize)...)
-	}
-	s.fileSize = max(s.fileSize, offset+len(s.buffer))
-	if _, err := s.file.WriteAt(s.buffer, int64(offset)); err != nil {
+	if _, err := s.file.WriteAt(s.buffer, int64(last.size)); err != nil {
 		return err
+	}
+	if last.size += len(s.buffer); last.size > s.fileSize {
+		s.fileSize = last.size
+		if err := s.padFile(); err != nil {
+			return err
+		}
 	}
 	if cap(s.buffer) > maxRetainedBufferSize {
 		s.buffer = nil
 	}
 	return s.file.SyncData()
+}
+
+// padFile follows a small write that grew the file with room for many more,
+// because a sync that grows a file also commits the file system's journal.
+func (s *Store) padFile() error {
+	if len(s.buffer) >= s.options.SegmentSize/128 {
+		return nil
+	}
+	// One large write would get one large folio in Linux's page cache, which
+	// every later small write would dirty as a whole.
+	zeros := make([]byte, paddingWriteSize)
+	for end := s.fileSize + s.options.SegmentSize/32; s.fileSize < end; s.fileSize += len(zeros) {
+		if _, err := s.file.WriteAt(zeros, int64(s.fileSize)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // trackBatch records that the last segment holds b.

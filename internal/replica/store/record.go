@@ -61,6 +61,9 @@ func OpenRecord(runtimeDirectory string, clusterID uint64, node core.NodeID) (*R
 	return record, stamp, nil
 }
 
+// Path returns the name of the record's file.
+func (r *Record) Path() string { return r.file.Name() }
+
 // Write replaces the recorded stamp.
 func (r *Record) Write(stamp core.Stamp) error {
 	if r == nil {
