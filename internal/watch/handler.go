@@ -98,7 +98,7 @@ type errorRecorder struct {
 
 func (r *errorRecorder) Read(buffer []byte) (int, error) {
 	size, err := r.ReadSeeker.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		r.err = err
 	}
 	return size, err

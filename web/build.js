@@ -1,0 +1,46 @@
+// Builds the package into dist/ and the player page into build/player/. Needs Go.
+import { execFileSync } from "node:child_process";
+import { copyFileSync, readFileSync, rmSync } from "node:fs";
+import { createRequire } from "node:module";
+import { join } from "node:path";
+import { gzipSync } from "node:zlib";
+import { build } from "esbuild";
+
+const MAX_COMPRESSED_BYTES = 2_000_000;
+
+process.chdir(import.meta.dirname);
+rmSync("dist", { recursive: true, force: true });
+
+execFileSync("go", ["build", "-trimpath", "-ldflags=-s -w", "-o", "dist/chunkpay.wasm", "./wasm"], {
+  env: { ...process.env, GOOS: "js", GOARCH: "wasm" },
+  stdio: "inherit",
+});
+const compiler = createRequire(import.meta.url).resolve("typescript/bin/tsc");
+execFileSync(process.execPath, [compiler, "--project", "tsconfig.declarations.json"], { stdio: "inherit" });
+
+// wasm_exec.js must come from the Go release that compiled the module.
+const goRoot = execFileSync("go", ["env", "GOROOT"], { encoding: "utf8" }).trim();
+const common = {
+  bundle: true,
+  format: "esm",
+  target: "es2022",
+  alias: { "go-wasm-runtime": join(goRoot, "lib", "wasm", "wasm_exec.js") },
+  banner: { js: "/*! Includes wasm_exec.js, Copyright 2018 The Go Authors, under Go's BSD-style license. */" },
+};
+await build({ ...common, entryPoints: ["src/index.ts"], outdir: "dist" });
+await build({
+  ...common,
+  entryPoints: ["player/player.ts", "player/player.css", "player/index.html"],
+  loader: { ".html": "copy" },
+  outdir: "build/player",
+  minify: true,
+});
+copyFileSync("dist/chunkpay.wasm", "build/player/chunkpay.wasm");
+
+const compressedBytes = ["dist/chunkpay.wasm", "dist/index.js"]
+  .map((path) => gzipSync(readFileSync(path)).length)
+  .reduce((sum, size) => sum + size);
+if (compressedBytes > MAX_COMPRESSED_BYTES) {
+  throw new Error(`the download has ${compressedBytes} bytes with gzip, maximum ${MAX_COMPRESSED_BYTES}`);
+}
+console.error(`The download has ${compressedBytes} bytes with gzip.`);

@@ -1,0 +1,347 @@
+import type Hls from "hls.js";
+import type { FragmentLoaderContext, HlsConfig, Level, PlaylistLoaderContext } from "hls.js";
+import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
+import { convertError } from "./errors.js";
+import { createLoaderClass, type LoaderHost } from "./loader.js";
+import { PlaybackMonitor } from "./monitor.js";
+import { Origin } from "./origin.js";
+import {
+  convertSettings,
+  convertSwarmOptions,
+  decodePublisherKeys,
+  DEFAULT_SETTINGS,
+  getNetworkInformation,
+  isMetered,
+  mergeSettings,
+} from "./settings.js";
+import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
+import { ChunkpayError } from "./types.js";
+import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./types.js";
+
+const TICK_INTERVAL_MS = 1000;
+/** The longest that playback waits for IndexedDB. */
+const STORAGE_TIMEOUT_MS = 2000;
+/** hls.js would buffer up to 600 s, all of which a seek or an exit wastes. The peer reads further ahead by itself. */
+const PLAYER_BUFFER_SECONDS = 10;
+
+/** One viewer of one title: a peer behind the loaders of one hls.js instance. */
+export class Chunkpay {
+  /** Pass this to the constructor of hls.js. */
+  readonly hlsConfig: Partial<HlsConfig>;
+
+  readonly #options: Options;
+  readonly #publisherKeys: Uint8Array[];
+  readonly #origin: Origin;
+  readonly #swarm: CoreSwarm | undefined;
+  readonly #events = new EventTarget();
+  /** Aborts when `close` is called, which removes every listener of this object. */
+  readonly #lifetime = new AbortController();
+  readonly #timer: number;
+  readonly #walletLoading: Promise<Wallet | undefined>;
+  #settings: Settings;
+  #storage: AccountStorage | undefined;
+  /** Undefined after a failed start, so that the next load tries again. */
+  #sessionStarting: Promise<CoreSession> | undefined;
+  /** Set from the start of the session until `close` is called. */
+  #session: CoreSession | undefined;
+  #closing: Promise<void> | undefined;
+  #balance: Balance | undefined;
+  #hls: Hls | undefined;
+  #monitor: PlaybackMonitor | undefined;
+  #levelCap = -1;
+
+  /** Downloads and starts the WebAssembly module ahead of the first title. */
+  static async preload(wasmUrl?: string | URL): Promise<void> {
+    await loadCore(wasmUrl);
+  }
+
+  /** Starts to load the module and the manifest. It throws a TypeError for an invalid option. */
+  constructor(options: Options) {
+    this.#options = options;
+    this.#publisherKeys = decodePublisherKeys(options.publisherKey);
+    this.#settings = mergeSettings(DEFAULT_SETTINGS, options.settings);
+    this.#origin = new Origin(options);
+    this.#swarm = options.swarm && convertSwarmOptions(options.swarm, (error) => this.#reportError(error));
+    const host: LoaderHost = {
+      origin: this.#origin,
+      getSession: () => this.#getSession(),
+      reportError: (error) => this.#reportError(error),
+    };
+    this.hlsConfig = {
+      pLoader: createLoaderClass<PlaylistLoaderContext>(host),
+      fLoader: createLoaderClass<FragmentLoaderContext>(host),
+      progressive: false,
+      lowLatencyMode: false,
+      maxBufferLength: PLAYER_BUFFER_SECONDS,
+      maxMaxBufferLength: PLAYER_BUFFER_SECONDS,
+    };
+    this.#walletLoading = this.#loadWallet();
+    this.#timer = setInterval(() => this.#runTick(), TICK_INTERVAL_MS);
+    getNetworkInformation()?.addEventListener("change", () => this.updateSettings({}), this.#listenerOptions);
+    this.#runInBackground(this.#getSession());
+  }
+
+  /**
+   * Follows the play position of `hls`, and keeps its automatic quality below the renditions that are locked.
+   * Destroying `hls` closes this object.
+   */
+  attach(hls: Hls): void {
+    if (this.#hls) throw new Error("this Chunkpay is already attached; create one for each title and player");
+    this.#hls = hls;
+    // Reading the names from the instance's class lets this package import only types from hls.js.
+    const { Events } = hls.constructor as typeof Hls;
+    hls.on(Events.MANIFEST_PARSED, () => this.#updateLevelCap());
+    hls.on(Events.LEVELS_UPDATED, () => this.#updateLevelCap());
+    hls.on(Events.MEDIA_ATTACHED, () => this.#monitorMedia());
+    hls.on(Events.DESTROYING, () => void this.close());
+    this.#monitorMedia();
+  }
+
+  /** Adds a listener, and returns the function that removes it. */
+  on<Type extends keyof Events>(type: Type, listener: (detail: Events[Type]) => void): () => void {
+    const handleEvent = (event: Event) => listener((event as CustomEvent<Events[Type]>).detail);
+    this.#events.addEventListener(type, handleEvent);
+    return () => this.#events.removeEventListener(type, handleEvent);
+  }
+
+  get settings(): Readonly<Settings> {
+    return this.#settings;
+  }
+
+  /** Whether the link is metered, which keeps uploading off. */
+  get isMetered(): boolean {
+    return isMetered(this.#settings);
+  }
+
+  /** The entitlement to premium renditions, until it expires. */
+  get entitlement(): Entitlement | undefined {
+    return this.#origin.isEntitled ? this.#origin.entitlement : undefined;
+  }
+
+  /** Changes the given settings. Chunks in transit are completed and paid for. */
+  updateSettings(changes: Partial<Settings>): void {
+    this.#settings = mergeSettings(this.#settings, changes);
+    this.#runInBackground(this.#session?.setSettings(convertSettings(this.#settings)));
+  }
+
+  /** Whether a level of hls.js is a premium rendition. */
+  isPremium(level: Level): boolean {
+    return this.#session?.premiumPlaylists.includes(this.#origin.resolvePath(level.uri)) ?? false;
+  }
+
+  /** Reads the account's current balance from the ledger. */
+  async getBalance(): Promise<Balance> {
+    return this.#recordBalance(await this.#callSession((session) => session.getBalance()));
+  }
+
+  /** Redeems the earned tokens now, rather than within a minute. */
+  redeem(): Promise<void> {
+    return this.#callSession((session) => session.redeem());
+  }
+
+  /**
+   * Spends `amount` micro-credits of cash. After a rejection with the code `timeout` or `unknown`, the spend stays
+   * in the wallet and takes effect at most once; `spend` rejects with `spend_pending` until `resumeSpend` succeeds.
+   */
+  async spend(purpose: "quality" | "bill", amount: number): Promise<Spent> {
+    if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
+    const spent = await this.#callSession((session) => session.spend(purpose, amount));
+    await this.#recordSpent(spent);
+    return spent;
+  }
+
+  /** Completes a spend whose outcome is unknown, or returns null if there is none. Each session begins with this. */
+  async resumeSpend(): Promise<Spent | null> {
+    const spent = await this.#callSession((session) => session.resumeSpend());
+    await this.#recordSpent(spent);
+    return spent;
+  }
+
+  /** Applies and stores an entitlement, such as one bought on another device, unless the current one lasts longer. */
+  async setEntitlement(entitlement: Entitlement): Promise<void> {
+    await this.#callSession((session) => this.#applyEntitlement(session, entitlement));
+  }
+
+  /** Pays for the chunks in transit, redeems the earnings and frees the cache. It never rejects. */
+  close(): Promise<void> {
+    return (this.#closing ??= this.#stopSession());
+  }
+
+  get #listenerOptions(): AddEventListenerOptions {
+    return { signal: this.#lifetime.signal };
+  }
+
+  async #getSession(): Promise<CoreSession> {
+    this.#checkOpen();
+    this.#sessionStarting ??= this.#startSession().catch((error: unknown) => {
+      this.#sessionStarting = undefined;
+      throw error;
+    });
+    const session = await this.#sessionStarting;
+    this.#checkOpen();
+    return session;
+  }
+
+  #checkOpen(): void {
+    if (this.#lifetime.signal.aborted) throw new ChunkpayError("closed", "this Chunkpay is closed");
+  }
+
+  async #callSession<Result>(call: (session: CoreSession) => Promise<Result>): Promise<Result> {
+    try {
+      return await call(await this.#getSession());
+    } catch (error) {
+      throw convertError(error);
+    }
+  }
+
+  async #startSession(): Promise<CoreSession> {
+    const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
+      throw convertError(error, "wasm_unavailable");
+    });
+    const [core, wallet] = await Promise.all([coreLoading, this.#walletLoading]);
+    const session = await core.open({
+      title: this.#options.title,
+      publisherKeys: this.#publisherKeys,
+      origin: this.#origin,
+      settings: convertSettings(this.#settings),
+      swarm: this.#swarm,
+      wallet,
+    });
+    if (this.#lifetime.signal.aborted) return session;
+    this.#session = session;
+    this.updateSettings({});
+    if (this.entitlement) {
+      this.#runInBackground(session.setEntitlement(this.entitlement.token));
+      this.#emit("entitlement", this.entitlement);
+    }
+    if (this.#swarm) {
+      this.#runInBackground(this.resumeSpend());
+      this.#runInBackground(this.#drainFreeWallets(this.#swarm));
+    }
+    return session;
+  }
+
+  async #stopSession(): Promise<void> {
+    this.#lifetime.abort();
+    clearInterval(this.#timer);
+    this.#session = this.#hls = undefined;
+    // A failed start has been reported, and leaves nothing to close.
+    const session = await this.#sessionStarting?.catch(() => undefined);
+    if (session) this.#recordStatus(await session.close());
+    (await this.#walletLoading)?.unlock();
+    this.#storage?.close();
+  }
+
+  /** Opens the account's storage. It falls back to a wallet in memory, because playback never waits for money. */
+  async #loadWallet(): Promise<Wallet | undefined> {
+    if (!this.#options.swarm) return undefined;
+    const loading = AccountStorage.open(this.#options.swarm.account).then(async (storage) => {
+      this.#storage = storage;
+      this.#origin.entitlement ??= await storage.loadEntitlement();
+      return storage.acquireWallet();
+    });
+    const timeout = new Promise<never>((_, reject) => {
+      setTimeout(() => reject(new Error(`IndexedDB did not answer in ${STORAGE_TIMEOUT_MS} ms`)), STORAGE_TIMEOUT_MS);
+    });
+    try {
+      return await Promise.race([loading, timeout]);
+    } catch (error) {
+      this.#reportError(convertError(error, "wallet_unavailable"));
+      loading.then(
+        (wallet) => wallet.unlock(),
+        () => undefined,
+      );
+      return createMemoryWallet();
+    }
+  }
+
+  /** Redeems what closed tabs left in wallets other than the one that this session adopted. */
+  async #drainFreeWallets(swarm: CoreSwarm): Promise<void> {
+    const core = await loadCore();
+    for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
+      try {
+        const { spent, isEmpty } = await core.drainWallet(swarm, wallet);
+        await this.#recordSpent(spent);
+        if (isEmpty) await wallet.delete();
+      } finally {
+        wallet.unlock();
+      }
+    }
+  }
+
+  async #recordSpent(spent: Spent | null): Promise<void> {
+    if (spent) this.#recordBalance(spent.balance);
+    if (spent?.entitlement) await this.#applyEntitlement(this.#session, spent.entitlement);
+  }
+
+  async #applyEntitlement(session: CoreSession | undefined, entitlement: Entitlement): Promise<void> {
+    if (entitlement.expiresAtMs <= (this.#origin.entitlement?.expiresAtMs ?? 0)) return;
+    await session?.setEntitlement(entitlement.token);
+    this.#origin.entitlement = entitlement;
+    this.#updateLevelCap();
+    this.#emit("entitlement", entitlement);
+    // The purchase has succeeded even if it cannot be stored.
+    await this.#storage?.saveEntitlement(entitlement).catch((error: unknown) => {
+      this.#reportError(convertError(error, "wallet_unavailable"));
+    });
+  }
+
+  #monitorMedia(): void {
+    const media = this.#hls?.media;
+    if (!media || media === this.#monitor?.media) return;
+    this.#monitor = new PlaybackMonitor(media, this.#lifetime.signal);
+    // Unlike a timer, these events are not throttled in a background tab.
+    for (const type of ["timeupdate", "seeking"]) {
+      media.addEventListener(type, () => this.#sendPlayhead(), this.#listenerOptions);
+    }
+  }
+
+  #sendPlayhead(): void {
+    const media = this.#hls?.media;
+    // Before the first frame, currentTime is 0 even if playback will start elsewhere.
+    if (media && (media.seeking || media.readyState >= media.HAVE_CURRENT_DATA)) {
+      this.#runInBackground(this.#session?.setPlayhead(media.currentTime));
+    }
+  }
+
+  #updateLevelCap(): void {
+    if (!this.#hls) return;
+    const firstLocked = this.entitlement ? -1 : this.#hls.levels.findIndex((level) => this.isPremium(level));
+    const levelCap = Math.max(firstLocked - 1, -1);
+    // Writing only on a change leaves a cap that the page has set alone.
+    if (levelCap !== this.#levelCap) this.#hls.autoLevelCapping = this.#levelCap = levelCap;
+  }
+
+  #runTick(): void {
+    const session = this.#session;
+    if (!session) return;
+    this.#sendPlayhead();
+    this.#updateLevelCap();
+    if (this.#monitor) this.#runInBackground(session.reportPlayback(this.#monitor.takeReport()));
+    this.#runInBackground(session.getStatistics().then((status) => this.#recordStatus(status)));
+  }
+
+  #recordStatus({ statistics, balance }: CoreStatus): void {
+    this.#emit("statistics", statistics);
+    if (balance) this.#recordBalance(balance);
+  }
+
+  #recordBalance(balance: Balance): Balance {
+    const names = Object.keys(balance) as (keyof Balance)[];
+    if (names.some((name) => balance[name] !== this.#balance?.[name])) this.#emit("balance", balance);
+    return (this.#balance = balance);
+  }
+
+  #runInBackground(work: Promise<unknown> | undefined): void {
+    work?.catch((error: unknown) => this.#reportError(error));
+  }
+
+  #reportError(error: unknown): void {
+    if (!this.#lifetime.signal.aborted) this.#emit("error", convertError(error));
+  }
+
+  /** Listeners run in a microtask, so never inside a call from the WebAssembly module. */
+  #emit<Type extends keyof Events>(type: Type, detail: Events[Type]): void {
+    queueMicrotask(() => this.#events.dispatchEvent(new CustomEvent(type, { detail })));
+  }
+}

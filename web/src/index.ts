@@ -1,0 +1,2 @@
+export { Chunkpay } from "./chunkpay.js";
+export * from "./types.js";

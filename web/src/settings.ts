@@ -1,0 +1,79 @@
+import type { CoreError, CoreSettings, CoreSwarm } from "./core.js";
+import { convertError } from "./errors.js";
+import type { Settings, SwarmOptions } from "./types.js";
+
+export const DEFAULT_SETTINGS: Readonly<Settings> = {
+  upload: false,
+  uploadBitsPerSecond: 10_000_000,
+  metered: false,
+  originOnly: false,
+  cacheBytes: 128 * 1024 * 1024,
+  spendingLimit: 0,
+};
+
+/** The Network Information API, which only some browsers have. */
+export function getNetworkInformation(): (EventTarget & { type?: string; saveData?: boolean }) | undefined {
+  return (navigator as { connection?: EventTarget }).connection;
+}
+
+export function isMetered(settings: Settings): boolean {
+  const network = getNetworkInformation();
+  return (
+    settings.metered || network?.saveData === true || network?.type === "cellular" || network?.type === "bluetooth"
+  );
+}
+
+/** Returns `settings` with `changes` applied. It throws a TypeError for an unknown name or an invalid value. */
+export function mergeSettings(settings: Settings, changes: Partial<Settings> = {}): Settings {
+  for (const [name, value] of Object.entries<unknown>(changes)) {
+    const expectedType = typeof DEFAULT_SETTINGS[name as keyof Settings];
+    if (expectedType === "undefined") throw new TypeError(`${name} is not a setting`);
+    if (typeof value !== expectedType || (typeof value === "number" && !(Number.isSafeInteger(value) && value >= 0))) {
+      const expected = expectedType === "number" ? "a non-negative integer" : "a boolean";
+      throw new TypeError(`setting ${name} is ${String(value)}, expected ${expected}`);
+    }
+  }
+  return { ...settings, ...changes };
+}
+
+export function convertSettings(settings: Settings): CoreSettings {
+  const isUploading = settings.upload && !isMetered(settings);
+  return { ...settings, uploadBitsPerSecond: isUploading ? settings.uploadBitsPerSecond : 0 };
+}
+
+export function decodePublisherKeys(keys: string | string[]): Uint8Array[] {
+  return [keys].flat().map((key) => {
+    if (!/^[A-Za-z0-9+/]{43}=$/.test(key)) throw new TypeError(`publisherKey ${key} is not 32 bytes in base64`);
+    return Uint8Array.from(atob(key), (character) => character.charCodeAt(0));
+  });
+}
+
+export function convertSwarmOptions(options: SwarmOptions, reportError: (error: CoreError) => void): CoreSwarm {
+  const directoryUrl = new URL(options.gatewayUrl, document.baseURI);
+  directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
+  directoryUrl.searchParams.set("format", "binary");
+  return {
+    iceServers: (options.iceServers ?? []).map(({ urls, username = "", credential = "" }) => ({
+      urls: [urls].flat(),
+      username,
+      credential,
+    })),
+    relayOnly: options.relayOnly === true,
+    useCash: options.useCash === true,
+    reportError,
+    login: async () => options.login(),
+    async fetchDirectory(signal) {
+      const response = await fetch(directoryUrl, { signal });
+      if (!response.ok) throw new Error(`${directoryUrl.href} returned HTTP status ${response.status}`);
+      return new Uint8Array(await response.arrayBuffer());
+    },
+    formatSocketUrl(address) {
+      try {
+        if (options.formatSocketUrl) return options.formatSocketUrl(address);
+      } catch (error) {
+        reportError(convertError(error, "gateway_unreachable"));
+      }
+      return `wss://${address}/v1/connect`;
+    },
+  };
+}

@@ -1,0 +1,122 @@
+/** The options of {@link Chunkpay}. */
+export interface Options {
+  /** The name under which the title was published. */
+  title: string;
+  /**
+   * The URL of the directory that holds `chunkpay.manifest`, or of any file in it, such as the top playlist.
+   * Its query, such as a CDN signature, is sent with every request to the CDN.
+   */
+  titleUrl: string | URL;
+  /** The publisher's Ed25519 public key in base64, or several keys during a rotation. */
+  publisherKey: string | string[];
+  /** Without it, the title is verified and played from the origin. */
+  swarm?: SwarmOptions;
+  settings?: Partial<Settings>;
+  /** Whether requests to the CDN carry cookies, as in `fetch`. */
+  credentials?: RequestCredentials;
+  /** Returns the request to send instead of `request`, for a CDN that signs each URL or expects a header. */
+  prepareRequest?: (request: Request) => Request | Promise<Request>;
+  /** The location of `chunkpay.wasm`. The default is beside this module. */
+  wasmUrl?: string | URL;
+}
+
+/** How a viewer reaches the gateways and other viewers. */
+export interface SwarmOptions {
+  /** The base URL of any gateway, or of a cache of the gateway directory. */
+  gatewayUrl: string | URL;
+  /** A stable name of the account, which selects its wallets in this browser. It is not sent anywhere. */
+  account: string;
+  /** Returns a login token. It is called again when the token expires. */
+  login: () => string | Promise<string>;
+  /** STUN and TURN servers. Without one, only viewers on the same network connect. */
+  iceServers?: RTCIceServer[];
+  /** Sends all traffic through TURN, which hides the viewer's address from peers. */
+  relayOnly?: boolean;
+  /** Lets cash pay for chunks once allowance and promo are used up. */
+  useCash?: boolean;
+  /** Returns the WebSocket URL of the gateway at `address`, for a page that reaches gateways through a proxy. */
+  formatSocketUrl?: (address: string) => string;
+}
+
+/** The viewer's choices, which may change during playback. */
+export interface Settings {
+  /** Serves other viewers for credit. Default false. It has no effect on a metered link. */
+  upload: boolean;
+  /** Default 10,000,000. */
+  uploadBitsPerSecond: number;
+  /** Marks the link as metered although the browser does not report it. Default false. */
+  metered: boolean;
+  /** Switches off both downloads from peers and uploads. Default false. */
+  originOnly: boolean;
+  /** The memory for chunks. Default 128 MiB. */
+  cacheBytes: number;
+  /** The most micro-credits that this session pays to peers. Default 0, which is no limit. */
+  spendingLimit: number;
+}
+
+/** The totals of one session. */
+export interface Statistics {
+  /** Whether the viewer is logged in at a gateway. */
+  connected: boolean;
+  peerBytes: number;
+  originBytes: number;
+  uploadedBytes: number;
+  cacheBytes: number;
+  /** The number of peers that this viewer downloads from. */
+  uploaderCount: number;
+  /** The number of peers that download from this viewer. */
+  downloaderCount: number;
+  /** Micro-credits paid to peers. */
+  spent: number;
+  /** Micro-credits earned after fees. They reach the balance within a minute. */
+  earned: number;
+}
+
+/** An account's acknowledged balance, in micro-credits. */
+export interface Balance {
+  cash: number;
+  allowance: number;
+  promo: number;
+  /** The value of open payment chains, whose unused part is refunded. */
+  escrow: number;
+  debt: number;
+  /** All earnings of the account so far. */
+  earned: number;
+}
+
+/** The signed proof of a purchase of premium quality. */
+export interface Entitlement {
+  token: string;
+  /** In milliseconds since the Unix epoch. */
+  expiresAtMs: number;
+}
+
+/** The result of {@link Chunkpay.spend}. */
+export interface Spent {
+  balance: Balance;
+  entitlement?: Entitlement;
+}
+
+/** An error with a stable code. */
+export class ChunkpayError extends Error {
+  override name = "ChunkpayError";
+
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The events of {@link Chunkpay}, and the argument of their listeners. */
+export interface Events {
+  /** Emitted each second, and once more with the final totals. */
+  statistics: Statistics;
+  /** Emitted when a reply from the ledger carries a different balance. */
+  balance: Balance;
+  /** Emitted when premium renditions become available. */
+  entitlement: Entitlement;
+  /** Playback continues after an error, unless hls.js also reports a fatal one. */
+  error: ChunkpayError;
+}

@@ -1,0 +1,202 @@
+// Headless browsers whose WebRTC traffic stays on loopback.
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import puppeteer from "puppeteer-core";
+import { waitUntil } from "./cluster.js";
+
+const PROGRAM_NAMES = {
+  chrome: ["chromium", "chromium-browser", "google-chrome"],
+  firefox: ["firefox-esr", "firefox"],
+};
+
+// A browser offers every interface, loopback included, only to a page that may use the camera.
+const LAUNCH_OPTIONS = {
+  chrome: {
+    args: [
+      "--allow-loopback-in-peer-connection",
+      "--disable-features=WebRtcHideLocalIpsWithMdns",
+      "--use-fake-ui-for-media-stream",
+      "--autoplay-policy=no-user-gesture-required",
+      "--disable-component-update",
+      "--disable-quic",
+      ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+    ],
+  },
+  firefox: {
+    extraPrefsFirefox: {
+      "media.peerconnection.ice.loopback": true,
+      "permissions.default.camera": 1,
+      "media.peerconnection.ice.obfuscate_host_addresses": false,
+      "media.autoplay.default": 0,
+    },
+  },
+};
+
+function findProgram(names) {
+  const paths = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
+  return paths.find(existsSync);
+}
+
+/** Returns why tests in `browser` are skipped, or false. With CI=true they are never skipped. */
+export function findSkipReason(browser) {
+  const missing = [["ffmpeg"], PROGRAM_NAMES[browser]].find((names) => !findProgram(names));
+  return process.env.CI !== "true" && missing !== undefined && `${missing[0]} is not installed`;
+}
+
+export function launchBrowser(browser, options) {
+  return puppeteer.launch({
+    browser,
+    executablePath: findProgram(PROGRAM_NAMES[browser]),
+    ...LAUNCH_OPTIONS[browser],
+    ...options,
+  });
+}
+
+/** Runs in each page: counts its open RTCPeerConnections, and removes remote candidates other than loopback. */
+function instrumentWebRtc() {
+  const isAllowed = (line) => !line.includes("candidate:") || line.includes(" 127.0.0.1 ");
+  window.connectionCounts = { created: 0, open: 0 };
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(configuration) {
+      super(configuration);
+      window.connectionCounts.created++;
+      window.connectionCounts.open++;
+    }
+    close() {
+      if (this.signalingState !== "closed") window.connectionCounts.open--;
+      super.close();
+    }
+    setRemoteDescription({ type, sdp }) {
+      return super.setRemoteDescription({ type, sdp: sdp.split("\r\n").filter(isAllowed).join("\r\n") });
+    }
+    async addIceCandidate(candidate) {
+      if (isAllowed(candidate?.candidate ?? "")) await super.addIceCandidate(candidate);
+    }
+  };
+}
+
+/** Opens a tab in its own window, because browsers pause video in a hidden one. */
+export async function openTab(context) {
+  const page = await context.newPage({ type: "window" });
+  await page.evaluateOnNewDocument(instrumentWebRtc);
+  return page;
+}
+
+/** A tab that shows the cluster's player page. */
+export class Player {
+  /** The uncaught exceptions of the page. */
+  exceptions = [];
+
+  /** `prepare` may set up the tab before it loads. */
+  static async open(context, cluster, account, { title = "sample", prepare } = {}) {
+    const player = Object.assign(new Player(), { account, page: await openTab(context) });
+    player.page.on("pageerror", (error) => player.exceptions.push(error.message));
+    await player.page.evaluateOnNewDocument(() => {
+      window.errorCodes = [];
+      // The page assigns this property before the first event.
+      Object.defineProperty(window, "chunkpay", {
+        configurable: true,
+        set(value) {
+          Object.defineProperty(window, "chunkpay", { value });
+          value.on("statistics", (statistics) => (window.statistics = statistics));
+          value.on("error", (error) => window.errorCodes.push(error.code));
+        },
+      });
+    });
+    await prepare?.(player.page);
+    await player.page.goto(`${cluster.originUrl}/?title=${title}&account=${account}`);
+    await player.waitUntil("the page has started", () => window.hls !== undefined);
+    return player;
+  }
+
+  /** Waits until `check`, which runs in the page, returns a truthy value. */
+  async waitUntil(description, check, ...checkArguments) {
+    try {
+      return await waitUntil(`${this.account}: ${description}`, () => this.page.evaluate(check, ...checkArguments));
+    } catch (error) {
+      const state = await this.page.evaluate(() => {
+        const { statistics, errorCodes, connectionCounts, video, notice } = window;
+        return { statistics, errorCodes, connectionCounts, currentTime: video.currentTime, notice: notice.textContent };
+      });
+      throw new Error(`${error.message}\n${JSON.stringify({ ...state, exceptions: this.exceptions })}`, {
+        cause: error,
+      });
+    }
+  }
+
+  getStatistics() {
+    return this.waitUntil("it has statistics", () => window.statistics);
+  }
+
+  waitForConnection() {
+    return this.waitUntil("it is connected", () => window.statistics?.connected);
+  }
+
+  /** Selects a rendition in the page's menu, and plays it from `seconds` on. */
+  async playFrom(seconds, label = "480p") {
+    const value = await this.waitUntil(
+      `the menu offers ${label}`,
+      (label) => [...window.quality.options].find((option) => option.text.startsWith(label) && !option.disabled)?.value,
+      label,
+    );
+    await this.page.select("#quality", value);
+    await this.page.evaluate((seconds) => {
+      window.video.currentTime = seconds;
+      // A later pause rejects the promise.
+      window.video.play().catch(() => undefined);
+    }, seconds);
+  }
+
+  /** Waits until the picture has advanced by `seconds`. */
+  async waitForPlayback(seconds = 1) {
+    const start = await this.page.evaluate(() => window.video.currentTime);
+    await this.waitUntil(
+      `it plays to ${start + seconds} s`,
+      (end) => window.video.currentTime >= end && window.video.getVideoPlaybackQuality().totalVideoFrames > 0,
+      start + seconds,
+    );
+  }
+
+  /** Pauses at `startSeconds` and buffers until `endSeconds`, which makes the tab an uploader of that interval. */
+  async bufferInterval(startSeconds, endSeconds) {
+    await this.playFrom(startSeconds);
+    const setBufferLength = (seconds) =>
+      this.page.evaluate((seconds) => {
+        const previous = window.hls.config.maxBufferLength;
+        window.video.pause();
+        window.hls.config.maxBufferLength = window.hls.config.maxMaxBufferLength = seconds;
+        return previous;
+      }, seconds);
+    const defaultLength = await setBufferLength(endSeconds - startSeconds);
+    await this.waitUntil(
+      `it has buffered to ${endSeconds} s`,
+      (endSeconds) => window.hls.mainForwardBufferInfo?.end >= endSeconds - 0.5,
+      endSeconds,
+    );
+    await setBufferLength(defaultLength);
+  }
+
+  /** Waits until a counter of the statistics has grown by `amount` from the value that it has now. */
+  async waitForGrowth(name, amount) {
+    const target = (await this.getStatistics())[name] + amount;
+    await this.waitUntil(
+      `${name} reaches ${target}`,
+      (name, target) => window.statistics[name] >= target,
+      name,
+      target,
+    );
+  }
+
+  /** Closes the session and the tab, and returns the final statistics. */
+  async close() {
+    await this.page.evaluate(() => {
+      window.hls.destroy();
+      return window.chunkpay.close();
+    });
+    const statistics = await this.getStatistics();
+    await this.page.close();
+    assert.deepEqual(this.exceptions, []);
+    return statistics;
+  }
+}

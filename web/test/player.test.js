@@ -1,0 +1,158 @@
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { findSkipReason, launchBrowser, Player } from "./browser.js";
+import { ALLOWANCE, CHUNK_BYTES, Cluster, SEGMENT_SECONDS, waitUntil } from "./cluster.js";
+
+describe("the player page", { skip: findSkipReason("chrome") }, () => {
+  let cluster, browser, context;
+
+  before(async () => {
+    cluster = await Cluster.start();
+    browser = await launchBrowser("chrome");
+  });
+  beforeEach(async () => (context = await browser.createBrowserContext()));
+  afterEach(() => context.close());
+  after(async () => {
+    await browser?.close();
+    await cluster?.stop();
+  });
+
+  const waitForHeight = (player, height) =>
+    player.waitUntil(`the picture has ${height} lines`, (height) => window.video.videoHeight === height, height);
+
+  const pressButton = async (player, selector, expectedText) => {
+    await player.page.click(selector);
+    await player.waitUntil(
+      `the page says "${expectedText}"`,
+      (text) => window.purchase.textContent.includes(text) && !window["pay-bill"].disabled,
+      expectedText,
+    );
+  };
+
+  test("seeks and switches renditions, and reports playback to the gateway", async () => {
+    const player = await Player.open(context, cluster, "seeker");
+    for (const [seconds, height] of [
+      [100, 240],
+      [30, 480],
+      [160, 240],
+    ]) {
+      await player.playFrom(seconds, `${height}p`);
+      await waitForHeight(player, height);
+      await player.waitForPlayback();
+    }
+    for (const name of ["play_seconds_total", 'bytes_total{source="origin"}', "startup_seconds_count"]) {
+      await waitUntil(`${name} is reported`, async () => (await cluster.readGatewayMetric(`reported_${name}`)) > 0);
+    }
+    assert.deepEqual(await player.page.evaluate(() => window.errorCodes), []);
+    await player.close();
+  });
+
+  test("a purchase unlocks the premium rendition, also after a reload", async () => {
+    const player = await Player.open(context, cluster, "buyer");
+    await waitForHeight(player, 480);
+    const readLock = () => [window.hls.autoLevelCapping, window.quality.querySelector("[value='2']").disabled];
+    assert.deepEqual(await player.page.evaluate(readLock), [1, true]);
+    await player.page.evaluate(() => (window.hls.nextLevel = 2));
+    await player.waitUntil("the origin refuses", () => window.errorCodes.includes("origin_forbidden"));
+    await pressButton(player, "#buy-quality", "Not enough cash");
+
+    await cluster.run("deposit", "buyer", 1_000_000);
+    await pressButton(player, "#buy-quality", "Premium lasts until");
+    assert.deepEqual(await player.page.evaluate(readLock), [-1, false]);
+    await player.page.reload();
+    await player.playFrom(60, "720p");
+    await waitForHeight(player, 720);
+
+    await pressButton(player, "#pay-bill", "no further reduction");
+    await cluster.run("bill-amount", "buyer", 100_000);
+    await pressButton(player, "#pay-bill", "Your bill is 0.10 lower");
+    assert.equal((await cluster.run("balance", "buyer")).cash, 400_000);
+    await player.close();
+  });
+
+  test("the viewer's and the operator's off switches stop peers with no stall and no lost token", async (t) => {
+    await cluster.grantAllowance("switcher");
+    const native = await cluster.startNativePeer("seeder");
+    t.after(() => native.stop());
+    for (let index = 0; index < 85; index++) await native.readSegment("480p", index);
+    const player = await Player.open(context, cluster, "switcher");
+    await player.playFrom(0);
+    await player.waitForPlayback();
+    await player.page.evaluate(() => {
+      window.stallCount = 0;
+      window.video.addEventListener("waiting", () => window.stallCount++);
+    });
+    const expectOriginOnly = async () => {
+      await player.waitUntil("it has no peers", () => window.statistics.uploaderCount === 0);
+      await player.waitForGrowth("originBytes", 2 * CHUNK_BYTES);
+      const { peerBytes } = await player.getStatistics();
+      await player.waitForGrowth("originBytes", 2 * CHUNK_BYTES);
+      assert.equal((await player.getStatistics()).peerBytes, peerBytes);
+    };
+
+    await player.waitForGrowth("peerBytes", CHUNK_BYTES);
+    await player.page.click("#use-peers");
+    await expectOriginOnly();
+    await player.page.click("#use-peers");
+    await player.waitForGrowth("peerBytes", CHUNK_BYTES);
+    await cluster.run("settings", "--rollout", 0);
+    t.after(() => cluster.run("settings", "--rollout", 100));
+    await expectOriginOnly();
+
+    assert.equal(await player.page.evaluate(() => window.stallCount), 0);
+    const { spent } = await player.close();
+    await native.stop();
+    assert.equal((await cluster.waitForSettlement("switcher")).allowance, ALLOWANCE - spent);
+    assert.equal((await cluster.run("balance", "seeder")).cash, spent * 0.9);
+  });
+
+  test("two tabs of one account earn, and a later tab redeems what both left in their wallets", async (t) => {
+    const tabs = [];
+    for (const startSeconds of [40, 120]) {
+      const tab = await Player.open(context, cluster, "twin");
+      await tab.page.click("#upload");
+      await tab.bufferInterval(startSeconds, startSeconds + 40);
+      tabs.push({ tab, startSeconds });
+    }
+    const earnings = await Promise.all(
+      tabs.map(async ({ tab, startSeconds }) => {
+        await cluster.grantAllowance(`payer${startSeconds}`);
+        const payer = await cluster.startNativePeer(`payer${startSeconds}`);
+        t.after(() => payer.stop());
+        // Once the pair is open, the tab loses its gateway, and so cannot redeem.
+        await tab.page.evaluate(() => {
+          const send = RTCDataChannel.prototype.send;
+          RTCDataChannel.prototype.send = function (data) {
+            WebSocket.prototype.send = () => undefined;
+            send.call(this, data);
+          };
+        });
+        for (let index = startSeconds / SEGMENT_SECONDS; payer.getStatus().spent === 0; index++) {
+          await payer.readSegment("480p", index);
+          await sleep(SEGMENT_SECONDS * 1000); // The pace of a player.
+        }
+        // A payer that survived would submit its last token for the tab.
+        await payer.stop("SIGKILL");
+        await tab.waitUntil("it has earned", () => window.statistics.earned > 0);
+        await sleep(3000); // The wallet is saved each second, and no event marks that.
+        return (await tab.getStatistics()).earned;
+      }),
+    );
+    for (const { tab } of tabs) await tab.page.close();
+    assert.equal((await cluster.run("balance", "twin")).cash, 0);
+
+    const laterTab = await Player.open(context, cluster, "twin");
+    const expectedCash = earnings[0] + earnings[1];
+    await waitUntil(
+      `twin has ${expectedCash}`,
+      async () => (await cluster.run("balance", "twin")).cash === expectedCash,
+    );
+    await laterTab.waitUntil("one wallet remains", async () => {
+      const waitForResult = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const database = await waitForResult(indexedDB.open("chunkpay"));
+      return (await waitForResult(database.transaction("wallets").objectStore("wallets").count())) === 1;
+    });
+    await laterTab.close();
+  });
+});

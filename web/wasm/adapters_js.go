@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"syscall/js"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/webrtc"
+)
+
+const walletSaveTimeout = 10 * time.Second
+
+// originSource implements manifest.Source with a CoreOrigin.
+type originSource struct{ origin js.Value }
+
+func (s originSource) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
+	response, err := awaitWithSignal(ctx, s.origin, "readRange", path, offset, len(buffer))
+	if err == nil {
+		err = manifest.CheckHTTPStatus(response.Get("status").Int())
+	}
+	if err != nil {
+		return 0, fmt.Errorf("fetch %s: %w", path, err)
+	}
+	return js.CopyBytesToGo(buffer, response.Get("bytes")), nil
+}
+
+// walletStore implements client.Store with a CoreWallet, which its caller has
+// locked and loaded, and unlocks afterwards.
+type walletStore struct{ wallet js.Value }
+
+func (s walletStore) Open() ([]byte, error) {
+	if contents := s.wallet.Get("contents"); contents.Truthy() {
+		return jsbridge.CopyByteArray(contents), nil
+	}
+	return nil, nil
+}
+
+func (s walletStore) Save(data []byte) error {
+	ctx, cancel := context.WithTimeout(context.Background(), walletSaveTimeout)
+	defer cancel()
+	_, err := jsbridge.Await(ctx, s.wallet, "save", jsbridge.NewByteArray(data))
+	return err
+}
+
+func (walletStore) Close() error { return nil }
+
+// chunkStore implements peer.Store with a JavaScript Map. WebAssembly memory
+// never shrinks, and Go's collector lets it grow to twice the live data.
+type chunkStore struct{ chunks js.Value }
+
+func newChunkStore() chunkStore { return chunkStore{js.Global().Get("Map").New()} }
+
+// encodeKey returns a number below 2^53, which JavaScript represents exactly.
+func encodeKey(id manifest.ChunkID) int64 { return int64(id.Track)<<32 | int64(id.Index) }
+
+func (s chunkStore) Put(id manifest.ChunkID, data []byte) error {
+	return jsbridge.Try(func() { s.chunks.Call("set", encodeKey(id), jsbridge.NewByteArray(data)) })
+}
+
+func (s chunkStore) Get(id manifest.ChunkID, buffer []byte) bool {
+	data := s.chunks.Call("get", encodeKey(id))
+	return data.Truthy() && js.CopyBytesToGo(buffer, data) == len(buffer)
+}
+
+func (s chunkStore) Delete(id manifest.ChunkID) { s.chunks.Call("delete", encodeKey(id)) }
+
+func (chunkStore) List() []peer.StoredChunk { return nil }
+
+// buildClientConfig returns the configuration that a CoreSwarm describes.
+func buildClientConfig(swarm, wallet js.Value) client.Config {
+	// The client retries these failures by itself, so the page hears of them here.
+	reportError := func(ctx context.Context, err error) error {
+		if err != nil && ctx.Err() == nil {
+			swarm.Call("reportError", map[string]any{"code": "gateway_unreachable", "message": err.Error()})
+		}
+		return err
+	}
+	return client.Config{
+		Directory: func(ctx context.Context) (*client.Directory, error) {
+			data, err := awaitWithSignal(ctx, swarm, "fetchDirectory")
+			if err != nil {
+				return nil, reportError(ctx, fmt.Errorf("fetch the gateway directory: %w", err))
+			}
+			directory, err := client.DecodeDirectory(jsbridge.CopyByteArray(data))
+			return directory, reportError(ctx, err)
+		},
+		Login: func(ctx context.Context) (string, error) {
+			token, err := jsbridge.Await(ctx, swarm, "login")
+			if err != nil {
+				return "", reportError(ctx, fmt.Errorf("get a login token: %w", err))
+			}
+			return token.String(), nil
+		},
+		Dialer: client.BrowserDialer{FormatURL: func(address string) string {
+			return swarm.Call("formatSocketUrl", address).String()
+		}},
+		Wallet:   walletStore{wallet},
+		UseCash:  swarm.Get("useCash").Bool(),
+		Handlers: client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
+	}
+}
+
+// newTransport returns the WebRTC transport that a CoreSwarm describes.
+func newTransport(swarm js.Value) (peer.Transport, error) {
+	return webrtc.New(webrtc.Config{
+		RelayOnly: swarm.Get("relayOnly").Bool(),
+		ICEServers: convertArray(swarm.Get("iceServers"), func(server js.Value) webrtc.ICEServer {
+			return webrtc.ICEServer{
+				URLs:     convertArray(server.Get("urls"), js.Value.String),
+				Username: server.Get("username").String(), Credential: server.Get("credential").String(),
+			}
+		}),
+	})
+}

@@ -1,0 +1,118 @@
+// Command wasm is the Go peer as a WebAssembly module. It implements the
+// interface Core of web/src/core.ts, and leaves HTTP, storage and the player to
+// TypeScript, so that it links neither net/http nor encoding/json.
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall/js"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/playback"
+)
+
+// main passes the Core to the global function that its first argument names.
+func main() {
+	core, _ := exportMethods(map[string]method{"open": openSession, "drainWallet": drainWallet})
+	js.Global().Call(os.Args[1], core)
+	select {}
+}
+
+// method is a function that JavaScript calls, and that may block.
+type method func(arguments []js.Value) (any, error)
+
+// exportMethods returns an object whose methods return promises. None runs
+// inside the JavaScript call, so none can deadlock with a caller that holds a lock.
+func exportMethods(methods map[string]method) (object js.Value, release func()) {
+	object = js.Global().Get("Object").New()
+	var functions []js.Func
+	for name, run := range methods {
+		function := js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+			return jsbridge.NewPromise(func() (any, error) { return run(arguments) }, convertError)
+		})
+		object.Set(name, function)
+		functions = append(functions, function)
+	}
+	return object, func() {
+		for _, function := range functions {
+			function.Release()
+		}
+	}
+}
+
+// errorCodes maps causes to the stable codes that docs/integration.md lists.
+var errorCodes = []struct {
+	cause error
+	code  string
+}{
+	{manifest.ErrHashMismatch, "integrity"},
+	{manifest.ErrSignature, "integrity"},
+	{manifest.ErrVersion, "unsupported_version"},
+	{manifest.ErrForbidden, "origin_forbidden"},
+	{manifest.ErrNotListed, "not_listed"},
+	{playback.ErrRange, "not_listed"},
+	{fs.ErrNotExist, "origin_not_found"},
+	{client.ErrSpendPending, "spend_pending"},
+	{peer.ErrClosed, "closed"},
+	{client.ErrClosed, "closed"},
+	{context.DeadlineExceeded, "timeout"},
+	{errNoSwarm, "no_gateway"},
+}
+
+// convertError returns the CoreError of err.
+func convertError(err error) js.Value {
+	code := "failed"
+	if refusal, refused := errors.AsType[*client.Error](err); refused {
+		code = refusal.Reason.String()
+	}
+	for _, entry := range errorCodes {
+		if errors.Is(err, entry.cause) {
+			code = entry.code
+			break
+		}
+	}
+	return js.ValueOf(map[string]any{"code": code, "message": err.Error()})
+}
+
+// newSignalContext returns a context that ends when an AbortSignal aborts.
+func newSignalContext(signal js.Value) (ctx context.Context, release func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	if signal.Get("aborted").Bool() {
+		cancel()
+	}
+	listener := js.FuncOf(func(js.Value, []js.Value) any {
+		cancel()
+		return nil
+	})
+	signal.Call("addEventListener", "abort", listener)
+	return ctx, func() {
+		cancel()
+		signal.Call("removeEventListener", "abort", listener)
+		listener.Release()
+	}
+}
+
+// awaitWithSignal awaits a method whose last argument is an AbortSignal, which
+// aborts if ctx ends first.
+func awaitWithSignal(ctx context.Context, object js.Value, name string, arguments ...any) (js.Value, error) {
+	controller := js.Global().Get("AbortController").New()
+	result, err := jsbridge.Await(ctx, object, name, append(arguments, controller.Get("signal"))...)
+	if err != nil {
+		controller.Call("abort")
+	}
+	return result, err
+}
+
+func convertArray[Element any](array js.Value, convert func(js.Value) Element) []Element {
+	elements := make([]Element, array.Length())
+	for index := range elements {
+		elements[index] = convert(array.Index(index))
+	}
+	return elements
+}

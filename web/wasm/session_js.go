@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"syscall/js"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/playback"
+)
+
+const (
+	// requestTimeout bounds the load of a manifest, and each request to the ledger.
+	requestTimeout = 20 * time.Second
+	// maxSegmentSize is the size of the largest segment that a page can read.
+	maxSegmentSize = 256 << 20
+)
+
+// session implements CoreSession.
+type session struct {
+	playback.Files
+	store          chunkStore
+	releaseMethods func()
+}
+
+// openSession implements Core.open.
+func openSession(arguments []js.Value) (any, error) {
+	options := arguments[0]
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	publisherKeys := convertArray(options.Get("publisherKeys"), func(key js.Value) ed25519.PublicKey { return jsbridge.CopyByteArray(key) })
+	title, err := manifest.Open(ctx, originSource{options.Get("origin")}, options.Get("title").String(), publisherKeys)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Files: playback.Files{Title: title}, store: newChunkStore()}
+	if s.Peer, err = s.startPeer(options); err != nil {
+		return nil, err
+	}
+	var object js.Value
+	object, s.releaseMethods = exportMethods(map[string]method{
+		"readRange": s.readRange, "readPlaylist": s.readPlaylist,
+		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
+		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "close": s.close,
+		"getBalance": s.bindClient(getBalance), "spend": s.bindClient(spendCash),
+		"resumeSpend": s.bindClient(resumeSpend), "redeem": s.bindClient(redeemTokens),
+	})
+	premiumPlaylists := []any{}
+	for _, track := range title.Tracks() {
+		if track.Premium {
+			premiumPlaylists = append(premiumPlaylists, track.Name)
+		}
+	}
+	object.Set("premiumPlaylists", premiumPlaylists)
+	return object, nil
+}
+
+// startPeer starts a peer with as much of the swarm as works: the title plays
+// from the origin without WebRTC, and without a readable wallet.
+func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
+	config := peer.Config{Title: s.Title, Store: s.store, Settings: convertSettings(options.Get("settings"))}
+	swarm := options.Get("swarm")
+	if !swarm.Truthy() {
+		return peer.New(config)
+	}
+	if transport, err := newTransport(swarm); err != nil {
+		swarm.Call("reportError", map[string]any{"code": "webrtc_unavailable", "message": err.Error()})
+	} else {
+		config.Transports = []peer.Transport{transport}
+	}
+	config.Client = new(buildClientConfig(swarm, options.Get("wallet")))
+	started, err := peer.New(config)
+	if err == nil {
+		return started, nil
+	}
+	swarm.Call("reportError", map[string]any{"code": "wallet_unavailable", "message": err.Error()})
+	config.Client.Wallet = nil
+	return peer.New(config)
+}
+
+func convertSettings(settings js.Value) peer.Settings {
+	return peer.Settings{
+		UploadBitsPerSecond: int64(settings.Get("uploadBitsPerSecond").Float()),
+		CacheSize:           int64(settings.Get("cacheBytes").Float()),
+		SpendingLimit:       uint64(settings.Get("spendingLimit").Float()),
+		OriginOnly:          settings.Get("originOnly").Bool(),
+	}
+}
+
+func (s *session) readRange(arguments []js.Value) (any, error) {
+	ctx, release := newSignalContext(arguments[3])
+	defer release()
+	data, err := s.ReadRange(ctx, arguments[0].String(), int64(arguments[1].Float()), int64(arguments[2].Float()), maxSegmentSize)
+	return jsbridge.NewByteArray(data), err
+}
+
+func (s *session) readPlaylist(arguments []js.Value) (any, error) {
+	ctx, release := newSignalContext(arguments[1])
+	defer release()
+	data, err := s.ReadPlaylist(ctx, arguments[0].String())
+	return string(data), err
+}
+
+func (s *session) setPlayhead(arguments []js.Value) (any, error) {
+	s.Peer.SetPlayhead(time.Duration(arguments[0].Float() * float64(time.Second)))
+	return nil, nil
+}
+
+func (s *session) setSettings(arguments []js.Value) (any, error) {
+	return nil, s.Peer.UpdateSettings(convertSettings(arguments[0]))
+}
+
+func (s *session) setEntitlement(arguments []js.Value) (any, error) {
+	var entitlement payword.Entitlement
+	if err := entitlement.UnmarshalText([]byte(arguments[0].String())); err != nil {
+		return nil, err
+	}
+	s.Peer.SetEntitlement(entitlement)
+	return nil, nil
+}
+
+func (s *session) reportPlayback(arguments []js.Value) (any, error) {
+	if viewer, report := s.Peer.Client(), arguments[0]; viewer != nil {
+		viewer.Report(client.Report{
+			PlayMillis: uint32(report.Get("playMs").Float()), RebufferMillis: uint32(report.Get("rebufferMs").Float()),
+			StartupMillis: uint32(report.Get("startupMs").Float()),
+		})
+	}
+	return nil, nil
+}
+
+func (s *session) getStatistics([]js.Value) (any, error) {
+	statistics, viewer := s.Peer.Statistics(), s.Peer.Client()
+	result := map[string]any{"statistics": map[string]any{
+		"connected": viewer != nil && viewer.Connected(),
+		"peerBytes": statistics.PeerBytes, "originBytes": statistics.OriginBytes,
+		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,
+		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
+		"spent": statistics.Spent, "earned": statistics.Earned,
+	}}
+	if viewer != nil {
+		if balance, known := viewer.LastBalance(); known {
+			result["balance"] = convertBalance(balance)
+		}
+	}
+	return result, nil
+}
+
+// close returns the final statistics.
+func (s *session) close([]js.Value) (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	defer s.releaseMethods()
+	// Tokens that are not redeemed in time stay in the wallet for the next session.
+	_ = s.Peer.Close(ctx)
+	s.store.chunks.Call("clear")
+	return s.getStatistics(nil)
+}
