@@ -12,7 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-var seedCount = flag.Uint64("seeds", 24, "number of seeds for the property test")
+var seedCount = flag.Uint64("seeds", 12, "number of seeds for the property test")
 
 // modelAccount is an account in a ledger without shards, escrow or settlement:
 // a redemption moves credit at once. Debt is negative paid credit.

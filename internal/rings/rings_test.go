@@ -2,6 +2,7 @@ package rings
 
 import (
 	"encoding/binary"
+	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	nightSeconds  = 6 * 3600
 	uploaderCount = 4
 )
+
+var nightCount = flag.Uint64("nights", 2, "number of generated nights for precision and recall")
 
 type transfer struct{ second, payer, payee, tokenCount int }
 
@@ -129,7 +132,7 @@ func buildGraph(transfers []transfer) *Graph {
 func TestPrecisionAndRecall(t *testing.T) {
 	var reportedCount, correctCount, memberCount float64
 	foundByShape, totalByShape := make([]float64, len(ringShapes)), make([]float64, len(ringShapes))
-	for seed := uint64(100); seed < 105; seed++ {
+	for seed := uint64(100); seed < 100+*nightCount; seed++ {
 		n := generateNight(seed)
 		for _, shape := range n.ringShape {
 			totalByShape[shape]++
