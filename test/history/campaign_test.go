@@ -1,0 +1,98 @@
+package history
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+)
+
+var (
+	seedFlag     = flag.Uint64("seed", 1, "seed of TestCampaign")
+	durationFlag = flag.Duration("duration", 0, "run TestCampaign for at least this long")
+	replicasFlag = flag.Int("replicas", 3, "replicas of each shard in TestCampaign: 3 or 5")
+	brokersFlag  = flag.Int("brokers", 0, "brokers in TestCampaign; more than -replicas adds membership changes")
+	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
+	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
+)
+
+// TestCampaign is the long run; see docs/promises.md.
+func TestCampaign(t *testing.T) {
+	if *durationFlag == 0 {
+		t.Skip("enable with -duration 2m")
+	}
+	options := Options{Seed: *seedFlag, Duration: *durationFlag, DeviceCount: *devicesFlag, Faults: strings.Split(*faultsFlag, ",")}
+	requireValidRun(t, NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag)), options)
+}
+
+// TestPromisesHoldUnderFaults injects a few faults into each of several clusters.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	for _, testCase := range []struct {
+		name         string
+		replicaCount int
+		faults       []string
+	}{
+		{"old disk", 3, []string{"old-quorum", "old-quorum-reboot"}},
+		{"damaged disk", 3, []string{"flip", "truncate", "wipe"}},
+		{"outage", 3, []string{"reboot-all", "kill-gateway", "stale-leader"}},
+		{"five replicas", 5, []string{"one-way", "rollback", "kill"}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			requireValidRun(t, NewClusterOptions(testCase.replicaCount, testCase.replicaCount), Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
+		})
+	}
+}
+
+func requireValidRun(t *testing.T, clusterOptions cluster.Options, options Options) {
+	t.Logf("seed %d", options.Seed)
+	options.Logf = t.Logf
+	running := clustertest.Start(t, clusterOptions)
+	history, err := Run(t.Context(), running, options)
+	if err != nil {
+		t.Error(err)
+	}
+	if history == nil {
+		return
+	}
+	startTime := time.Now()
+	violations := Check(history)
+	counts := history.CountOutcomes()
+	t.Logf("checked %d operations and %d faults in %v: %v", len(history.Operations), len(history.Faults), time.Since(startTime).Round(time.Millisecond), counts)
+	for _, violation := range violations[:min(len(violations), 20)] {
+		t.Errorf("violation of %v", violation)
+	}
+	// A history without these would pass whatever the cluster did.
+	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "redeem unknown"} {
+		if counts[outcome] == 0 {
+			t.Errorf("the history has no outcome %q", outcome)
+		}
+	}
+	if t.Failed() {
+		saveEvidence(t, running, history)
+	}
+}
+
+// saveEvidence keeps the history and the logs of a failed run.
+func saveEvidence(t *testing.T, running *cluster.Cluster, history *History) {
+	directory, err := os.MkdirTemp("", "chunkpay-history-")
+	requireNoError(t, err)
+	data, err := json.Marshal(history)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "history.json"), data, 0o600))
+	requireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(running.LogPath(cluster.Origin)))))
+	t.Logf("the history and the logs are in %s", directory)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

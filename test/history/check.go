@@ -1,0 +1,202 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Rule is a property of a history. Its text starts with the promises it serves.
+type Rule string
+
+// The rules that Check applies.
+const (
+	RuleChain        Rule = "P1, P2: each chain is a linearizable high-water mark"
+	RuleBalance      Rule = "P1, P6: each balance is linearizable"
+	RuleIdempotence  Rule = "P2: a repeated request gets the same result"
+	RuleUniqueness   Rule = "P2: chain and session IDs are unique"
+	RuleOverdraft    Rule = "P3: no balance is negative"
+	RuleSettlement   Rule = "P3, P8: escrow pays only for the credited tokens of closed chains, and the rest is refunded once"
+	RuleOutcome      Rule = "P5: every request gets an explicit outcome"
+	RuleInvalid      Rule = "P7: invalid requests are refused"
+	RuleConservation Rule = "P7: credit is conserved"
+	RuleCommitment   Rule = "P8: a commitment is signed and matches its request"
+	RuleRefusal      Rule = "P8: valid requests are refused only for a documented cause"
+	RuleExpiry       Rule = "P8: a chain stays redeemable for the whole window"
+)
+
+// Violation is evidence that a history breaks a rule.
+type Violation struct {
+	Rule   Rule
+	Detail string
+}
+
+func newViolation(rule Rule, format string, arguments ...any) *Violation {
+	return &Violation{rule, fmt.Sprintf(format, arguments...)}
+}
+
+func (v Violation) String() string { return fmt.Sprintf("%s: %s", v.Rule, v.Detail) }
+
+type checker struct {
+	*History
+	chains     map[payword.ChainID]*chainFacts
+	violations []Violation
+}
+
+// Check returns the violations in history.
+func Check(history *History) []Violation {
+	c := &checker{History: history}
+	for _, operation := range c.Operations {
+		c.checkOutcome(operation)
+		c.checkRepeats(operation)
+		c.checkCommitments(operation)
+	}
+	c.checkSessions()
+	c.collectChains()
+	c.checkExpiry()
+	c.checkLinearizability()
+	c.checkConservation()
+	return c.violations
+}
+
+func (c *checker) report(rule Rule, format string, arguments ...any) {
+	c.violations = append(c.violations, *newViolation(rule, format, arguments...))
+}
+
+// permittedRefusals lists the final codes that a valid request may receive. The
+// models check that the state justified those of a redemption or a spend.
+var permittedRefusals = map[Kind][]wire.Code{
+	KindDeposit: {wire.CodeDisputeLimit},
+	KindOpen:    {wire.CodeInsufficientFunds, wire.CodeEscrowLimit, wire.CodeInDebt},
+	KindSpend:   {wire.CodeInsufficientFunds, wire.CodeInDebt},
+	KindRedeem:  {wire.CodeAlreadyFinal, wire.CodeExpired},
+}
+
+// listCodes returns the code of each item of the reply, or else its only code.
+func (a *Attempt) listCodes() (codes []wire.Code) {
+	for _, result := range a.Opened {
+		codes = append(codes, result.Code)
+	}
+	for _, result := range a.Redeemed {
+		codes = append(codes, result.Code)
+	}
+	if len(codes) == 0 {
+		codes = append(codes, a.Code)
+	}
+	return codes
+}
+
+func (c *checker) checkOutcome(o *Operation) {
+	changesBalance := o.Kind != KindRead && o.Kind != KindSession
+	if changesBalance && o.findUnknownAttempt() != nil && o.findDefiniteAttempt() == nil {
+		c.report(RuleOutcome, "%v is still unknown after all faults ended", o)
+	}
+	for _, attempt := range o.Attempts {
+		if attempt.Unanswered {
+			c.report(RuleOutcome, "%v got no reply from %s within %v", o, attempt.Endpoint, replyTimeout)
+		}
+		if b := attempt.Balance; b != nil && min(b.Cash, b.Allowance, b.Promo, b.Escrow, b.Debt, b.Earned) < 0 {
+			c.report(RuleOverdraft, "%v returned %+v", o, *b)
+		}
+		for _, code := range attempt.listCodes() {
+			switch {
+			case o.Invalid != "" && code == wire.CodeOK:
+				c.report(RuleInvalid, "%v was acknowledged, but %s", o, o.Invalid)
+			case o.Invalid == "" && code != wire.CodeOK && !code.Retryable() && !slices.Contains(permittedRefusals[o.Kind], code):
+				c.report(RuleRefusal, "%v was refused with %v: %s", o, code, attempt.Message)
+			}
+		}
+	}
+}
+
+// checkRepeats compares the definite replies to one request. A repeated
+// redemption may get another reply, which the chain model checks.
+func (c *checker) checkRepeats(o *Operation) {
+	first := o.findDefiniteAttempt()
+	for _, attempt := range o.Attempts {
+		if o.Kind == KindRedeem || !attempt.isDefinite() {
+			continue
+		}
+		sameTerms := slices.EqualFunc(first.Opened, attempt.Opened, func(a, b wire.OpenResult) bool {
+			return a.Code == b.Code && a.Commitment.Terms == b.Commitment.Terms
+		})
+		if attempt.Code != first.Code || !sameTerms {
+			c.report(RuleIdempotence, "%v returned %v and then %v, or different terms", o, first.listCodes(), attempt.listCodes())
+		}
+	}
+}
+
+func (c *checker) checkCommitments(o *Operation) {
+	for _, attempt := range o.Attempts {
+		for index, result := range attempt.Opened {
+			if result.Code != wire.CodeOK {
+				continue
+			}
+			request, terms := o.Open.Chains[index], result.Commitment.Terms
+			expected := terms
+			expected.Payer, expected.Payee = c.Accounts[o.Account], request.Payee
+			expected.Salt = payword.DeriveSalt(o.Open.Session, o.Open.Sequence, uint8(index))
+			expected.Length = max(1, min(terms.Length, request.Length))
+			expected.Price, expected.Fee = c.Parameters.Price, c.Parameters.Fee
+			anchor := result.Commitment.Anchor
+			if terms != expected || anchor.Index != 0 || anchor.Token != request.Root || (terms.Class == payword.Cash && !o.Open.UseCash) {
+				c.report(RuleCommitment, "%v: chain %d has the terms %+v for the request %+v", o, index, terms, *o.Open)
+			}
+			if key := c.Parameters.FindPublicKey(terms.KeyID); key == nil || result.Commitment.Verify(key) != nil {
+				c.report(RuleCommitment, "%v: chain %d has no valid signature by key %d", o, index, terms.KeyID)
+			}
+		}
+	}
+}
+
+func (c *checker) checkSessions() {
+	owners := map[payword.SessionID]*Operation{}
+	for _, o := range c.Operations {
+		if o.Kind != KindSession || !o.isAcknowledged() {
+			continue
+		}
+		session := o.findDefiniteAttempt().Session
+		if other := owners[session]; other != nil {
+			c.report(RuleUniqueness, "%v and %v both got the session %+v", other, o, session)
+		}
+		owners[session] = o
+	}
+}
+
+// checkConservation compares the final balances and the cluster's own audit
+// with what the clients paid in and spent.
+func (c *checker) checkConservation() {
+	if c.Audit == nil {
+		return // The run did not settle, which Run reports as an error.
+	}
+	var paidIn, spent, held, earned int64
+	for _, o := range c.Operations {
+		switch {
+		case !o.isAcknowledged():
+		case o.Kind == KindDeposit:
+			paidIn += o.Deposit.Amount
+		case o.Kind == KindChargeback:
+			paidIn -= o.Deposit.Amount
+		case o.Kind == KindSpend:
+			spent += o.Spend.Amount
+		}
+	}
+	for account, balance := range c.FinalBalances {
+		if balance.Escrow != 0 {
+			c.report(RuleSettlement, "account %d still has an escrow of %d", account, balance.Escrow)
+		}
+		held += measureFunds(balance).sum()
+		earned += balance.Earned
+	}
+	price, fee := int64(c.Parameters.Price), int64(c.Parameters.Fee)
+	fees := earned / (price - fee) * fee
+	if paidIn != held+spent+fees {
+		c.report(RuleConservation, "%d was paid in, but the accounts hold %d, spent %d and paid %d in fees", paidIn, held, spent, fees)
+	}
+	totals := c.Audit.Totals
+	if !c.Audit.Balanced || len(c.Audit.Violations) > 0 || totals.Fees != fees || totals.SpentQuality != spent {
+		c.report(RuleConservation, "the audit reports %+v, expected a balanced audit with %d in fees and %d spent", *c.Audit, fees, spent)
+	}
+}

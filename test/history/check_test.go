@@ -1,0 +1,158 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const payer, payee = 0, 1
+
+// example is a valid history with one chain of 10 tokens at a price of 100 and
+// a fee of 10. Each attempt lasts one second, and none overlap.
+type example struct {
+	History
+	now time.Duration
+
+	session, otherSession, open, payerRead, interim, refused, payeeRead *Operation
+	forged, final, settledRead, spend, refusedSpend, late               *Operation
+}
+
+func (e *example) add(o Operation, attempts ...Attempt) *Operation {
+	for _, attempt := range attempts {
+		attempt.Call, attempt.Return = e.now, e.now+time.Second
+		e.now += 2 * time.Second
+		o.Attempts = append(o.Attempts, attempt)
+	}
+	o.ID = len(e.Operations)
+	e.Operations = append(e.Operations, &o)
+	return &o
+}
+
+func newExample() *example {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	e := &example{History: History{
+		Accounts:      []payword.AccountID{{1}, {2}},
+		Parameters:    wire.Parameters{Price: 100, Fee: 10, PublicKeys: []wire.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}},
+		ExpiryWindow:  29 * time.Second,
+		FinalBalances: []wire.Balance{{Cash: 4000}, {Cash: 540, Earned: 540}},
+		Audit:         &admin.Audit{},
+	}}
+	e.Audit.Balanced, e.Audit.Totals.Fees, e.Audit.Totals.SpentQuality = true, 60, 400
+
+	session, handle := payword.SessionID{Number: 1}, payword.Handle{Account: e.Accounts[payee]}
+	terms := payword.Terms{
+		Salt: payword.DeriveSalt(session, 1, 0), Length: 10, Price: 100, Fee: 10,
+		Class: payword.Cash, Payer: e.Accounts[payer], Payee: handle, KeyID: 1,
+	}
+	commitments := []payword.Commitment{{Terms: terms}}
+	payword.SignCommitments(key, commitments)
+	opened := func() Attempt {
+		return Attempt{Opened: []wire.OpenResult{{Commitment: commitments[0]}}, Balance: &wire.Balance{Cash: 4000, Escrow: 1000}}
+	}
+	redeem := func(index uint16, final bool, invalid string) Operation {
+		redemptions := []payword.Redemption{{Terms: terms, Index: index, Final: final}}
+		return Operation{Kind: KindRedeem, Account: payee, Invalid: invalid, Redeem: &wire.Redeem{Redemptions: redemptions}}
+	}
+	redeemed := func(code wire.Code, creditedCount uint16, earned int64) Attempt {
+		return Attempt{Redeemed: []wire.RedeemResult{{Code: code, CreditedCount: creditedCount}}, Balance: &wire.Balance{Cash: earned, Earned: earned}}
+	}
+	unknown := Attempt{Code: wire.CodeUnknown}
+
+	e.add(Operation{Kind: KindDeposit, Deposit: &admin.Deposit{Amount: 5000, Class: payword.Cash}}, unknown, Attempt{})
+	e.session = e.add(Operation{Kind: KindSession}, Attempt{Session: session, Balance: &wire.Balance{Cash: 5000}})
+	e.otherSession = e.add(Operation{Kind: KindSession}, Attempt{Session: payword.SessionID{Number: 2}})
+	open := &wire.Open{Session: session, Sequence: 1, UseCash: true, Chains: []wire.ChainRequest{{Payee: handle, Length: 16}}}
+	e.open = e.add(Operation{Kind: KindOpen, Open: open}, opened(), opened())
+	e.payerRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &wire.Balance{Cash: 4000, Escrow: 1000}})
+	e.interim = e.add(redeem(4, false, ""), redeemed(wire.CodeOK, 4, 360), redeemed(wire.CodeOK, 0, 360))
+	e.refused = e.add(redeem(5, false, ""), Attempt{Code: wire.CodeUnavailable})
+	e.payeeRead = e.add(Operation{Kind: KindRead, Account: payee}, Attempt{Balance: &wire.Balance{Cash: 360, Earned: 360}})
+	e.forged = e.add(redeem(9, false, "its token is forged"), redeemed(wire.CodeBadToken, 0, 360))
+	e.final = e.add(redeem(6, true, ""), unknown, redeemed(wire.CodeAlreadyFinal, 0, 540))
+	e.settledRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &wire.Balance{Cash: 4400}})
+	e.spend = e.add(Operation{Kind: KindSpend, Spend: &wire.Spend{Amount: 400}}, unknown, Attempt{Balance: &wire.Balance{Cash: 4000}})
+	e.refusedSpend = e.add(Operation{Kind: KindSpend, Spend: &wire.Spend{Amount: 4001}}, Attempt{Code: wire.CodeInsufficientFunds})
+	e.late = e.add(redeem(7, false, ""), redeemed(wire.CodeExpired, 0, 540))
+	return e
+}
+
+func getLastAttempt(o *Operation) *Attempt { return &o.Attempts[len(o.Attempts)-1] }
+
+func TestValidHistoriesPass(t *testing.T) {
+	for name, change := range map[string]func(*example){
+		"the example": func(*example) {},
+		"a refund that is still on its way": func(e *example) {
+			*e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4000, Escrow: 1000}
+		},
+		"an unknown attempt without effect": func(e *example) {
+			getLastAttempt(e.final).Redeemed[0] = wire.RedeemResult{CreditedCount: 2}
+		},
+		"an old value from a read that overlaps the write": func(e *example) {
+			e.payeeRead.Attempts[0].Call, e.payeeRead.Attempts[0].Balance = e.interim.Attempts[0].Call, &wire.Balance{}
+		},
+		"an outage before the open": func(e *example) { e.Outages = []Interval{{End: e.open.Attempts[0].Call}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newExample()
+			change(e)
+			if violations := Check(&e.History); len(violations) > 0 {
+				t.Errorf("Check returned %v, expected no violation", violations)
+			}
+		})
+	}
+}
+
+func TestEachRuleCanFail(t *testing.T) {
+	for _, testCase := range []struct {
+		name         string
+		expectedRule Rule
+		change       func(*example)
+	}{
+		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
+		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = wire.CodeOK }},
+		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = wire.CodeAlreadyFinal }},
+		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &wire.Balance{} }},
+		{"lost deposit", RuleBalance, func(e *example) { e.session.Attempts[0].Balance = &wire.Balance{} }},
+		{"refused redemption is credited", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &wire.Balance{Cash: 450, Earned: 450} }},
+		{"retried spend is debited twice", RuleBalance, func(e *example) { getLastAttempt(e.spend).Balance.Cash = 3600 }},
+		{"refund is reverted", RuleBalance, func(e *example) { *getLastAttempt(e.spend).Balance = wire.Balance{Cash: 3600, Escrow: 1000} }},
+		{"repeated open gets another chain", RuleIdempotence, func(e *example) { getLastAttempt(e.open).Opened[0].Commitment.Terms.Chain.Sequence++ }},
+		{"refused spend succeeds when repeated", RuleIdempotence, func(e *example) { e.refusedSpend.Attempts = append(e.refusedSpend.Attempts, Attempt{}) }},
+		{"session is issued twice", RuleUniqueness, func(e *example) { e.otherSession.Attempts[0].Session.Number = 1 }},
+		{"chain ID is issued twice", RuleUniqueness, func(e *example) { e.add(Operation{Kind: KindOpen, Open: e.open.Open}, e.open.Attempts[0]) }},
+		{"negative balance", RuleOverdraft, func(e *example) { getLastAttempt(e.spend).Balance.Cash = -1 }},
+		{"doubled refund", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4800, Escrow: -400} }},
+		{"missing refund", RuleSettlement, func(e *example) { e.settledRead.Attempts[0].Balance.Cash = 4000 }},
+		{"refund in another class", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4000, Promo: 400} }},
+		{"refund of an open chain", RuleSettlement, func(e *example) { *e.payerRead.Attempts[0].Balance = wire.Balance{Cash: 4400} }},
+		{"escrow remains", RuleSettlement, func(e *example) { e.FinalBalances[payer].Escrow = 100 }},
+		{"no reply", RuleOutcome, func(e *example) { e.final.Attempts[0].Unanswered = true }},
+		{"outcome stays unknown", RuleOutcome, func(e *example) { e.refused.Attempts[0].Code = wire.CodeUnknown }},
+		{"forged token is acknowledged", RuleInvalid, func(e *example) { e.forged.Attempts[0].Redeemed[0].Code = wire.CodeOK }},
+		{"credit is minted", RuleConservation, func(e *example) { e.FinalBalances[payer].Cash++ }},
+		{"audit is unbalanced", RuleConservation, func(e *example) { e.Audit.Balanced = false }},
+		{"audit has other fees", RuleConservation, func(e *example) { e.Audit.Totals.Fees++ }},
+		{"bad signature", RuleCommitment, func(e *example) { e.open.Attempts[0].Opened[0].Commitment.Signature[0] ^= 1 }},
+		{"commitment on another root", RuleCommitment, func(e *example) { e.open.Open.Chains[0].Root[0] ^= 1 }},
+		{"cash is used without consent", RuleCommitment, func(e *example) { e.open.Open.UseCash = false }},
+		{"valid token is refused", RuleRefusal, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = wire.CodeChainLost }},
+		{"funded spend is refused", RuleRefusal, func(e *example) { e.refusedSpend.Spend.Amount = 4000 }},
+		{"early expiry", RuleExpiry, func(e *example) { e.ExpiryWindow += 10 * time.Second }},
+		{"outage counts towards expiry", RuleExpiry, func(e *example) { e.Outages = []Interval{{Start: 20 * time.Second, End: 30 * time.Second}} }},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			e := newExample()
+			testCase.change(e)
+			violations := Check(&e.History)
+			if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == testCase.expectedRule }) {
+				t.Errorf("Check returned %v, expected a violation of %q", violations, testCase.expectedRule)
+			}
+		})
+	}
+}

@@ -1,0 +1,168 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// login is an account and its credentials.
+type login struct {
+	subject, token string
+	id             payword.AccountID
+}
+
+// endpoint is one API of one process.
+type endpoint interface {
+	fmt.Stringer
+	// send transmits o once, and stores the reply in attempt. It returns a
+	// *wire.Error for a refusal, and any other error for an unknown outcome.
+	send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error
+}
+
+// exchange is a gateway request, and the value that receives its reply.
+type exchange struct {
+	method, path   string
+	request, reply wire.Message
+}
+
+func buildExchange(o *Operation) exchange {
+	switch o.Kind {
+	case KindSession:
+		return exchange{http.MethodPost, "/v1/session", &wire.StartSession{}, &wire.SessionStarted{}}
+	case KindOpen:
+		return exchange{http.MethodPost, "/v1/open", o.Open, &wire.Opened{}}
+	case KindSpend:
+		return exchange{http.MethodPost, "/v1/spend", o.Spend, &wire.Spent{}}
+	case KindRedeem:
+		return exchange{http.MethodPost, "/v1/redeem", o.Redeem, &wire.Redeemed{}}
+	default:
+		return exchange{http.MethodGet, "/v1/balance", &wire.GetBalance{}, &wire.Balance{}}
+	}
+}
+
+// storeReply copies the decoded reply to attempt.
+func (e exchange) storeReply(o *Operation, attempt *Attempt) error {
+	resultCount, expectedCount := 0, 0
+	switch reply := e.reply.(type) {
+	case *wire.Balance:
+		attempt.Balance = reply
+	case *wire.SessionStarted:
+		attempt.Session, attempt.Balance = reply.Session, &reply.Balance
+	case *wire.Spent:
+		attempt.Balance = &reply.Balance
+	case *wire.Opened:
+		attempt.Opened, attempt.Balance = reply.Results, &reply.Balance
+		resultCount, expectedCount = len(reply.Results), len(o.Open.Chains)
+	case *wire.Redeemed:
+		attempt.Redeemed = reply.Results
+		resultCount, expectedCount = len(reply.Results), len(o.Redeem.Redemptions)
+		// JSON omits a zero balance, and a reply that only refuses has none.
+		if reply.HasBalance || reply.Balance != (wire.Balance{}) {
+			attempt.Balance = &reply.Balance
+		}
+	}
+	if resultCount != expectedCount {
+		return wire.Errorf(wire.CodeMalformed, "the reply has %d results, expected %d", resultCount, expectedCount)
+	}
+	return nil
+}
+
+// httpEndpoint is the HTTP and JSON API of a gateway.
+type httpEndpoint struct {
+	node   config.Node
+	client *http.Client
+}
+
+func (e *httpEndpoint) String() string { return fmt.Sprintf("gateway-%d/http", e.node.ID) }
+
+func (e *httpEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
+	exchange := buildExchange(o)
+	var body any
+	if o.Kind != KindRead && o.Kind != KindSession {
+		body = exchange.request
+	}
+	if err := e.call(ctx, sender, exchange.method, exchange.path, body, exchange.reply); err != nil {
+		return err
+	}
+	return exchange.storeReply(o, attempt)
+}
+
+func (e *httpEndpoint) call(ctx context.Context, sender *login, method, path string, input, output any) error {
+	var body bytes.Buffer
+	if input != nil {
+		if err := json.NewEncoder(&body).Encode(input); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+e.node.Address+path, &body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+sender.token)
+	response, err := e.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK {
+		return json.Unmarshal(data, output)
+	}
+	var refusal wire.Error
+	if err := json.Unmarshal(data, &refusal); err != nil || refusal.Reason == wire.CodeOK {
+		return wire.Errorf(wire.CodeMalformed, "the reply has status %d and no code: %s", response.StatusCode, data)
+	}
+	return &refusal
+}
+
+// adminEndpoint is the admin API of one broker.
+type adminEndpoint struct {
+	node   config.Node
+	client *admin.Client
+}
+
+// newAdminEndpoint returns an endpoint whose client knows only node and never
+// retries, so that each call is one attempt.
+func newAdminEndpoint(settings config.Cluster, node config.Node) (*adminEndpoint, error) {
+	settings.Brokers = []config.Node{node}
+	client, err := admin.NewClient(&settings, "")
+	if err != nil {
+		return nil, err
+	}
+	client.RetryTimeout = 0
+	return &adminEndpoint{node, client}, nil
+}
+
+func (e *adminEndpoint) String() string { return fmt.Sprintf("broker-%d/admin", e.node.ID) }
+
+func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) (err error) {
+	var results []admin.Result
+	switch o.Kind {
+	case KindDeposit:
+		results, err = e.client.Deposit(ctx, []admin.Deposit{*o.Deposit})
+	case KindChargeback:
+		results, err = e.client.ChargeBack(ctx, []admin.Chargeback{{Account: o.Deposit.Account, Reference: o.Deposit.Reference}})
+	default:
+		account, err := e.client.GetAccount(ctx, sender.subject)
+		if err == nil {
+			attempt.Balance = &account.Balance
+		}
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	return results[0].Err()
+}

@@ -1,0 +1,156 @@
+// Package history checks chunkpay's money promises from the outside. Run starts
+// a cluster of real processes, records every request and reply of concurrent
+// clients while it injects faults, and Check compares that record with the
+// promises of docs/promises.md.
+//
+// The package uses only the gateway and admin APIs. Its model of the ledger
+// follows the documentation and shares no code with the ledger.
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Kind is the type of an Operation.
+type Kind string
+
+// The kinds of Operation.
+const (
+	KindRead       Kind = "read"
+	KindSession    Kind = "session"
+	KindDeposit    Kind = "deposit"
+	KindChargeback Kind = "chargeback"
+	KindOpen       Kind = "open"
+	KindSpend      Kind = "spend"
+	KindRedeem     Kind = "redeem"
+)
+
+// History is everything that the clients of one run sent and received. All
+// times are monotonic offsets from the start of the run.
+type History struct {
+	Accounts   []payword.AccountID
+	Parameters wire.Parameters
+	// ExpiryWindow is the sum of the spend window and the redemption window.
+	ExpiryWindow time.Duration
+	Operations   []*Operation
+	// Faults lists the injected faults, for diagnosis.
+	Faults []Interval
+	// Outages lists, in order, the intervals in which no broker was running.
+	Outages []Interval
+	// FinalBalances, by account, and Audit are read after all escrow has settled.
+	FinalBalances []wire.Balance
+	Audit         *admin.Audit
+}
+
+// Interval is a named range of time.
+type Interval struct {
+	Name       string
+	Start, End time.Duration
+}
+
+// Operation is one request with all its attempts, which do not overlap.
+type Operation struct {
+	// ID is the index in History.Operations.
+	ID   int
+	Kind Kind
+	// Account indexes the account whose balance the operation reads or changes.
+	// For a redemption, that is the payee.
+	Account int
+	// Sender indexes the account whose login sends the request.
+	Sender int
+	// Invalid, if not empty, says why the request must be refused.
+	Invalid string `json:",omitempty"`
+
+	// Deposit is set for a deposit, and for the chargeback that reverses it.
+	Deposit *admin.Deposit `json:",omitempty"`
+	Open    *wire.Open     `json:",omitempty"`
+	Spend   *wire.Spend    `json:",omitempty"`
+	Redeem  *wire.Redeem   `json:",omitempty"`
+
+	Attempts []Attempt
+}
+
+// Attempt is one transmission of a request, and its reply.
+type Attempt struct {
+	Endpoint     string
+	Call, Return time.Duration
+	// Code is wire.CodeUnknown if no reply arrived.
+	Code    wire.Code
+	Message string `json:",omitempty"`
+	// Unanswered marks an attempt that got neither a reply nor a connection
+	// error within replyTimeout.
+	Unanswered bool `json:",omitempty"`
+
+	Balance  *wire.Balance       `json:",omitempty"`
+	Session  payword.SessionID   `json:",omitzero"`
+	Opened   []wire.OpenResult   `json:",omitempty"`
+	Redeemed []wire.RedeemResult `json:",omitempty"`
+}
+
+// isUnknown reports whether the attempt may have had an unreported effect.
+func (a *Attempt) isUnknown() bool {
+	return a.Code == wire.CodeUnknown ||
+		slices.ContainsFunc(a.Redeemed, func(r wire.RedeemResult) bool { return r.Code == wire.CodeUnknown })
+}
+
+// isDefinite reports whether the attempt was acknowledged or refused for good.
+func (a *Attempt) isDefinite() bool {
+	return !a.Code.Retryable() &&
+		!slices.ContainsFunc(a.Redeemed, func(r wire.RedeemResult) bool { return r.Code.Retryable() })
+}
+
+// findDefiniteAttempt returns the attempt that decided the outcome, or nil.
+func (o *Operation) findDefiniteAttempt() *Attempt {
+	for index := range o.Attempts {
+		if o.Attempts[index].isDefinite() {
+			return &o.Attempts[index]
+		}
+	}
+	return nil
+}
+
+// findUnknownAttempt returns the first attempt with an unknown outcome that
+// precedes the definite one, or nil.
+func (o *Operation) findUnknownAttempt() *Attempt {
+	for index := range o.Attempts {
+		if attempt := &o.Attempts[index]; attempt.isUnknown() {
+			return attempt
+		} else if attempt.isDefinite() {
+			break
+		}
+	}
+	return nil
+}
+
+func (o *Operation) isAcknowledged() bool {
+	attempt := o.findDefiniteAttempt()
+	return attempt != nil && attempt.Code == wire.CodeOK
+}
+
+// listCommitments returns the commitments that an open was granted.
+func (o *Operation) listCommitments() (commitments []payword.Commitment) {
+	if attempt := o.findDefiniteAttempt(); attempt != nil {
+		for _, result := range attempt.Opened {
+			if result.Code == wire.CodeOK {
+				commitments = append(commitments, result.Commitment)
+			}
+		}
+	}
+	return commitments
+}
+
+func (o *Operation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "operation %d (%s, account %d)", o.ID, o.Kind, o.Account)
+	for _, attempt := range o.Attempts[max(0, len(o.Attempts)-4):] {
+		fmt.Fprintf(&text, " [%s, %.3f to %.3f s: %v]", attempt.Endpoint, attempt.Call.Seconds(), attempt.Return.Seconds(), attempt.Code)
+	}
+	return text.String()
+}

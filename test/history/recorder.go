@@ -1,0 +1,154 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// replyTimeout is far longer than any pause, so it ends only dropped requests.
+	replyTimeout  = 30 * time.Second
+	retryInterval = 50 * time.Millisecond
+)
+
+// recorder sends operations and records their attempts.
+type recorder struct {
+	startTime         time.Time
+	logins            []*login
+	gateways, brokers []endpoint
+
+	// mutex guards history. Until the run ends, the attempts of an operation
+	// belong to the goroutine that sends it.
+	mutex   sync.Mutex
+	history History
+}
+
+// newRecorder prepares accountCount accounts. Its connections end with ctx.
+func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int) (*recorder, error) {
+	r := &recorder{startTime: time.Now()}
+	r.history.ExpiryWindow = settings.Payments.SpendWindow + settings.Payments.RedemptionWindow
+	issuer, err := settings.LoadLoginIssuer()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := settings.LoadViewerTLS()
+	if err != nil {
+		return nil, err
+	}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64}}
+	context.AfterFunc(ctx, client.CloseIdleConnections)
+	for _, node := range settings.Gateways {
+		r.gateways = append(r.gateways, &httpEndpoint{node, client},
+			&socketEndpoint{node: node, client: client, lifetime: ctx, sockets: map[*login]*socket{}})
+	}
+	for _, node := range settings.Brokers {
+		broker, err := newAdminEndpoint(*settings, node)
+		if err != nil {
+			return nil, err
+		}
+		r.brokers = append(r.brokers, broker)
+	}
+	for index := range accountCount {
+		account := &login{subject: fmt.Sprintf("account-%d", index)}
+		if account.token, err = issuer.IssueToken(account.subject, 24*time.Hour, auth.Claims{}); err != nil {
+			return nil, err
+		}
+		var reply struct {
+			Account    payword.AccountID `json:"account"`
+			Parameters wire.Parameters   `json:"parameters"`
+		}
+		if err := r.gateways[0].(*httpEndpoint).call(ctx, account, http.MethodGet, "/v1/account", nil, &reply); err != nil {
+			return nil, fmt.Errorf("get the account of %s: %w", account.subject, err)
+		}
+		account.id, r.history.Parameters = reply.Account, reply.Parameters
+		r.logins, r.history.Accounts = append(r.logins, account), append(r.history.Accounts, account.id)
+	}
+	return r, nil
+}
+
+func (r *recorder) readClock() time.Duration { return time.Since(r.startTime) }
+
+// addOperation assigns o its ID.
+func (r *recorder) addOperation(o *Operation) *Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	o.ID = len(r.history.Operations)
+	r.history.Operations = append(r.history.Operations, o)
+	return o
+}
+
+// sendOnce makes and records one attempt.
+func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, timeout time.Duration) *Attempt {
+	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	attempt := Attempt{Call: r.readClock()}
+	if err := target.send(attemptContext, r.logins[o.Sender], o, &attempt); err != nil {
+		attempt = Attempt{Call: attempt.Call, Code: wire.CodeUnknown, Message: err.Error()}
+		if refusal, ok := errors.AsType[*wire.Error](err); ok {
+			attempt.Code = refusal.Reason
+		}
+		attempt.Unanswered = timeout == replyTimeout && attemptContext.Err() != nil && ctx.Err() == nil
+	}
+	attempt.Endpoint, attempt.Return = target.String(), r.readClock()
+	o.Attempts = append(o.Attempts, attempt)
+	return &o.Attempts[len(o.Attempts)-1]
+}
+
+// sendUntilDefinite repeats o at random endpoints until an attempt is definite,
+// and returns that attempt. It returns nil if ctx ends, or if it abandons an
+// operation of which every attempt was refused; abandonPercent is the
+// probability of that after each such refusal.
+func (r *recorder) sendUntilDefinite(ctx context.Context, random *rand.Rand, o *Operation, abandonPercent int) *Attempt {
+	endpoints := r.gateways
+	if o.Deposit != nil {
+		endpoints = r.brokers
+	}
+	for ctx.Err() == nil {
+		// A very short timeout loses the reply, and lets the retry race the original.
+		timeout := replyTimeout
+		if drawPercent(random, 10) {
+			timeout = drawDuration(random, 0, 40*time.Millisecond)
+		}
+		attempt := r.sendOnce(ctx, o, drawElement(random, endpoints), timeout)
+		if attempt.isDefinite() {
+			return attempt
+		}
+		onlyRefused := !slices.ContainsFunc(o.Attempts, func(a Attempt) bool { return a.Code == wire.CodeOK || a.isUnknown() })
+		if timeout == replyTimeout {
+			sleep(ctx, retryInterval)
+		}
+		if onlyRefused && drawPercent(random, abandonPercent) {
+			break
+		}
+	}
+	return nil
+}
+
+// sleep waits for duration, or until ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func drawPercent(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)))
+}

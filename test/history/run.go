@@ -1,0 +1,146 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	shardCount   = 4
+	accountCount = 8
+	epochLength  = time.Second
+)
+
+// Options configure Run.
+type Options struct {
+	// Seed determines the faults and the clients' choices, but not the timing.
+	Seed uint64
+	// Faults names the faults. Each is injected once, in random order, and
+	// further rounds follow until Duration has elapsed.
+	Faults   []string
+	Duration time.Duration
+	// DeviceCount is the number of concurrent writers of each account.
+	DeviceCount int
+	// Logf receives one line for each fault and phase.
+	Logf func(format string, arguments ...any)
+}
+
+// NewClusterOptions returns the options of a cluster for Run. Its windows last
+// seconds, so that chains are sealed and dead brokers replaced during the run.
+func NewClusterOptions(replicaCount, brokerCount int) cluster.Options {
+	return cluster.Options{BrokerCount: brokerCount, Partitionable: true, Configure: func(settings *config.Cluster) {
+		settings.ReplicaCount, settings.ShardCount = replicaCount, shardCount
+		settings.Payments.SpendWindow, settings.Payments.RedemptionWindow = time.Second, 2*time.Second
+		settings.Payments.EpochLength = epochLength
+		settings.Broker.RebuildDelay = 1500 * time.Millisecond
+		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
+	}}
+}
+
+// Run records a history on a new cluster from NewClusterOptions. It returns an
+// error if a process crashed or the cluster did not recover unaided; the
+// history is then incomplete, and nil if the load never started.
+func Run(ctx context.Context, running *cluster.Cluster, options Options) (*History, error) {
+	for _, name := range options.Faults {
+		if faults[name] == nil {
+			return nil, fmt.Errorf("fault %q is not one of %v", name, ListFaults())
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, err := newRecorder(ctx, running.Config, accountCount)
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(running.Config, "")
+	if err != nil {
+		return nil, err
+	}
+	n := &injector{
+		recorder: r, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		cluster: running, admin: client, shuffled: running.ListRole(config.RoleBroker),
+	}
+	stopLoad := r.startLoad(ctx, options)
+	n.injectFaults(options)
+	if n.err != nil {
+		cancel()
+	}
+	stopLoad()
+	options.Logf("%7.3f s: the load has ended", r.readClock().Seconds())
+	n.waitUntilSettled()
+	options.Logf("%7.3f s: restarting all brokers", r.readClock().Seconds())
+	// The second reading shows that the settled state survives a restart.
+	n.apply(n.shuffled, running.Kill, running.Restart)
+	n.waitUntilRepaired()
+	n.waitUntilSettled()
+	n.recordAudit()
+	options.Logf("%7.3f s: the history is complete", r.readClock().Seconds())
+	return &r.history, errors.Join(n.err, running.Err())
+}
+
+// startLoad starts the clients. The returned function stops them, after they
+// have had recoveryTimeout to resolve their unknown outcomes.
+func (r *recorder) startLoad(ctx context.Context, options Options) (stop func()) {
+	retries, stopRetries := context.WithCancel(ctx)
+	load, stopLoad := context.WithCancel(retries)
+	seeds := rand.New(rand.NewPCG(options.Seed, 1))
+	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
+	var clients sync.WaitGroup
+	for account := range r.logins {
+		// An allowance is a level. Deposited once, it equals an amount.
+		if hasAllowance(account) {
+			r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Allowance, 200_000, false), 0)
+		}
+		r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Cash, 100_000, false), 0)
+		for range options.DeviceCount {
+			d := &device{recorder: r, random: newRandom(), account: account}
+			clients.Go(func() { d.run(retries, load) })
+		}
+	}
+	for _, target := range slices.Concat(r.gateways, r.brokers) {
+		for range options.DeviceCount {
+			random := newRandom()
+			clients.Go(func() { r.readBalances(load, random, target) })
+		}
+	}
+	return func() {
+		stopLoad()
+		defer time.AfterFunc(recoveryTimeout, stopRetries).Stop()
+		clients.Wait()
+		stopRetries()
+	}
+}
+
+func (n *injector) injectFaults(options Options) {
+	// The schedule has its own generator, so that timing does not change it.
+	schedule := rand.New(rand.NewPCG(options.Seed, 2))
+	for round := 0; len(options.Faults) > 0; round++ {
+		for _, index := range schedule.Perm(len(options.Faults)) {
+			n.random = rand.New(rand.NewPCG(schedule.Uint64(), 0))
+			n.random.Shuffle(len(n.shuffled), func(i, j int) { n.shuffled[i], n.shuffled[j] = n.shuffled[j], n.shuffled[i] })
+			sleep(n.ctx, drawDuration(n.random, 300*time.Millisecond, time.Second))
+			if n.err != nil || (round > 0 && n.readClock() >= options.Duration) {
+				return
+			}
+			name, start := options.Faults[index], n.readClock()
+			options.Logf("%7.3f s: %s, with the brokers in the order %v", start.Seconds(), name, n.shuffled)
+			faults[name](n)
+			n.history.Faults = append(n.history.Faults, Interval{name, start, n.readClock()})
+			n.waitUntilRepaired()
+			if n.err != nil {
+				n.err = fmt.Errorf("fault %s: %w", name, n.err)
+			}
+		}
+	}
+	sleep(n.ctx, options.Duration)
+}

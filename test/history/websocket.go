@@ -1,0 +1,119 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coder/websocket"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// socketEndpoint is the viewer protocol of a gateway. All requests of an account
+// share one WebSocket.
+type socketEndpoint struct {
+	node   config.Node
+	client *http.Client
+	// lifetime ends the connections.
+	lifetime context.Context
+
+	mutex   sync.Mutex
+	sockets map[*login]*socket
+}
+
+type socket struct {
+	// ready is closed once connection is set, and closed once err is.
+	ready, closed chan struct{}
+	connection    *websocket.Conn
+	err           error
+
+	lastRequestID atomic.Uint32
+	// pending maps a request ID to the chan wire.RawMessage that awaits its reply.
+	pending sync.Map
+}
+
+func (e *socketEndpoint) String() string { return fmt.Sprintf("gateway-%d/websocket", e.node.ID) }
+
+func (e *socketEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
+	s, exchange := e.getSocket(sender), buildExchange(o)
+	requestID, replies := s.lastRequestID.Add(1), make(chan wire.RawMessage, 1)
+	s.pending.Store(requestID, replies)
+	defer s.pending.Delete(requestID)
+	for ready := s.ready; ; ready = nil {
+		select {
+		case <-ready:
+			if err := s.write(e.lifetime, requestID, exchange.request); err != nil {
+				return err
+			}
+		case reply := <-replies:
+			if refusal := reply.Decode(exchange.reply); refusal != nil {
+				return refusal
+			}
+			return exchange.storeReply(o, attempt)
+		case <-s.closed:
+			return s.err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// getSocket returns the connection of sender, which may still be connecting.
+func (e *socketEndpoint) getSocket(sender *login) *socket {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if s := e.sockets[sender]; s != nil {
+		return s
+	}
+	s := &socket{ready: make(chan struct{}), closed: make(chan struct{})}
+	e.sockets[sender] = s
+	go func() {
+		// The cause is flattened to text, since no request was refused by it.
+		s.err = errors.New(e.serveSocket(s, sender).Error())
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		delete(e.sockets, sender)
+		close(s.closed)
+	}()
+	return s
+}
+
+// serveSocket connects and delivers replies. It always returns an error.
+func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
+	//nolint:bodyclose // websocket.Dial owns the response body.
+	connection, _, err := websocket.Dial(e.lifetime, "wss://"+e.node.Address+wire.ConnectPath, &websocket.DialOptions{HTTPClient: e.client})
+	if err != nil {
+		return err
+	}
+	defer connection.CloseNow()
+	s.connection = connection
+	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &wire.Hello{Version: wire.Version, LoginToken: sender.token}); err != nil {
+		return err
+	}
+	close(s.ready)
+	for {
+		_, frame, err := connection.Read(e.lifetime)
+		if err != nil {
+			return err
+		}
+		for len(frame) > 0 {
+			message, rest, refusal := wire.SplitMessage(frame)
+			if refusal != nil {
+				return refusal
+			}
+			if replies, exists := s.pending.LoadAndDelete(message.RequestID()); exists {
+				replies.(chan wire.RawMessage) <- message
+			}
+			frame = rest
+		}
+	}
+}
+
+func (s *socket) write(ctx context.Context, requestID uint32, message wire.Message) error {
+	return s.connection.Write(ctx, websocket.MessageBinary, wire.AppendMessage(nil, requestID, message))
+}
