@@ -79,7 +79,7 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 		s.RemoveKey(key.ID)
 		s.PublicKeys = append(s.PublicKeys, key)
 	}); err != nil {
-		return 0, fmt.Errorf("publish key %d (copy keys/ledger-%d.key to every broker, then repeat): %w", key.ID, key.ID, err)
+		return 0, fmt.Errorf("publish key %[1]d (copy keys/ledger-%[1]d.key to every broker and keys/ledger-%[1]d.pub to the origin, then repeat): %[2]w", key.ID, err)
 	}
 	if !sleep(ctx, propagationDelay) {
 		return 0, ctx.Err()

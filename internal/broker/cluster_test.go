@@ -1,11 +1,14 @@
 package broker_test
 
 import (
+	"crypto/x509"
 	"net"
 	"os/exec"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/cluster"
@@ -35,23 +38,55 @@ func (f *fixture) findFreeAddress() string {
 	return listener.Addr().String()
 }
 
+// startLoad runs a few seconds of payments in the background. The returned
+// function waits for them, and checks every account.
+func (f *fixture) startLoad() (waitForLoad func()) {
+	settings := require(config.Load(f.cluster.Config.Directory))(f)
+	var result *ledgerbench.Result
+	var load errgroup.Group
+	load.Go(func() (err error) {
+		result, err = ledgerbench.Run(f.Context(), settings, ledgerbench.Options{
+			AccountCount: 500, RouterCount: 2, Concurrency: 500, Rate: 1000, Duration: 5 * time.Second, ZipfExponent: 1,
+		})
+		return err
+	})
+	return func() {
+		f.Helper()
+		if f.expectCode("load", load.Wait(), wire.CodeOK); len(result.Violations) > 0 || result.OperationCount == 0 {
+			f.Fatalf("load had %d operations and violations %v", result.OperationCount, result.Violations)
+		}
+	}
+}
+
+func TestRollingRestartRenewsCertificatesUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3, func(settings *config.Cluster) { settings.Broker.BatchWindow = 20 * time.Millisecond })
+	network := require(f.cluster.Config.LoadNetwork(cluster.Gateway(1)))(f)
+	readCertificate := func(node config.Node) *x509.Certificate {
+		connection := require(network.DialBroker(f.Context(), node, wire.BatchProtocol))(f)
+		defer connection.Close()
+		return connection.ConnectionState().PeerCertificates[0]
+	}
+	waitForLoad := f.startLoad()
+	for _, node := range f.cluster.Config.Brokers {
+		identity, previous := cluster.Broker(node.ID), readCertificate(node)
+		f.requireCommand("renew-certificate", identity.String())
+		f.expectCode("stop", f.cluster.Terminate(identity), wire.CodeOK)
+		f.expectCode("start", f.cluster.Restart(identity), wire.CodeOK)
+		f.expectCode("readiness", f.cluster.WaitUntilReady(f.Context(), identity), wire.CodeOK)
+		if readCertificate(node).Equal(previous) {
+			t.Errorf("%v still shows its previous certificate", identity)
+		}
+	}
+	waitForLoad()
+}
+
 func TestBrokerIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3, func(settings *config.Cluster) { settings.Broker.BatchWindow = 20 * time.Millisecond })
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	chain := f.open(payer, payee)
-	type outcome struct {
-		result *ledgerbench.Result
-		err    error
-	}
-	load := make(chan outcome, 1)
-	settings := require(config.Load(f.cluster.Config.Directory))(f)
-	go func() {
-		result, err := ledgerbench.Run(f.Context(), settings, ledgerbench.Options{
-			AccountCount: 500, RouterCount: 2, Concurrency: 500, Rate: 1000, Duration: 5 * time.Second, ZipfExponent: 1,
-		})
-		load <- outcome{result, err}
-	}()
+	waitForLoad := f.startLoad()
 
 	if output, err := f.runCommand("broker", "remove", "1"); err == nil || !strings.Contains(output, "drain it first") {
 		t.Fatalf("removing a broker with replicas printed %q, expected a refusal", output)
@@ -61,10 +96,7 @@ func TestBrokerIsReplacedUnderLoad(t *testing.T) {
 	f.requireCommand("broker", "drain", "1")
 	f.requireCommand("broker", "remove", "1")
 	f.expectCode("stop broker 1", f.cluster.Terminate(cluster.Broker(1)), wire.CodeOK)
-	finished := <-load
-	if result := require(finished.result, finished.err)(f); len(result.Violations) > 0 || result.OperationCount == 0 {
-		t.Fatalf("load had %d operations and violations %v", result.OperationCount, result.Violations)
-	}
+	waitForLoad()
 
 	// The majority is now brokers 3 and 4, and the router was never configured with 4.
 	f.expectCode("kill broker 2", f.cluster.Kill(cluster.Broker(2)), wire.CodeOK)

@@ -39,3 +39,31 @@ func (c *Cluster) setNodes(role Role, nodes []Node) {
 		c.Gateways = nodes
 	}
 }
+
+// RenewCertificate replaces the key and certificate of a node, such as
+// "broker-2", or with the name "public" those that gateways show to viewers. The
+// previous files stay, with the suffix ".old".
+func (c *Cluster) RenewCertificate(name string) error {
+	issue := c.issuePublicCertificate
+	if name != publicKeyName {
+		identity, err := ParseIdentity(name)
+		if err == nil {
+			_, err = c.FindNode(identity)
+		}
+		if err != nil {
+			return err
+		}
+		issue = func() error { return c.IssueNodeCertificate(identity) }
+	}
+	// Without the authority's key, the files must stay where they are.
+	if _, err := readPEM(c.resolveKeyPath(authorityKeyName + ".key")); err != nil {
+		return err
+	}
+	for _, extension := range []string{".key", ".crt"} {
+		path := c.resolveKeyPath(name + extension)
+		if err := os.Rename(path, path+".old"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return issue()
+}
