@@ -96,7 +96,10 @@ func (r *replica) changeRole(state *raft.SoftState) {
 	if state.RaftState != raft.StateLeader {
 		r.endLeadership()
 	} else if r.leadership == nil {
-		r.leadership = &leadership{replica: r, firstIndex: r.state.LastIndex, lastIndex: r.state.LastIndex}
+		r.leadership = &leadership{
+			replica: r, firstIndex: r.state.LastIndex, lastIndex: r.state.LastIndex,
+			startTick: r.core.tickCount, responseTicks: map[NodeID]int{},
+		}
 		r.group.logInfo("leadership acquired", "term", r.state.Term)
 	}
 }

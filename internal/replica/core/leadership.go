@@ -33,6 +33,11 @@ type leadership struct {
 	readRound      readRound
 	confirmedReads []readRound
 
+	// startTick is the tick count at the election, and responseTicks that at
+	// the last heartbeat response of each follower.
+	startTick     int
+	responseTicks map[NodeID]int
+
 	markers []recoveryMarker
 	// change is the uncommitted membership change, or nil.
 	change *membershipChange

@@ -61,9 +61,10 @@ func (l *leadership) repairMembership() {
 }
 
 // isLost reports whether the node of id says that it cannot run that replica.
+// The replica must also be silent, because the report may predate a repair.
 func (l *leadership) isLost(id ReplicaID) bool {
 	report := l.core.getLiveReport(id.Node())
-	if report == nil {
+	if report == nil || l.core.tickCount < max(l.startTick, l.responseTicks[id.Node()])+leaseTicks {
 		return false
 	}
 	entry := &report.groups[l.group.id]
