@@ -35,6 +35,9 @@ const (
 	// maxAnnounceInterval.
 	minAnnounceInterval = 2 * time.Second
 	maxAnnounceInterval = 15 * time.Second
+	// maxPositionLead is how far an uploader may read ahead of its announced
+	// position before it corrects that at the cost of a frame.
+	maxPositionLead = 6 * time.Second
 )
 
 // discovery is the state of the exchange with the tracker.
@@ -80,7 +83,8 @@ func (p *Peer) announceLocked(now time.Time) {
 	spareKbps, elapsed := p.computeSpareKbpsLocked(now), now.Sub(d.announcedAt)
 	previous := d.announced.SpareKbps
 	changed := max(spareKbps, previous) > 2*min(spareKbps, previous)
-	if elapsed < maxAnnounceInterval && (!changed || elapsed < minAnnounceInterval && spareKbps > 0) {
+	drifted := spareKbps >= usefulSpareKbps && p.hasPositionDriftedLocked(now)
+	if elapsed < maxAnnounceInterval && (!changed && !drifted || elapsed < minAnnounceInterval && spareKbps > 0) {
 		return
 	}
 	cursor := p.window.cursor
@@ -105,9 +109,21 @@ func (p *Peer) announceLocked(now time.Time) {
 	p.sendAnnounceLocked()
 	// Other changes wait for a frame that leaves anyway. An idle uploader sends
 	// none, and would earn nothing until the tracker learns of its capacity.
-	if changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
+	if drifted || changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
 		p.client.FlushAnnounce()
 	}
+}
+
+// hasPositionDriftedLocked reports whether the tracker's extrapolation of the last
+// announcement is wrong, as it is after a player has filled its buffer or paused.
+func (p *Peer) hasPositionDriftedLocked(now time.Time) bool {
+	d := &p.discovery
+	if d.announcedAt.IsZero() {
+		return false
+	}
+	expected := float64(d.announced.Position) + now.Sub(d.announcedAt).Minutes()*float64(d.announced.ChunksPerMinute)
+	lead := time.Duration((float64(p.window.cursor.Index) - expected) * float64(p.window.chunkDuration))
+	return lead > maxPositionLead || d.announced.ChunksPerMinute > 0 && !p.window.isPlaying(now)
 }
 
 // sendAnnounceLocked passes the announcement to the client, together with the
