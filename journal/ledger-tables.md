@@ -52,4 +52,4 @@ Each row adds to the one above. Times are in ns for each operation, at batch siz
 
 A block starts dense, and is compacted when half of its values are tombstones, or a quarter once it is small. Both shards use the same
 generic table. Below about 2.5% abandoned, the bitmaps of the closed chains outweigh the abandoned ones and the quotient passes 32,
-although the total shrinks. Blocks are the only allocation of a payment, a few for every 1,024 chains.
+although the total shrinks. Blocks are the only allocation of a payment, one new block and its compactions for every 1,024 chains.
