@@ -29,10 +29,14 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 	}
 	c := &credentials{cluster: cluster, ticketSecret: ticketSecret}
 	c.tls = &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{"http/1.1"},
-		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
-		GetConfigForClient: enterGate,
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     []string{"http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		// This runs between reading the ClientHello and computing the key exchange.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			hello.Conn.(*acceptedConn).enterGate()
+			return nil, nil
+		},
 		// A frame is useful only when complete, so small records gain nothing.
 		DynamicRecordSizingDisabled: true,
 	}

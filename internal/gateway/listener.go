@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
 	"runtime"
@@ -75,15 +74,11 @@ type acceptedConn struct {
 	insideGate bool
 }
 
-// enterGate is a tls.Config.GetConfigForClient. It runs between reading the
-// ClientHello and computing the key exchange and the signature.
-func enterGate(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c := hello.Conn.(*acceptedConn)
+func (c *acceptedConn) enterGate() {
 	c.listener.handshakeGate <- struct{}{}
 	c.insideGate = true
 	// Other runnable handshakes now reach the gate and leave the scheduler's queue.
 	runtime.Gosched()
-	return nil, nil
 }
 
 func (c *acceptedConn) leaveGate() {

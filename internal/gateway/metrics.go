@@ -66,7 +66,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	handshakes := newVector("handshakes_total", "kind", "TLS handshakes of WebSocket connections.")
 	m.fullHandshakes, m.resumedHandshakes = handshakes.WithLabelValues("full"), handshakes.WithLabelValues("resumed")
 	m.candidates = newCounter("candidates_total", "Uploaders returned by the tracker.")
-	m.refusedConnections = newCounter("refused_connections_total", "Connections reset at the connection limit.")
+	m.refusedConnections = newCounter("refused_connections_total", "Connections closed before their handshake, at the connection limit or in overload.")
 	m.refusals = newVector("refusals_total", "code", "Error messages sent to viewers.")
 
 	messages := newVector("messages_total", "type", "Messages received from viewers.")

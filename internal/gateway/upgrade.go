@@ -17,8 +17,15 @@ import (
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
-// acceptRetryDelay is the pause after accept fails, for example for lack of files.
-const acceptRetryDelay = 100 * time.Millisecond
+const (
+	// acceptRetryDelay is the pause after accept fails, for example for lack of files.
+	acceptRetryDelay = 100 * time.Millisecond
+	// maxPendingHandshakes limits the connections that wait for their handshake.
+	maxPendingHandshakes = 1 << 15
+	// maxHandshakeWait is the wait after which a client is likely to give up before
+	// its login completes. Serving such connections would starve those behind them.
+	maxHandshakeWait = 6 * time.Second
+)
 
 var (
 	upgradeRequestLine = []byte("GET " + wire.ConnectPath + " HTTP/1.1\r\n")
@@ -26,8 +33,19 @@ var (
 	requestReaders     = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 )
 
+// pendingConn is an accepted connection whose handshake has not started.
+type pendingConn struct {
+	socket     *acceptedConn
+	acceptedAt time.Time
+}
+
 // acceptConnections returns when the listener is closed.
 func (s *Server) acceptConnections() {
+	// In a storm, connections wait here rather than in the kernel's short backlog,
+	// whose overflow costs a client seconds, or in goroutines, which cost 20 KB each.
+	pending := make(chan pendingConn, min(s.listener.limit, maxPendingHandshakes))
+	defer close(pending)
+	go s.startHandshakes(pending)
 	for {
 		connection, err := s.listener.acceptWithinLimit()
 		if errors.Is(err, net.ErrClosed) {
@@ -37,7 +55,23 @@ func (s *Server) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go s.serveConnection(connection)
+		pending <- pendingConn{connection, time.Now()}
+	}
+}
+
+// startHandshakes starts each handshake once those before it have passed the gate.
+func (s *Server) startHandshakes(pending <-chan pendingConn) {
+	for next := range pending {
+		if len(pending) > 0 {
+			next.socket.enterGate()
+			next.socket.leaveGate()
+		}
+		if time.Since(next.acceptedAt) > maxHandshakeWait {
+			s.metrics.refusedConnections.Inc()
+			next.socket.Close()
+		} else {
+			go s.serveConnection(next.socket)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -125,6 +126,19 @@ func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 		c.sendSegment(forged)
 		waitUntil(f.t, "the forged record ends the connection", func() bool { return f.servers[0].listener.openCount.Load() == 1 })
 	})
+}
+
+func TestConnectionThatWaitedTooLongIsClosedWithoutAHandshake(t *testing.T) {
+	listener := newLimitListener(listenOnLoopback(t), 1, newMetrics(prometheus.NewRegistry()))
+	client := must(net.Dial("tcp", listener.Addr().String()))
+	defer client.Close()
+	pending := make(chan pendingConn, 1)
+	pending <- pendingConn{must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)}
+	close(pending)
+	(&Server{metrics: listener.metrics}).startHandshakes(pending)
+	if data := must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
+		t.Errorf("client received %d bytes and %d connections are open, expected 0 and 0", len(data), listener.openCount.Load())
+	}
 }
 
 func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
