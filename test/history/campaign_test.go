@@ -41,7 +41,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"old disk", 3, []string{"old-quorum", "old-quorum-reboot"}},
 		{"damaged disk", 3, []string{"flip", "truncate", "wipe"}},
 		{"outage", 3, []string{"reboot-all", "kill-gateway", "stale-leader"}},
-		{"five replicas", 5, []string{"one-way", "rollback", "kill"}},
+		{"five replicas", 5, []string{"one-way", "rollback", "kill-majority"}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()

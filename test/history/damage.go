@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -23,40 +22,38 @@ func (n *injector) truncateFiles(target config.Identity) error {
 	return n.damageFiles(target, func(data []byte, offset int) []byte { return data[:offset] })
 }
 
-// damageFiles rewrites a random, non-empty subset of a broker's files. offset
-// lies before the zeros with which a file may be preallocated.
+// damageFiles rewrites one random file in each of some subdirectories of a
+// broker's disk, at least one. offset lies before the zeros with which a file
+// may be preallocated.
 func (n *injector) damageFiles(target config.Identity, damage func(data []byte, offset int) []byte) error {
-	var paths []string
-	err := filepath.WalkDir(n.cluster.Config.DataDirectory(target.ID), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Name() == "damaged" {
-			return filepath.SkipDir // The broker never reads it again.
-		}
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	n.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 	damagedCount := 0
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
+	patterns := []string{"log/*", "snapshots/*", "feed/*/*"}
+	// The log and the snapshots hold the promised state, so one of them comes first.
+	n.random.Shuffle(2, func(i, j int) { patterns[i], patterns[j] = patterns[j], patterns[i] })
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(filepath.Join(n.cluster.Config.DataDirectory(target.ID), pattern))
 		if err != nil {
 			return err
 		}
-		size := len(bytes.TrimRight(data, "\x00"))
-		if size == 0 || (damagedCount > 0 && drawPercent(n.random, 70)) {
+		if damagedCount > 0 && drawPercent(n.random, 50) {
 			continue
 		}
-		if err := os.WriteFile(path, damage(data, n.random.IntN(size)), 0o600); err != nil {
-			return err
+		for _, index := range n.random.Perm(len(paths)) {
+			data, err := os.ReadFile(paths[index])
+			if err != nil {
+				return err
+			}
+			if size := len(bytes.TrimRight(data, "\x00")); size > 0 {
+				if err := os.WriteFile(paths[index], damage(data, n.random.IntN(size)), 0o600); err != nil {
+					return err
+				}
+				damagedCount++
+				break
+			}
 		}
-		damagedCount++
 	}
 	if damagedCount == 0 {
-		return fmt.Errorf("%v has no file with content", target)
+		return fmt.Errorf("%v has no file with content that matches %v", target, patterns)
 	}
 	return nil
 }

@@ -43,14 +43,20 @@ var faults = map[string]func(*injector){
 	"kill-gateway":  func(n *injector) { n.interrupt(n.drawGateway(), n.cluster.Kill, n.cluster.Restart) },
 	"pause-gateway": func(n *injector) { n.interrupt(n.drawGateway(), n.cluster.Pause, n.cluster.Resume) },
 
+	"kill-majority": func(n *injector) { n.interrupt(n.shuffled[n.countTolerated():], n.cluster.Kill, n.cluster.Restart) },
+	"isolate-all":   func(n *injector) { n.interrupt(n.shuffled, n.cluster.Isolate, n.cluster.Heal) },
+
 	"kill-all":   func(n *injector) { n.causeOutage(n.cluster.Kill, n.cluster.Restart) },
 	"reboot-all": func(n *injector) { n.causeOutage(n.powerOff, n.cluster.Restart) },
 	"pause-all":  func(n *injector) { n.causeOutage(n.cluster.Pause, n.cluster.Resume) },
 
 	"one-way":       (*injector).blockRandomLinks,
 	"split":         (*injector).splitNetwork,
+	"split-kill":    (*injector).killInPartition,
 	"stale-leader":  (*injector).resumeStaleLeader,
 	"kill-repeated": (*injector).killRepeatedly,
+	"snapshot":      (*injector).forceSnapshotTransfer,
+	"rotate-key":    (*injector).rotateKey,
 	"rollback":      (*injector).rollBackDisks,
 
 	"old-quorum":        func(n *injector) { n.formOldQuorum(n.cluster.Kill) },
@@ -87,6 +93,13 @@ func (n *injector) drawGateway() nodes {
 // Unlike a real power loss, it keeps the writes that were not synced.
 func (n *injector) powerOff(target config.Identity) error {
 	return errors.Join(n.cluster.Kill(target), broker.RemoveRuntimeRecord(n.cluster.Config, target.ID))
+}
+
+func (n *injector) killOrPowerOff(target config.Identity) error {
+	if drawPercent(n.random, 50) {
+		return n.powerOff(target)
+	}
+	return n.cluster.Kill(target)
 }
 
 func (n *injector) interrupt(targets nodes, begin, end func(config.Identity) error) {
@@ -151,6 +164,16 @@ func (n *injector) splitNetwork() {
 	n.apply(n.cluster.ListNodes(), n.cluster.Heal)
 }
 
+// killInPartition kills brokers that hold entries which they could not commit.
+func (n *injector) killInPartition() {
+	minority := n.drawMinority()
+	n.partition(minority)
+	n.waitForWrites(minority)
+	n.apply(minority, n.cluster.Kill)
+	n.apply(n.cluster.ListNodes(), n.cluster.Heal)
+	n.apply(minority, n.cluster.Restart)
+}
+
 // resumeStaleLeader pauses brokers until others have replaced them and taken
 // writes, and resumes them where they cannot learn of that.
 func (n *injector) resumeStaleLeader() {
@@ -166,14 +189,14 @@ func (n *injector) resumeStaleLeader() {
 // killRepeatedly kills brokers while earlier ones are still starting.
 func (n *injector) killRepeatedly() {
 	for range 6 {
-		n.apply(nodes{drawElement(n.random, n.shuffled)}, drawElement(n.random, []func(config.Identity) error{n.cluster.Kill, n.powerOff}), n.cluster.Restart)
+		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
 		sleep(n.ctx, drawDuration(n.random, 0, 700*time.Millisecond))
 	}
 }
 
 // damageDisks restarts targets with damaged disks, and at once forces an election.
 func (n *injector) damageDisks(targets nodes, damage func(config.Identity) error) {
-	n.apply(targets, drawElement(n.random, []func(config.Identity) error{n.cluster.Kill, n.powerOff}), damage, n.cluster.Restart)
+	n.apply(targets, n.killOrPowerOff, damage, n.cluster.Restart)
 	n.interrupt(n.shuffled[len(targets):][:1], n.cluster.Kill, n.cluster.Restart)
 }
 

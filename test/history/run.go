@@ -49,8 +49,12 @@ func NewClusterOptions(replicaCount, brokerCount int) cluster.Options {
 
 // Run records a history on a new cluster from NewClusterOptions. It returns an
 // error if a process crashed or the cluster did not recover unaided; the
-// history is then incomplete, and nil if the load never started.
+// history is then nil or incomplete, and its unresolved operations can cause
+// further violations.
 func Run(ctx context.Context, running *cluster.Cluster, options Options) (*History, error) {
+	if running.Config.ReplicaCount < 3 {
+		return nil, fmt.Errorf("replica_count is %d, expected 3 or 5", running.Config.ReplicaCount)
+	}
 	for _, name := range options.Faults {
 		if faults[name] == nil {
 			return nil, fmt.Errorf("fault %q is not one of %v", name, ListFaults())

@@ -1,0 +1,58 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// fillerSize is enough log for each shard to take two snapshots, after which a
+// leader no longer has the entries that a stopped follower missed.
+const fillerSize = shardCount * 20 << 20
+
+// forceSnapshotTransfer makes a minority catch up from snapshots, and kills a
+// random broker meanwhile. The filler concerns no account of the history.
+func (n *injector) forceSnapshotTransfer() {
+	filler := make([]admin.BillAmount, 2000)
+	for index := range filler {
+		filler[index] = admin.BillAmount{Account: fmt.Sprintf("%0*d", auth.MaxSubjectLength, index), Amount: 1}
+	}
+	minority := n.drawMinority()
+	n.apply(minority, n.cluster.Kill)
+	for range fillerSize / (len(filler) * auth.MaxSubjectLength) {
+		n.waitUntil("the filler is written", func(ctx context.Context) error {
+			results, err := n.admin.SetBillAmounts(ctx, filler)
+			for _, result := range results {
+				err = cmp.Or(err, result.Err())
+			}
+			return err
+		})
+	}
+	n.apply(minority, n.cluster.Restart)
+	sleep(n.ctx, drawDuration(n.random, 0, 600*time.Millisecond))
+	n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
+}
+
+// rotateKey changes the signing key while older chains are open and opens are
+// being repeated. It does nothing once the list of keys is full.
+func (n *injector) rotateKey() {
+	if len(n.history.Parameters.PublicKeys) == wire.MaxPublicKeys {
+		return
+	}
+	n.waitUntil("the key is rotated", func(ctx context.Context) error {
+		_, err := n.admin.RotateKey(ctx, n.cluster.Config, 0)
+		return err
+	})
+	n.waitUntil("the keys are read", func(ctx context.Context) error {
+		settings, err := n.admin.GetSettings(ctx)
+		if err == nil {
+			n.history.Parameters.PublicKeys = settings.PublicKeys
+		}
+		return err
+	})
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"errors"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/test/planted"
+)
+
+var plantedFlag = flag.Uint64("planted", 0, "run TestPlantedBugsAreCaught with at most this many seeds per bug")
+
+// plantedBugs pairs each bug with the faults that expose it. An acknowledgement
+// before fsync is absent: killing a process drops no unsynced write.
+var plantedBugs = []struct {
+	planted.Bug
+	faults []string
+}{
+	{planted.Bug{
+		Name: "acknowledgement before commit", File: "replica/core/replica.go",
+		Original: "entries := r.log.getEntries(r.applier.readyIndex, r.state.CommitIndex)\n\tr.applier.readyIndex = r.state.CommitIndex",
+		Replacement: `index := max(r.applier.readyIndex, r.state.CommitIndex)
+			if r.leadership.isServing() { index = r.log.lastIndex() }
+			index = min(index, r.log.lastIndex())
+			entries := r.log.getEntries(min(index, r.applier.readyIndex), index)
+			r.applier.readyIndex = index`,
+	}, []string{"split-kill"}},
+	{planted.Bug{
+		Name: "stale read", File: "replica/core/leadership.go",
+		Original:    "l.waitingReads = append(l.waitingReads, read)",
+		Replacement: "l.confirmedReads = append(l.confirmedReads, readRound{reads: []func(error){read}})",
+	}, []string{"stale-leader"}},
+	{planted.Bug{
+		Name: "lost high-water mark", File: "ledger/redeem.go",
+		Original: "*mark += tokenCount", Replacement: "*mark = claim.index",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "vote from an old disk", File: "replica/core/core.go",
+		Original: "state.Recovering || !verified", Replacement: "false",
+	}, []string{"old-quorum"}},
+	{planted.Bug{
+		Name: "missing runtime record is trusted", File: "replica/core/core.go",
+		Original: "verified := disk.Stamp.covers(record)", Replacement: "verified := disk.Stamp.covers(record) || record == Stamp{}",
+	}, []string{"old-quorum-reboot"}},
+	{planted.Bug{
+		Name: "doubled refund", File: "ledger/open.go",
+		Original: "s.addCredit(row, record.class, refund)", Replacement: "s.addCredit(row, record.class, 2*refund)",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "unknown outcome is reported as refused", File: "replica/core/leadership.go",
+		Original: "complete(proposal.Done, ErrUnknownOutcome)", Replacement: "complete(proposal.Done, refusal)",
+	}, []string{"one-way", "split"}},
+	{planted.Bug{
+		Name: "pause counts towards expiry", File: "broker/settlement.go",
+		Original: "min(now.Sub(s.lastTick), maxTickElapsed)", Replacement: "now.Sub(s.lastTick)",
+	}, []string{"pause-all"}},
+}
+
+// TestPlantedBugsAreCaught shows that the workload and the faults expose real
+// bugs. A crash or a timeout does not count, only a violation in the history. It
+// compiles the program once per bug, so it runs only on request.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if *plantedFlag == 0 {
+		t.Skip("enable with -planted 5")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			options := NewClusterOptions(3, 3)
+			options.Executable = filepath.Join(t.TempDir(), "chunkpay")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", planted.WriteOverlay(t, bug.Bug), "-o", options.Executable, "../../cmd/chunkpay")
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("go build: %v\n%s", err, output)
+			}
+			for seed := uint64(1); seed <= *plantedFlag; seed++ {
+				running, err := cluster.Start(t.Context(), options)
+				requireNoError(t, err)
+				history, err := Run(t.Context(), running, Options{Seed: seed, Faults: bug.faults, DeviceCount: 3, Logf: func(string, ...any) {}})
+				if err := errors.Join(err, running.Stop()); err != nil {
+					t.Logf("seed %d ended with: %.300v", seed, err)
+					continue
+				}
+				if violations := Check(history); len(violations) > 0 {
+					t.Logf("seed %d has %d violations, the first of %v", seed, len(violations), violations[0])
+					return
+				}
+			}
+			t.Errorf("%d seeds did not catch the bug", *plantedFlag)
+		})
+	}
+}
