@@ -112,8 +112,14 @@ func (b *Builder) writePage(track *trackRecord) error {
 			record.highest = high
 		}
 	}
+	isInline := track.Kind == Auxiliary && len(track.pages) == 0 && len(data) <= maxInlinePageSize
+	if isInline {
+		record.inlineData = data
+	}
 	track.pages = append(track.pages, record)
-	b.pending = b.pending[:0]
+	if b.pending = b.pending[:0]; isInline {
+		return nil
+	}
 	return b.write(record.getPath(), data)
 }
 

@@ -18,6 +18,9 @@ const (
 	magic         = "chunkpay manifest\n"
 	formatVersion = 1
 	headerSize    = len(magic) + 2
+	// maxInlinePageSize bounds the first page of an auxiliary track that is stored
+	// in the root. A player needs that page first, so this saves a round trip.
+	maxInlinePageSize = 16 << 10
 )
 
 type root struct {
@@ -41,6 +44,8 @@ type pageRecord struct {
 	start time.Duration
 	// lowest and highest bound, inclusively, the bytes that the page's chunks cover.
 	lowest, highest position
+	// inlineData, if not empty, is the page itself, which then has no file.
+	inlineData []byte
 }
 
 func (p *pageRecord) getPath() string { return PageDirectory + "/" + hex.EncodeToString(p.hash[:16]) }
@@ -67,6 +72,7 @@ func (t *trackRecord) Code(c *codec.Codec) {
 		codeMilliseconds(c, &page.start)
 		page.lowest.Code(c)
 		page.highest.Code(c)
+		c.Bytes("inline page", &page.inlineData, maxInlinePageSize)
 		if page.size > maxPageSize {
 			c.Fail(fmt.Errorf("%w: page has %d bytes, maximum %d", codec.ErrLimit, page.size, maxPageSize))
 		}

@@ -113,8 +113,9 @@ type Chunk struct {
 }
 
 // Verify returns an error that wraps ErrHashMismatch unless data is the chunk.
+// On js/wasm it may block, so it must not be called inside a JavaScript callback.
 func (c *Chunk) Verify(data []byte) error {
-	if len(data) != c.Size || sha256.Sum256(data) != c.Hash {
+	if len(data) != c.Size || computeHash(data) != c.Hash {
 		return fmt.Errorf("%s, %d bytes at offset %d: %w", c.Path, c.Size, c.Offset, ErrHashMismatch)
 	}
 	return nil

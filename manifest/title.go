@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -70,7 +71,8 @@ func readRoot(ctx context.Context, source Source) ([]byte, error) {
 	for _, bufferSize := range []int{initialRootRead, MaxRootSize + 1} {
 		buffer := make([]byte, bufferSize)
 		if size, err := source.ReadRange(ctx, RootPath, 0, buffer); err != nil || size < bufferSize {
-			return buffer[:size], err
+			// The copy is what an inline page keeps alive.
+			return bytes.Clone(buffer[:size]), err
 		}
 	}
 	return nil, fmt.Errorf("%w: %s has more than %d bytes", codec.ErrLimit, RootPath, MaxRootSize)
@@ -212,9 +214,12 @@ func (t *Title) loadPage(ctx context.Context, track, pageIndex int) (page, error
 
 func (t *Title) fetchPage(ctx context.Context, track, pageIndex int) (page, error) {
 	record := &t.root.tracks[track].pages[pageIndex]
-	data, err := t.FetchChunk(ctx, &Chunk{Hash: record.hash, Path: record.getPath(), Size: int(record.size)}, nil)
-	if err != nil {
-		return nil, err
+	data := record.inlineData
+	if len(data) == 0 {
+		var err error
+		if data, err = t.FetchChunk(ctx, &Chunk{Hash: record.hash, Path: record.getPath(), Size: int(record.size)}, nil); err != nil {
+			return nil, err
+		}
 	}
 	var chunks page
 	if err := codec.Decode(data, &chunks); err != nil {

@@ -156,12 +156,9 @@ func (f *watchFlags) buildOptions(cluster *config.Cluster, name string) (options
 	} else if origin.IsLoopback(cluster.Gateways[0].Address) {
 		transportConfig.Scope = webrtc.ScopeAll
 	}
-	transport, err := webrtc.New(transportConfig)
-	if err != nil {
-		return options, err
-	}
+	transport := webrtc.New(transportConfig)
 	options.Peer.Transports = []peer.Transport{transport}
-	return options, nil
+	return options, transport.Validate()
 }
 
 // watchStatus is one line of output. Spent and Earned are in micro-credits.

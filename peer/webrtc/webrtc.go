@@ -72,16 +72,18 @@ const (
 // Transport implements peer.Transport.
 type Transport struct{ platform *platform }
 
-// New returns a Transport, or an error if config is invalid or the browser has no WebRTC.
-func New(config Config) (*Transport, error) {
-	platform := newPlatform(config)
-	// Creating a connection validates the servers, and contacts none of them.
-	probe, err := platform.newConnection()
+// New returns a Transport. It does not check config; Validate does.
+func New(config Config) *Transport { return &Transport{newPlatform(config)} }
+
+// Validate returns an error if the configuration is invalid or the browser has no
+// WebRTC. It contacts no server. In a browser it starts the WebRTC stack, which
+// would delay the first frame.
+func (t *Transport) Validate() error {
+	probe, err := t.platform.newConnection()
 	if err != nil {
-		return nil, fmt.Errorf("configure WebRTC: %w", err)
+		return fmt.Errorf("configure WebRTC: %w", err)
 	}
-	probe.Close()
-	return &Transport{platform}, nil
+	return probe.Close()
 }
 
 // Kind implements peer.Transport.

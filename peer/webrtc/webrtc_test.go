@@ -32,8 +32,8 @@ func requireNoError(t testing.TB, err error) {
 func newTransport(t testing.TB, config webrtc.Config) *webrtc.Transport {
 	t.Helper()
 	config.Scope = webrtc.ScopeLoopback
-	transport, err := webrtc.New(config)
-	requireNoError(t, err)
+	transport := webrtc.New(config)
+	requireNoError(t, transport.Validate())
 	return transport
 }
 
@@ -136,7 +136,7 @@ func TestRelayOnlyUsesTURN(t *testing.T) {
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {
-	if _, err := webrtc.New(webrtc.Config{ICEServers: []webrtc.ICEServer{{URLs: []string{"http://127.0.0.1"}}}}); err == nil {
+	if webrtc.New(webrtc.Config{ICEServers: []webrtc.ICEServer{{URLs: []string{"http://127.0.0.1"}}}}).Validate() == nil {
 		t.Error("an HTTP URL was accepted as an ICE server")
 	}
 	transport := newTransport(t, webrtc.Config{})

@@ -64,6 +64,7 @@ export class Chunkpay {
     this.#swarm = options.swarm && convertSwarmOptions(options.swarm, (error) => this.#reportError(error));
     const host: LoaderHost = {
       origin: this.#origin,
+      hasStarted: () => this.#session !== undefined,
       getSession: () => this.#getSession(),
       reportError: (error) => this.#reportError(error),
     };
@@ -195,6 +196,7 @@ export class Chunkpay {
   }
 
   async #startSession(): Promise<CoreSession> {
+    this.#origin.prefetch("chunkpay.manifest", this.#lifetime.signal);
     const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
       throw convertError(error, "wasm_unavailable");
     });

@@ -7,6 +7,7 @@ import type { ChunkpayError } from "./types.js";
 /** What a loader needs from its {@link Chunkpay}. */
 export interface LoaderHost {
   readonly origin: Origin;
+  hasStarted(): boolean;
   getSession(): Promise<CoreSession>;
   reportError(error: ChunkpayError): void;
 }
@@ -76,8 +77,10 @@ export function createLoaderClass<Context extends LoaderContext>(host: LoaderHos
 
     async #read(context: Context): Promise<string | ArrayBuffer> {
       const path = host.origin.resolvePath(context.url);
+      const isPlaylist = context.responseType !== "arraybuffer";
+      if (isPlaylist && !host.hasStarted()) host.origin.prefetch(path, this.#controller.signal);
       const session = await host.getSession();
-      if (context.responseType !== "arraybuffer") return session.readPlaylist(path, this.#controller.signal);
+      if (isPlaylist) return session.readPlaylist(path, this.#controller.signal);
       const offset = context.rangeEnd ? (context.rangeStart ?? 0) : 0;
       const length = (context.rangeEnd ?? 0) - offset;
       return (await session.readRange(path, offset, length, this.#controller.signal)).buffer;

@@ -106,7 +106,7 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 }
 
 // newTransport returns the WebRTC transport that a CoreSwarm describes.
-func newTransport(swarm js.Value) (peer.Transport, error) {
+func newTransport(swarm js.Value) *webrtc.Transport {
 	return webrtc.New(webrtc.Config{
 		RelayOnly: swarm.Get("relayOnly").Bool(),
 		ICEServers: convertArray(swarm.Get("iceServers"), func(server js.Value) webrtc.ICEServer {

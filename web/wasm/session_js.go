@@ -17,6 +17,8 @@ import (
 const (
 	// requestTimeout bounds the load of a manifest, and each request to the ledger.
 	requestTimeout = 20 * time.Second
+	// validationDelay keeps the check of WebRTC out of the time to the first frame.
+	validationDelay = 2 * time.Second
 	// maxSegmentSize is the size of the largest segment that a page can read.
 	maxSegmentSize = 256 << 20
 )
@@ -68,11 +70,13 @@ func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
 	if !swarm.Truthy() {
 		return peer.New(config)
 	}
-	if transport, err := newTransport(swarm); err != nil {
-		swarm.Call("reportError", map[string]any{"code": "webrtc_unavailable", "message": err.Error()})
-	} else {
-		config.Transports = []peer.Transport{transport}
-	}
+	transport := newTransport(swarm)
+	config.Transports = []peer.Transport{transport}
+	time.AfterFunc(validationDelay, func() {
+		if err := transport.Validate(); err != nil {
+			swarm.Call("reportError", map[string]any{"code": "webrtc_unavailable", "message": err.Error()})
+		}
+	})
 	config.Client = new(buildClientConfig(swarm, options.Get("wallet")))
 	started, err := peer.New(config)
 	if err == nil {
