@@ -34,6 +34,9 @@ These points came up when it met the real library; unless a seed is named, they 
   Leaders and candidates must not adopt it that way: they would count old acknowledgements towards the new quorum.
 - **An empty learner is created only by the process that the leader named,** by boot nonce. Otherwise a wiped node would
   recreate a replica that had already voted.
+- **Seed 9861: an old report removed a healthy replica.** A rolled-back replica reported its loss, was then repaired by a
+  snapshot from a new leader, and was removed anyway. A second disk fault in the two-voter window stopped the group, with no
+  data lost. A replica must now also be silent for 400 ms.
 
 ## The runtime record
 

@@ -42,6 +42,9 @@ The suspects had been the serial log replay and the checksums. The time was in p
 first maps the shared zero page, and the following write faults again and flushes the TLB of every core. One `clear` after
 each large allocation removed it.
 
+With that, on the running cluster (one run), the first shard had a leader 2 s after the logs were open and the last after
+6 s. A wiped broker voted in all 16 shards 9 s after its start; in the first run that had taken at least 13 s.
+
 ## Cost of a round
 
 At low load the cost is syncs, frames and wake-ups. Three nodes, 16 entries of 1 KiB every 20 ms (`BenchmarkWindow`), 2 runs:

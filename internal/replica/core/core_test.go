@@ -151,3 +151,71 @@ func TestPendingRequestsAreBounded(t *testing.T) {
 		})
 	}
 }
+
+// electLeader makes node 1 the serving leader of term 1, with the vote of node 2.
+func electLeader() *manualHost {
+	h := startCore(3)
+	h.finishRecovery(0, Position{})
+	h.advanceTicks(2 * electionTicks)
+	for _, messageType := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgAppResp} {
+		h.receiveRaftMessage(2, raftMessage{messageType: messageType, term: 1, index: 1})
+		h.completeAll()
+	}
+	return h
+}
+
+func TestOnlyFollowerLearnsMembershipFromReport(t *testing.T) {
+	h := electLeader()
+	g := h.core.groups[0]
+	next := g.membership.withoutNode(3)
+	received := []Message{&report{groups: []groupReport{{membership: next}}}}
+	if h.core.Receive(2, received); g.membership.Version == next.Version {
+		t.Error("a leader adopted a membership that is not in its log")
+	}
+	h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgHeartbeat, term: 2})
+	if h.core.Receive(2, received); g.membership.Version != next.Version {
+		t.Errorf("a follower has membership version %d, expected %d", g.membership.Version, next.Version)
+	}
+}
+
+func TestProposalWaitsForMembershipChange(t *testing.T) {
+	h := electLeader()
+	err := errors.Join(h.core.SetMember(Member{ID: 4}, func(error) {}), h.core.Propose(0, Proposal{Data: []byte{1}}))
+	state := &h.core.groups[0].replica.state
+	if h.completeAll(); err != nil || state.LastIndex != 2 {
+		t.Fatalf("the log ends at index %d with error %v, expected the change at index 2", state.LastIndex, err)
+	}
+	if h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgAppResp, term: 1, index: 2}); state.LastIndex != 3 {
+		t.Errorf("the log ends at index %d after the change committed, expected the proposal at index 3", state.LastIndex)
+	}
+}
+
+func TestLeaderKeepsRespondingReplicaDespiteOldReport(t *testing.T) {
+	h := electLeader()
+	g := h.core.groups[0]
+	advance := func(responders ...NodeID) {
+		for range 2 * electionTicks {
+			h.core.Receive(3, []Message{&report{groups: []groupReport{{membership: g.membership}}}})
+			for _, node := range responders {
+				h.receiveRaftMessage(node, raftMessage{messageType: pb.MsgHeartbeatResp, term: 1})
+			}
+			h.advanceTicks(1)
+		}
+	}
+	if advance(2, 3); g.getLeadership().change != nil {
+		t.Error("the leader removes a replica that answers its heartbeats")
+	}
+	if advance(2); g.getLeadership().change == nil {
+		t.Error("the leader keeps a silent replica that its node reports as missing")
+	}
+}
+
+func TestUnreachableFloorIsLowered(t *testing.T) {
+	h := startCore(3)
+	h.finishRecovery(5, Position{Term: 4, Index: 20})
+	h.advanceTicks(2 * floorReviewTicks)
+	h.finishRecovery(0, Position{}) // node 2 has been wiped meanwhile
+	if h.advanceTicks(electionTicks); !h.hasSent(pb.MsgPreVote) {
+		t.Error("the replica does not campaign, although no log is more recent than its own")
+	}
+}
