@@ -88,9 +88,9 @@ func printPeriodReport(output io.Writer, report *admin.PeriodReport) {
 func newPeriodExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export PERIOD",
-		Short: "Export the bill credits of the last closed period as CSV",
-		Long: "Export the bill credits of the last closed period as CSV, with the columns account, period and amount.\n" +
-			"Every export of a period is identical. Export it before the next period closes.",
+		Short: "Export the bill credits of a closed period as CSV",
+		Long: "Export the bill credits of a closed period as CSV, with the columns account, period and amount.\n" +
+			"Every export of a period is identical.",
 		Example: "  chunkpay period export 1 --output march.csv",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -72,7 +72,7 @@ func (c *Client) GetPeriod(ctx context.Context, period uint32) (*PeriodReport, e
 	return Call[PeriodReport](ctx, c, http.MethodGet, fmt.Sprint(pathPeriods, period), nil)
 }
 
-// ListBillCredits returns all bill credits of the last closed period, in the
+// ListBillCredits returns all bill credits of a closed period, in the
 // same order on every call.
 func (c *Client) ListBillCredits(ctx context.Context, period uint32, shardCount uint16) ([]ledger.BillCredit, error) {
 	if _, err := c.GetPeriod(ctx, period); err != nil {

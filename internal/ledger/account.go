@@ -40,14 +40,11 @@ type accountExtension struct {
 	// at disputeWindowStart, in Unix milliseconds, and of the one before.
 	disputable         [2]int64
 	disputeWindowStart int64
-	// bills is indexed by the parity of the period, so the last closed period
-	// stays exportable until the next close.
-	bills [2]bill
+	// bill is that of the last period for which billing set an amount.
+	bill bill
 	// The account's name starts at row nameIndex of the names.
 	nameIndex, nameLength uint32
 }
-
-type bill struct{ period, amount, spent int64 }
 
 // AccountState is the result of reading an account.
 type AccountState struct {
@@ -75,8 +72,7 @@ func (s *Shard) Account(id payword.AccountID) AccountState {
 	if account.extensionNumber != 0 {
 		extension := s.extensions.readRow(account.extensionNumber - 1)
 		result.QualityExpiresAt = extension.qualityExpiresAt
-		bill := extension.readBill(s.openPeriod())
-		result.BillAmount, result.BillSpent = bill.amount, bill.spent
+		result.BillAmount, result.BillSpent = s.readBill(extension)
 	}
 	return result
 }

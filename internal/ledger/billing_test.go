@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -110,6 +111,37 @@ func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 		t.Fatal("ListBillCredits(2) succeeded for the open period")
 	}
 	expectEqual(t, "closing liability", snapshot.ClosedPeriods()[0].Totals.Liability(), ClassAmounts{Cash: 999_400})
+}
+
+func TestEveryClosedPeriodStaysExportable(t *testing.T) {
+	const periodCount, accountCount, pageSize = 4, 5, 2
+	f := newFixture(t, 1)
+	expected := map[uint32][]BillCredit{}
+	for period := uint32(1); period <= periodCount; period++ {
+		for number := int(period); number <= accountCount; number++ {
+			d, name, amount := f.startDevice(makeAccountID(number)), fmt.Sprint("viewer-", number), int64(period)*100+int64(number)
+			d.fundAccount(d.account, payword.Cash, 1000)
+			d.applyBatch(0, func(b *Batch) { b.SetBillAmount(d.account, []byte(name), period, 1000) })
+			d.spendCash(wire.PurposeBill, amount-1)
+			d.spendCash(wire.PurposeBill, 1)
+			expected[period] = append(expected[period], BillCredit{name, amount})
+		}
+		f.applyBatch(0, func(b *Batch) { b.ClosePeriod(period) })
+	}
+	restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
+	snapshot := f.shards[0].Snapshot()
+	defer snapshot.Release()
+	for period := range expected {
+		var credits []BillCredit
+		for offset, more := uint32(0), true; more; more = offset != 0 {
+			page, nextOffset, err := snapshot.ListBillCredits(period, offset, pageSize)
+			expectEqual(t, "error", err, nil)
+			credits, offset = append(credits, page...), nextOffset
+		}
+		if !slices.Equal(credits, expected[period]) {
+			t.Errorf("bill credits of period %d are %v, expected %v", period, credits, expected[period])
+		}
+	}
 }
 
 func TestChargebackLeavesDebtAndKeepsEscrow(t *testing.T) {

@@ -109,5 +109,6 @@ func (s *Shard) startGeneration(op *operation, result *Result) wire.Code {
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !op.flag
 	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0
+	s.rebuildSessionIndex()
 	return wire.CodeOK
 }

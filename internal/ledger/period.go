@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -33,16 +34,40 @@ func (s *state) readName(extension *accountExtension) string {
 
 func (s *state) openPeriod() uint32 { return uint32(len(s.closedPeriods)) + 1 }
 
-func (e *accountExtension) readBill(period uint32) bill {
-	if stored := e.bills[period%2]; stored.period == int64(period) {
-		return stored
-	}
-	return bill{period: int64(period)}
+// bill is what an account may spend on its bill in one period.
+type bill struct {
+	amount int64
+	period uint32
+	// creditNumber is the index of the period's billCreditRow plus 1, or 0.
+	creditNumber uint32
 }
 
-func (e *accountExtension) editBill(period uint32) *bill {
-	e.bills[period%2] = e.readBill(period)
-	return &e.bills[period%2]
+// billCreditRow is what one account spent on its bill in one period. Rows are
+// kept for good, in order of period, and change only while their period is open.
+type billCreditRow struct {
+	spent                  int64
+	period, extensionIndex uint32
+}
+
+// readBill returns the bill amount of the open period, and the part that is spent.
+func (s *state) readBill(extension *accountExtension) (amount, spent int64) {
+	if extension.bill.period != s.openPeriod() {
+		return 0, 0
+	}
+	if extension.bill.creditNumber != 0 {
+		spent = s.billCredits.readRow(extension.bill.creditNumber - 1).spent
+	}
+	return extension.bill.amount, spent
+}
+
+// addBillCredit records a spend of account, which has a bill in the open period.
+func (s *Shard) addBillCredit(account *account, amount int64) {
+	bill := &s.ensureExtension(account).bill
+	if bill.creditNumber == 0 {
+		bill.creditNumber = s.billCredits.appendRow(&s.versions) + 1
+	}
+	row := s.billCredits.editRow(&s.versions, bill.creditNumber-1)
+	*row = billCreditRow{spent: row.spent + amount, period: bill.period, extensionIndex: account.extensionNumber - 1}
 }
 
 func (s *Shard) setBillAmount(op *operation, result *Result) wire.Code {
@@ -56,7 +81,10 @@ func (s *Shard) setBillAmount(op *operation, result *Result) wire.Code {
 	}
 	_, row := s.ensureAccount(&op.account)
 	extension := s.ensureExtension(&row.value)
-	extension.editBill(period).amount = op.amount
+	if extension.bill.period != period {
+		extension.bill = bill{period: period}
+	}
+	extension.bill.amount = op.amount
 	if extension.nameLength == 0 {
 		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(op.payload))
 		for fragment := range slices.Chunk(op.payload, len(nameFragment{})) {
@@ -92,21 +120,23 @@ type BillCredit struct {
 	Amount  int64  `json:"amount"`
 }
 
-// ListBillCredits returns at most limit bill credits of period from offset on,
-// and the offset of the next call, or 0 after the last. The first offset is 0. The
-// list is the same in every snapshot until the next close, after which it is gone.
+// ListBillCredits returns at most limit bill credits of the closed period from
+// offset on, and the offset of the next call, or 0 after the last. The first
+// offset is 0. The list is the same in every later snapshot.
 func (s *Snapshot) ListBillCredits(period, offset uint32, limit int) (credits []BillCredit, nextOffset uint32, err error) {
-	if period == 0 || period != s.openPeriod()-1 {
-		return nil, 0, fmt.Errorf("period %d is not the last closed period of shard %d, whose open period is %d", period, s.id, s.openPeriod())
+	if period == 0 || period >= s.openPeriod() {
+		return nil, 0, fmt.Errorf("period %d is not closed: the open period of shard %d is %d", period, s.id, s.openPeriod())
 	}
-	for index := offset; index < s.extensions.rowCount; index++ {
-		extension := s.extensions.readRow(index)
-		if spent := extension.readBill(period).spent; spent > 0 {
-			if len(credits) == limit {
-				return credits, index, nil
-			}
-			credits = append(credits, BillCredit{Account: s.readName(extension), Amount: spent})
+	start := sort.Search(int(s.billCredits.rowCount), func(index int) bool { return s.billCredits.readRow(uint32(index)).period >= period })
+	for index := max(offset, uint32(start)); index < s.billCredits.rowCount; index++ {
+		row := s.billCredits.readRow(index)
+		if row.period != period {
+			break
 		}
+		if len(credits) == limit {
+			return credits, index, nil
+		}
+		credits = append(credits, BillCredit{Account: s.readName(s.extensions.readRow(row.extensionIndex)), Amount: row.spent})
 	}
 	return credits, 0, nil
 }

@@ -17,6 +17,9 @@ const (
 	MaxAmount = 1_000_000_000_000_000
 	// MaxTick is the most serving time that one tick adds.
 	MaxTick = 10 * time.Second
+	// MaxSessionsPerAccount is the number of sessions at which a new one replaces
+	// the account's least recently used one.
+	MaxSessionsPerAccount = 256
 	// MaxNameLength is the limit on the name of an account, in bytes.
 	MaxNameLength = 1024
 	// MaxMetadataSize is the limit on the metadata record, in bytes.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -37,7 +38,7 @@ func (s *Shard) isExpired(session *session) bool {
 
 func (s *Shard) startSession(op *operation, result *Result) wire.Code {
 	accountIndex, row := s.ensureAccount(&op.account)
-	index := s.allocateSession()
+	index := s.allocateSession(accountIndex)
 	slot := s.sessions.editRow(&s.versions, index)
 	*slot = session{accountIndex: accountIndex, reuseCount: slot.reuseCount + 1, lastUsed: s.servingTime}
 	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(slot.reuseCount)<<32 | uint64(index)}
@@ -45,15 +46,46 @@ func (s *Shard) startSession(op *operation, result *Result) wire.Code {
 	return wire.CodeOK
 }
 
-func (s *Shard) allocateSession() uint32 {
+// allocateSession returns a row for a new session, listed under accountIndex.
+func (s *Shard) allocateSession(accountIndex uint32) uint32 {
+	if index, count := s.findLeastRecentSession(accountIndex); count >= MaxSessionsPerAccount {
+		return index
+	}
+	index, found := s.findExpiredSession()
+	if found {
+		s.sessionIndex.removeRow(s.sessions.readRow(index).accountIndex, index)
+	} else {
+		index = s.sessions.appendRow(&s.versions)
+	}
+	s.sessionIndex.addRow(accountIndex, index)
+	return index
+}
+
+// findLeastRecentSession also counts the account's rows. Its result does not
+// depend on their order in the index, which differs between replicas.
+func (s *Shard) findLeastRecentSession(accountIndex uint32) (leastRecentIndex uint32, count int) {
+	var leastRecent *session
+	for index := range s.sessionIndex.listRows(accountIndex) {
+		row := s.sessions.readRow(index)
+		// Serving time advances once a second. Within it, reuseCount rotates through the rows.
+		if count == 0 || cmp.Or(cmp.Compare(row.lastUsed, leastRecent.lastUsed),
+			cmp.Compare(row.reuseCount, leastRecent.reuseCount), cmp.Compare(index, leastRecentIndex)) < 0 {
+			leastRecent, leastRecentIndex = row, index
+		}
+		count++
+	}
+	return leastRecentIndex, count
+}
+
+func (s *Shard) findExpiredSession() (index uint32, found bool) {
 	for range min(reuseProbeCount, s.sessions.rowCount) {
 		index := s.sessionCursor % s.sessions.rowCount
 		s.sessionCursor = index + 1
 		if s.isExpired(s.sessions.readRow(index)) {
-			return index
+			return index, true
 		}
 	}
-	return s.sessions.appendRow(&s.versions)
+	return 0, false
 }
 
 // beginRequest checks the session and sequence of an open or a spend. If the

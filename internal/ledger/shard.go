@@ -27,6 +27,8 @@ type Shard struct {
 	state
 	versions versions
 	observer func(*Event)
+	// retainsOutbox is set by RetainOutbox.
+	retainsOutbox bool
 
 	// The remaining fields are scratch memory of Apply.
 	entry            decodedEntry
@@ -63,12 +65,14 @@ type state struct {
 	accounts   keyedTable[account]
 	extensions table[accountExtension]
 	// names holds the account names that bill amounts have carried.
-	names    table[nameFragment]
-	deposits keyedTable[depositRecord]
-	claims   keyedTable[referenceClaim]
-	sessions table[session]
+	names       table[nameFragment]
+	billCredits table[billCreditRow]
+	deposits    keyedTable[depositRecord]
+	claims      keyedTable[referenceClaim]
+	sessions    table[session]
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
+	sessionIndex  sessionIndex
 	// peers is indexed by shard, and includes this one.
 	peers []peer
 }
@@ -85,6 +89,7 @@ func NewShard(id, shardCount uint16) *Shard {
 func newState(id, shardCount uint16) state {
 	s := state{id: id, shardCount: shardCount, policy: DefaultPolicy(), peers: make([]peer, shardCount)}
 	s.epochSealDelay = s.policy.sealDelay()
+	s.rebuildSessionIndex()
 	for index := range s.peers {
 		s.peers[index].issued = []issuedChains{newIssuedChains(0)}
 	}

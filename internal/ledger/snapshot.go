@@ -31,6 +31,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.deposits = keyedTable[depositRecord]{table: s.deposits.clone()}
 	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
+	snapshot.billCredits, snapshot.sessionIndex = s.billCredits.clone(), sessionIndex{}
 	snapshot.peers = make([]peer, len(s.peers))
 	for index := range s.peers {
 		snapshot.peers[index] = s.peers[index].clone()

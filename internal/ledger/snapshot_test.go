@@ -25,7 +25,8 @@ func expectRowSize[Row any](t *testing.T, expected int) {
 // A change of these sizes requires a new snapshotVersion.
 func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[accountRow](t, 80)
-	expectRowSize[accountExtension](t, 96)
+	expectRowSize[accountExtension](t, 64)
+	expectRowSize[billCreditRow](t, 16)
 	expectRowSize[keyedRow[depositRecord]](t, 40)
 	expectRowSize[keyedRow[referenceClaim]](t, 20)
 	expectRowSize[session](t, 112)

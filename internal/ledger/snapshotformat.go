@@ -112,7 +112,7 @@ type section interface {
 }
 
 func (s *state) listSections() []section {
-	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.deposits.table, &s.claims.table, &s.sessions}
+	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.table, &s.claims.table, &s.sessions}
 	for peerIndex := range s.peers {
 		peer := &s.peers[peerIndex]
 		for index := range peer.issued {
@@ -266,6 +266,7 @@ func readState(input io.Reader) (*state, error) {
 	s.accounts.rebuildIndex()
 	s.deposits.rebuildIndex()
 	s.claims.rebuildIndex()
+	s.rebuildSessionIndex()
 	return s, nil
 }
 
@@ -309,8 +310,17 @@ func (s *state) checkStructure() error {
 		}
 	}
 	for index := range s.extensions.rowCount {
-		if extension := s.extensions.readRow(index); uint64(extension.nameIndex)+countFragments(extension.nameLength) > uint64(s.names.rowCount) {
+		extension := s.extensions.readRow(index)
+		if uint64(extension.nameIndex)+countFragments(extension.nameLength) > uint64(s.names.rowCount) {
 			return fmt.Errorf("extension %d has a name beyond %d fragments", index, s.names.rowCount)
+		}
+		if extension.bill.creditNumber > s.billCredits.rowCount {
+			return fmt.Errorf("extension %d has the invalid bill credit %d", index, extension.bill.creditNumber)
+		}
+	}
+	for index := range s.billCredits.rowCount {
+		if row := s.billCredits.readRow(index); row.extensionIndex >= s.extensions.rowCount {
+			return fmt.Errorf("bill credit %d refers to extension %d of %d", index, row.extensionIndex, s.extensions.rowCount)
 		}
 	}
 	var requiredCount uint64

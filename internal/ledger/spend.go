@@ -37,10 +37,10 @@ func (s *Shard) debitCash(row *accountRow, purpose wire.Purpose, amount int64) (
 	}
 	extension := s.ensureExtension(account)
 	if purpose == wire.PurposeBill {
-		if bill := extension.readBill(s.openPeriod()); amount > bill.amount-bill.spent {
+		if billAmount, spent := s.readBill(extension); amount > billAmount-spent {
 			return 0, wire.CodeBillLimit
 		}
-		extension.editBill(s.openPeriod()).spent += amount
+		s.addBillCredit(account, amount)
 		s.totals.SpentBill += amount
 		s.emitMovement(EventSpentBill, row, payword.Cash, amount)
 	} else {

@@ -153,6 +153,7 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 	output, err := h.runCommand("period export 2")
 	requireNoError(t, err)
 	requireEqual(t, "export of period 2", output, "account,period,amount\n")
+	h.requireOutput("period export 1", true, payee.subject+",1,600\n")
 }
 
 func TestRingIsReportedFromTheFeed(t *testing.T) {

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestNewSessionReplacesTheLeastRecentlyUsedAtTheLimit(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fundAccount(payer, payword.Cash, 1e9)
+	active, idle, other := f.startDevice(payer), f.startDevice(payer), f.startDevice(payee)
+	for range 10 {
+		f.serveFor(time.Second)
+		active.openChain(payee, 1)
+		f.serveFor(time.Second)
+		for range MaxSessionsPerAccount / 4 {
+			f.startDevice(payer)
+		}
+	}
+	expectEqual(t, "session rows", f.shards[0].sessions.rowCount, MaxSessionsPerAccount+1)
+	expectEqual(t, "code of the replaced session", idle.applyOpen(idle.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
+	expectEqual(t, "code of another account's session", other.applyOpen(other.buildOpen(payer, 1)).Code, wire.CodeOK)
+}
+
+func TestSessionReuseIsEqualAfterARestore(t *testing.T) {
+	const seed = 1
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	f, restored := newFixture(t, 1), NewShard(0, 1)
+	f.onEntry = func(_ uint16, entry []byte) { expectEqual(t, "error", restored.Apply(entry, nil), nil) }
+	f.setPolicy(func(policy *Policy) { policy.SessionTimeout = 3 * time.Second })
+	issued := map[payword.SessionID]bool{}
+	for range 40 {
+		busyAccount := random.IntN(4)
+		for range random.IntN(2 * MaxSessionsPerAccount) {
+			session := f.startDevice(makeAccountID(max(busyAccount, random.IntN(40)-30))).session
+			expectEqual(t, "session was issued before", issued[session], false)
+			issued[session] = true
+		}
+		f.serveFor(time.Second)
+		expectEqual(t, "hash of the restored replica", hashShard(restored), hashShard(f.shards[0]))
+		restoreShard(t, restored, encodeSnapshot(t, restored.Snapshot()))
+	}
+}
