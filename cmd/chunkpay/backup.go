@@ -114,26 +114,30 @@ func newRestoreCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored) })
+				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored, options.StopAtCut) })
 			})
 		},
 	}
 	addArchiveFlag(command)
 	addJSONFlag(command)
-	command.Flags().BoolVar(&options.IncludeUnmatched, "include-unmatched", false,
-		"also apply the last entries whose causes on other shards are not archived")
+	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
+		"drop the acknowledged entries after the last consistent cut, so that no credit lacks its escrow")
 	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
 		"lowest generation to start; needed if the cluster had generations that this archive never saw")
 	return command
 }
 
-func printRestored(output io.Writer, restored *archive.Restored) {
+func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {
 	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
 		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
-	if restored.SkippedEntryCount > 0 {
-		fmt.Fprintf(output, "Skipped %d entries whose causes are not archived; --include-unmatched applies them.\n", restored.SkippedEntryCount)
+	switch {
+	case restored.UnmatchedEntryCount > 0 && stopAtCut:
+		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
+	case restored.UnmatchedEntryCount > 0:
+		fmt.Fprintf(output, "Applied %d entries after the last consistent cut; they redeem %d micro-credits whose escrow is not archived.\n",
+			restored.UnmatchedEntryCount, restored.UnfundedCredit)
 	}
 	if !restored.Consistent {
-		fmt.Fprintln(output, "The shards end at different times; `chunkpay audit` reports the resulting loss.")
+		fmt.Fprintln(output, "The shards end at different times, so `chunkpay audit` reports their differences as a loss.")
 	}
 }

@@ -143,7 +143,7 @@ func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
 		c.stepsPerRead = 0
 
 		// Restore fails unless the exact audit passes.
-		if restored := c.restore(directory, RestoreOptions{}); !restored.Consistent || restored.Generation != 1 {
+		if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); !restored.Consistent || restored.Generation != 1 {
 			t.Fatalf("Restore = %+v, expected a consistent generation 1", restored)
 		}
 		for index, account := range c.accounts {
@@ -170,15 +170,60 @@ func TestRestoreOfAnUnmatchedRedemption(t *testing.T) {
 	c.redeemChain(terms, 7, false)
 	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
 
-	if restored := c.restore(directory, RestoreOptions{}); restored.SkippedEntryCount != 1 || c.getBalance(payee).Cash != 0 {
+	if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); restored.UnmatchedEntryCount != 1 || c.getBalance(payee).Cash != 0 {
 		t.Errorf("Restore = %+v, expected it to skip the redemption", restored)
 	}
-	restored := c.restore(directory, RestoreOptions{IncludeUnmatched: true})
-	if restored.Consistent || restored.Generation != 2 || restored.Audit.UnfundedCredit != 700 || c.getBalance(payee).Cash != 630 {
+	restored := c.restore(directory, RestoreOptions{})
+	if restored.Consistent || restored.Generation != 2 || restored.UnfundedCredit != 700 || restored.Audit.UnfundedCredit != 700 ||
+		c.getBalance(payee).Cash != 630 {
 		t.Errorf("Restore = %+v, expected generation 2 with the redemption as unfunded credit", restored)
 	}
 	if credit := c.redeemChain(terms, 8, false); credit.Code != wire.CodeChainLost {
 		t.Errorf("redemption of the lost chain gave %+v, expected chain_lost", credit)
+	}
+}
+
+func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
+	for seed := range uint64(20) {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		c.runSteps(300)
+		c.backUp(directory)
+		// Each shard's archive ends 100 steps after that of the previous one.
+		var archived [testShardCount]ledger.Totals
+		c.updateArchive(directory, func(writer *Writer) {
+			for id, shard := range writer.shards {
+				c.runSteps(100)
+				requireNoError(t, writer.fetchShard(t.Context(), c, shard))
+				archived[id] = c.shards[id].Status().Totals
+			}
+		})
+		c.restore(directory, RestoreOptions{})
+		for id, expected := range archived {
+			totals := c.shards[id].Status().Totals
+			if totals.Deposited != expected.Deposited || totals.Earned != expected.Earned || totals.SpentQuality != expected.SpentQuality {
+				t.Fatalf("shard %d has the totals %+v, expected the deposits, earnings and spends of %+v", id, totals, expected)
+			}
+		}
+		c.runSteps(300)
+		c.backUp(directory)
+		c.expectStatements(directory, time.Time{})
+		c.expectAudit(directory, testShardCount)
+	}
+}
+
+func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
+	c, directory := newTestCluster(t, 8), t.TempDir()
+	payer, payee := payword.AccountID{0}, payword.AccountID{1}
+	c.applyBatch(0, func(b *ledger.Batch) { b.Deposit(&ledger.Deposit{Account: payer, Amount: 1e6, Class: payword.Cash}) })
+	terms, _ := c.openChain(payer, payee)
+	c.backUp(directory)
+	c.redeemChain(terms, 7, true)
+	c.deliverSettlement(1, 0)
+	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
+
+	restored := c.restore(directory, RestoreOptions{})
+	if balance, expected := c.getBalance(payer), (wire.Balance{Cash: 1e6 - 700}); balance != expected || restored.UnfundedCredit != 0 {
+		t.Errorf("the payer has %+v after Restore = %+v, expected %+v and no unfunded credit", balance, restored, expected)
 	}
 }
 

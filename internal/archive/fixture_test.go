@@ -101,12 +101,15 @@ func (c *testCluster) runSteps(count int) {
 			terms := c.chains[len(c.chains)-1-c.random.IntN(min(5, len(c.chains)))]
 			c.redeemChain(terms, uint16(c.random.IntN(int(terms.Length)+1)), draw%2 == 0)
 		default:
-			destination := uint16(c.random.IntN(testShardCount))
-			if message, itemCount := c.shards[shard].AppendSettlement(nil, destination, ledger.Cursor{}); itemCount > 0 {
-				cursor := c.applyBatch(destination, func(b *ledger.Batch) { b.Deliver(message) }).Cursor
-				c.applyBatch(shard, func(b *ledger.Batch) { b.Acknowledge(destination, cursor) })
-			}
+			c.deliverSettlement(shard, uint16(c.random.IntN(testShardCount)))
 		}
+	}
+}
+
+func (c *testCluster) deliverSettlement(source, destination uint16) {
+	if message, itemCount := c.shards[source].AppendSettlement(nil, destination, ledger.Cursor{}); itemCount > 0 {
+		cursor := c.applyBatch(destination, func(b *ledger.Batch) { b.Deliver(message) }).Cursor
+		c.applyBatch(source, func(b *ledger.Batch) { b.Acknowledge(destination, cursor) })
 	}
 }
 

@@ -4,16 +4,18 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // RestoreOptions configures [Writer.Restore].
 type RestoreOptions struct {
-	// IncludeUnmatched also applies the last entries whose causes on other shards
-	// are not archived. The audit then reports the difference as a loss.
-	IncludeUnmatched bool
+	// StopAtCut skips the entries after the last consistent cut, although they
+	// were acknowledged. No credit is then left without escrow.
+	StopAtCut bool
 	// MinGeneration raises the new generation, which must exceed every one that
 	// the cluster has had.
 	MinGeneration uint16
@@ -27,12 +29,16 @@ type Restored struct {
 	Time time.Time `json:"time"`
 	// Consistent is false if shards may have lost entries that others depend on.
 	Consistent bool `json:"consistent"`
-	// SkippedEntryCount is the number of archived entries that were not applied.
-	SkippedEntryCount uint64             `json:"skipped_entry_count"`
-	Audit             ledger.AuditResult `json:"audit"`
+	// UnmatchedEntryCount is the number of archived entries after the last
+	// consistent cut. They are applied unless RestoreOptions.StopAtCut is set.
+	UnmatchedEntryCount uint64 `json:"unmatched_entry_count"`
+	// UnfundedCredit is the value that those entries redeemed from chains whose
+	// open is not archived, so that no payer is debited.
+	UnfundedCredit int64              `json:"unfunded_credit"`
+	Audit          ledger.AuditResult `json:"audit"`
 }
 
-// Restore rebuilds every shard from its last snapshot and the entries after it,
+// Restore rebuilds every shard from its last snapshot and all entries after it,
 // and starts a new generation, in which no chain that was lost can be redeemed.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
 	replayers, err := w.newReplayers(acceptAny)
@@ -45,15 +51,17 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	restored := &Restored{Consistent: !w.manifest.Incomplete}
 	newestGeneration := w.manifest.RestoredGeneration
 	for _, r := range replayers {
-		if options.IncludeUnmatched && len(r.pending) > 0 {
-			restored.Consistent = false
-			if err := r.advance(ctx, nil); err != nil {
-				return nil, err
-			}
-		}
 		_, end := r.archive.findEnd()
-		restored.SkippedEntryCount += end.EntryCount - r.cursor.EntryCount
+		restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
 		newestGeneration = max(newestGeneration, end.Generation)
+	}
+	if !options.StopAtCut && slices.ContainsFunc(replayers, func(r *replayer) bool { return len(r.pending) > 0 }) {
+		restored.Consistent = false
+		if restored.UnfundedCredit, err = applyUnmatchedEntries(ctx, replayers); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range replayers {
 		restored.addShard(r.state)
 	}
 	if newestGeneration == math.MaxUint16 {
@@ -67,6 +75,33 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		return nil, fmt.Errorf("the restored ledger fails its audit: %q", restored.Audit.Violations)
 	}
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
+}
+
+// applyUnmatchedEntries advances every replayer to its end, and returns the value
+// redeemed on the way from chains that no shard has issued.
+func applyUnmatchedEntries(ctx context.Context, replayers []*replayer) (unfundedCredit int64, err error) {
+	redeemed := map[payword.ChainID]int64{}
+	frontiers := make([]ledger.Frontier, len(replayers))
+	for id, r := range replayers {
+		r.state.SetObserver(func(event *ledger.Event) {
+			if event.Kind == ledger.EventEarned {
+				redeemed[event.Chain] += event.Amount + event.Fee
+			}
+		})
+		r.state.RetainOutbox(true)
+		if err := r.advance(ctx, nil); err != nil {
+			return 0, err
+		}
+		r.state.RetainOutbox(false)
+		r.state.SetObserver(nil)
+		frontiers[id] = r.state.Frontier()
+	}
+	for chain, value := range redeemed {
+		if !frontiers[chain.PayerShard].HasIssued(chain) {
+			unfundedCredit += value
+		}
+	}
+	return unfundedCredit, nil
 }
 
 func (r *Restored) addShard(shard *ledger.Shard) {

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // Position identifies a shard's state by the entries that led to it. The zero
@@ -54,6 +55,12 @@ func (s *Shard) Frontier() Frontier {
 	return frontier
 }
 
+// HasIssued reports whether the payer's shard, at f, has issued chain or
+// superseded its generation.
+func (f *Frontier) HasIssued(chain payword.ChainID) bool {
+	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{f.generation, f.peers[chain.PayeeShard].nextSequence})
+}
+
 // HasDependencies reports whether the shards, at frontiers, have done everything
 // that entry results from: issued the chains that it redeems, sent the items that
 // it delivers, and applied the items that it acknowledges. A replay of all shards
@@ -66,11 +73,8 @@ func (s *Shard) HasDependencies(entry []byte, frontiers []Frontier) (bool, error
 		return false, err
 	}
 	awaitsChain := func(claim tokenClaim) bool {
-		if claim.payerShard == s.id || claim.payerShard >= s.shardCount {
-			return false
-		}
-		payer := &frontiers[claim.payerShard]
-		return Cursor{payer.generation, payer.peers[s.id].nextSequence}.isBefore(Cursor{claim.generation, claim.sequence + 1})
+		return claim.payerShard != s.id && claim.payerShard < s.shardCount &&
+			!frontiers[claim.payerShard].HasIssued(payword.ChainID{Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence})
 	}
 	awaitsSettlement := func(op operation) bool { return s.awaitsSettlement(&op, frontiers) }
 	return !slices.ContainsFunc(s.entry.items.claims, awaitsChain) && !slices.ContainsFunc(s.entry.operations, awaitsSettlement), nil

@@ -222,6 +222,24 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 700)
 }
 
+func TestServingBeforeTheGenerationNoticeCreatesNoFurtherCredit(t *testing.T) {
+	const funds = 1_000_000
+	d := newFundedDevice(t, payword.Cash, funds)
+	backup := encodeSnapshot(t, d.shards[0].Snapshot())
+	lost := d.openChain(payee, 100)
+	restoreShard(t, d.shards[0], backup)
+	d.applyBatch(0, func(b *Batch) { b.StartGeneration(1) })
+
+	// The notice is not delivered, and the new chain has the sequence of the lost one.
+	opened := d.startDevice(payer).openChain(payee, 100)
+	expectEqual(t, "sequence of the new chain", opened.Chain.Sequence, lost.Chain.Sequence)
+	expectEqual(t, "credit of the lost chain", d.redeemChain(lost, 100, true), Credit{TokenCount: 100})
+	expectEqual(t, "credit of the new chain", d.redeemChain(opened, 30, true), Credit{TokenCount: 30})
+	d.serveFor(time.Minute)
+	expectEqual(t, "payer balance", d.getBalance(payer), wire.Balance{Cash: funds - 3000})
+	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 10_000)
+}
+
 func TestRestoredPayeeShardStillSeals(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	closed := d.openChain(payee, 100)
