@@ -40,7 +40,11 @@ error as "no input yet" and keeps its partial record. When a tick finds nothing,
 and a lightly loaded one adds no delay. Ticks are aligned to end 5 ms before the brokers' batch window.
 
 **Holding.** The plan was to hold `Opened` for the signalling answer. Either can come first, so the rule is symmetric:
-output waits while the viewer has an unanswered offer or ledger request.
+output waits while the viewer has an unanswered ledger request, or offers of which none is answered. At first it waited
+for every answer, so one silent uploader delayed a joiner by the whole hold. Broker replies also waited for the next tick,
+which could cost the joiner's next request a batch window; the last one now leaves at once, since it has woken the process
+anyway. With both changes, in two alternating pairs of runs (6,000 viewers, a loaded machine), the median first commitment
+fell from 123 and 118 ms to 103 and 110 ms, and its p99 from 201 and 193 ms to 141 and 193 ms. The two were not measured apart.
 
 **Timer slack.** After the loop, the largest single item was not our code: `runtime.sysmon`, 17%. Any ordinary system call
 after an idle period makes it poll every 20 µs until the process is idle again. Raw system calls in the loop did not help

@@ -231,6 +231,11 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 				h.metrics.countRefusal(wire.Code(reply.Message.Body()[0]))
 			}
 			h.commitOutput(v, append(h.beginOutput(v), reply.Message...))
+			// The process is awake anyway, and a complete frame gains nothing from the
+			// next tick. Its viewer's next request can then join the next batch window.
+			if !v.awaitsReplies() {
+				h.writeOutput(v)
+			}
 		}
 	})
 }

@@ -242,6 +242,16 @@ func TestOutputWaitsBrieflyForRelatedReplies(t *testing.T) {
 	})
 }
 
+func TestLastLedgerReplyDoesNotWaitForAFlush(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		v := f.joinSwarm("alice")
+		f.scheduleFlush = func() {}
+		v.send(&wire.GetBalance{})
+		f.answerSubmissions(&wire.Balance{})
+		v.expect(&wire.Balance{})
+	})
+}
+
 func FuzzReceiveFrame(f *testing.F) {
 	f.Add(buildFrame(newAnnounce("finale"), &wire.FindPeers{Count: 4}, &wire.Signal{Kind: wire.SignalOffer}, &wire.Report{}))
 	f.Add(buildFrame(newHello("alice:pilot"), &wire.Open{}, &wire.Announce{Title: "pilot", Premium: true}))

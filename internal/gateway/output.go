@@ -81,7 +81,7 @@ func (h *hub) writeOutput(v *viewer) {
 // than holdTime.
 func (h *hub) beginHold(v *viewer) {
 	if h.now >= v.holdUntil {
-		v.pendingOfferCount = 0
+		v.awaitsAnswer = false
 	}
 	if !v.held {
 		v.holdUntil = h.now + h.holdTime

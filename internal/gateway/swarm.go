@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"math"
-
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -133,8 +131,8 @@ func (h *hub) handleSignal(v *viewer, message wire.RawMessage) *wire.Error {
 		h.sendSignal(v, &wire.Signal{Peer: signal.Peer, Kind: wire.SignalGone})
 		return refusal
 	}
-	if (signal.Kind == wire.SignalAnswer || signal.Kind == wire.SignalDecline) && receiver.pendingOfferCount > 0 {
-		receiver.pendingOfferCount--
+	if signal.Kind == wire.SignalAnswer || signal.Kind == wire.SignalDecline {
+		receiver.awaitsAnswer = false
 	}
 	h.metrics.signals[signal.Kind].Inc()
 	signal.Peer, signal.Account = v.member.Peer, v.account.id
@@ -151,9 +149,7 @@ func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *wire
 		return false, refusal
 	}
 	h.beginHold(sender)
-	if sender.pendingOfferCount < math.MaxUint8 {
-		sender.pendingOfferCount++
-	}
+	sender.awaitsAnswer = true
 	if receiver.offeredAt == 0 {
 		receiver.offeredAt = h.now
 	}

@@ -40,9 +40,10 @@ type viewer struct {
 	// wastedCount counts the refused requests and WebSocket pings since the last sweep.
 	wastedCount        uint16
 	pendingLedgerCount uint8
-	// pendingOfferCount counts the unanswered offers sent since holdUntil last passed.
-	pendingOfferCount uint8
-	closed            bool
+	// awaitsAnswer is true from an offer until any answer, or the end of the hold.
+	// Waiting for every offer would let one silent uploader delay the others.
+	awaitsAnswer bool
+	closed       bool
 	// dirty is true while the viewer is in hub.dirtyViewers.
 	dirty bool
 	// held is true if a flush has skipped output.
@@ -70,7 +71,7 @@ func (v *viewer) exceedsWasteLimit() bool {
 }
 
 // awaitsReplies reports whether more output is expected soon.
-func (v *viewer) awaitsReplies() bool { return v.pendingLedgerCount > 0 || v.pendingOfferCount > 0 }
+func (v *viewer) awaitsReplies() bool { return v.pendingLedgerCount > 0 || v.awaitsAnswer }
 
 func (v *viewer) allowsTitle(title string) bool {
 	return v.titleClaims == nil || v.titleClaims.AllowsTitle(title)
