@@ -22,23 +22,28 @@ type Pacer struct {
 	// Actions are due at Offset past each multiple of Interval. With an Interval
 	// of 0, they are always due.
 	Interval, Offset time.Duration
+	// Tolerance is how early one action may run if the process is awake anyway.
+	Tolerance time.Duration
 	// lightAt is when the recorded requests are within the light rate.
-	lightAt time.Time
+	lightAt    time.Time
+	lastAction time.Time
 }
 
 // NewRouterPacer returns the pacer of a router's writes.
-func NewRouterPacer(window time.Duration) Pacer { return Pacer{Interval: window} }
+func NewRouterPacer(window time.Duration) Pacer {
+	return Pacer{Interval: window, Tolerance: window / 8}
+}
 
 // NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
 // routers' writes closely. Batches that miss it get one half a window later.
 func NewBrokerPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window / 2, Offset: window / 8}
+	return Pacer{Interval: window / 2, Offset: window / 16}
 }
 
 // RecordRequests counts the requests of an action towards the load.
 func (p *Pacer) RecordRequests(now time.Time, count int) {
 	excess := max(p.lightAt.Sub(now), 0) + time.Duration(count)*lightInterval
-	p.lightAt = now.Add(min(excess, 2*lightBurst))
+	p.lightAt, p.lastAction = now.Add(min(excess, 2*lightBurst)), now
 }
 
 // FindDelay returns the time until the next action is due.
@@ -46,7 +51,10 @@ func (p *Pacer) FindDelay(now time.Time) time.Duration {
 	if p.Interval == 0 || p.lightAt.Sub(now) <= lightBurst {
 		return 0
 	}
-	return FindAlignedDelay(now.Add(-p.Offset), p.Interval)
+	if delay := FindAlignedDelay(now.Add(-p.Offset), p.Interval); delay > p.Tolerance || now.Sub(p.lastAction) < p.Tolerance {
+		return delay
+	}
+	return 0
 }
 
 // FindAlignedDelay returns the time until the next multiple of interval in wall time.

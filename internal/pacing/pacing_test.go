@@ -12,15 +12,16 @@ func TestDelayFollowsLoad(t *testing.T) {
 		pacer    Pacer
 		expected time.Duration
 	}{
-		"router waits for the window":      {NewRouterPacer(window), 33 * time.Millisecond},
-		"broker gives a late batch a turn": {NewBrokerPacer(window), 18 * time.Millisecond},
-		"window of 0 never waits":          {NewBrokerPacer(0), 0},
+		"router waits for the window":          {NewRouterPacer(window), 33 * time.Millisecond},
+		"broker gives a late batch a turn":     {NewBrokerPacer(window), 15500 * time.Microsecond},
+		"router is not woken for a short wait": {NewRouterPacer(8 * time.Millisecond), 0},
+		"window of 0 never waits":              {NewBrokerPacer(0), 0},
 	} {
 		pacer := testCase.pacer
 		if pacer.RecordRequests(now, 5); pacer.FindDelay(now) != 0 {
 			t.Errorf("%s: delay after 5 requests is %v, expected 0", name, pacer.FindDelay(now))
 		}
-		if pacer.RecordRequests(now, 100_000); pacer.FindDelay(now) != testCase.expected {
+		if pacer.RecordRequests(now.Add(-window), 100_000); pacer.FindDelay(now) != testCase.expected {
 			t.Errorf("%s: delay under load is %v, expected %v", name, pacer.FindDelay(now), testCase.expected)
 		}
 		if delay := pacer.FindDelay(now.Add(time.Second)); delay != 0 {

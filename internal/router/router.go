@@ -207,25 +207,26 @@ func (r *Router) Flush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flushScheduled = false
-	if r.openBytes == 0 || r.sendScheduled && r.openBytes < maxPacedBytes {
+	if r.openBytes == 0 {
 		return
 	}
-	if delay := r.pacer.FindDelay(time.Now()); delay > 0 && r.openBytes < maxPacedBytes {
+	if delay := r.pacer.FindDelay(time.Now()); delay == 0 || r.openBytes >= maxPacedBytes {
+		r.dispatchAllLocked()
+	} else if !r.sendScheduled {
 		r.sendScheduled = true
 		r.sendTimer.Reset(delay)
-		return
 	}
-	r.dispatchAllLocked()
 }
 
 func (r *Router) sendAtWindow() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sendScheduled = false
 	r.dispatchAllLocked()
 }
 
 func (r *Router) dispatchAllLocked() {
+	r.sendScheduled = false
+	r.sendTimer.Stop()
 	for shard := range r.options.ShardCount {
 		if r.shards[shard].open != nil {
 			r.dispatchLocked(shard)

@@ -282,8 +282,8 @@ func TestLoadIsSentOncePerWindow(t *testing.T) {
 		for tag := range uint64(requestCount) {
 			f.expectReply(tag, wire.CodeOK, window)
 		}
-		if count := f.first.countBatches(); count > 80 {
-			f.Errorf("%d requests in 20 windows took %d batches, expected at most 80, the first burst included", requestCount, count)
+		if count := f.first.countBatches(); count > 100 {
+			f.Errorf("%d requests in 20 windows took %d batches, expected at most 100: the first burst, and two for each window", requestCount, count)
 		}
 	})
 }
