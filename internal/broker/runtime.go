@@ -19,6 +19,8 @@ const (
 	// gcPercent is low because the ledger's tables hold no pointers: a
 	// collection is cheap, and memory that the heap grows into is not.
 	gcPercent = 30
+	// ballastSize gives a small heap about 50 MB between collections.
+	ballastSize = 160 << 20
 
 	// timerSlack is well below the lead of the routers' writes over a round.
 	timerSlack = time.Millisecond
@@ -26,12 +28,13 @@ const (
 	threadReviewInterval = 200 * time.Millisecond
 	// calmReviewCount is the number of reviews after which threads are given up.
 	calmReviewCount = 10
-	// With minThreadCount, a snapshot or a collection does not delay requests.
-	minThreadCount = 2
 	// targetUtilization leaves room for the bursts of a round.
 	targetUtilization    = 0.35
 	saturatedUtilization = 0.7
 )
+
+// heapBallast is never touched, so it takes no memory, but it counts as live heap.
+var heapBallast []byte //nolint:unused // Only the garbage collector reads it.
 
 // TuneRuntime adapts the Go runtime of a broker process until ctx ends. The
 // variables GOGC and GOMAXPROCS take precedence. It must be called before Run,
@@ -42,6 +45,10 @@ func TuneRuntime(ctx context.Context, logger *slog.Logger) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		heapBallast = make([]byte, ballastSize)
+	}
+	if err := adviseHugePages(); err != nil {
+		logger.Info("the heap uses small pages", "error", err)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		go adaptThreadCount(ctx)
@@ -88,7 +95,7 @@ type threadGovernor struct {
 
 // review returns the thread count for a process that used busyCores.
 func (g *threadGovernor) review(busyCores float64) int {
-	need := max(minThreadCount, int(math.Ceil(busyCores/targetUtilization)))
+	need := max(1, int(math.Ceil(busyCores/targetUtilization)))
 	if busyCores > saturatedUtilization*float64(g.count) {
 		need = 4 * g.count
 	}

@@ -1,0 +1,46 @@
+//go:build !race
+
+package broker
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxHugeHeapSize covers the heap of a broker with 20 million accounts.
+const maxHugeHeapSize = 8 << 30
+
+// adviseHugePages lets the kernel back the heap with huge pages on systems that
+// enable them only on request, which the Go runtime never makes. Every ledger
+// operation reads a few random rows, and with small pages each is a TLB miss.
+// journal/broker-throughput.md has the gain.
+//
+// It grows the heap by a range that is never touched, marks the range, and frees
+// it. The mark stays with the addresses, which later allocations reuse.
+func adviseHugePages() error {
+	// A kernel without the file has no huge pages to ask for.
+	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
+		return nil
+	}
+	var system unix.Sysinfo_t
+	if err := unix.Sysinfo(&system); err != nil {
+		return err
+	}
+	totalSize := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // The field has 32 bits on some systems.
+	size := int(min(totalSize/4, maxHugeHeapSize, math.MaxInt/8))
+	// A limit on address space or on overcommit would make the allocation fatal.
+	trial, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		err = unix.Munmap(trial)
+	}
+	if err != nil {
+		return fmt.Errorf("reserve %d bytes of address space: %w", 2*size, err)
+	}
+	defer debug.FreeOSMemory()
+	return unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+}
