@@ -1,23 +1,18 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/novellastream/chunkpay/test/planted"
 )
 
 var plantedSeedCount = flag.Int("planted", 0, "run TestPlantedBugsAreCaught with at most this many seeds per bug")
 
-// plantedBug replaces one piece of the product's source, in a build overlay only.
-type plantedBug struct{ name, file, original, replacement string }
-
-var plantedBugs = []plantedBug{
+var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"acknowledgement before fsync", "replica/core/replica.go", "if r.group.isSynced() {", "if true {"},
 	{"stale read", "replica/core/leadership.go",
 		"l.waitingReads = append(l.waitingReads, read)", "l.confirmedReads = append(l.confirmedReads, readRound{reads: []func(error){read}})"},
@@ -42,7 +37,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug),
+			overlay := planted.WriteOverlay(t, planted.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement})
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay,
 				"-run", "TestSeeds", ".", "-failures", "1", "-seeds", fmt.Sprint(*plantedSeedCount))
 			output, _ := command.CombinedOutput() // the output says why it failed
 			failure := regexp.MustCompile(`seed \d+ at .*`).Find(output)
@@ -52,26 +48,4 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Logf("%s", failure)
 		})
 	}
-}
-
-// writeOverlay returns the path of a go build overlay that contains bug.
-func writeOverlay(t *testing.T, bug plantedBug) string {
-	requireNoError := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	path, err := filepath.Abs(filepath.Join("..", "..", "internal", bug.file))
-	requireNoError(err)
-	source, err := os.ReadFile(path)
-	requireNoError(err)
-	if count := strings.Count(string(source), bug.original); count != 1 {
-		t.Fatalf("%s contains %q %d times, expected once", path, bug.original, count)
-	}
-	modifiedPath, overlayPath := filepath.Join(t.TempDir(), "modified.go"), filepath.Join(t.TempDir(), "overlay.json")
-	requireNoError(os.WriteFile(modifiedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: modifiedPath}})
-	requireNoError(err)
-	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
 }

@@ -1,0 +1,52 @@
+# The deterministic simulation
+
+## Problem
+
+The recovery rule had been modelled, but not with the real Raft library, membership changes or cold starts. Process tests
+reach a few hundred faults an hour, and a failure there cannot be replayed.
+
+## Choices
+
+- **A core without goroutines, rather than `testing/synctest`.** A fake clock does not fix the order of goroutines, so a seed
+  would not reproduce a run. `TestSeedDeterminesRun` compares a fingerprint of all event times.
+- **The disk is simulated at the level of batches,** with the same `Disk.Apply` that the real replay uses. The file format has
+  its own crash test. A truncated log is a rollback, and a corrupt log is a wipe.
+- **The ledger and its settlement messages are real; the broker is not.** Its goroutines and timers are replaced by a
+  60-line carrier, so its scheduling is covered only by the process tests and the history checker.
+- **Each seed draws a subset of the 17 kinds of fault,** which makes long runs of the same few kinds likely. One kind is the
+  scripted hard case: partition, copy a disk, write, stop, restore, heal.
+- **The fault budget follows the cluster's own status.** A broker counts as damaged until all its shards have their voters
+  back, and then another may be damaged. That is stricter than waiting a fixed time, and it is how seed 9861 failed.
+
+## Planted bugs
+
+`go test ./test/simulation -run Planted -planted 2000 -v`. Seeds run in parallel, so the seed is one of the first to fail.
+
+| Bug | Seed | Caught as |
+| --- | --- | --- |
+| Acknowledgement before fsync | 7 | replicas diverge |
+| Stale read | 1 | a read misses acknowledged entries |
+| Lost high-water mark | 2 | a balance differs from the model |
+| Vote from an old disk | 4 | an assertion in the Raft library; replicas diverged in an earlier run |
+| Doubled refund | 3 | a balance differs from the model |
+| Runtime record ignores the sequence | 8 | replicas diverge |
+| Vote below the floor | 8 | an assertion in the Raft library |
+| Campaign below the floor | 8 | an assertion in the Raft library |
+| Recovery from all but one replica | 3 | replicas diverge |
+| Heartbeat commits an unconfirmed log | 1 | an assertion in the Raft library |
+| Wiped node recreates its replica | 5 | replicas diverge |
+
+Four safeguards against very narrow interleavings were not planted, and have direct tests in `internal/replica/core`: vote
+requests after the sync, no gossiped membership on a leader, no proposal during a membership change, and lowering a floor.
+
+## Real bugs found
+
+Seeds refer to the commit at the time; any change to the code changes what a seed does.
+
+| Seed | Bug | See |
+| --- | --- | --- |
+| 81 | Rejections and appends multiply after a rollback | `disk-recovery.md` |
+| 13 | The log is truncated past entries that Raft still reads | `leader-failover.md` |
+| 9861 | An old report removes a repaired replica | `disk-recovery.md` |
+
+It missed the slow leader, which a run on real machines found, because it checked no latency while a fault lasted.
