@@ -34,7 +34,7 @@ On quiet machines the same design gave a first-commitment p50 of 0.56 to 1 s, wh
 | No background wallet saves for viewers that the schedule never restarts | 4%, plus a timer and a goroutine for each save |
 | Random loopback source addresses | 3%: `connect` took 3.5 ms once one source had over half the ephemeral ports to one gateway |
 
-One loop still saturated at 10,000 viewers while it got less than a core (lag p99 4.8 and 9.3 s), so there is now one loop for every two threads, with the swarms divided by title.
+One loop still saturated at 10,000 viewers while it got less than a core (lag p99 4.8 and 9.3 s), so the swarms were divided by title among several loops.
 What remains is flat and mostly cache misses: each payment touches two clients that nothing has touched for half a second.
 
 **Rejected: paying four chunks at a time to one uploader.** It would amortize those misses, but a chain's oldest unredeemed token would be younger, so the service would get fewer redemptions.
@@ -73,3 +73,18 @@ Each bug was compiled in with `go build -overlay`, and run for 17 s with 200 vie
 | promo earns cash | **none at first**; then `unbalanced` 50 | |
 
 The last one escaped because totals and the ledger's audit still balanced, and the ring's unspent allowance kept `max_ring_gain` negative. Every account's cash is now bounded by its earnings from chains that promo did not fund.
+
+## Lag at a tenth of full size
+
+On separate machines, with 11,600 viewers and 2 cores for each generator, the generators used 80 cores for a million viewers, and lag p99 was 2.7 s. The timeline showed two causes: isolated stalls of 1 to 2 s in one generator at a time, and up to 7 s throughout the leave event, which doubles the rate of new pairs.
+
+Each step was run on the shared machine: 11,600 viewers, 2 threads, 40 s, with 30% leaving in the last 20 s. The first two rows ran side by side; single runs, so indicative only.
+
+| step | CPU | lag p99 |
+| --- | --- | --- |
+| one loop for two threads, `GOGC=200` | 42.8 s | 1,491 ms |
+| at least four loops, balanced by audience, and huge pages | 37.4 s | 524 ms |
+| a collection just before second 0, and a heap of up to 7 times the live size | 39.4 s | 34 ms |
+
+Huge pages alone, side by side at 10,000 viewers, cut CPU from 40.8 s to 33.5 s. The hint was the profile: one load in `Chain.Token` cost 0.9 µs, too much for a cache miss without a nested page walk.
+Signature checks (8%) were suspected and left on the loops.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/timerslack"
 )
@@ -47,7 +48,7 @@ func TuneRuntime(ctx context.Context, logger *slog.Logger) {
 		debug.SetGCPercent(gcPercent)
 		heapBallast = make([]byte, ballastSize)
 	}
-	if err := adviseHugePages(); err != nil {
+	if err := hugepages.AdviseHeap(); err != nil {
 		logger.Info("the heap uses small pages", "error", err)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

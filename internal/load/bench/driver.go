@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	// maxPendingPairs limits the initial pairs that one generator waits for, beyond
 	// those that may never form, so that a slow machine is not overloaded.
 	maxPendingPairs = 1500
+	// minLoopCount keeps each loop far from needing a whole core, even in a burst.
+	minLoopCount = 4
 	// setUpStallTimeout ends the wait for the initial pairs if no more form. The
 	// shortfall then shows in the report's load fractions.
 	setUpStallTimeout = 5 * time.Second
@@ -40,8 +43,8 @@ var Definition = harness.Definition{Name: "bench", FilesPerViewer: 1, NewDriver:
 
 type driver struct {
 	*harness.Environment
-	// loops share the swarms, by title.
 	loops         []*eventLoop
+	loopsByTitle  map[int32]*eventLoop
 	uploaderRanks *schedule.Zipf
 	// unpairedCount is the number of initial viewers' slots that have had no pair yet.
 	unpairedCount atomic.Int64
@@ -53,15 +56,27 @@ func newDriver(_ context.Context, environment *harness.Environment) (harness.Dri
 		return nil, errors.New(`the workload has no "peering" section, which bench requires`)
 	}
 	d := &driver{Environment: environment, uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent)}
-	// The other half of the threads is for the clients' own goroutines.
-	for range max(runtime.GOMAXPROCS(0)/2, 1) {
-		d.loops = append(d.loops, startEventLoop(environment.Recorder))
-	}
+	d.startLoops(max(runtime.GOMAXPROCS(0), minLoopCount))
 	return d, nil
 }
 
+// startLoops starts loopCount loops, and gives each title, most popular first, to
+// the loop with the fewest viewers.
+func (d *driver) startLoops(loopCount int) {
+	for range loopCount {
+		d.loops = append(d.loops, startEventLoop(d.Recorder))
+	}
+	audiences, loads := d.Part.CountAudiences(), make([]int, loopCount)
+	d.loopsByTitle = make(map[int32]*eventLoop, len(audiences))
+	for _, title := range slices.Sorted(maps.Keys(audiences)) {
+		index := slices.Index(loads, slices.Min(loads))
+		loads[index] += audiences[title]
+		d.loopsByTitle[title] = d.loops[index]
+	}
+}
+
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
-	return startViewer(d, d.loops[int(session.Title)%len(d.loops)], session)
+	return startViewer(d, d.loopsByTitle[session.Title], session)
 }
 
 func (d *driver) WaitReady(ctx context.Context) error {
@@ -84,6 +99,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 		loop.call(func(time.Time) {}) // The last beginPairing precedes this event.
 	}
 	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
+	runtime.GC() // Otherwise the garbage of set-up would be collected during the run.
 	for _, loop := range d.loops {
 		waitForDecrease(ctx, &loop.lag, int64(2*stepInterval))
 	}

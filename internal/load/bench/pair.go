@@ -27,7 +27,6 @@ type pair struct {
 	downloader, uploader *viewer
 	slot                 *slot
 	offerID              uint64
-	offeredAt            time.Time
 	// peer is the address to which the offer was sent.
 	peer  client.PeerID
 	payer *client.Payer
@@ -50,7 +49,7 @@ func encodeSignal(offerID uint64) []byte {
 func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
 	d, loop := downloader.driver, downloader.loop
 	loop.lastOfferID++
-	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: loop.lastOfferID, offeredAt: now, peer: uploader.peer}
+	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: loop.lastOfferID, peer: uploader.peer}
 	candidate := client.Candidate{Peer: uploader.peer, Handle: uploader.client.Handle()}
 	var err error
 	p.payer, err = downloader.client.Offer(candidate, encodeSignal(p.offerID), nextCandidateCount, func() {
@@ -60,6 +59,7 @@ func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time
 		return // The connection has just ended; the slot is filled after the next login.
 	}
 	d.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
+	target.answerDeadline = now.Add(answerTimeout)
 	target.pair, loop.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
 }
 
@@ -82,7 +82,7 @@ func (v *viewer) handleSignal(signal client.Signal, p *pair, now time.Time) {
 		}
 	case client.SignalAnswer:
 		if p != nil {
-			p.isAnswered = true
+			p.isAnswered, p.slot.answerDeadline = true, time.Time{}
 			delete(v.loop.offers, p.offerID)
 			p.passCommitments(now)
 		}
@@ -100,10 +100,6 @@ func (v *viewer) answerOffer(offer client.Signal, p *pair, now time.Time) {
 	if err := v.client.SendSignal(offer.Peer, client.SignalAnswer, encodeSignal(p.offerID)); err == nil {
 		v.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
 	}
-}
-
-func (p *pair) hasTimedOut(now time.Time) bool {
-	return !p.isAnswered && now.Sub(p.offeredAt) > answerTimeout
 }
 
 func (p *pair) isOpen() bool { return p.slot.pair == p }

@@ -71,6 +71,9 @@ type viewer struct {
 type slot struct {
 	pair      *pair
 	replaceAt time.Time
+	// answerDeadline is set while pair waits for its answer. It is here so that a
+	// tick need not load each pair.
+	answerDeadline time.Time
 	// isDue is set from when the slot counts in measure.PairsDue until a pair forms.
 	isDue bool
 	// isInitial is set until an initial viewer's slot has formed a pair.
@@ -229,7 +232,7 @@ func (v *viewer) tick(now time.Time) {
 	for index := range v.slots {
 		current := &v.slots[index]
 		isExpired := now.After(current.replaceAt)
-		if current.pair != nil && (isExpired || current.pair.hasTimedOut(now)) {
+		if current.pair != nil && (isExpired || !current.answerDeadline.IsZero() && now.After(current.answerDeadline)) {
 			current.pair.close()
 		}
 		if isExpired {

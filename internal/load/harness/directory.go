@@ -33,11 +33,7 @@ func (g *generator) buildDirectory(peakCount int) client.DirectorySource {
 	headroom := max(gatewayCapacity-meanLoad, 0)
 	size := max(headroom*headroom/(9*meanLoad), minSwarmSize)
 
-	audiences := map[int32]int{}
-	for _, viewer := range g.Part.Viewers {
-		audiences[viewer.Title]++
-	}
-	for title, audience := range audiences {
+	for title, audience := range g.Part.CountAudiences() {
 		if width := min((audience+size-1)/size, len(directory.Gateways)); width > 1 {
 			directory.Widths = append(directory.Widths, wire.TitleWidth{Title: g.getSwarmName(title), Width: uint16(width)})
 		}

@@ -112,6 +112,7 @@ func (g *generator) connectInitialViewers(ctx context.Context) error {
 func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(int, measure.Interval)) error {
 	g.Recorder.SetStart(start)
 	g.markMeasured(start)
+	collectBefore(ctx, start)
 	if err := sleepUntil(ctx, start); err != nil {
 		return err
 	}

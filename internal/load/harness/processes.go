@@ -22,8 +22,6 @@ const (
 	// minGeneratorThreads lets a generator's timers run while its collector does.
 	// Above maxGeneratorThreads, idle threads only spin.
 	minGeneratorThreads, maxGeneratorThreads = 2, 8
-	// generatorGCPercent halves the collector's work, for half as much memory again.
-	generatorGCPercent = 200
 )
 
 // generatorSet is the generator processes of one worker.
@@ -54,7 +52,7 @@ func (s *generatorSet) startProcess(ctx context.Context, group *errgroup.Group, 
 	command := exec.CommandContext(ctx, w.Launch.Executable, append([]string{w.Driver.Name, "--" + GeneratorFlag}, w.GeneratorArguments...)...)
 	// The generators share the cores. A later entry, from the environment, takes precedence.
 	threadCount := min(max(runtime.GOMAXPROCS(0)/w.GeneratorCount, minGeneratorThreads), maxGeneratorThreads)
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount), fmt.Sprintf("GOGC=%d", generatorGCPercent)}, os.Environ()...)
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...)
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -33,7 +32,9 @@ type job struct {
 	PartIndex, PartCount int
 	// AccountCount is the total to which idle accounts fill the ledger.
 	AccountCount int
-	LogLevel     slog.Level
+	// HeapBytes is the size to which the heap may grow between collections.
+	HeapBytes int
+	LogLevel  slog.Level
 	// ProfilePath, unless it is empty, receives a CPU profile of the run.
 	ProfilePath string
 }
@@ -95,7 +96,7 @@ func runJob(ctx context.Context, definition Definition, work *job, starts <-chan
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // The schedule of the whole audience is garbage now.
+	configureHeap(len(g.Part.Viewers)*definition.FilesPerViewer, work.HeapBytes)
 	if g.driver, err = definition.NewDriver(ctx, &g.Environment); err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/mem"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/cluster"
@@ -29,8 +28,6 @@ const (
 	maxFilesPerProcess = 20_000
 	// fileUsePercent leaves files for uneven parts, cheaters' devices and exits in progress.
 	fileUsePercent = 75
-	// minBytesPerViewer is less than a generator's memory for one viewer of any driver.
-	minBytesPerViewer = 64 << 10
 	// startDelay lets every generator learn the start time before it arrives.
 	startDelay = 200 * time.Millisecond
 )
@@ -78,6 +75,8 @@ type worker struct {
 	// launched is nil if the cluster was already running.
 	launched *cluster.Cluster
 	recorder *measure.Recorder
+	// heapBytes is the memory for all of the generators.
+	heapBytes int
 }
 
 // Run performs this worker's share of a run and returns its report. Violations
@@ -131,7 +130,7 @@ func (w *worker) applyDefaults() (err error) {
 			return err
 		}
 	}
-	if err := w.checkMemory(); err != nil {
+	if w.heapBytes, err = w.planMemory(); err != nil {
 		return err
 	}
 	fileLimit, err := filelimit.Read()
@@ -145,26 +144,6 @@ func (w *worker) applyDefaults() (err error) {
 	w.GeneratorCount = cmp.Or(w.GeneratorCount, 1+peakCount*w.Driver.FilesPerViewer/w.WorkerCount/filesPerProcess)
 	for _, event := range w.Workload.Events {
 		w.Launch.Partitionable = w.Launch.Partitionable || event.Action == workload.Isolate
-	}
-	return nil
-}
-
-// checkMemory refuses an audience whose generators certainly do not fit this host.
-func (w *worker) checkMemory() error {
-	memory, err := mem.VirtualMemory()
-	if err != nil {
-		return nil // The run may still fit.
-	}
-	viewerCount := w.Workload.Viewers.InitialCount
-	for _, event := range w.Workload.Events {
-		if event.Type == workload.Join {
-			viewerCount += event.Count
-		}
-	}
-	viewerCount /= w.WorkerCount
-	if neededBytes := float64(viewerCount) * minBytesPerViewer; neededBytes > float64(memory.Total) {
-		return fmt.Errorf("%d viewers need over %.0f GiB, and this host has %.0f GiB: lower --scale, for example to %.1g, or add workers",
-			viewerCount, neededBytes/(1<<30), float64(memory.Total)/(1<<30), w.Scale*float64(memory.Total)/neededBytes/10)
 	}
 	return nil
 }
@@ -209,6 +188,7 @@ func (w *worker) runGenerators(ctx context.Context) (start time.Time, err error)
 		work := &job{
 			Workload: w.Workload, Directory: w.Cluster.Directory, RunID: runID, AccountCount: w.AccountCount, LogLevel: w.LogLevel,
 			PartIndex: w.WorkerIndex*w.GeneratorCount + index, PartCount: w.WorkerCount * w.GeneratorCount,
+			HeapBytes: w.heapBytes / w.GeneratorCount,
 		}
 		if index == 0 {
 			work.ProfilePath = w.ProfilePath

@@ -18,10 +18,7 @@ const fewPartCount, maxCellsPerPart = 8, 4
 // cells as the bound on their size allows, and each cell, largest title first,
 // goes to the part with the fewest viewers.
 func (s *Schedule) assignParts(partCount int) []int32 {
-	audiences := map[int32]int{}
-	for _, viewer := range s.Viewers {
-		audiences[viewer.Title]++
-	}
+	audiences := countAudiences(s.Viewers)
 	titles := slices.SortedFunc(maps.Keys(audiences), func(a, b int32) int {
 		return cmp.Or(cmp.Compare(audiences[b], audiences[a]), cmp.Compare(a, b))
 	})

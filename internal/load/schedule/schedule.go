@@ -78,6 +78,17 @@ type Part struct {
 	Actions []Action
 }
 
+// CountAudiences returns the number of viewers of each title that has any.
+func (p *Part) CountAudiences() map[int32]int { return countAudiences(p.Viewers) }
+
+func countAudiences(viewers []Viewer) map[int32]int {
+	audiences := map[int32]int{}
+	for _, viewer := range viewers {
+		audiences[viewer.Title]++
+	}
+	return audiences
+}
+
 // Independent random streams of one seed.
 const (
 	audienceStream = iota

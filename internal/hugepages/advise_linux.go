@@ -1,6 +1,6 @@
 //go:build !race
 
-package broker
+package hugepages
 
 import (
 	"bytes"
@@ -15,14 +15,14 @@ import (
 // maxHugeHeapSize covers the heap of a broker with 20 million accounts.
 const maxHugeHeapSize = 8 << 30
 
-// adviseHugePages lets the kernel back the heap with huge pages on systems that
-// enable them only on request, which the Go runtime never makes. Every ledger
-// operation reads a few random rows, and with small pages each is a TLB miss.
-// journal/broker-throughput.md has the gain.
+// AdviseHeap lets the kernel back the heap with huge pages on systems that
+// enable them only on request, which the Go runtime never makes. Brokers and
+// load generators read their heaps at random, and with small pages each read is a
+// TLB miss. journal/broker-throughput.md and journal/load-generator.md have the gains.
 //
 // It grows the heap by a range that is never touched, marks the range, and frees
 // it. The mark stays with the addresses, which later allocations reuse.
-func adviseHugePages() error {
+func AdviseHeap() error {
 	// A kernel without the file has no huge pages to ask for.
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
 		return nil

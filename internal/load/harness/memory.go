@@ -1,0 +1,65 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/mem"
+
+	"github.com/novellastream/chunkpay/internal/hugepages"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+const (
+	// bytesPerFile approximates a generator's live heap and stacks for each socket.
+	bytesPerFile = 48 << 10
+	// A collection delays a busy generator's viewers for about a second, so the heap
+	// grows by as much of its live size as the host allows, within these percentages.
+	minGCPercent, maxGCPercent = 100, 600
+	// collectionLeadTime lets the collection before second 0 end, and its lag pass.
+	collectionLeadTime = 8 * time.Second
+)
+
+// planMemory returns the heap size to which the generators together may grow. It refuses
+// an audience that certainly does not fit this host.
+func (w *worker) planMemory() (heapBytes int, err error) {
+	memory, err := mem.VirtualMemory()
+	if err != nil {
+		return 0, nil // The generators keep the smallest heap.
+	}
+	viewerCount := w.Workload.Viewers.InitialCount
+	for _, event := range w.Workload.Events {
+		if event.Type == workload.Join {
+			viewerCount += event.Count
+		}
+	}
+	viewerCount /= w.WorkerCount
+	if neededBytes := float64(viewerCount) * bytesPerFile * (100 + minGCPercent) / 100; neededBytes > float64(memory.Total) {
+		return 0, fmt.Errorf("%d viewers need over %.0f GiB, and this host has %.0f GiB: lower --scale, for example to %.1g, or add workers",
+			viewerCount, neededBytes/(1<<30), float64(memory.Total)/(1<<30), w.Scale*float64(memory.Total)/neededBytes/10)
+	}
+	return int(memory.Available / 2), nil
+}
+
+// configureHeap sets the collector for fileCount sockets, unless GOGC does.
+func configureHeap(fileCount, heapBytes int) {
+	liveBytes := max(fileCount, 1) * bytesPerFile
+	percent := min(max(100*(heapBytes/liveBytes-1), minGCPercent), maxGCPercent)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+	_ = hugepages.AdviseHeap() // With small pages, the generator is only slower.
+	debug.FreeOSMemory() // The schedule of the whole audience is garbage now.
+}
+
+// collectBefore runs a collection shortly before start, if there is time, so
+// that the run begins with all of its heap free.
+func collectBefore(ctx context.Context, start time.Time) {
+	if at := start.Add(-collectionLeadTime); time.Until(at) > 0 && sleepUntil(ctx, at) == nil {
+		runtime.GC()
+	}
+}
