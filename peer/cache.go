@@ -33,7 +33,7 @@ type cacheEntry struct {
 func newCacheIndex(stored []StoredChunk) *cacheIndex {
 	cache := &cacheIndex{entries: make(map[cacheKey]*list.Element, len(stored))}
 	for _, chunk := range stored {
-		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore})
+		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore, verified: chunk.Verified})
 	}
 	return cache
 }

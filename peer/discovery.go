@@ -20,6 +20,10 @@ const (
 	maxSearchInterval = 8 * time.Second
 	// unfundedBackoff is the pause in offers after the ledger refused a chain.
 	unfundedBackoff = 15 * time.Second
+	// starvationTimeout is how long the sources have to raise a low buffer before
+	// another is added, and bufferGrowthStep the rise that counts.
+	starvationTimeout = 4 * time.Second
+	bufferGrowthStep  = 500 * time.Millisecond
 	// surplusTimeout is how long the buffer stays full before a source above
 	// Policy.MinSources is dropped.
 	surplusTimeout = 20 * time.Second
@@ -54,7 +58,27 @@ type discovery struct {
 	seeding bool
 	// bufferLowAt is the last time that the buffer was low or a surplus source was dropped.
 	bufferLowAt time.Time
+	// progressAt is the last time that the buffer was not low, or rose by
+	// bufferGrowthStep above bufferMark without the origin, or a source was added.
+	progressAt time.Time
+	bufferMark time.Duration
 }
+
+// trackBufferLocked updates the record of the buffer, and reports whether it is low.
+func (p *Peer) trackBufferLocked(now time.Time) (bufferLow bool) {
+	d, buffered := &p.discovery, p.measureBufferLocked(now)
+	if bufferLow = p.isBufferLowLocked(now); bufferLow {
+		d.bufferLowAt = now
+	}
+	if !bufferLow || buffered >= d.bufferMark+bufferGrowthStep && now.Sub(p.origin.fetchedAt) > starvationTimeout/2 {
+		d.progressAt, d.bufferMark = now, buffered
+	}
+	d.bufferMark = min(d.bufferMark, buffered)
+	return bufferLow
+}
+
+// isStarved reports whether the current sources have failed to raise a low buffer.
+func (d *discovery) isStarved(now time.Time) bool { return now.Sub(d.progressAt) > starvationTimeout }
 
 // restart makes the next announcement and search immediate.
 func (d *discovery) restart() {
@@ -192,8 +216,7 @@ func (p *Peer) searchLocked(now time.Time) {
 		return
 	}
 	_, sourceCount := p.countSourcesLocked(now)
-	bufferLow := p.isBufferLowLocked(now)
-	if !bufferLow && sourceCount >= p.policy.MinSources {
+	if !d.isStarved(now) && sourceCount >= p.policy.MinSources {
 		d.searchInterval = 0
 		if sourceCount > p.policy.MinSources && now.Sub(d.bufferLowAt) > surplusTimeout {
 			d.bufferLowAt = now
@@ -221,7 +244,7 @@ func (p *Peer) dropSlowestSourceLocked(now time.Time) bool {
 }
 
 // handleCandidates offers pairs to the best candidates: to any of them up to
-// Policy.MinSources, and beyond that, while the buffer is low, to one with spare
+// Policy.MinSources, and beyond that, if the Peer is starved, to one with spare
 // capacity.
 func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	p.mutex.Lock()
@@ -235,7 +258,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	p.electSeederLocked(candidates, now)
 	liveCount, sourceCount := p.countSourcesLocked(now)
 	targetCount := p.policy.MinSources
-	if p.isBufferLowLocked(now) {
+	if p.discovery.isStarved(now) {
 		targetCount = max(targetCount, sourceCount+1)
 	}
 	for _, candidate := range candidates {
@@ -253,6 +276,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 			return
 		}
 		p.startSourceLocked(candidate, transport, now)
+		p.discovery.progressAt = now
 		liveCount, sourceCount = p.countSourcesLocked(now)
 	}
 }

@@ -99,7 +99,7 @@ func (s *mapStore) List() (chunks []StoredChunk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, data := range s.chunks {
-		chunks = append(chunks, StoredChunk{id, len(data)})
+		chunks = append(chunks, StoredChunk{ID: id, Size: len(data)})
 	}
 	return chunks
 }

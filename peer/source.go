@@ -257,10 +257,7 @@ func (s *source) writeMessages(conn Conn) error {
 // that contribute nothing.
 func (p *Peer) maintainSourcesLocked(now time.Time) {
 	allowed := p.canDownloadLocked()
-	bufferLow := p.isBufferLowLocked(now)
-	if bufferLow {
-		p.discovery.bufferLowAt = now
-	}
+	bufferLow := p.trackBufferLocked(now)
 	for _, s := range p.sources {
 		s.checkTimeoutLocked(now)
 		if !allowed || p.exclusions.isBanned(s.account, now) {

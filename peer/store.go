@@ -19,7 +19,7 @@ type Store interface {
 	Get(id manifest.ChunkID, buffer []byte) bool
 	Delete(id manifest.ChunkID)
 	// List returns the chunks that the Store holds when the Peer starts, least
-	// recently used first. The Peer verifies each again before its first use.
+	// recently used first.
 	List() []StoredChunk
 }
 
@@ -27,6 +27,9 @@ type Store interface {
 type StoredChunk struct {
 	ID   manifest.ChunkID
 	Size int
+	// Verified asserts that the bytes match the manifest. Otherwise the Peer hashes
+	// them before their first use, as is right for anything read from a disk.
+	Verified bool
 }
 
 // chunkStore keeps chunks in an optional Store, and in memory if there is none

@@ -40,7 +40,7 @@ func (s *regeneratingStore) Delete(id manifest.ChunkID) { s.altered.Delete(id) }
 
 func (s *regeneratingStore) List() (chunks []peer.StoredChunk) {
 	for index := s.initialStart; index < s.initialEnd; index++ {
-		chunks = append(chunks, peer.StoredChunk{ID: manifest.ChunkID{Index: index}, Size: manifest.ChunkSize})
+		chunks = append(chunks, peer.StoredChunk{ID: manifest.ChunkID{Index: index}, Size: manifest.ChunkSize, Verified: true})
 	}
 	return chunks
 }

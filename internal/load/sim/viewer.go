@@ -141,7 +141,7 @@ func (v *viewer) resume(ctx context.Context) {
 		}
 	}
 	// The offset keeps the clocks of the initial viewers out of phase.
-	if v.peer.UpdateSettings(v.settings) == nil && sleep(ctx, rand.N(synthetic.ChunkDuration)) == nil {
+	if sleep(ctx, rand.N(synthetic.ChunkDuration)) == nil && v.peer.UpdateSettings(v.settings) == nil {
 		v.play(ctx, v.session.Position, time.Time{})
 	}
 }
