@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestCheckEntitlement(t *testing.T) {
+	key, now, account := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Unix(1000, 0), payword.AccountID{1}
+	parameters := client.Parameters{PublicKeys: []wire.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}}
+	sign := func(entitlement payword.Entitlement) *payword.Entitlement {
+		entitlement.Sign(key)
+		return &entitlement
+	}
+	for name, entitlement := range map[string]*payword.Entitlement{
+		"valid":         sign(payword.Entitlement{Account: account, ExpiresAt: 2000, KeyID: 1}),
+		"absent":        nil,
+		"other account": sign(payword.Entitlement{Account: payword.AccountID{2}, ExpiresAt: 2000, KeyID: 1}),
+		"expired":       sign(payword.Entitlement{Account: account, ExpiresAt: 999, KeyID: 1}),
+		"unknown key":   sign(payword.Entitlement{Account: account, ExpiresAt: 2000, KeyID: 2}),
+		"unsigned":      {Account: account, ExpiresAt: 2000, KeyID: 1},
+	} {
+		if err := checkEntitlement(entitlement, account, parameters, now); (err == nil) != (name == "valid") {
+			t.Errorf("%s: error = %v", name, err)
+		}
+	}
+}
+
+// newQueueFixture returns a sink whose link takes 500 ms for each of 16 chunks.
+func newQueueFixture(now time.Time) *sink {
+	p := &Peer{
+		cache: newCacheIndex(nil), policy: Policy{MaxQueueDelay: 1200 * time.Millisecond},
+		settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize},
+	}
+	for index := range uint32(16) {
+		p.cache.insert(cacheEntry{id: manifest.ChunkID{Index: index}, size: manifest.ChunkSize})
+	}
+	return &sink{pair: pair{peer: p, state: pairActive, stateSince: now}}
+}
+
+func TestUplinkOrdersAndRefusesRequests(t *testing.T) {
+	now := time.Now()
+	s := newQueueFixture(now)
+	for _, request := range []peerwire.Request{
+		{Index: 0, TimeoutMillis: 9000}, // Would start after 1.5 s.
+		{Index: 1, TimeoutMillis: 3000},
+		{Index: 2, TimeoutMillis: 900}, // Would end after 1 s, behind the relay.
+		{Index: 3, TimeoutMillis: 8000, RelayMbps: 20},
+		{Index: 4, TimeoutMillis: 2000},
+		{Index: 99, TimeoutMillis: 2000},
+	} {
+		if err := s.enqueueRequestLocked(&request, now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.peer.refuseLateRequestsLocked(now)
+
+	var order []uint32
+	for _, request := range s.peer.uplink.queue {
+		order = append(order, request.index)
+	}
+	if expected := []uint32{3, 4, 1}; !slices.Equal(order, expected) || s.queuedCount != len(expected) {
+		t.Errorf("queue = %v with queuedCount %d, expected %v", order, s.queuedCount, expected)
+	}
+	var expected []byte
+	for _, refusal := range []wire.Message{&peerwire.NotHeld{Index: 99}, &peerwire.Busy{Index: 2, DelayMillis: 1000}, &peerwire.Busy{Index: 0, DelayMillis: 2000}} {
+		expected = wire.AppendMessage(expected, 0, refusal)
+	}
+	if !slices.Equal(s.outbox, expected) {
+		t.Errorf("outbox = %x, expected %x", s.outbox, expected)
+	}
+}
+
+func TestSinkEnforcesProtocolLimits(t *testing.T) {
+	now := time.Now()
+	s := newQueueFixture(now)
+	for index := range uint32(peerwire.MaxOutstandingRequests + 1) {
+		err := s.enqueueRequestLocked(&peerwire.Request{Index: index}, now)
+		if errors.Is(err, peerwire.ErrViolation) != (index == peerwire.MaxOutstandingRequests) {
+			t.Errorf("request %d: error = %v", index, err)
+		}
+	}
+	if err := s.subscribeLocked(&peerwire.Interest{Count: peerwire.MaxWindowLength + 1}); !errors.Is(err, peerwire.ErrViolation) {
+		t.Errorf("oversized Interest: error = %v, expected %v", err, peerwire.ErrViolation)
+	}
+}
