@@ -38,6 +38,8 @@ type Config struct {
 // Observer receives a Peer's events. Each function is optional, and must neither
 // block nor call the Peer.
 type Observer struct {
+	// CommitmentAccepted is called with the terms of each chain that a downloader shows.
+	CommitmentAccepted func(*payword.Terms)
 	// TokenSent is called before a token leaves, and TokenAccepted after one is accepted.
 	TokenSent, TokenAccepted func(client.Payment)
 	// Banned is called with an account that deviated from the protocol.

@@ -169,6 +169,9 @@ func (s *sink) handleMessage(message wire.Message) (err error) {
 		commitment := message.Commitment
 		commitment.Proof = slices.Clone(commitment.Proof)
 		err = s.payee.AcceptCommitment(&commitment)
+		if observe := s.peer.observer.CommitmentAccepted; err == nil && observe != nil {
+			observe(&commitment.Terms)
+		}
 	case *peerwire.Token:
 		newTokenCount, err = s.payee.AcceptPayment(message.Payment)
 		if observe := s.peer.observer.TokenAccepted; newTokenCount > 0 && observe != nil {

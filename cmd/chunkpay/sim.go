@@ -15,6 +15,7 @@ func newSimCommand() *cobra.Command {
 		"  chunkpay sim finale.json --scale 0.0005 --report sim.json\n"+
 			"  chunkpay sim finale.json --scale 0.0005 --unreachable-pairs 0.2 --connect-delay 700ms")
 	flags := command.Flags()
+	flags.IPVar(&options.PeerIP, "peer-ip", nil, "IP on which this host accepts peers; swarms then span all workers")
 	flags.Float64Var(&options.UnreachableFraction, "unreachable-pairs", 0, "fraction of pairs that cannot connect, as behind NAT")
 	flags.DurationVar(&options.ConnectDelay, "connect-delay", 0, "time to set up a peer connection after signalling")
 	flags.DurationVar(&options.ReadAhead, "read-ahead", 0, "play time bought ahead from peers (0: the peer's default, as for the flags below)")

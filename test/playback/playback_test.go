@@ -133,10 +133,17 @@ func TestPlaybackContinuesWithEveryBrokerDown(t *testing.T) {
 		}
 	}
 
-	// The existing pair continues on its chain: these chunks are beyond the first window.
-	downloader.play(0, windowCount-urgentCount)
-	downloader.waitForPeerChunks(windowCount-urgentCount, windowCount-urgentCount+16)
-	downloader.play(windowCount-urgentCount, chunkCount)
+	// The existing pair continues on its chain. The chunks from windowCount on are
+	// requested only now, and the reads up to position outrun the uploader.
+	const position, expectedCount = windowCount - urgentCount, 16
+	downloader.play(0, position+1)
+	downloader.waitFor(position, "the window is filled", func(s peer.Statistics) bool {
+		return countChunks(s.BufferedBytes) >= windowCount-urgentCount
+	})
+	downloader.play(position, windowCount)
+	if peerCount := downloader.play(windowCount, chunkCount); peerCount < expectedCount {
+		t.Errorf("%d chunks were bought during the outage, expected at least %d", peerCount, expectedCount)
+	}
 	// A new viewer gets no chain, and plays from the origin.
 	if peerCount := joiner.play(0, chunkCount); peerCount != 0 {
 		t.Errorf("the joiner played %d chunks from peers without a chain, expected 0", peerCount)

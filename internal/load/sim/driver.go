@@ -1,8 +1,8 @@
 // Package sim is the load driver that runs the whole system: every viewer is a
 // peer.Peer with a player clock, and its chunks cross real sockets and are hashed.
 //
-// The viewers of one generator process share an origin and a TLS listener on
-// loopback. Each has its own manifest, downlink, round trip and gateway connection.
+// The viewers of one generator process share an origin on loopback, and a TLS
+// listener. Each has its own manifest, downlink, round trip and gateway connection.
 package sim
 
 import (
@@ -50,6 +50,10 @@ type Options struct {
 	// ConnectDelay is the time from an answer to a connection, if it exceeds that
 	// of the TCP and TLS handshakes.
 	ConnectDelay time.Duration
+	// PeerIP, if set, is where this host accepts peers. Swarms then span all
+	// generators and hosts, at the cost of weaker checks: see
+	// verify.Book.AllowRemoteParties. Bans of honest peers are not measured.
+	PeerIP net.IP
 }
 
 // NewDefinition returns the sim driver. It reads options when a run starts.
@@ -98,7 +102,14 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	if err != nil {
 		return nil, fmt.Errorf("listen for the origin: %w", err)
 	}
-	transport, err := tlstcp.New(tlstcp.Config{ListenAddress: loopbackAddress})
+	peerAddress := loopbackAddress
+	if options.PeerIP != nil {
+		peerAddress = net.JoinHostPort(options.PeerIP.String(), "0")
+		environment.Book.AllowRemoteParties()
+	} else {
+		environment.Recorder.AddCount(measure.HonestBanned, 0)
+	}
+	transport, err := tlstcp.New(tlstcp.Config{ListenAddress: peerAddress})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -114,7 +125,7 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 			environment.Logger.Error("the origin failed", "error", err)
 		}
 	})
-	for _, counter := range []measure.Counter{measure.BadChunksPlayed, measure.HonestBanned, measure.PeerBytes, measure.StallMillis} {
+	for _, counter := range []measure.Counter{measure.BadChunksPlayed, measure.PeerBytes, measure.StallMillis} {
 		environment.Recorder.AddCount(counter, 0)
 	}
 	return d, nil
@@ -132,6 +143,9 @@ func (d *driver) openTitle(index int, link *downlink) (*manifest.Title, error) {
 
 // StartViewer implements harness.Driver.
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
+	if d.options.PeerIP != nil {
+		session.Swarm = synthetic.FormatName(int(session.Title))
+	}
 	v, err := d.newViewer(session)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
@@ -38,7 +39,7 @@ func TestSmallSwarmPlaysAndPays(t *testing.T) {
 	}
 	var summary strings.Builder
 	result.WriteSummary(&summary)
-	if result.CountViolations() > 0 || *result.Counts.Payments == 0 || *result.Economy.HonestBanned != 0 || result.Cheaters[workload.CorruptChunk].Gain != 0 {
+	if result.CountViolations() > 0 || *result.Counts[measure.Payments] == 0 || *result.Economy.HonestBanned != 0 || result.Economy.Cheaters[workload.CorruptChunk].Gain != 0 {
 		t.Errorf("expected payments, no violation, no honest ban and no gain from corrupt chunks:\n%s", &summary)
 	}
 }

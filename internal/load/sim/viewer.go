@@ -106,10 +106,11 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 func (v *viewer) buildObserver() peer.Observer {
 	environment := v.driver.environment
 	return peer.Observer{
-		TokenSent:     func(payment client.Payment) { environment.Book.RecordPaymentSent(payment.Chain, payment.Index) },
-		TokenAccepted: func(payment client.Payment) { environment.Book.RecordPaymentAccepted(payment.Chain, payment.Index) },
+		CommitmentAccepted: environment.Book.RecordOpened,
+		TokenSent:          func(payment client.Payment) { environment.Book.RecordPaymentSent(payment.Chain, payment.Index) },
+		TokenAccepted:      func(payment client.Payment) { environment.Book.RecordPaymentAccepted(payment.Chain, payment.Index) },
 		Banned: func(account payword.AccountID, cause error) {
-			if v.session.Behavior == workload.Honest && v.driver.isHonest(account) {
+			if v.session.Behavior == workload.Honest && v.driver.options.PeerIP == nil && v.driver.isHonest(account) {
 				environment.Recorder.AddCount(measure.HonestBanned, 1)
 				environment.Logger.Error("an honest peer was banned", "account", account, "cause", cause)
 			}

@@ -17,13 +17,15 @@ import (
 )
 
 // Book is the record of one generator. Both ends of each chain must be in the
-// same Book. Its methods, and those of its accounts, are safe for concurrent use.
+// same Book, unless AllowRemoteParties is called. Its methods, and those of its
+// accounts, are safe for concurrent use.
 type Book struct {
 	recorder *measure.Recorder
 	// spendWindow is the age from which the ledger may close a chain unasked.
 	spendWindow time.Duration
 	// epoch is the origin of the offsets in the records, which keeps them small.
-	epoch time.Time
+	epoch            time.Time
+	hasRemoteParties bool
 
 	mutex    sync.Mutex
 	accounts map[payword.AccountID]*Account

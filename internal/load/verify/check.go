@@ -44,7 +44,7 @@ func (a *Account) computeExpectation() (expected expectation) {
 		case paying.isClosed:
 			expected.settled.low += int64(paying.acknowledgedIndex) * price
 			expected.settled.high += int64(paying.sentIndex) * price
-		case paying.payee != nil && paying.payee.isUncertain, paying.openedAt < sealableBefore:
+		case paying.payee != nil && paying.payee.isUncertain, paying.payee == nil && a.book.hasRemoteParties, paying.openedAt < sealableBefore:
 			expected.settled.high += int64(paying.sentIndex) * price
 		default:
 			expected.escrow += int64(paying.length) * price
@@ -74,6 +74,7 @@ func (a *Account) IsSettled(balance wire.Balance) bool {
 func (b *Book) CheckFinalBalances(balances map[payword.AccountID]wire.Balance) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.boundRemotePaymentsLocked()
 	ringGains := map[int32]int64{}
 	for id, account := range b.accounts {
 		account.checkBalance(balances[id])
