@@ -49,11 +49,15 @@ func (w *worker) planMemory() (heapBytes int, err error) {
 func configureHeap(fileCount, heapBytes int) {
 	liveBytes := max(fileCount, 1) * bytesPerFile
 	percent := min(max(100*(heapBytes/liveBytes-1), minGCPercent), maxGCPercent)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-	}
 	_ = hugepages.AdviseHeap() // With small pages, the generator is only slower.
 	debug.FreeOSMemory() // The schedule of the whole audience is garbage now.
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	debug.SetGCPercent(percent)
+	if percent > minGCPercent && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(heapBytes) * 3 / 2) // The driver may keep more than liveBytes.
+	}
 }
 
 // collectBefore runs a collection shortly before start, if there is time, so
