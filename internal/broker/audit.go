@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -21,7 +23,7 @@ type auditRound struct {
 // RunAudit implements admin.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
 func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *wire.Error) {
-	first, failure := b.runAuditRound(ctx)
+	first, failure := b.readPeerReports(ctx)
 	if failure != nil {
 		return nil, failure
 	}
@@ -29,10 +31,30 @@ func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *wire.Error) {
 	if failure != nil {
 		return nil, failure
 	}
-	audit := &admin.Audit{AuditResult: ledger.Audit(first.reports, second.reports), ComparedReplicaCount: second.comparedCount}
+	audit := &admin.Audit{AuditResult: ledger.Audit(first, second.reports), ComparedReplicaCount: second.comparedCount}
 	audit.Violations = append(audit.Violations, second.divergences...)
 	audit.Balanced = len(audit.Violations) == 0
 	return audit, nil
+}
+
+// readPeerReports is the first round, which needs neither hashes nor accounts.
+func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *wire.Error) {
+	reports, failures := make([]ledger.Report, len(b.shards)), make([]*wire.Error, len(b.shards))
+	var reads sync.WaitGroup
+	for _, s := range b.shards {
+		reads.Go(func() { reports[s.id], failures[s.id] = askLeader[ledger.Report](ctx, b, s.id, "ReportPeers", s.id) })
+	}
+	reads.Wait()
+	return reports, cmp.Or(failures...)
+}
+
+// ReportPeers must be called on the leader of shard.
+func (c *Control) ReportPeers(shard uint16, answer *ShardAnswer[ledger.Report]) error {
+	answer.Failure = c.broker.readSnapshot(shard, func(snapshot *ledger.Snapshot) *wire.Error {
+		answer.Result = snapshot.ReportPeers()
+		return nil
+	})
+	return nil
 }
 
 func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *wire.Error) {

@@ -35,9 +35,20 @@ type PeerReport struct {
 	OutboxTokens int64 `json:"outbox_tokens"`
 }
 
+// ReportPeers returns a report with only Shard and Peers, which is all that the
+// first round of [Audit] needs. It scans no account.
+func (s *Snapshot) ReportPeers() Report {
+	report := Report{Shard: s.id}
+	for index := range s.peers {
+		report.Peers = append(report.Peers, s.peers[index].buildReport())
+	}
+	return report
+}
+
 // Report scans all accounts and chains.
 func (s *Snapshot) Report() Report {
-	report := Report{Shard: s.id, MayHaveLostEntries: s.mayHaveLostEntries, Totals: s.totals, AccountCount: int64(s.accounts.rowCount)}
+	report := s.ReportPeers()
+	report.MayHaveLostEntries, report.Totals, report.AccountCount = s.mayHaveLostEntries, s.totals, int64(s.accounts.rowCount)
 	for index := range s.accounts.rowCount {
 		account := &s.accounts.readRow(index).value
 		report.Available.Add(account.available)
@@ -50,30 +61,33 @@ func (s *Snapshot) Report() Report {
 		report.Debt += s.extensions.readRow(index).debt
 	}
 	for index := range s.peers {
-		report.addPeer(&s.peers[index])
+		report.addEscrow(&s.peers[index])
 	}
 	return report
 }
 
-func (r *Report) addPeer(peer *peer) {
+func (r *Report) addEscrow(peer *peer) {
 	for _, issued := range peer.issued {
 		for _, record := range issued.chains.listOpen(issued.sealed, issued.next) {
 			*r.ChainEscrow.Of(record.class) += record.value()
 			r.OpenChainCount++
 		}
 	}
-	peerReport := PeerReport{Flows: peer.flows}
-	for _, received := range peer.received {
+}
+
+func (p *peer) buildReport() PeerReport {
+	report := PeerReport{Flows: p.flows}
+	for _, received := range p.received {
 		for _, mark := range received.marks.listOpen(received.sealed, math.MaxUint64) {
-			peerReport.OpenTokens += int64(mark)
+			report.OpenTokens += int64(mark)
 		}
 	}
-	for _, item := range peer.outbox {
+	for _, item := range p.outbox {
 		if item.kind == itemClosed {
-			peerReport.OutboxTokens += int64(item.value)
+			report.OutboxTokens += int64(item.value)
 		}
 	}
-	r.Peers = append(r.Peers, peerReport)
+	return report
 }
 
 // AuditResult is the verdict of [Audit], with the sums of its second round.

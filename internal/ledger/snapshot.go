@@ -52,7 +52,8 @@ func (s *Snapshot) Time() time.Time { return time.UnixMilli(s.wallMillis).UTC() 
 // Hash returns a digest of the whole state. Replicas that applied the same
 // entries have the same hash, whichever snapshots they restored on the way.
 func (s *Snapshot) Hash() uint64 {
-	writer := newSnapshotWriter(io.Discard)
+	// A minimal buffer lets pages pass without a copy.
+	writer := newSnapshotWriter(io.Discard, minBufferSize)
 	s.write(writer)
 	return writer.hasher.Sum64()
 }

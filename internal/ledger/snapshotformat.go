@@ -23,6 +23,7 @@ const (
 	snapshotMagic      = "chunkpay ledger\n"
 	snapshotVersion    = 1
 	snapshotBufferSize = 256 << 10
+	minBufferSize      = 64
 )
 
 // ErrCorruptSnapshot reports a snapshot that is damaged or belongs to another shard.
@@ -132,8 +133,8 @@ type snapshotWriter struct {
 	size   int64
 }
 
-func newSnapshotWriter(output io.Writer) *snapshotWriter {
-	return &snapshotWriter{output: bufio.NewWriterSize(output, snapshotBufferSize), hasher: xxh3.New()}
+func newSnapshotWriter(output io.Writer, bufferSize int) *snapshotWriter {
+	return &snapshotWriter{output: bufio.NewWriterSize(output, bufferSize), hasher: xxh3.New()}
 }
 
 func (w *snapshotWriter) writeBytes(data []byte) {
@@ -148,7 +149,7 @@ func (w *snapshotWriter) writeNumber(number uint64) {
 
 // WriteTo writes the snapshot in the format that [Shard.Restore] reads.
 func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
-	w := newSnapshotWriter(output)
+	w := newSnapshotWriter(output, snapshotBufferSize)
 	s.write(w)
 	w.writeNumber(w.hasher.Sum64())
 	err := w.output.Flush()
