@@ -15,7 +15,7 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		return
 	}
 	for id := range p.waiters {
-		if !p.window.contains(id) || !p.isExpectedFromPeerLocked(id) {
+		if !p.isExpectedFromPeerLocked(id) {
 			p.fetchFromOriginLocked(id)
 		}
 	}
@@ -73,9 +73,13 @@ func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
 }
 
 // isExpectedFromPeerLocked reports whether a blocked read of id has a reason to
-// wait until the chunk is urgent.
+// wait. Only the read at the cursor waits for a request to be made, because the
+// deadlines of other chunks do not advance while the cursor stays.
 func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID) bool {
-	return p.isOfferedLocked(id.Index) || p.isRequestedLocked(id) || p.discovery.searching
+	if !p.window.contains(id) {
+		return false
+	}
+	return p.isRequestedLocked(id) || id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.discovery.searching)
 }
 
 // selectSourceLocked returns the source to ask for a chunk that becomes urgent

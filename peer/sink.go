@@ -207,9 +207,10 @@ func (s *sink) handleMessage(message wire.Message) (err error) {
 }
 
 // classifyPaymentError marks the refusals that an honest payer cannot cause. A
-// stale handle, key or price only ends the pair.
+// stale handle, key or price only ends the pair, as does a repeated commitment:
+// its release through the gateway may have overtaken it.
 func classifyPaymentError(err error) error {
-	for _, forgery := range []error{payword.ErrBadSignature, payword.ErrBadToken, client.ErrReplay, client.ErrWrongPayer} {
+	for _, forgery := range []error{payword.ErrBadSignature, payword.ErrBadToken, client.ErrWrongPayer} {
 		if errors.Is(err, forgery) {
 			return fmt.Errorf("%w: %w", peerwire.ErrViolation, err)
 		}

@@ -105,7 +105,10 @@ func (n *nonpayer) visitUploaders(ctx context.Context, swarm string) {
 		default:
 		}
 		position := rand.N(n.title.Tracks()[0].ChunkCount)
-		n.client.Announce(client.Announce{Title: swarm, Position: position, Transports: uint8(n.transport.Kind())})
+		if err := n.client.Announce(client.Announce{Title: swarm, Position: position, Transports: uint8(n.transport.Kind())}); err != nil {
+			n.environment.Logger.Error("nonpayer cannot announce", "error", err)
+			return
+		}
 		n.client.FindPeers(wire.MaxPeersPerReply)
 	}
 }
