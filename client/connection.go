@@ -31,7 +31,7 @@ var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.
 var outageBackoff = backoff{initial: 40 * time.Second, limit: 10 * time.Minute}
 
 var (
-	errTitleMoved = errors.New("client: the new title is on another gateway")
+	errTitleMoved = errors.New("client: the title is on another gateway")
 	errSuspended  = errors.New("client: Disconnect was called")
 )
 
@@ -69,6 +69,9 @@ type link struct {
 	// outageDeadline is zero unless every ledger reply since some time has been
 	// CodeUnavailable or CodeUnknown. The first such reply after it ends the link.
 	outageDeadline time.Time
+	// probeAt is when a client on a fallback next tries its title's gateway, or zero.
+	probeAt    time.Time
+	probeCount int
 	// signals holds encoded messages for the next frame.
 	signals [][]byte
 }
@@ -169,6 +172,10 @@ func (c *Client) connect(failureCount int) *link {
 		c.dropLink(errTitleMoved)
 	default:
 		c.stats.Connections++
+		if attempt.avoidedAddress != "" {
+			link.probeCount = avoidedProbeCount
+		}
+		c.planReturn(link, now)
 		c.announceAgain(now)
 		c.sendDueFrame(now)
 		c.dispatch()
@@ -176,10 +183,12 @@ func (c *Client) connect(failureCount int) *link {
 	return link
 }
 
-// servesTitle reports whether link is the first choice for the current title.
-func (c *Client) servesTitle(link *link) bool {
-	return link.directory.OrderGateways(c.title, c.gatewaySeed)[0] == link.address
+// findTitleGateway returns the first choice for the current title in link's directory.
+func (c *Client) findTitleGateway(link *link) string {
+	return link.directory.OrderGateways(c.title, c.gatewaySeed)[0]
 }
+
+func (c *Client) servesTitle(link *link) bool { return c.findTitleGateway(link) == link.address }
 
 // dialRound is one round of connection attempts. Its methods need no lock.
 type dialRound struct {

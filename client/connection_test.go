@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -349,4 +350,28 @@ func TestLedgerOutageCausesFewReconnections(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClientReturnsToItsTitlesGateway(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		var titleGateway string
+		f.refuseDial = func(address string) bool {
+			titleGateway = cmp.Or(titleGateway, address)
+			return address == titleGateway
+		}
+		client := f.startClient("alice")
+		advanceTime(time.Hour)
+		requireEqual(t, "connections while the gateway is down", client.Stats().Connections, 1)
+		if dialCount := f.countDials(); dialCount > 30 {
+			t.Errorf("%d dials in an hour, expected at most 30", dialCount)
+		}
+
+		f.update(func() { f.refuseDial = nil })
+		advanceTime(returnBackoff.limit + time.Second)
+		dialCount := f.countDials()
+		requireEqual(t, "address of the last dial", f.dials[dialCount-1].address, titleGateway)
+		advanceTime(time.Hour)
+		requireEqual(t, "connections after the return", client.Stats().Connections, 2)
+		requireEqual(t, "dials after the return", f.countDials(), dialCount)
+	})
 }

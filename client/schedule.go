@@ -38,7 +38,7 @@ func (b backoff) drawDelay(failureCount int, retryAfter time.Duration) time.Dura
 // Every change of state that can create a deadline ends with this call, or with
 // scheduleAt.
 func (c *Client) schedule(now time.Time) {
-	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.findHandleDeadline(), c.findSaveDeadline())
+	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.findHandleDeadline(), c.findSaveDeadline(), c.findProbeDeadline())
 	if len(c.callbacks) > 0 && !c.dispatching {
 		deadline = now
 	}
@@ -70,6 +70,7 @@ func (c *Client) runTimer() {
 	now := time.Now()
 	c.rotateHandles(now)
 	c.startDueSave(now)
+	c.startDueProbe(now)
 	if isDue(c.findLinkDeadline(), now) {
 		c.avoidedAddress = c.link.address
 		c.dropLink(fmt.Errorf("client: gateway %s timed out", c.link.address))
