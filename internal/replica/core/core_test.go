@@ -219,3 +219,20 @@ func TestUnreachableFloorIsLowered(t *testing.T) {
 		t.Error("the replica does not campaign, although no log is more recent than its own")
 	}
 }
+
+func TestEqualRejectionIsSentOncePerTick(t *testing.T) {
+	h := startCore(3)
+	h.finishRecovery(1, Position{})
+	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
+		for range 3 {
+			h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgApp, term: 1, logTerm: 1, index: 9})
+		}
+		rejections := slices.DeleteFunc(slices.Clone(h.sent), func(message Message) bool {
+			sent, ok := message.(*raftMessage)
+			return !ok || !sent.reject
+		})
+		if h.advanceTicks(1); len(rejections) != expectedCount {
+			t.Errorf("%d rejections were sent in %d ticks, expected one per tick", len(rejections), expectedCount)
+		}
+	}
+}

@@ -204,6 +204,20 @@ type leaderMatch struct {
 	assumedIndex uint64
 	// lost is set if the log lacks an entry at or below assumedIndex.
 	lost bool
+	// rejectedIndex and rejectedTick describe the last rejection that was sent.
+	rejectedIndex uint64
+	rejectedTick  int
+}
+
+// isRepeatedRejection limits equal rejections to one per tick. Until a heartbeat
+// proves the loss, the leader answers each with the same append at once.
+func (m *leaderMatch) isRepeatedRejection(response *pb.Message, tick int) bool {
+	if response.GetType() != pb.MsgAppResp || !response.GetReject() {
+		return false
+	}
+	isRepeat := m.rejectedIndex == response.GetIndex() && m.rejectedTick == tick
+	m.rejectedIndex, m.rejectedTick = response.GetIndex(), tick
+	return isRepeat
 }
 
 // enterTerm reports whether term is the latest one seen.

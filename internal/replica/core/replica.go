@@ -281,7 +281,7 @@ func (r *replica) deliver(messages []*pb.Message, followsWrite bool) {
 	for _, message := range messages {
 		if message.GetTo() == uint64(r.state.ID) {
 			r.step(message)
-		} else {
+		} else if !r.match.isRepeatedRejection(message, r.core.tickCount) {
 			r.sendRaftMessage(message, !followsWrite && message.GetType() == pb.MsgAppResp && !message.GetReject())
 		}
 	}
