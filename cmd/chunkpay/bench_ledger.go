@@ -44,7 +44,7 @@ func newBenchLedgerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.AccountCount, "accounts", 1_000_000, "number of accounts, each of which pays in turn")
 	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "measured time")
-	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "time under load before the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "time under load before the measurement")
 	flags.IntVar(&options.Concurrency, "concurrency", 100_000, "most chains in progress")
 	flags.IntVar(&options.RouterCount, "routers", 8, "number of clients, each with its own connection to every broker")
 	flags.IntVar(&options.Rate, "rate", 0, "operations a second to offer (default: as many as are answered)")

@@ -44,8 +44,8 @@ type pipeline struct {
 	limits        *accountLimits
 	roundTimer    *time.Timer
 	replyTimer    *time.Timer
-	proposalPool  sync.Pool
-	workerPool    sync.Pool
+	proposalPool  freeList[proposal]
+	workerPool    freeList[worker]
 
 	mutex  sync.Mutex
 	queues []shardQueue
@@ -83,8 +83,8 @@ func newPipeline(b *broker) *pipeline {
 		broker: b, pacer: pacing.NewBrokerPacer(b.cluster.Broker.BatchWindow), limits: newAccountLimits(b.cluster.Broker),
 		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(b.shards)),
 	}
-	p.proposalPool.New = func() any { return newProposal(p) }
-	p.workerPool.New = func() any { return newWorker(b) }
+	p.proposalPool.create = func() *proposal { return newProposal(p) }
+	p.workerPool.create = func() *worker { return newWorker(b) }
 	p.roundTimer = pacing.NewStoppedTimer(p.runRound)
 	p.replyTimer = pacing.NewStoppedTimer(p.answerCommitted)
 	return p
@@ -183,7 +183,7 @@ func (p *pipeline) cutDueLocked() (proposals []*proposal) {
 // cutLocked moves the oldest work of a shard's queue to a new active proposal.
 func (p *pipeline) cutLocked(shard uint16) *proposal {
 	queue := &p.queues[shard]
-	next := p.proposalPool.Get().(*proposal)
+	next := p.proposalPool.take()
 	next.shard, next.upkeep, queue.upkeep = p.broker.shards[shard], queue.upkeep, upkeep{}
 	for len(queue.batches) > 0 && next.size+len(queue.batches[0].requests) <= maxProposalSize {
 		batch := p.popLocked(queue)
@@ -213,8 +213,8 @@ func runInUnits(proposals []*proposal, process func([]*proposal)) {
 }
 
 func (p *pipeline) prepare(proposals []*proposal) {
-	w := p.workerPool.Get().(*worker)
-	defer p.workerPool.Put(w)
+	w := p.workerPool.take()
+	defer p.workerPool.release(w)
 	now := time.Now()
 	for _, next := range proposals {
 		next.decode(p.limits, now)
@@ -258,9 +258,9 @@ func (p *pipeline) answerCommitted() {
 
 // answer sends the replies of proposals, and then cuts the queues that waited for them.
 func (p *pipeline) answer(proposals []*proposal) {
-	w := p.workerPool.Get().(*worker)
+	w := p.workerPool.take()
 	w.sendReplies(proposals)
-	p.workerPool.Put(w)
+	p.workerPool.release(w)
 
 	p.mutex.Lock()
 	for _, answered := range proposals {
@@ -271,7 +271,7 @@ func (p *pipeline) answer(proposals []*proposal) {
 	p.mutex.Unlock()
 	for _, answered := range proposals {
 		answered.reset()
-		p.proposalPool.Put(answered)
+		p.proposalPool.release(answered)
 	}
 	runInUnits(next, p.prepare)
 }

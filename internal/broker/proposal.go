@@ -86,6 +86,7 @@ func (p *proposal) reset() {
 	for _, batch := range p.batches {
 		batch.release()
 	}
+	clear(p.batches)
 	p.batches, p.size, p.upkeep = p.batches[:0], 0, upkeep{}
 	p.requests, p.chains, p.redemptions, p.verdicts = p.requests[:0], p.chains[:0], p.redemptions[:0], p.verdicts[:0]
 	p.spends, p.commands, p.reads = p.spends[:0], p.commands[:0], p.reads[:0]

@@ -29,8 +29,11 @@ type Value interface {
 // Codec is an encoder or a decoder. After the first error, a decoder leaves
 // all further fields unchanged.
 type Codec struct {
-	// buffer is the output of an encoder, or the unread input of a decoder.
-	buffer   []byte
+	// buffer is the output of an encoder, or the input of a decoder.
+	buffer []byte
+	// offset is the start of a decoder's unread input. Unlike reslicing buffer,
+	// advancing it needs no write barrier.
+	offset   int
 	err      error
 	decoding bool
 }
@@ -59,15 +62,15 @@ func Decode(input []byte, value Value) error {
 func (c *Codec) Decoding() bool { return c.decoding }
 
 // Buffer returns the output of an encoder, or the unread input of a decoder.
-func (c *Codec) Buffer() []byte { return c.buffer }
+func (c *Codec) Buffer() []byte { return c.buffer[c.offset:] }
 
 // Err returns the first decoding error.
 func (c *Codec) Err() error { return c.err }
 
 // Finish returns the first decoding error, or an error if input remains.
 func (c *Codec) Finish() error {
-	if c.err == nil && c.decoding && len(c.buffer) > 0 {
-		return fmt.Errorf("%w: %d trailing bytes", ErrInvalid, len(c.buffer))
+	if c.err == nil && c.decoding && len(c.Buffer()) > 0 {
+		return fmt.Errorf("%w: %d trailing bytes", ErrInvalid, len(c.Buffer()))
 	}
 	return c.err
 }
@@ -75,19 +78,19 @@ func (c *Codec) Finish() error {
 // Fail stops a decoder with err. It has no effect on an encoder.
 func (c *Codec) Fail(err error) {
 	if c.decoding && c.err == nil {
-		c.err, c.buffer = err, nil
+		c.err, c.buffer, c.offset = err, nil, 0
 	}
 }
 
 // consume returns the next size bytes of input, or nil after a failure.
 func (c *Codec) consume(size int) []byte {
-	if len(c.buffer) < size {
+	start, end := c.offset, c.offset+size
+	if end > len(c.buffer) {
 		c.Fail(ErrTruncated)
 		return nil
 	}
-	field := c.buffer[:size:size]
-	c.buffer = c.buffer[size:]
-	return field
+	c.offset = end
+	return c.buffer[start:end:end]
 }
 
 // Uint8 codes one byte.
@@ -167,18 +170,18 @@ func (c *Codec) Length(name string, length, limit int) int {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(length))
 		return length
 	}
-	decoded, size := binary.Uvarint(c.buffer)
+	decoded, size := binary.Uvarint(c.Buffer())
 	switch {
 	case size <= 0:
 		c.Fail(ErrTruncated)
-	case size > 1 && c.buffer[size-1] == 0:
+	case size > 1 && c.Buffer()[size-1] == 0:
 		c.Fail(fmt.Errorf("%w: length of %s is not minimally encoded", ErrInvalid, name))
 	case decoded > uint64(limit):
 		c.Fail(fmt.Errorf("%w: %s has length %d, maximum %d", ErrLimit, name, decoded, limit))
-	case decoded > uint64(len(c.buffer)-size):
+	case decoded > uint64(len(c.Buffer())-size):
 		c.Fail(ErrTruncated)
 	default:
-		c.buffer = c.buffer[size:]
+		c.offset += size
 		return int(decoded)
 	}
 	return 0

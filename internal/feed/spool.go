@@ -26,10 +26,10 @@ type Spool struct {
 
 	// flushMutex orders writes, and is taken before mutex.
 	flushMutex sync.Mutex
-	flushing   []byte
 
 	mutex        sync.Mutex
-	pending      []byte
+	pending      []Record
+	pendingSize  int
 	droppedCount int
 }
 
@@ -42,7 +42,7 @@ func OpenSpool(directory string, maxSize int64) (*Spool, error) {
 	return &Spool{log: log, resumePosition: log.End()}, nil
 }
 
-// Add copies record to memory.
+// Add queues record. Its entry must not change afterwards.
 func (s *Spool) Add(record Record) {
 	// Within one generation, an entry count always names the same entry.
 	if record.Position.Generation == s.resumePosition.Generation && record.Position.EntryCount <= s.resumePosition.EntryCount {
@@ -50,29 +50,32 @@ func (s *Spool) Add(record Record) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.pending) > maxPendingSize {
+	if s.pendingSize > maxPendingSize {
 		s.droppedCount++
 		return
 	}
-	c := codec.NewEncoder(s.pending)
-	record.Code(&c)
-	s.pending = c.Buffer()
+	s.pending, s.pendingSize = append(s.pending, record), s.pendingSize+len(record.Entry)
 }
+
+// flushBufferPool lets all spools of a process encode in the same memory.
+var flushBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Flush writes the added records to the file system.
 func (s *Spool) Flush() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
-	s.flushing, s.pending = s.pending, s.flushing[:0]
-	droppedCount := s.droppedCount
-	s.droppedCount = 0
+	records, droppedCount := s.pending, s.droppedCount
+	s.pending, s.pendingSize, s.droppedCount = nil, 0, 0
 	s.mutex.Unlock()
 
-	err := s.log.Append(s.flushing)
-	if cap(s.flushing) > 2*spoolSegmentSize && len(s.flushing) < cap(s.flushing)/4 {
-		s.flushing = nil
+	buffer := flushBufferPool.Get().(*[]byte)
+	defer flushBufferPool.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for index := range records {
+		*buffer = codec.Append(*buffer, &records[index])
 	}
+	err := s.log.Append(*buffer)
 	if droppedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("dropped %d feed records, because more than %d bytes waited for the disk", droppedCount, maxPendingSize))
 	}
