@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/test/planted"
@@ -43,7 +44,7 @@ var plantedBugs = []struct {
 	}, []string{"old-quorum"}},
 	{planted.Bug{
 		Name: "missing runtime record is trusted", File: "replica/core/core.go",
-		Original: "verified := disk.Stamp.covers(record)", Replacement: "verified := disk.Stamp.covers(record) || record == Stamp{}",
+		Original: "state.Recovering || !verified", Replacement: "state.Recovering || (!verified && record != Stamp{})",
 	}, []string{"old-quorum-reboot"}},
 	{planted.Bug{
 		Name: "doubled refund", File: "ledger/open.go",
@@ -78,7 +79,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			for seed := uint64(1); seed <= *plantedFlag; seed++ {
 				running, err := cluster.Start(t.Context(), options)
 				requireNoError(t, err)
-				history, err := Run(t.Context(), running, Options{Seed: seed, Faults: bug.faults, DeviceCount: 3, Logf: func(string, ...any) {}})
+				history, err := Run(t.Context(), running, Options{
+					Seed: seed, Faults: bug.faults, Duration: 12 * time.Second, DeviceCount: 3, Logf: func(string, ...any) {},
+				})
 				if err := errors.Join(err, running.Stop()); err != nil {
 					t.Logf("seed %d ended with: %.300v", seed, err)
 					continue
