@@ -21,7 +21,9 @@ const maxHugeHeapSize = 8 << 30
 // TLB miss. journal/broker-throughput.md and journal/load-generator.md have the gains.
 //
 // It grows the heap by a range that is never touched, marks the range, and frees
-// it. The mark stays with the addresses, which later allocations reuse.
+// it. The mark stays with the addresses, which later allocations reuse. Call it
+// before the first collection: the runtime zeroes, and so touches, the whole range
+// if it begins in memory that was used before.
 func AdviseHeap() error {
 	// A kernel without the file has no huge pages to ask for.
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {

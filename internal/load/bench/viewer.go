@@ -92,7 +92,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 		v.initialHeldCount = session.Position
 	}
 	if offers := d.Cluster.Gateway.Offers; session.Behavior == workload.Nonpayer {
-		v.offerLimiter = rate.NewLimiter(rate.Limit(offers.PerMinute)/60, int(offers.Burst))
+		v.offerLimiter = rate.NewLimiter(rate.Limit(offers.PerMinute)/60, offers.Burst)
 	}
 	// The first event precedes those of the handlers, and holds them back until v is complete.
 	created := make(chan error, 1)

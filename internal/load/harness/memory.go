@@ -10,7 +10,6 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
-	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
@@ -49,7 +48,6 @@ func (w *worker) planMemory() (heapBytes int, err error) {
 func configureHeap(fileCount, heapBytes int) {
 	liveBytes := max(fileCount, 1) * bytesPerFile
 	percent := min(max(100*(heapBytes/liveBytes-1), minGCPercent), maxGCPercent)
-	_ = hugepages.AdviseHeap() // With small pages, the generator is only slower.
 	debug.FreeOSMemory() // The schedule of the whole audience is garbage now.
 	if os.Getenv("GOGC") != "" {
 		return

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
@@ -59,6 +60,7 @@ const (
 
 // ServeGenerator is the main function of a generator process.
 func ServeGenerator(ctx context.Context, definition Definition, input io.Reader, output io.Writer) error {
+	_ = hugepages.AdviseHeap() // With small pages, the generator is only slower.
 	decoder, work := json.NewDecoder(input), new(job)
 	if err := decoder.Decode(work); err != nil {
 		return fmt.Errorf("read the job: %w", err)
