@@ -132,7 +132,7 @@ func (s chainState) observe(redemption *payword.Redemption, result *wire.RedeemR
 	if result == nil {
 		return next, creditedCount, nil
 	}
-	possible := true
+	var possible bool
 	if result.Code == wire.CodeOK {
 		possible = !s.final && !s.expired
 	} else {

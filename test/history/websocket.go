@@ -90,7 +90,7 @@ func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 	if err != nil {
 		return err
 	}
-	defer connection.CloseNow()
+	defer func() { _ = connection.CloseNow() }()
 	s.connection = connection
 	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &wire.Hello{Version: wire.Version, LoginToken: sender.token}); err != nil {
 		return err

@@ -1,0 +1,95 @@
+# The history checker
+
+## Problem
+
+The simulation runs the real replication and ledger code, but replaces the files, the sockets, the broker's scheduling and the
+gateway, and its checks were written by the author of the code. The promises also needed a check of the shipped binary, written from
+the documentation by someone who had not read the ledger. The model, the workload and the first faults were written that way; the
+implementation was read afterwards, to plant bugs.
+
+## The model
+
+**One object for each account.** Chains live in their payee's state, so one order must explain both the credited counts and the
+balances. Nearly every reply carries a balance, which makes nearly every write a read as well.
+
+**Refunds** are the difficulty: they are asynchronous, and no client sees them happen.
+
+| Option | Result |
+| --- | --- |
+| One hidden operation for each refund, pending until the end of the run | Not built: every open chain would double the search. |
+| Check balances only after settlement | Not built: it misses a stale read of a payer, and an early refund. |
+| Derive the settlement from each balance | Chosen. A balance and the writes so far imply what was refunded in each class and what was consumed. Those sums must never fall, and never exceed the chains that can have closed by then. With no escrow left, the bounds are exact. |
+
+The bound is a sum over chains, so slack in one chain can hide an early refund of another. The direct check of `expired` replies
+covers that side.
+
+**Unknown outcomes** are retried until they are definite, so none stays pending to the end. The unknown attempts form one step that
+ends with the definite reply. Refused attempts form no step, which is what checks "a refusal has no effect".
+
+## Search time
+
+The first version checked 2,500 operations from 8 writers in 0.1 to 0.3 s. With 24 writers and repeated gateway kills (14,000
+operations), the run had not ended 68 s after its last restart, and was stopped. It was not profiled. The likely cause: after each
+kill, some 20 unknown redemptions of one payee are pending, and Porcupine tries their subsets. Three changes were made together, and
+not measured separately:
+
+- An unknown redemption gets no step if its retry credited tokens, or if earlier replies show that it could change nothing.
+- `earned` never falls, so an order is rejected as soon as it passes a value that some reply still has to show.
+- Map entries are deleted by their last step. Before, extra clean-up steps did that, and each could be ordered freely.
+
+The same scenario (9,800 operations) then took 0.6 s, and 116,000 operations take 16 s.
+
+## Planted bugs
+
+`go test ./test/history -run Planted -planted 4 -parallel 3 -v`, with 3 replicas and 12 s of load for each seed. Only a violation
+counts, not a crash.
+
+| Bug | Faults | Caught at seed | First violation |
+| --- | --- | --- | --- |
+| Acknowledgement before commit | `split-kill` | 1 | Two opens got one chain ID |
+| Stale read | `stale-leader` | 1 | A balance has no valid order |
+| Lost high-water mark | `kill` | 1 | A balance has no valid order |
+| Vote from an old disk | `old-quorum` | 1 | A repeated open got other terms |
+| A missing runtime record is trusted | `old-quorum-reboot` | 1 | An acknowledged deposit was `not_found` |
+| Doubled refund | `kill` | 1 | The implied consumption is negative |
+| An unknown outcome is reported as refused | `one-way`, `split` | 2 | A balance has no valid order |
+| A pause counts towards expiry | `pause-all` | 1 | A chain expired early |
+| **No fsync at all** | `reboot-all`, `kill-repeated` | **missed** in 4 seeds | |
+| **Acknowledgement before the write ends** | `kill-majority`, `kill-repeated`, `kill-all` | **missed** in 4 seeds | |
+
+The first miss is by construction: the page cache survives SIGKILL. The second needs a majority killed between its reply and its
+`write`, which random kills did not hit. The simulation drops unsynced writes and has the second among its own planted bugs; the
+store's power-loss test is aimed at the first. Neither is kept in the list here.
+
+The first round had three wrong results:
+
+- *A false catch.* "Acknowledgement before commit" crashed a broker, the run was aborted, and the operations that the abort left
+  unknown were counted as a violation. Aborted runs no longer count, and `split-kill` was added, which kills the deposed leader before
+  it can notice the conflict. The bug then showed as real losses.
+- *A masked bug.* "A missing record is trusted" was first planted in the expression that also gives a new disk its lineage. By the
+  code, no later record then verifies, so the lagging broker waited as it should. Four seeds missed it. Planted one line later, it fails
+  at once.
+- *A fault that came too early.* "A pause counts towards expiry" was missed in four seeds while the only pause began 1.4 s into the
+  run, before any chain's wait had started. With a second round it is caught. The smallest margin printed was 26 ms, so this check has
+  little power against an error of less than the product's own slack of a few seconds.
+
+The stale read needs a special fault. A leader that is only cut off steps down at about the time that its successor is elected, and
+one that is only paused learns the new term as it resumes. `stale-leader` does both. Readers never retry, since retrying clients soon
+all wait on the one shard that is down.
+
+`old-quorum` restarts the lagging broker before it is reconnected. The launcher's partition holds bytes back and delivers them late,
+as TCP does, which could hand that broker the very entries that it is meant to lack.
+
+## Campaigns
+
+On a 32-core host with a load average near 50, several at a time. Seeds 1 to 4 ran the first 20 faults, and the others all 25.
+
+| Seed | Replicas | Brokers | Load | Faults | Operations | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3 | 3 | 180 s | 47 | 55,885 | 0 |
+| 2 | 5 | 5 | 180 s | 44 | 70,670 | 0 |
+| 3 | 3 | 4 | 180 s | 46 | 65,299 | 0 |
+| 4 | 3 | 3 | 180 s | 47 | 56,327 | 0 |
+| 5 | 3 | 3 | 240 s | 49 | 80,081 | 0 |
+| 6 | 5 | 5 | 240 s | 50 | 95,904 | 0 |
+| 7 | 5 | 7 | 240 s | 48 | 116,108 | 0 |
