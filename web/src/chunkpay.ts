@@ -49,6 +49,8 @@ export class Chunkpay {
   #hls: Hls | undefined;
   #monitor: PlaybackMonitor | undefined;
   #levelCap = -1;
+  /** The play time of the first fragment that hls.js asked for. */
+  #startSeconds: number | undefined;
 
   /** Downloads and starts the WebAssembly module ahead of the first title. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -94,6 +96,10 @@ export class Chunkpay {
     hls.on(Events.MANIFEST_PARSED, () => this.#updateLevelCap());
     hls.on(Events.LEVELS_UPDATED, () => this.#updateLevelCap());
     hls.on(Events.MEDIA_ATTACHED, () => this.#monitorMedia());
+    hls.on(Events.FRAG_LOADING, (_, { frag }) => {
+      if (frag.sn !== "initSegment") this.#startSeconds ??= frag.start;
+      this.#sendPlayhead();
+    });
     hls.on(Events.DESTROYING, () => void this.close());
     this.#monitorMedia();
   }
@@ -301,9 +307,9 @@ export class Chunkpay {
   #sendPlayhead(): void {
     const media = this.#hls?.media;
     // Before the first frame, currentTime is 0 even if playback will start elsewhere.
-    if (media && (media.seeking || media.readyState >= media.HAVE_CURRENT_DATA)) {
-      this.#runInBackground(this.#session?.setPlayhead(media.currentTime));
-    }
+    const hasPosition = media && (media.seeking || media.played.length > 0 || media.currentTime > 0);
+    const seconds = hasPosition ? media.currentTime : this.#startSeconds;
+    if (seconds !== undefined) this.#runInBackground(this.#session?.setPlayhead(seconds));
   }
 
   #updateLevelCap(): void {
