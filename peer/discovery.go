@@ -56,6 +56,8 @@ type discovery struct {
 	unfundedUntil  time.Time
 	// seeding is true while the Peer fills its read-ahead from the origin.
 	seeding bool
+	// inCrowd is true if the last candidates included a neighbour that can upload the stream.
+	inCrowd bool
 	// bufferLowAt is the last time that the buffer was low or a surplus source was dropped.
 	bufferLowAt time.Time
 	// progressAt is the last time that the buffer was not low, or rose by
@@ -263,7 +265,9 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	}
 	for _, candidate := range candidates {
 		account, transport := candidate.Handle.Account, p.findTransport(candidate.Transports)
-		if !candidate.HoldsNext || transport == nil || p.exclusions.contains(account, now) ||
+		// In a crowd, the tracker cannot tell which neighbour will hold a chunk first.
+		mayHoldNext := candidate.HoldsNext || p.discovery.inCrowd && isNeighbour(client.Candidate{Position: p.window.cursor.Index}, candidate, p.window.length)
+		if !mayHoldNext || transport == nil || p.exclusions.contains(account, now) ||
 			slices.ContainsFunc(p.sources, func(s *source) bool { return s.account == account }) ||
 			sourceCount >= p.policy.MinSources && candidate.SpareKbps < usefulSpareKbps {
 			continue

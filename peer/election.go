@@ -7,12 +7,20 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/manifest"
 )
 
 // When a crowd starts a title together, nobody is far enough ahead to serve the
 // others, and each would fetch every chunk from the origin as it becomes urgent.
 // So one viewer of each neighbourhood, the seeder, fills its whole read-ahead from
 // the origin, which gives the others time to buy from it and from each other.
+//
+// A player that reads ahead in bursts makes announced positions too inexact for an
+// election. Such a Peer instead holds a blocked read until a lead time of its own
+// before the chunk is urgent, so the viewer with the longest lead fetches it first.
+
+// maxPlayheadStandstill is the time after which a constant playhead means a pause.
+const maxPlayheadStandstill = 2 * time.Second
 
 // electSeederLocked makes the Peer a seeder if candidates show that its
 // neighbourhood needs one. It remains one until a peer delivers a chunk, or a seek.
@@ -20,7 +28,11 @@ func (p *Peer) electSeederLocked(candidates []client.Candidate, now time.Time) {
 	track := p.getTrackLocked()
 	streamKbps := uint32(track.ByteCount * 8 / max(track.Duration.Milliseconds(), 1))
 	self := client.Candidate{Handle: p.client.Handle(), Position: p.window.cursor.Index, SpareKbps: p.computeSpareKbpsLocked(now)}
-	if p.isBufferLowLocked(now) && shouldSeed(self, candidates, streamKbps, p.window.length) {
+	if !p.window.playheadMovedAt.IsZero() {
+		p.discovery.inCrowd = slices.ContainsFunc(candidates, func(other client.Candidate) bool {
+			return other.SpareKbps >= streamKbps && isNeighbour(self, other, p.window.length)
+		})
+	} else if p.isBufferLowLocked(now) && shouldSeed(self, candidates, streamKbps, p.window.length) {
 		p.discovery.seeding = true
 	}
 }
@@ -30,20 +42,39 @@ func (p *Peer) electSeederLocked(candidates []client.Candidate, now time.Time) {
 func shouldSeed(self client.Candidate, candidates []client.Candidate, streamKbps, radius uint32) bool {
 	hasNeighbour := false
 	for _, other := range candidates {
-		isNeighbour := max(self.Position, other.Position)-min(self.Position, other.Position) <= radius
+		isNear := isNeighbour(self, other, radius)
 		precedes := cmp.Or(cmp.Compare(other.Position, self.Position), bytes.Compare(other.Handle.Account[:], self.Handle.Account[:])) > 0
-		if other.SpareKbps >= streamKbps && (other.HoldsNext || isNeighbour && precedes) {
+		if other.SpareKbps >= streamKbps && (other.HoldsNext || isNear && precedes) {
 			return false
 		}
-		hasNeighbour = hasNeighbour || isNeighbour
+		hasNeighbour = hasNeighbour || isNear
 	}
 	return hasNeighbour && self.SpareKbps >= streamKbps
 }
 
-// shouldSeedChunkLocked reports whether to fetch the chunk at index from the origin
-// before it is urgent.
-func (p *Peer) shouldSeedChunkLocked(index uint32) bool {
-	return p.discovery.seeding && p.getMaxSinksLocked() > 0 && !p.isOfferedLocked(index)
+func isNeighbour(self, other client.Candidate, radius uint32) bool {
+	return max(self.Position, other.Position)-min(self.Position, other.Position) <= radius
+}
+
+// shouldSeedChunkLocked reports whether to fetch a chunk from the origin although
+// it becomes urgent only after slack.
+func (p *Peer) shouldSeedChunkLocked(id manifest.ChunkID, slack time.Duration) bool {
+	isDue := p.discovery.seeding || p.discovery.inCrowd && len(p.waiters[id]) > 0 && slack < p.getLeadTimeLocked()
+	return isDue && p.getMaxSinksLocked() > 0 && !p.isOfferedLocked(id.Index)
+}
+
+// isHoldingReadsLocked reports whether a blocked read waits for its lead time. That
+// time would never come for a paused player.
+func (p *Peer) isHoldingReadsLocked(now time.Time) bool {
+	return p.discovery.inCrowd && now.Sub(p.window.playheadMovedAt) < maxPlayheadStandstill && p.canOfferLocked(now)
+}
+
+// getLeadTimeLocked returns up to half the read-ahead. Account IDs are uniform, and
+// the square spreads out the longest leads, so that one viewer is clearly first.
+func (p *Peer) getLeadTimeLocked() time.Duration {
+	account := p.client.Account()
+	fraction := float64(account[len(account)-1]) / 256
+	return time.Duration(fraction * fraction * float64(p.getReadAheadLocked()/2))
 }
 
 // isOfferedLocked reports whether a source holds the chunk at index, or has yet to

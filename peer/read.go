@@ -47,7 +47,11 @@ func (p *Peer) ReadChunk(ctx context.Context, id manifest.ChunkID, buffer []byte
 func (p *Peer) SetPlayhead(playTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.window.playhead, p.window.playheadSetAt = playTime, time.Now()
+	now := time.Now()
+	if playTime != p.window.playhead || p.window.playheadMovedAt.IsZero() {
+		p.window.playheadMovedAt = now
+	}
+	p.window.playhead, p.window.playheadSetAt = playTime, now
 }
 
 func (p *Peer) isMainTrack(track uint16) bool {

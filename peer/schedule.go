@@ -15,7 +15,7 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		return
 	}
 	for id := range p.waiters {
-		if !p.isExpectedFromPeerLocked(id) {
+		if !p.isExpectedFromPeerLocked(id, now) {
 			p.fetchFromOriginLocked(id)
 		}
 	}
@@ -36,15 +36,16 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		if p.cache.contains(id) || p.origin.fetches[id] != nil {
 			continue
 		}
-		// A requested chunk may be late by a third of the urgent window, since
+		// The origin may need a long segment's whole play time to deliver it. A
+		// requested chunk may be late by a third of the urgent window, since
 		// fetching it twice costs more than the smaller margin.
-		slack, grace := chunk.Start-playhead-p.policy.UrgentWindow, p.policy.UrgentWindow/3
+		slack, grace := chunk.Start-playhead-max(p.policy.UrgentWindow, chunk.Duration), p.policy.UrgentWindow/3
 		switch requested := p.isRequestedLocked(id); {
 		case requested && slack > -grace:
 		case slack >= 0:
 			if source := p.selectSourceLocked(chunk, slack, now); source != nil {
 				source.requestLocked(chunk, slack+grace/2, now)
-			} else if p.shouldSeedChunkLocked(id.Index) && p.origin.canPrefetch(now) {
+			} else if p.shouldSeedChunkLocked(id, slack) && p.origin.canPrefetch(now) {
 				p.fetchFromOriginLocked(id)
 			}
 		case len(p.waiters[id]) > 0 || p.origin.canPrefetch(now):
@@ -60,7 +61,7 @@ func (p *Peer) getReadAheadLocked() time.Duration {
 // getHorizonLocked returns the play time at which the read-ahead ends. It stays ahead
 // of a player that itself reads further than Settings.ReadAhead.
 func (p *Peer) getHorizonLocked(cursor *manifest.Chunk, playhead time.Duration) time.Duration {
-	return max(playhead+p.getReadAheadLocked(), cursor.Start+p.getReadAheadLocked()/2)
+	return max(playhead+p.getReadAheadLocked(), cursor.Start+cursor.Duration+p.getReadAheadLocked()/2)
 }
 
 func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
@@ -75,11 +76,12 @@ func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
 // isExpectedFromPeerLocked reports whether a blocked read of id has a reason to
 // wait. Only the read at the cursor waits for a request to be made, because the
 // deadlines of other chunks do not advance while the cursor stays.
-func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID) bool {
+func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID, now time.Time) bool {
 	if !p.window.contains(id) {
 		return false
 	}
-	return p.isRequestedLocked(id) || id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.discovery.searching)
+	return p.isRequestedLocked(id) ||
+		id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.discovery.searching || p.isHoldingReadsLocked(now))
 }
 
 // selectSourceLocked returns the source to ask for a chunk that becomes urgent

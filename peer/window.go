@@ -34,6 +34,8 @@ type window struct {
 	// playhead is the value of the last SetPlayhead, at playheadSetAt.
 	playhead      time.Duration
 	playheadSetAt time.Time
+	// playheadMovedAt is when SetPlayhead was first called with the value playhead.
+	playheadMovedAt time.Time
 }
 
 func (w *window) contains(id manifest.ChunkID) bool {
