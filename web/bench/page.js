@@ -6,14 +6,14 @@ const RENDITION_480P = 1;
 const ENGINES = {
   plain: () => new Hls({ startLevel: RENDITION_480P }),
 
-  async chunkpay({ titleUrl, publisherKey, account, token, gatewayUrl, upload }, totals) {
+  async chunkpay({ titleUrl, publisherKey, account, token, gatewayUrl }, totals) {
     const { Chunkpay } = await import("../dist/index.js");
     const chunkpay = new Chunkpay({
       title: "sample",
       titleUrl,
       publisherKey,
       wasmUrl: "/chunkpay.wasm",
-      settings: { upload },
+      settings: { upload: true },
       swarm: { account, login: () => token, gatewayUrl },
     });
     const hls = new Hls({ ...chunkpay.hlsConfig, startLevel: RENDITION_480P });

@@ -29,7 +29,10 @@ try {
   const printSample = async (label) => {
     await devTools.send("HeapProfiler.collectGarbage");
     const { usedSize, backingStorageSize } = await devTools.send("Runtime.getHeapUsage");
-    const [{ created, open }, wasmSize] = await tab.page.evaluate(() => [window.connectionCounts, window.wasmMemory.buffer.byteLength]);
+    const [{ created, open }, wasmSize] = await tab.page.evaluate(() => [
+      window.connectionCounts,
+      window.wasmMemory.buffer.byteLength,
+    ]);
     const formatSize = (size) => `${(size / 1e6).toFixed(1)} MB`;
     console.log(
       `${label}: ${servedCount} served, ${created} connections created, ${open} open; JavaScript heap ${formatSize(usedSize)}, ` +

@@ -1,34 +1,75 @@
 // Measures the peer share of chunkpay and of p2p-media-loader, alternately, on one audience.
 //
-//   node bench/peer-share.js [JOIN_INTERVAL_SECONDS [RUN_COUNT]]
+//   node bench/peer-share.js [JOIN_INTERVAL_SECONDS [RUN_COUNT [ENGINE...]]]
+//
+// The share of played bytes comes from the CDN's log, so it is the same measurement for both. The share of downloaded
+// bytes comes from each engine's counters, and includes what was fetched ahead and never played.
+import { stat } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
+import { SEGMENT_SECONDS } from "../test/cluster.js";
 import { runMeasurement } from "./site.js";
 
 const VIEWER_COUNT = 8;
 /** How long the audience plays after the last viewer has joined. */
 const WATCH_SECONDS = 60;
-const [joinIntervalSeconds = 5, runCount = 3] = process.argv.slice(2).map(Number);
+const [joinIntervalSeconds = 5, runCount = 3] = process.argv.slice(2, 4).map(Number);
+const engines = process.argv.length > 4 ? process.argv.slice(4) : ["chunkpay", "p2p-media-loader"];
+
+/** Returns the bytes that a viewer has played, and how many of them the CDN sent to it. */
+async function measurePlayedBytes(site, account, playedSeconds) {
+  const totals = { playedBytes: 0, playedOriginBytes: 0 };
+  for (let index = 0; index < playedSeconds / SEGMENT_SECONDS; index++) {
+    for (const path of ["480p", "audio"].map((rendition) => `sample/${rendition}/segment${index}.m4s`)) {
+      const { size } = await stat(site.cluster.resolveOriginPath(path));
+      const entries = site.cdnLog.filter((entry) => entry.account === account && entry.path === `titles/${path}`);
+      totals.playedBytes += size;
+      totals.playedOriginBytes += Math.min(size, sumField(entries, "byteCount"));
+    }
+  }
+  return totals;
+}
+
+function sumField(records, name) {
+  return records.reduce((sum, record) => sum + record[name], 0);
+}
+
+async function measureAudience(site, engine, accounts) {
+  await site.cluster.grantAllowance(...accounts);
+  site.cdnLog = [];
+  const viewers = await Promise.all(
+    accounts.map((account, index) =>
+      sleep(index * joinIntervalSeconds * 1000).then(() => site.openViewer(engine, account)),
+    ),
+  );
+  await sleep(WATCH_SECONDS * 1000);
+  const totals = await Promise.all(
+    viewers.map(async ({ page }, index) => {
+      const counters = await page.evaluate(() => ({
+        ...window.totals,
+        seconds: document.querySelector("video").currentTime,
+      }));
+      await page.close();
+      return { ...counters, ...(await measurePlayedBytes(site, accounts[index], counters.seconds)) };
+    }),
+  );
+  const sum = (name) => sumField(totals, name);
+  const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
+  const formatSize = (byteCount) => `${(byteCount / 1e6).toFixed(0)} MB`;
+  console.log(
+    `${engine}: peer share ${formatPercent(1 - sum("playedOriginBytes") / sum("playedBytes"))} of ${formatSize(sum("playedBytes"))} played, ` +
+      `${formatPercent(sum("peerBytes") / (sum("peerBytes") + sum("originBytes")))} of ${formatSize(sum("peerBytes") + sum("originBytes"))} downloaded; ` +
+      `the CDN sent ${formatSize(sumField(site.cdnLog, "byteCount"))}; ${sum("stallCount")} stalls`,
+  );
+}
 
 await runMeasurement(async (site) => {
   site.latencyMs = 30;
   for (let run = 0; run < runCount; run++) {
-    for (const engine of ["chunkpay", "p2p-media-loader"]) {
-      const accounts = Array.from({ length: VIEWER_COUNT }, (_, index) => `viewer-${run}-${index}`);
-      await site.cluster.grantAllowance(...accounts);
-      const viewers = await Promise.all(
-        accounts.map((account, index) =>
-          sleep(index * joinIntervalSeconds * 1000).then(() => site.openViewer(engine, account)),
-        ),
-      );
-      await sleep(WATCH_SECONDS * 1000);
-      const totals = await Promise.all(viewers.map(({ page }) => page.evaluate(() => window.totals)));
-      await Promise.all(viewers.map(({ page }) => page.close()));
-      const [peerBytes, originBytes, stallCount] = ["peerBytes", "originBytes", "stallCount"].map((name) =>
-        totals.reduce((sum, viewer) => sum + viewer[name], 0),
-      );
-      console.log(
-        `${engine}: peer share ${((100 * peerBytes) / (peerBytes + originBytes)).toFixed(1)}%, ` +
-          `${(peerBytes / 1e6).toFixed(0)} MB from peers, ${(originBytes / 1e6).toFixed(0)} MB from the origin, ${stallCount} stalls`,
+    for (const engine of engines) {
+      await measureAudience(
+        site,
+        engine,
+        Array.from({ length: VIEWER_COUNT }, (_, index) => `viewer-${run}-${index}`),
       );
     }
   }

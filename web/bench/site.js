@@ -51,15 +51,17 @@ export async function runMeasurement(measure) {
   files.set("index.html", '<video autoplay muted width="320"></video><script type="module" src="page.js"></script>');
 
   const cluster = await Cluster.start();
-  const site = { cluster, latencyMs: 0 };
+  const site = { cluster, latencyMs: 0, cdnLog: [] };
   const server = createServer(async (request, response) => {
-    const name = request.url.slice(1);
+    const name = request.url.slice(1).split("?")[0];
     if (files.has(name)) {
       const headers = { "Content-Type": CONTENT_TYPES[name.split(".").at(-1)], "Cache-Control": "max-age=3600" };
       return response.writeHead(200, headers).end(files.get(name));
     }
     await sleep(site.latencyMs);
     get(cluster.originUrl + request.url, { headers: request.headers }, (answer) => {
+      const account = request.headers.referer?.split("?")[1];
+      answer.on("data", ({ length }) => site.cdnLog.push({ account, path: name, byteCount: length }));
       answer.pipe(response.writeHead(answer.statusCode, { ...answer.headers, "cache-control": "no-store" }));
     }).on("error", () => response.destroy());
   });
@@ -69,10 +71,10 @@ export async function runMeasurement(measure) {
   site.browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
 
   /** Plays the title in a new tab, and returns the tab and its milliseconds to the first frame. */
-  site.openViewer = async (engine, account, upload = true) => {
+  site.openViewer = async (engine, account) => {
     const { token } = await cluster.run("login-token", account);
     const page = await openTab(site.browser);
-    await page.goto(`http://${host}/index.html`);
+    await page.goto(`http://${host}/index.html?${account}`);
     const options = {
       titleUrl: "/titles/sample/master.m3u8",
       trackerUrl: `ws://${host}`,
@@ -80,7 +82,6 @@ export async function runMeasurement(measure) {
       publisherKey: cluster.publisherKey,
       account,
       token,
-      upload,
     };
     return { page, firstFrameMs: await page.evaluate((...all) => window.play(...all), engine, options) };
   };
