@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -215,7 +216,7 @@ func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) 
 		if failure == nil {
 			return replies, nil
 		}
-		if time.Now().After(deadline) || !sleep(ctx, max(ledgerRetryDelay, failure.RetryAfter())) {
+		if time.Now().After(deadline) || sleep.For(ctx, max(ledgerRetryDelay, failure.RetryAfter())) != nil {
 			return nil, wire.Errorf(failure.Reason, "shard %d: %s", retries[len(retries)-1].Shard, failure.Message)
 		}
 		for index, reply := range s.options.Router.CallAll(retries) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -230,7 +231,7 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 		}
 		outcomeUnknown = outcomeUnknown || failure.Reason == wire.CodeUnknown
 		triedAll := (attempt+1)%len(c.addresses) == 0
-		if ctx.Err() != nil || triedAll && (time.Now().After(deadline) || !sleep(ctx, retryDelay+rand.N(retryDelay))) {
+		if ctx.Err() != nil || triedAll && (time.Now().After(deadline) || sleep.For(ctx, retryDelay+rand.N(retryDelay)) != nil) {
 			if outcomeUnknown {
 				failure.Reason = wire.CodeUnknown
 			}
@@ -263,14 +264,4 @@ func (c *Client) send(ctx context.Context, method, target string, body []byte, o
 		return wire.Errorf(wire.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
 	}
 	return failure
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

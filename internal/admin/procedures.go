@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, id uint16, reportProgress
 		if broker.ReplicaCount == 0 && status.Serving {
 			return nil
 		}
-		if !sleep(ctx, drainPollInterval) {
+		if sleep.For(ctx, drainPollInterval) != nil {
 			return ctx.Err()
 		}
 	}
@@ -81,7 +82,7 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 	}); err != nil {
 		return 0, fmt.Errorf("publish key %[1]d (copy keys/ledger-%[1]d.key to every broker and keys/ledger-%[1]d.pub to the origin, then repeat): %[2]w", key.ID, err)
 	}
-	if !sleep(ctx, propagationDelay) {
+	if sleep.For(ctx, propagationDelay) != nil {
 		return 0, ctx.Err()
 	}
 	_, err = c.UpdateSettings(ctx, func(s *Settings) { s.KeyID = key.ID })

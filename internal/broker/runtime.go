@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/timerslack"
 )
 
@@ -78,12 +79,7 @@ func adaptThreadCount(ctx context.Context) {
 // waitForAlignedTime waits for the next multiple of interval, when the process
 // is likely to be awake anyway. It returns false if ctx ends first.
 func waitForAlignedTime(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pacing.FindAlignedDelay(time.Now(), interval)):
-		return true
-	}
+	return sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), interval)) == nil
 }
 
 // threadGovernor adds threads at once, and gives them up slowly.

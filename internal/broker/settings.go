@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -114,10 +115,8 @@ func (b *broker) followSettings(ctx context.Context) {
 		} else {
 			b.loadMissingKeys(settings.PublicKeys)
 		}
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, interval) != nil {
 			return
-		case <-time.After(interval):
 		}
 	}
 }

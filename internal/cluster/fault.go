@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 // oldDiskAge is the minimum age of the copy that restore_old_disk restores.
@@ -48,7 +49,7 @@ func (c *Cluster) InjectFault(ctx context.Context, fault Fault) error {
 			return err
 		}
 	}
-	if err := sleepUntil(ctx, fault.StartTime); err != nil {
+	if err := sleep.Until(ctx, fault.StartTime); err != nil {
 		return err
 	}
 	targets, err := c.SelectTargets(ctx, fault.Target)
@@ -61,7 +62,7 @@ func (c *Cluster) InjectFault(ctx context.Context, fault Fault) error {
 	if err := runSteps(targets, action.apply...); err != nil {
 		return err
 	}
-	return errors.Join(sleepUntil(ctx, time.Now().Add(fault.Duration)), runSteps(targets, action.revert...))
+	return errors.Join(sleep.For(ctx, fault.Duration), runSteps(targets, action.revert...))
 }
 
 func runSteps(targets []config.Identity, steps ...func(config.Identity) error) error {
@@ -77,13 +78,13 @@ func runSteps(targets []config.Identity, steps ...func(config.Identity) error) e
 // copyDisksBefore copies every broker's disk, since the target is chosen later.
 func (c *Cluster) copyDisksBefore(ctx context.Context, startTime time.Time) error {
 	const copyTimeAllowance = 2 * time.Second
-	if err := sleepUntil(ctx, startTime.Add(-oldDiskAge-copyTimeAllowance)); err != nil {
+	if err := sleep.Until(ctx, startTime.Add(-oldDiskAge-copyTimeAllowance)); err != nil {
 		return err
 	}
 	if err := runSteps(c.ListRole(config.RoleBroker), c.CopyDisk); err != nil {
 		return err
 	}
-	return sleepUntil(ctx, time.Now().Add(oldDiskAge))
+	return sleep.For(ctx, oldDiskAge)
 }
 
 // SelectTargets returns the nodes that a fault's target names now. The leader

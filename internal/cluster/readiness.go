@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, identities ...config.Ident
 			if err := c.Err(); err != nil {
 				return err
 			}
-			if err := sleepUntil(ctx, time.Now().Add(probeInterval)); err != nil {
+			if err := sleep.For(ctx, probeInterval); err != nil {
 				return fmt.Errorf("wait for %v (%w): %w", identity, probeErr, err)
 			}
 		}
@@ -63,13 +64,4 @@ func (c *Cluster) probeNode(client *http.Client, identity config.Identity) error
 		err = fmt.Errorf("%s: %s", response.Status, body)
 	}
 	return err
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(time.Until(deadline)):
-		return nil
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -73,10 +74,8 @@ func (l *link) maintainConnection(ctx context.Context) {
 		if delay == maxRedialDelay/2 {
 			l.router.options.Logger.Warn("broker is unreachable", "address", l.address, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, delay/2+rand.N(delay/2)) != nil {
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxRedialDelay)
 	}

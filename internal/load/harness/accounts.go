@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -150,7 +151,7 @@ func (g *generator) checkAccounts(ctx context.Context) error {
 			g.Book.CheckFinalBalances(balances)
 			return nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(500*time.Millisecond)); err != nil {
+		if err := sleep.For(ctx, 500*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 // runCheaters runs each ledger-side cheater from its arrival until ctx ends. A
@@ -39,7 +40,7 @@ func (g *generator) runCheaters(ctx context.Context, start time.Time) {
 		}
 		firstRoundAt := start.Add(action.At + time.Duration(random.Int64N(int64(cheat.RoundInterval))))
 		cheaters.Go(func() {
-			if sleepUntil(ctx, firstRoundAt) == nil {
+			if sleep.Until(ctx, firstRoundAt) == nil {
 				cheat.Run(ctx, environment, a.Behavior, accounts)
 			}
 		})

@@ -18,6 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/verify"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
@@ -113,7 +114,7 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 	g.Recorder.SetStart(start)
 	g.markMeasured(start)
 	collectBefore(ctx, start)
-	if err := sleepUntil(ctx, start); err != nil {
+	if err := sleep.Until(ctx, start); err != nil {
 		return err
 	}
 	end := start.Add(time.Duration(g.Workload.SecondCount()) * time.Second)
@@ -165,7 +166,7 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 			continue
 		}
 		dueAt := start.Add(action.At)
-		if err := sleepUntil(ctx, dueAt); err != nil {
+		if err := sleep.Until(ctx, dueAt); err != nil {
 			return fmt.Errorf("play the schedule at %v, %v late: %w", action.At, time.Since(dueAt), err)
 		}
 		g.Recorder.AddSample(dueAt, measure.GeneratorLag, time.Since(dueAt))
@@ -194,7 +195,7 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 func (g *generator) sampleViewers(ctx context.Context, start time.Time, reportSecond func(int, measure.Interval)) {
 	for second := range g.Workload.SecondCount() {
 		at := start.Add(time.Duration(second)*time.Second + time.Second/2)
-		if sleepUntil(ctx, at) != nil {
+		if sleep.Until(ctx, at) != nil {
 			return
 		}
 		var watchingCount, connectedCount, uploadKbps int64
@@ -214,15 +215,4 @@ func (g *generator) sampleViewers(ctx context.Context, start time.Time, reportSe
 			reportSecond(second-1, g.Recorder.CopySecond(second-1))
 		}
 	}
-}
-
-// sleepUntil returns at deadline, or with the error of ctx when that ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
@@ -61,7 +62,7 @@ func configureHeap(fileCount, heapBytes int) {
 // collectBefore runs a collection shortly before start, if there is time, so
 // that the run begins with all of its heap free.
 func collectBefore(ctx context.Context, start time.Time) {
-	if at := start.Add(-collectionLeadTime); time.Until(at) > 0 && sleepUntil(ctx, at) == nil {
+	if at := start.Add(-collectionLeadTime); time.Until(at) > 0 && sleep.Until(ctx, at) == nil {
 		runtime.GC()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/report"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 // roleGenerator is the role of a generator in a processLister's result.
@@ -36,7 +37,7 @@ func sampleUsage(ctx context.Context, recorder *measure.Recorder, start time.Tim
 	previousTimes := map[int]int64{}
 	for second := 0; second <= secondCount; second++ {
 		boundary := start.Add(time.Duration(second) * time.Second)
-		if err := sleepUntil(ctx, boundary); err != nil {
+		if err := sleep.Until(ctx, boundary); err != nil {
 			return err
 		}
 		currentTimes := map[int]int64{}

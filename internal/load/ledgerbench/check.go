@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (b *benchmark) checkLedger(ctx context.Context) ([]string, error) {
 // waitForSettlement returns nil at its timeout too: escrow that is still held
 // then shows as a wrong balance.
 func (b *benchmark) waitForSettlement(ctx context.Context) error {
-	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && sleep(ctx, pollInterval); {
+	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && sleep.For(ctx, pollInterval) == nil; {
 		status, err := b.admin.GetStatus(ctx)
 		if err != nil {
 			return err

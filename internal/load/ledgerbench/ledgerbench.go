@@ -20,6 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -190,11 +191,11 @@ func (b *benchmark) measureLoad(ctx context.Context, result *Result) error {
 	for index, w := range b.workers {
 		running.Go(func() { errs[index] = w.run(ctx, stop) })
 	}
-	sleep(ctx, b.options.Warmup)
+	_ = sleep.For(ctx, b.options.Warmup)
 	b.takeStatistics()
 	start := time.Now()
 	startCPU, _, startErr := measureProcesses(b.options.BrokerProcessIDs)
-	sleep(ctx, b.options.Duration)
+	_ = sleep.For(ctx, b.options.Duration)
 	total := b.takeStatistics()
 	result.DurationSeconds = time.Since(start).Seconds()
 	endCPU, rssBytes, endErr := measureProcesses(b.options.BrokerProcessIDs)
@@ -246,14 +247,4 @@ func measureProcesses(processIDs []int) (cpuSeconds float64, rssBytes uint64, er
 		cpuSeconds, rssBytes = cpuSeconds+times.User+times.System, rssBytes+memory.RSS
 	}
 	return cpuSeconds, rssBytes, nil
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

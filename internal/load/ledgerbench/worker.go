@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -84,7 +85,7 @@ func (w *worker) startSessions(ctx context.Context) error {
 		for deadline := time.Now().Add(drainTimeout); len(pending) > 0; {
 			var failure *wire.Error
 			if pending, failure = w.tryStartSessions(pending); failure != nil &&
-				(!failure.Reason.Retryable() || time.Now().After(deadline) || !sleep(ctx, minRetryDelay)) {
+				(!failure.Reason.Retryable() || time.Now().After(deadline) || sleep.For(ctx, minRetryDelay) != nil) {
 				return fmt.Errorf("start a session: %w", failure)
 			}
 		}
