@@ -18,15 +18,9 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
-
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func createVerifier(t *testing.T, keySet []byte) *auth.Verifier {
 	t.Helper()
@@ -34,18 +28,18 @@ func createVerifier(t *testing.T, keySet []byte) *auth.Verifier {
 	if err := os.WriteFile(path, keySet, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return must(auth.NewFileVerifier(path, "issuer", "audience"))
+	return testutil.Must(auth.NewFileVerifier(path, "issuer", "audience"))
 }
 
 func TestVerifyToken(t *testing.T) {
 	edKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	ecKey, rsaKey := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), must(rsa.GenerateKey(rand.Reader, 2048))
+	ecKey, rsaKey := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), testutil.Must(rsa.GenerateKey(rand.Reader, 2048))
 	var keySet jwkset.JWKSMarshal
 	for keyID, key := range map[string]crypto.Signer{"ed": edKey, "ec": ecKey, "rsa": rsaKey} {
 		options := jwkset.JWKOptions{Metadata: jwkset.JWKMetadataOptions{KID: keyID}}
-		keySet.Keys = append(keySet.Keys, must(jwkset.NewJWKFromKey(key.Public(), options)).Marshal())
+		keySet.Keys = append(keySet.Keys, testutil.Must(jwkset.NewJWKFromKey(key.Public(), options)).Marshal())
 	}
-	verifier := createVerifier(t, must(json.Marshal(keySet)))
+	verifier := createVerifier(t, testutil.Must(json.Marshal(keySet)))
 	signToken := func(method jwt.SigningMethod, keyID string, key any, claim string, value any) string {
 		claims := jwt.MapClaims{"iss": "issuer", "aud": "audience", "sub": "viewer", "exp": time.Now().Add(time.Hour).Unix()}
 		if claims[claim] = value; value == nil {
@@ -53,7 +47,7 @@ func TestVerifyToken(t *testing.T) {
 		}
 		token := jwt.NewWithClaims(method, claims)
 		token.Header["kid"] = keyID
-		return must(token.SignedString(key))
+		return testutil.Must(token.SignedString(key))
 	}
 	signWithClaim := func(claim string, value any) string {
 		return signToken(jwt.SigningMethodEdDSA, "ed", edKey, claim, value)
@@ -70,7 +64,7 @@ func TestVerifyToken(t *testing.T) {
 		{"no subject", signWithClaim("sub", nil), wire.CodeUnauthenticated},
 		{"other issuer", signWithClaim("iss", "other"), wire.CodeUnauthenticated},
 		{"other audience", signWithClaim("aud", "other"), wire.CodeUnauthenticated},
-		{"other key", signToken(jwt.SigningMethodES256, "ec", must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "", nil), wire.CodeUnauthenticated},
+		{"other key", signToken(jwt.SigningMethodES256, "ec", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "", nil), wire.CodeUnauthenticated},
 		{"HMAC with the public key", signToken(jwt.SigningMethodHS256, "ed", []byte(edKey.Public().(ed25519.PublicKey)), "", nil), wire.CodeUnauthenticated},
 		{"unsigned", signToken(jwt.SigningMethodNone, "ed", jwt.UnsafeAllowNoneSignatureType, "", nil), wire.CodeUnauthenticated},
 		{"oversized", strings.Repeat("a", wire.MaxLoginTokenSize+1), wire.CodeTooLarge},
@@ -87,12 +81,12 @@ func TestVerifyToken(t *testing.T) {
 
 func TestTitleClaim(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	verifier := createVerifier(t, must(auth.MarshalKeySet(key.Public().(ed25519.PublicKey))))
+	verifier := createVerifier(t, testutil.Must(auth.MarshalKeySet(key.Public().(ed25519.PublicKey))))
 	for _, testCase := range []struct {
 		titles   []string
 		expected bool
 	}{{nil, true}, {[]string{}, false}, {[]string{"pilot"}, false}, {[]string{"pilot", "finale"}, true}} {
-		token := must(auth.NewIssuer(key, "issuer", "audience").IssueToken("viewer", time.Hour, auth.Claims{Titles: testCase.titles}))
+		token := testutil.Must(auth.NewIssuer(key, "issuer", "audience").IssueToken("viewer", time.Hour, auth.Claims{Titles: testCase.titles}))
 		claims, refusal := verifier.VerifyToken(token)
 		if refusal != nil || claims.AllowsTitle("finale") != testCase.expected {
 			t.Errorf("titles %#v: (%+v, %v), expected AllowsTitle = %t", testCase.titles, claims, refusal, testCase.expected)

@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -62,11 +63,7 @@ func require[Value any](value Value, err error) func(testing.TB) Value {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(f, testTimeout, description, condition)
 }
 
 // expectCode checks the code of an error from the admin client.

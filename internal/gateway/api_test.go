@@ -13,13 +13,14 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
 // callAPI sends a request of the form "METHOD PATH" to address.
 func (f *serverFixture) callAPI(address, route, token, body string) (status int, header http.Header, reply string) {
 	method, path, _ := strings.Cut(route, " ")
-	request := must(http.NewRequestWithContext(f.t.Context(), method, "https://"+address+path, strings.NewReader(body)))
+	request := testutil.Must(http.NewRequestWithContext(f.t.Context(), method, "https://"+address+path, strings.NewReader(body)))
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -28,7 +29,7 @@ func (f *serverFixture) callAPI(address, route, token, body string) (status int,
 		f.t.Fatalf("%s: %v", route, err)
 	}
 	defer response.Body.Close()
-	return response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))
+	return response.StatusCode, response.Header, string(testutil.Must(io.ReadAll(response.Body)))
 }
 
 func TestHTTPAPI(t *testing.T) {

@@ -15,29 +15,14 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
 const testTimeout = 30 * time.Second
 
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func listenOnLoopback(t *testing.T) *net.TCPListener {
-	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	listener := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -77,7 +62,7 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 	f.stopGateways = func() { cancel(); goroutines.Wait() }
 	t.Cleanup(f.stopGateways)
 	for _, node := range f.cluster.Gateways {
-		server := must(newServer(ctx, f.cluster, config.Identity{Role: config.RoleGateway, ID: node.ID},
+		server := testutil.Must(newServer(ctx, f.cluster, config.Identity{Role: config.RoleGateway, ID: node.ID},
 			listeners[node.Address], listeners[node.AdminAddress], slog.New(slog.DiscardHandler)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {
@@ -85,9 +70,9 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 				t.Errorf("gateway %d: %v", node.ID, err)
 			}
 		})
-		waitUntil(t, "the gateway has a leader", func() bool { return server.router.CountServedShards() > 0 })
+		testutil.WaitUntil(t, testTimeout, "the gateway has a leader", func() bool { return server.router.CountServedShards() > 0 })
 	}
-	f.tls = must(f.cluster.LoadViewerTLS())
+	f.tls = testutil.Must(f.cluster.LoadViewerTLS())
 	f.client = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tls}}
 	t.Cleanup(f.client.CloseIdleConnections)
 	return f
@@ -96,7 +81,7 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 // runFakeBroker leads every shard. It refuses Spend, answers GetBalance with the
 // shard's number as cash, and answers Redeem with one result per redemption.
 func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener) {
-	network := must(cluster.LoadNetwork(config.Identity{Role: config.RoleBroker, ID: 1}))
+	network := testutil.Must(cluster.LoadNetwork(config.Identity{Role: config.RoleBroker, ID: 1}))
 	leadership := make([]byte, cluster.ShardCount)
 	for shard := range leadership {
 		leadership[shard] = 1
@@ -144,7 +129,7 @@ func answerBatch(payload []byte) []byte {
 }
 
 func (f *serverFixture) issueToken(subject string, lifetime time.Duration) string {
-	return must(must(f.cluster.LoadLoginIssuer()).IssueToken(subject, lifetime, auth.Claims{}))
+	return testutil.Must(testutil.Must(f.cluster.LoadLoginIssuer()).IssueToken(subject, lifetime, auth.Claims{}))
 }
 
 // testClient is a viewer that uses an independent WebSocket implementation.
@@ -170,7 +155,7 @@ func (f *serverFixture) dialGateway(index int) (*testClient, error) {
 // joinSwarm connects a viewer of the title "finale" to a gateway.
 func (f *serverFixture) joinSwarm(index int, subject string) *testClient {
 	f.t.Helper()
-	c := must(f.dialGateway(index))
+	c := testutil.Must(f.dialGateway(index))
 	c.send(newHello(f.issueToken(subject, time.Hour)), newAnnounce("finale"))
 	c.expect(&c.welcome)
 	return c

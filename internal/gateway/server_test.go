@@ -11,9 +11,10 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -56,7 +57,7 @@ func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
 
 func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		c := must(f.dialGateway(0))
+		c := testutil.Must(f.dialGateway(0))
 		c.send(newHello(f.issueToken("alice", -time.Minute)))
 		var refusal wire.Error
 		if c.expect(&refusal); refusal.Reason != wire.CodeLoginExpired {
@@ -81,7 +82,7 @@ func TestFullGatewayRefusesBeforeTheHandshake(t *testing.T) {
 		for _, c := range clients {
 			_ = c.connection.CloseNow()
 		}
-		waitUntil(t, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+		testutil.WaitUntil(t, testTimeout, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
 		f.joinSwarm(0, "alice")
 	})
 }
@@ -91,7 +92,7 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 		f.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 		f.joinSwarm(0, "alice")
 		f.joinSwarm(1, "alice")
-		if count := testutil.ToFloat64(f.servers[1].metrics.resumedHandshakes); count != 1 {
+		if count := promtestutil.ToFloat64(f.servers[1].metrics.resumedHandshakes); count != 1 {
 			t.Errorf("the second gateway resumed %v sessions, expected 1", count)
 		}
 	})
@@ -110,7 +111,7 @@ func TestSlowReaderBlocksNobodyAndLosesNoAcceptedSignal(t *testing.T) {
 		acceptedCount := uint32(0)
 		for ; ; acceptedCount++ {
 			sender.send(newSignal(acceptedCount), &wire.FindPeers{})
-			if must(sender.readMessage()).Type() == wire.TypeSignal {
+			if testutil.Must(sender.readMessage()).Type() == wire.TypeSignal {
 				break
 			}
 		}
@@ -130,12 +131,12 @@ func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
 		}
 		c := f.joinSwarm(0, "alice")
 		requests := buildFrame(slices.Repeat([]wire.Message{&wire.FindPeers{Count: 7}}, 1000)...)
-		waitUntil(t, "the gateway closes the connection", func() bool {
+		testutil.WaitUntil(t, testTimeout, "the gateway closes the connection", func() bool {
 			// The write fails once the gateway has closed the connection.
 			_ = c.connection.Write(t.Context(), websocket.MessageBinary, requests)
-			return testutil.ToFloat64(f.servers[0].metrics.closes[causeWriteFailed]) == 1
+			return promtestutil.ToFloat64(f.servers[0].metrics.closes[causeWriteFailed]) == 1
 		})
-		waitUntil(t, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
+		testutil.WaitUntil(t, testTimeout, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
 	})
 }
 
@@ -153,12 +154,12 @@ func TestRefreshInstallsOnlyACompleteCertificate(t *testing.T) {
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
 	// The node's own key pair stands in for a renewed one.
 	for _, step := range []struct{ extension, expectedName string }{{".crt", "chunkpay gateway"}, {".key", "gateway-1"}} {
-		renewed := must(os.ReadFile(f.cluster.ResolvePath("keys/gateway-1" + step.extension)))
+		renewed := testutil.Must(os.ReadFile(f.cluster.ResolvePath("keys/gateway-1" + step.extension)))
 		if err := os.WriteFile(f.cluster.ResolvePath("keys/public"+step.extension), renewed, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		err := f.servers[0].credentials.refresh()
-		connection := must(tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls))
+		connection := testutil.Must(tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls))
 		connection.Close()
 		if name := connection.ConnectionState().PeerCertificates[0].Subject.CommonName; name != step.expectedName {
 			t.Errorf("after replacing public%s (%v), the certificate is %q, expected %q", step.extension, err, name, step.expectedName)

@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -43,7 +44,7 @@ type rawClient struct {
 }
 
 func (f *serverFixture) dialRawClient() *rawClient {
-	c := &rawClient{t: f.t, socket: &corkedConn{Conn: must(net.Dial("tcp", f.cluster.Gateways[0].Address))}}
+	c := &rawClient{t: f.t, socket: &corkedConn{Conn: testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))}}
 	f.t.Cleanup(func() { c.socket.Close() })
 	settings := f.tls.Clone()
 	settings.ServerName = "localhost"
@@ -60,12 +61,12 @@ func (f *serverFixture) dialRawClient() *rawClient {
 func (c *rawClient) encryptRecords(pieces ...[]byte) []byte {
 	c.socket.pending = nil
 	for _, piece := range pieces {
-		must(c.connection.Write(piece))
+		testutil.Must(c.connection.Write(piece))
 	}
 	return c.socket.pending
 }
 
-func (c *rawClient) sendSegment(data []byte) { must(c.socket.Conn.Write(data)) }
+func (c *rawClient) sendSegment(data []byte) { testutil.Must(c.socket.Conn.Write(data)) }
 
 func (c *rawClient) expectStatus(expected int) {
 	c.t.Helper()
@@ -81,8 +82,8 @@ func (c *rawClient) expectTypes(expected ...wire.Type) {
 	c.t.Helper()
 	var types []wire.Type
 	for len(types) < len(expected) {
-		frame := make([]byte, must(ws.ReadHeader(c.reader)).Length)
-		must(io.ReadFull(c.reader, frame))
+		frame := make([]byte, testutil.Must(ws.ReadHeader(c.reader)).Length)
+		testutil.Must(io.ReadFull(c.reader, frame))
 		for _, message := range splitFrame(c.t, frame) {
 			types = append(types, message.Type())
 		}
@@ -130,22 +131,22 @@ func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 
 func TestConnectionThatWaitedTooLongIsClosedWithoutAHandshake(t *testing.T) {
 	listener := newLimitListener(listenOnLoopback(t), 1, newMetrics(prometheus.NewRegistry()))
-	client := must(net.Dial("tcp", listener.Addr().String()))
+	client := testutil.Must(net.Dial("tcp", listener.Addr().String()))
 	defer client.Close()
 	pending := make(chan pendingConn, 1)
-	pending <- pendingConn{must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)}
+	pending <- pendingConn{testutil.Must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)}
 	close(pending)
 	(&Server{metrics: listener.metrics}).startHandshakes(pending)
-	if data := must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
+	if data := testutil.Must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
 		t.Errorf("client received %d bytes and %d connections are open, expected 0 and 0", len(data), listener.openCount.Load())
 	}
 }
 
 func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		plain := must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+		plain := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
 		defer plain.Close()
-		must(plain.Write([]byte(testUpgradeRequest)))
+		testutil.Must(plain.Write([]byte(testUpgradeRequest)))
 		// The gateway closes the connection, with or without a reset.
 		_, _ = io.Copy(io.Discard, plain)
 
@@ -153,6 +154,6 @@ func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 		c.sendSegment(c.encryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
 		c.expectStatus(http.StatusBadRequest)
 		listener := f.servers[0].listener
-		waitUntil(t, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakeGate) == 0 })
+		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakeGate) == 0 })
 	})
 }

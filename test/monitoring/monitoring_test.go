@@ -21,22 +21,16 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/statuspage"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func readFile(path string) string { return string(must(os.ReadFile("../../" + path))) }
+func readFile(path string) string { return string(testutil.Must(os.ReadFile("../../" + path))) }
 
 func fetchText(httpClient *http.Client, url string) string {
-	response := must(httpClient.Get(url))
+	response := testutil.Must(httpClient.Get(url))
 	defer response.Body.Close()
-	return string(must(io.ReadAll(response.Body)))
+	return string(testutil.Must(io.ReadAll(response.Body)))
 }
 
 func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
@@ -61,10 +55,10 @@ func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
 // message that the gateway refuses.
 func connectViewer(t *testing.T, settings *config.Cluster) {
 	t.Helper()
-	viewer := must(client.New(client.Config{
+	viewer := testutil.Must(client.New(client.Config{
 		Directory: client.StaticGateways(settings.Gateways[0].Address),
-		Login:     client.StaticLogin(must(must(settings.LoadLoginIssuer()).IssueToken("viewer", time.Hour, auth.Claims{}))),
-		Dialer:    &client.TLSDialer{TLS: must(settings.LoadViewerTLS())},
+		Login:     client.StaticLogin(testutil.Must(testutil.Must(settings.LoadLoginIssuer()).IssueToken("viewer", time.Hour, auth.Claims{}))),
+		Dialer:    &client.TLSDialer{TLS: testutil.Must(settings.LoadViewerTLS())},
 	}))
 	t.Cleanup(viewer.Abort)
 	viewer.Report(client.Report{PeerKiB: 300, OriginKiB: 100})
@@ -79,8 +73,8 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 	connectViewer(t, settings)
 
 	t.Run("rules and dashboard use exported metrics", func(t *testing.T) {
-		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: must(settings.LoadAdminTLS())}}
-		must(must(admin.NewClient(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
+		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(settings.LoadAdminTLS())}}
+		testutil.Must(testutil.Must(admin.NewClient(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
 		var exported string
 		for _, node := range append(settings.Gateways, settings.Brokers...) {
 			exported += fetchText(scraper, "https://"+node.AdminAddress+"/metrics")
@@ -93,7 +87,7 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 	})
 
 	t.Run("status page", func(t *testing.T) {
-		page := must(statuspage.New(settings, must(admin.NewClient(settings, ""))))
+		page := testutil.Must(statuspage.New(settings, testutil.Must(admin.NewClient(settings, ""))))
 		foreign := httptest.NewRecorder()
 		if page.ServeHTTP(foreign, httptest.NewRequest(http.MethodGet, "http://example.com:7000/", nil)); foreign.Code != http.StatusForbidden {
 			t.Errorf("status under a foreign host name = %d, expected 403", foreign.Code)
@@ -105,7 +99,7 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 		if os.Geteuid() == 0 {
 			browser.Args = append(browser.Args, "--no-sandbox")
 		}
-		document := string(must(browser.Output()))
+		document := string(testutil.Must(browser.Output()))
 		for _, expected := range []string{"all shards serve", `id="viewers">1<`, `id="peer-share">75.0%<`, "2 of 2 gateways up", ">Balanced<"} {
 			if !strings.Contains(document, expected) {
 				t.Errorf("the page lacks %q:\n%s", expected, document)

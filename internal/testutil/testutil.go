@@ -1,0 +1,27 @@
+// Package testutil holds the functions that the tests of several packages share.
+package testutil
+
+import (
+	"testing"
+	"time"
+)
+
+const pollInterval = 10 * time.Millisecond
+
+// Must returns value, or panics if err is not nil.
+func Must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// WaitUntil polls condition until it is true, and fails the test after timeout.
+func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v waiting until %s", timeout, description)
+		}
+	}
+}
