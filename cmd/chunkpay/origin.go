@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/playerpage"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
@@ -58,7 +59,7 @@ func newOriginCommand() *cobra.Command {
 				slog.Info("the player page is disabled", "cause", err)
 			}
 			slog.Info("origin is serving", "address", listener.Addr(), "directory", options.Directory)
-			return origin.Serve(command.Context(), listener, handler)
+			return httpserver.Serve(command.Context(), listener, handler)
 		},
 	}
 	flags := command.Flags()

@@ -1,15 +1,13 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"net"
-	"net/http"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/statuspage"
 )
 
@@ -28,10 +26,5 @@ func serveStatusPage(command *cobra.Command, client *admin.Client, address strin
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "The status page is at http://%s/\n", listener.Addr())
-	server := &http.Server{Handler: page, ReadTimeout: time.Minute}
-	context.AfterFunc(command.Context(), func() { server.Close() })
-	if err := server.Serve(listener); command.Context().Err() == nil {
-		return err
-	}
-	return nil
+	return httpserver.Serve(command.Context(), listener, page)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
@@ -73,7 +74,7 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	if err := manifest.ValidateName(name); err != nil {
 		return err
 	}
-	if !origin.IsLoopback(flags.listen) {
+	if !httpserver.IsLoopback(flags.listen) {
 		return fmt.Errorf("--listen %s is not a loopback address such as 127.0.0.1:8090; the server has no access control", flags.listen)
 	}
 	cluster, err := loadCluster(command)
@@ -96,7 +97,7 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 		return err
 	}
 	served := make(chan error, 1)
-	go func() { served <- origin.Serve(ctx, listener, viewer.NewHandler()) }()
+	go func() { served <- httpserver.Serve(ctx, listener, viewer.NewHandler()) }()
 	printer := watchPrinter{command: command, viewer: viewer, url: viewer.FormatEntryURL("http://" + listener.Addr().String())}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
@@ -153,7 +154,7 @@ func (f *watchFlags) buildOptions(cluster *config.Cluster, name string) (options
 	}
 	if f.loopbackPeers {
 		transportConfig.Scope = webrtc.ScopeLoopback
-	} else if origin.IsLoopback(cluster.Gateways[0].Address) {
+	} else if httpserver.IsLoopback(cluster.Gateways[0].Address) {
 		transportConfig.Scope = webrtc.ScopeAll
 	}
 	transport := webrtc.New(transportConfig)

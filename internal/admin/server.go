@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,11 +12,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -128,15 +127,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 }
 
 func (s *Server) addMonitoring() {
-	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.options.Metrics, promhttp.HandlerOpts{}))
-	s.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	s.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := s.options.Backend.CheckReadiness(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(writer, "ok")
-	})
+	httpserver.AddMonitoringRoutes(s.mux, s.options.Metrics, func() (string, error) { return "ok", s.options.Backend.CheckReadiness() })
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		s.mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
 			if _, failure := s.authorize(request, []auth.Role{auth.RoleOperator}); failure != nil {

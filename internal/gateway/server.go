@@ -20,10 +20,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -177,17 +177,17 @@ func (s *Server) addGauges() {
 
 func (s *Server) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		// Without a ledger, a gateway still tracks swarms and relays signalling.
-		if s.router.Metadata() == nil {
-			http.Error(writer, newNoMetadataError().Message, http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintf(writer, "ok: %d of %d shards have a leader\n", s.router.CountServedShards(), s.shardCount)
-	})
+	httpserver.AddMonitoringRoutes(mux, s.registry, s.checkReadiness)
 	return mux
+}
+
+// checkReadiness requires no shard leader, because a gateway without a ledger
+// still tracks swarms and relays signalling.
+func (s *Server) checkReadiness() (string, error) {
+	if s.router.Metadata() == nil {
+		return "", errors.New(newNoMetadataError().Message)
+	}
+	return fmt.Sprintf("ok: %d of %d shards have a leader", s.router.CountServedShards(), s.shardCount), nil
 }
 
 func (s *Server) newHTTPServer(handler http.Handler) *http.Server {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -23,7 +24,7 @@ func (v *Viewer) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(v.FormatEntryURL(""), http.StatusFound))
 	mux.HandleFunc("GET /{path...}", v.serveFile)
-	return origin.RestrictToLoopback(mux)
+	return httpserver.RestrictToLoopback(mux)
 }
 
 func (v *Viewer) serveFile(writer http.ResponseWriter, request *http.Request) {

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
@@ -121,7 +122,7 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	}
 	d.ctx, d.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	d.goroutines.Go(func() {
-		if err := origin.Serve(d.ctx, listener, origin.NewHandler(origin.Options{Synthetic: catalog})); err != nil {
+		if err := httpserver.Serve(d.ctx, listener, origin.NewHandler(origin.Options{Synthetic: catalog})); err != nil {
 			environment.Logger.Error("the origin failed", "error", err)
 		}
 	})

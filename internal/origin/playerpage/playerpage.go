@@ -20,7 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/origin"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -45,7 +45,7 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 	for _, gateway := range cluster.Gateways {
 		addresses = append(addresses, gateway.Address)
 	}
-	if index := slices.IndexFunc(addresses, func(address string) bool { return !origin.IsLoopback(address) }); index >= 0 {
+	if index := slices.IndexFunc(addresses, func(address string) bool { return !httpserver.IsLoopback(address) }); index >= 0 {
 		return fmt.Errorf("the cluster has the address %s, which is not on loopback", addresses[index])
 	}
 	s := &server{cluster: cluster, directory: directory, transport: &http.Transport{}}
@@ -67,7 +67,7 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 		"GET /player" + wire.DirectoryPath: http.HandlerFunc(s.forwardToGateway),
 		"GET /player" + wire.ConnectPath:   http.HandlerFunc(s.forwardToGateway),
 	} {
-		mux.Handle(pattern, origin.RestrictToLoopback(protection.Handler(handler)))
+		mux.Handle(pattern, httpserver.RestrictToLoopback(protection.Handler(handler)))
 	}
 	return nil
 }

@@ -1,4 +1,6 @@
-package origin
+// Package httpserver holds what chunkpay's HTTP servers share: serving until
+// cancellation, the monitoring routes and the loopback restriction.
+package httpserver
 
 import (
 	"context"
