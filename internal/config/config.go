@@ -6,6 +6,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/novellastream/chunkpay/internal/durable"
 )
 
 const (
@@ -136,7 +139,8 @@ func Load(directory string) (*Cluster, error) {
 	return cluster, nil
 }
 
-// Save validates the configuration and writes it to its directory.
+// Save validates the configuration and replaces its file atomically, so a crash
+// or a concurrent Load never sees part of it.
 func (c *Cluster) Save() error {
 	if err := c.validate(nil); err != nil {
 		return err
@@ -145,7 +149,16 @@ func (c *Cluster) Save() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.ResolvePath(FileName), data, 0o644)
+	path := c.ResolvePath(FileName)
+	err = durable.ReplaceFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The file holds no secret, and the services may run as another user.
+	return os.Chmod(path, 0o644)
 }
 
 // ResolvePath resolves path against the cluster directory, unless it is absolute.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 func createCluster(t *testing.T) *config.Cluster {
@@ -23,6 +24,23 @@ func createCluster(t *testing.T) *config.Cluster {
 		t.Fatal(err)
 	}
 	return cluster
+}
+
+// The file holds the cluster's ID, which a crash during an in-place write would lose.
+func TestSaveDoesNotModifyThePreviousFile(t *testing.T) {
+	cluster := createCluster(t)
+	previousDirectory := t.TempDir()
+	if err := os.Link(cluster.ResolvePath(config.FileName), filepath.Join(previousDirectory, config.FileName)); err != nil {
+		t.Fatal(err)
+	}
+	if err := cluster.RemoveNode(config.Identity{Role: config.RoleGateway, ID: 1}); err != nil {
+		t.Fatal(err)
+	}
+	for directory, expectedCount := range map[string]int{previousDirectory: 1, cluster.Directory: 0} {
+		if count := len(testutil.Must(config.Load(directory)).Gateways); count != expectedCount {
+			t.Errorf("%s lists %d gateways, expected %d", directory, count, expectedCount)
+		}
+	}
 }
 
 func TestLoadEditedFile(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/novellastream/chunkpay/internal/durable"
 )
 
 // Base names of the files in the key directory.
@@ -116,7 +118,7 @@ func (c *Cluster) writeKeyFile(fileName string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(c.ResolvePath(keyDirectory)))
 }
 
 func (c *Cluster) writePEM(fileName, blockType string, data []byte) error {
