@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -115,10 +116,8 @@ func (p *Peer) fetchWithRetries(ctx context.Context, chunk *manifest.Chunk, buff
 		if err == nil || attempt == originAttemptCount || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
 			return data, err
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(time.Duration(attempt) * originRetryDelay):
+		if err := sleep.For(ctx, time.Duration(attempt)*originRetryDelay); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -125,7 +125,7 @@ func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 		forged := c.encryptRecords(request)
 		forged[len(forged)-1] ^= 1
 		c.sendSegment(forged)
-		waitUntil(f.t, "the forged record ends the connection", func() bool { return f.servers[0].listener.openCount.Load() == 1 })
+		testutil.WaitUntil(f.t, testTimeout, "the forged record ends the connection", func() bool { return f.servers[0].listener.openCount.Load() == 1 })
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/peer"
 )
 
@@ -192,10 +193,7 @@ func (t *Transport) acceptConnections(ctx context.Context) {
 	for ctx.Err() == nil {
 		socket, err := t.listener.Accept()
 		if err != nil { // Closed, or out of file descriptors.
-			select {
-			case <-ctx.Done():
-			case <-time.After(acceptRetryDelay):
-			}
+			_ = sleep.For(ctx, acceptRetryDelay)
 			continue
 		}
 		handshakes <- struct{}{}

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 type nodes = []config.Identity
@@ -78,7 +79,7 @@ func (n *injector) apply(targets nodes, actions ...func(config.Identity) error) 
 
 // hold lets the load run, for about as long as a few elections take.
 func (n *injector) hold() {
-	sleep(n.ctx, drawDuration(n.random, 300*time.Millisecond, 2500*time.Millisecond))
+	_ = sleep.For(n.ctx, drawDuration(n.random, 300*time.Millisecond, 2500*time.Millisecond))
 }
 
 func (n *injector) countTolerated() int { return n.cluster.Config.ReplicaCount / 2 }
@@ -113,9 +114,9 @@ func (n *injector) interrupt(targets nodes, begin, end func(config.Identity) err
 func (n *injector) causeOutage(begin, end func(config.Identity) error) {
 	n.apply(n.shuffled, begin)
 	// A stop signal takes effect asynchronously, so the outage is recorded from a little later.
-	sleep(n.ctx, 100*time.Millisecond)
+	_ = sleep.For(n.ctx, 100*time.Millisecond)
 	start := n.readClock()
-	sleep(n.ctx, n.history.ExpiryWindow+epochLength)
+	_ = sleep.For(n.ctx, n.history.ExpiryWindow+epochLength)
 	n.history.Outages = append(n.history.Outages, Interval{Start: start, End: n.readClock()})
 	n.apply(n.shuffled, end)
 }
@@ -190,7 +191,7 @@ func (n *injector) resumeStaleLeader() {
 func (n *injector) killRepeatedly() {
 	for range 6 {
 		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
-		sleep(n.ctx, drawDuration(n.random, 0, 700*time.Millisecond))
+		_ = sleep.For(n.ctx, drawDuration(n.random, 0, 700*time.Millisecond))
 	}
 }
 
@@ -222,6 +223,6 @@ func (n *injector) formOldQuorum(stop func(config.Identity) error) {
 	// would otherwise deliver the missed writes.
 	n.apply(lagging, n.cluster.Kill, n.cluster.Heal, n.cluster.Restart)
 	n.apply(restored, n.cluster.RestoreDisk, n.cluster.Restart)
-	sleep(n.ctx, 3*time.Second)
+	_ = sleep.For(n.ctx, 3*time.Second)
 	n.apply(current, n.cluster.Restart)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (n *injector) forceSnapshotTransfer() {
 		})
 	}
 	n.apply(minority, n.cluster.Restart)
-	sleep(n.ctx, drawDuration(n.random, 0, 600*time.Millisecond))
+	_ = sleep.For(n.ctx, drawDuration(n.random, 0, 600*time.Millisecond))
 	n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -126,21 +127,13 @@ func (r *recorder) sendUntilDefinite(ctx context.Context, random *rand.Rand, o *
 		}
 		onlyRefused := !slices.ContainsFunc(o.Attempts, func(a Attempt) bool { return a.Code == wire.CodeOK || a.isUnknown() })
 		if timeout == replyTimeout {
-			sleep(ctx, retryInterval)
+			_ = sleep.For(ctx, retryInterval)
 		}
 		if onlyRefused && drawPercent(random, abandonPercent) {
 			break
 		}
 	}
 	return nil
-}
-
-// sleep waits for duration, or until ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 func drawPercent(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }

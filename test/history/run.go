@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -132,7 +133,7 @@ func (n *injector) injectFaults(options Options) {
 		for _, index := range schedule.Perm(len(options.Faults)) {
 			n.random = rand.New(rand.NewPCG(schedule.Uint64(), 0))
 			n.random.Shuffle(len(n.shuffled), func(i, j int) { n.shuffled[i], n.shuffled[j] = n.shuffled[j], n.shuffled[i] })
-			sleep(n.ctx, drawDuration(n.random, 300*time.Millisecond, time.Second))
+			_ = sleep.For(n.ctx, drawDuration(n.random, 300*time.Millisecond, time.Second))
 			if n.err != nil || (round > 0 && n.readClock() >= options.Duration) {
 				return
 			}
@@ -146,5 +147,5 @@ func (n *injector) injectFaults(options Options) {
 			}
 		}
 	}
-	sleep(n.ctx, options.Duration)
+	_ = sleep.For(n.ctx, options.Duration)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // waitUntil polls probe until it returns nil, and otherwise sets n.err.
 func (n *injector) waitUntil(condition string, probe func(context.Context) error) {
-	for deadline := time.Now().Add(recoveryTimeout); n.err == nil; sleep(n.ctx, retryInterval) {
+	for deadline := time.Now().Add(recoveryTimeout); n.err == nil; _ = sleep.For(n.ctx, retryInterval) {
 		ctx, cancel := context.WithTimeout(n.ctx, probeTimeout)
 		err := probe(ctx)
 		cancel()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -79,7 +80,7 @@ func (d *device) run(ctx, load context.Context) {
 		default:
 			d.sendUntilDefinite(ctx, d.random, d.addOwnOperation(Operation{Kind: KindSession}), abandonPercent)
 		}
-		sleep(load, drawDuration(d.random, 0, 20*time.Millisecond))
+		_ = sleep.For(load, drawDuration(d.random, 0, 20*time.Millisecond))
 	}
 }
 
@@ -231,6 +232,6 @@ func (r *recorder) readBalances(load context.Context, random *rand.Rand, target 
 		account := random.IntN(len(r.logins))
 		o := r.addOperation(&Operation{Kind: KindRead, Account: account, Sender: account})
 		r.sendOnce(load, o, target, drawDuration(random, 100*time.Millisecond, 700*time.Millisecond))
-		sleep(load, drawDuration(random, 0, 60*time.Millisecond))
+		_ = sleep.For(load, drawDuration(random, 0, 60*time.Millisecond))
 	}
 }

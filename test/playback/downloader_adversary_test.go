@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
@@ -47,7 +48,7 @@ func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
 
 // findUploader returns the tracker's entry for the process of uploader.
 func (d *rawDownloader) findUploader(uploader *viewer) (found client.Candidate) {
-	waitUntil(d.t, "the tracker lists the uploader", func() bool {
+	testutil.WaitUntil(d.t, waitTimeout, "the tracker lists the uploader", func() bool {
 		d.client.FindPeers(wire.MaxPeersPerReply)
 		for _, candidate := range <-d.candidates {
 			if found = candidate; candidate.Handle == uploader.Client().Handle() {
@@ -62,7 +63,7 @@ func (d *rawDownloader) findUploader(uploader *viewer) (found client.Candidate) 
 func (d *rawDownloader) openChain(candidate client.Candidate) *payword.Commitment {
 	payer := d.client.NewPayer(candidate, nil)
 	var commitments []*payword.Commitment
-	waitUntil(d.t, "a chain is opened", func() bool {
+	testutil.WaitUntil(d.t, waitTimeout, "a chain is opened", func() bool {
 		commitments = payer.TakeCommitments()
 		return len(commitments) > 0
 	})
@@ -103,7 +104,7 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 }
 
 func waitUntilIdle(t *testing.T, uploader *viewer) {
-	waitUntil(t, "the uploader has no downloader", func() bool { return uploader.Statistics().DownloaderCount == 0 })
+	testutil.WaitUntil(t, waitTimeout, "the uploader has no downloader", func() bool { return uploader.Statistics().DownloaderCount == 0 })
 }
 
 // Each account takes the one chunk that a new payer gets on credit.

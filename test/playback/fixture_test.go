@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/payword"
@@ -40,15 +41,6 @@ func require[Value any](value Value, err error) Value {
 		panic(err)
 	}
 	return value
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
-		}
-	}
 }
 
 // fixture is a cluster with an origin of one title. Each test has its own swarm
@@ -97,7 +89,7 @@ func formatSwarm(t *testing.T) string { return strings.ReplaceAll(t.Name(), "/",
 func (f *fixture) buildClientConfig(t *testing.T, subject string, amount int64) *client.Config {
 	if amount > 0 {
 		deposit := admin.Deposit{Account: subject, Amount: amount, Class: payword.Allowance, Reference: subject}
-		waitUntil(t, "the deposit is acknowledged", func() bool {
+		testutil.WaitUntil(t, waitTimeout, "the deposit is acknowledged", func() bool {
 			results, err := f.admin.Deposit(t.Context(), []admin.Deposit{deposit})
 			return err == nil && results[0].Err() == nil
 		})
@@ -180,7 +172,7 @@ func (v *viewer) play(start, end uint32) (peerCount int) {
 func (v *viewer) waitFor(position uint32, description string, condition func(peer.Statistics) bool) {
 	v.t.Helper()
 	var readAt time.Time
-	waitUntil(v.t, description, func() bool {
+	testutil.WaitUntil(v.t, waitTimeout, description, func() bool {
 		if time.Since(readAt) > time.Second {
 			readAt = time.Now()
 			v.play(position, position+1)
@@ -205,7 +197,7 @@ func (v *viewer) close() {
 }
 
 func (f *fixture) getBalance(t *testing.T, subject string) (balance client.Balance) {
-	waitUntil(t, "the ledger answers", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the ledger answers", func() bool {
 		balances, err := f.admin.GetBalances(t.Context(), []string{subject})
 		if err == nil {
 			balance = balances[0]
@@ -224,7 +216,7 @@ func (f *fixture) expectSettlement(t *testing.T, downloader, uploader *viewer, t
 	price, fee := int64(f.settings.Price), int64(f.settings.Fee)
 	// A chain that was being opened when the pair ended may stay in escrow, unused.
 	var spent int64
-	waitUntil(t, "the used chains are settled", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the used chains are settled", func() bool {
 		balance := f.getBalance(t, downloader.subject)
 		spent = initialAllowance - balance.Allowance - balance.Escrow
 		return spent >= tokenCount*price

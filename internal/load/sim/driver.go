@@ -23,6 +23,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/payword"
@@ -201,7 +202,7 @@ func (d *driver) samplePairs() (pairedFraction float64) {
 // them, so it waits for most, and for pairingTimeout at most.
 func (d *driver) WaitReady(ctx context.Context) error {
 	for start := time.Now(); d.samplePairs() < pairedFractionToBegin && time.Since(start) < pairingTimeout; {
-		if err := sleep(ctx, pairingPollInterval); err != nil {
+		if err := sleep.For(ctx, pairingPollInterval); err != nil {
 			return err
 		}
 	}
@@ -212,7 +213,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 func (d *driver) BeginRun() {
 	close(d.begun)
 	d.goroutines.Go(func() {
-		for next := time.Now().Add(time.Second / 2); sleepUntil(d.ctx, next) == nil; next = next.Add(time.Second) {
+		for next := time.Now().Add(time.Second / 2); sleep.Until(d.ctx, next) == nil; next = next.Add(time.Second) {
 			d.samplePairs()
 		}
 	})

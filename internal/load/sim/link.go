@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )
@@ -24,22 +25,6 @@ const (
 	// maxDelayedWrites limits the writes of one connection that are in transit.
 	maxDelayedWrites = 32
 )
-
-// sleepUntil returns nil at deadline, or the error of ctx if that ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	return sleepUntil(ctx, time.Now().Add(duration))
-}
 
 // downlink is the capacity that all of one viewer's downloads share.
 type downlink struct {
@@ -76,7 +61,7 @@ func (s shapedSource) ReadRange(ctx context.Context, path string, offset int64, 
 	if path == manifest.RootPath {
 		return s.memory.ReadRange(ctx, path, offset, buffer)
 	}
-	if err := sleep(ctx, roundTrip); err != nil {
+	if err := sleep.For(ctx, roundTrip); err != nil {
 		return 0, err
 	}
 	start := time.Now()
@@ -84,7 +69,7 @@ func (s shapedSource) ReadRange(ctx context.Context, path string, offset int64, 
 	if err != nil {
 		return size, err
 	}
-	return size, sleepUntil(ctx, s.downlink.reserve(start, size))
+	return size, sleep.Until(ctx, s.downlink.reserve(start, size))
 }
 
 // delayedWriter delivers each write one round trip later. Delaying only the
@@ -153,7 +138,7 @@ func shapeDial(dial dialFunc) dialFunc {
 		dial = new(net.Dialer).DialContext
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if err := sleep(ctx, roundTrip); err != nil {
+		if err := sleep.For(ctx, roundTrip); err != nil {
 			return nil, err
 		}
 		socket, err := dial(ctx, network, address)
@@ -217,7 +202,7 @@ func (t shapedTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.
 			return nil, ctx.Err()
 		}
 		// The TCP and TLS handshakes take one round trip each.
-		if err := sleep(ctx, max(2*roundTrip, t.options.ConnectDelay)); err != nil {
+		if err := sleep.For(ctx, max(2*roundTrip, t.options.ConnectDelay)); err != nil {
 			return nil, err
 		}
 		conn, err := connect(answer[viewerIndexSize:])

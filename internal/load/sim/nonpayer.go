@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
@@ -91,7 +92,7 @@ func (n *nonpayer) stop() {
 // visitUploaders announces random positions, to be introduced to the whole swarm.
 func (n *nonpayer) visitUploaders(ctx context.Context, swarm string) {
 	visited := make(map[client.PeerID]bool)
-	for sleep(ctx, nonpayerOfferInterval) == nil {
+	for sleep.For(ctx, nonpayerOfferInterval) == nil {
 		select {
 		case candidates := <-n.candidates:
 			if index := slices.IndexFunc(candidates, func(c client.Candidate) bool { return !visited[c.Peer] }); index >= 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )
@@ -41,7 +42,7 @@ func (v *viewer) play(ctx context.Context, position uint32, requestedAt time.Tim
 		for len(decoded) < count && position+uint32(len(decoded)) < chunkCount && ctx.Err() == nil {
 			if source, err := v.readChunk(ctx, position+uint32(len(decoded))); err == nil {
 				decoded = append(decoded, source)
-			} else if sleep(ctx, synthetic.ChunkDuration) == nil {
+			} else if sleep.For(ctx, synthetic.ChunkDuration) == nil {
 				v.driver.environment.Logger.Warn("read failed", "viewer", v.session.Index, "error", err)
 			}
 		}
@@ -68,7 +69,7 @@ func (v *viewer) play(ctx context.Context, position uint32, requestedAt time.Tim
 			recorder.AddCount(measure.WatchMillis, stall.Milliseconds())
 			dueAt = dueAt.Add(stall)
 		}
-		if sleepUntil(ctx, dueAt) != nil {
+		if sleep.Until(ctx, dueAt) != nil {
 			return
 		}
 	}

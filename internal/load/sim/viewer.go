@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
@@ -95,7 +96,7 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		v.startPlayer(v.resume)
 	} else {
 		v.startPlayer(func(ctx context.Context) {
-			if sleep(ctx, roundTrip) == nil { // The fetch of the manifest's root.
+			if sleep.For(ctx, roundTrip) == nil { // The fetch of the manifest's root.
 				v.play(ctx, session.Position, session.DueAt)
 			}
 		})
@@ -142,7 +143,7 @@ func (v *viewer) resume(ctx context.Context) {
 		}
 	}
 	// The offset keeps the clocks of the initial viewers out of phase.
-	if sleep(ctx, rand.N(synthetic.ChunkDuration)) == nil && v.peer.UpdateSettings(v.settings) == nil {
+	if sleep.For(ctx, rand.N(synthetic.ChunkDuration)) == nil && v.peer.UpdateSettings(v.settings) == nil {
 		v.play(ctx, v.session.Position, time.Time{})
 	}
 }
