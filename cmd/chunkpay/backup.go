@@ -73,7 +73,9 @@ func newBackupCommand() *cobra.Command {
 			}
 			if *follow {
 				slog.Info("archive is current; following the feed", "archive", getArchiveDirectory(command))
-				writer.Follow(ctx, source, slog.Default())
+				if err := writer.Follow(ctx, source, slog.Default()); err != nil {
+					return err
+				}
 			} else if err := writer.Summarize(ctx, source); err != nil {
 				return err
 			}
@@ -91,8 +93,9 @@ func newRestoreCommand() *cobra.Command {
 		Use:     "restore",
 		GroupID: groupCluster,
 		Short:   "Create the brokers' data directories from an archive",
-		Long: "Create the data directories of the founding brokers from an archive, under data/ in the cluster directory.\n" +
-			"Stop every broker and move its old data directory away first; never start one on that again.",
+		Long: "Create the data directories of the brokers in chunkpay.toml from an archive, under data/ in the cluster directory.\n" +
+			"Stop every broker and move its old data directory away first; never start one on that again.\n" +
+			"Afterwards, copy chunkpay.toml and its data directory to each broker's host.",
 		Example: "  chunkpay restore --archive /backup/chunkpay",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -45,11 +45,11 @@ func newStatementCommand() *cobra.Command {
 		if err := summarizeAccount(command, client, escrow.ID); err != nil && !errors.Is(err, archive.ErrLocked) {
 			slog.Warn("archive was not brought up to date", "error", err)
 		}
-		stored, err := openArchive(command)
+		settings, err := loadCluster(command)
 		if err != nil {
 			return err
 		}
-		statement, err := stored.ReadStatement(escrow.ID, time.Now().AddDate(0, 0, 1-int(*dayCount)))
+		statement, err := archive.ReadStatement(getArchiveDirectory(command), settings.ID, escrow.ID, time.Now().AddDate(0, 0, 1-int(*dayCount)))
 		if err != nil {
 			return err
 		}

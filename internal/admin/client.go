@@ -33,7 +33,7 @@ const (
 	attemptTimeout     = 20 * time.Second
 	retryDelay         = 200 * time.Millisecond
 	bulkConcurrency    = 6
-	localTokenLifetime = 7 * 24 * time.Hour
+	localTokenLifetime = 24 * time.Hour
 )
 
 // Client calls the admin API. After a network error or a retryable code, it
@@ -47,7 +47,7 @@ type Client struct {
 	RetryTimeout time.Duration
 
 	addresses []string
-	token     string
+	getToken  func() (string, error)
 	http      *http.Client
 	// preferred is the index of the address that answered last.
 	preferred atomic.Int64
@@ -60,12 +60,13 @@ func NewClient(cluster *config.Cluster, token string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	getToken := func() (string, error) { return token, nil }
 	if token == "" {
-		if token, err = issueLocalToken(cluster); err != nil {
+		if getToken, err = newLocalTokenSource(cluster); err != nil {
 			return nil, err
 		}
 	}
-	client := &Client{RetryTimeout: DefaultRetryTimeout, token: token, http: &http.Client{
+	client := &Client{RetryTimeout: DefaultRetryTimeout, getToken: getToken, http: &http.Client{
 		Timeout: attemptTimeout,
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
@@ -82,17 +83,30 @@ func NewClient(cluster *config.Cluster, token string) (*Client, error) {
 	return client, nil
 }
 
-func issueLocalToken(cluster *config.Cluster) (string, error) {
+// newLocalTokenSource signs a token for each request, so a client never outlives its token.
+func newLocalTokenSource(cluster *config.Cluster) (func() (string, error), error) {
 	issuer, err := cluster.LoadAdminIssuer()
 	if err != nil {
-		return "", fmt.Errorf("no admin token was given, and none can be signed: %w", err)
+		return nil, fmt.Errorf("no admin token was given, and none can be signed: %w", err)
 	}
 	actor := "local"
 	if current, err := user.Current(); err == nil {
 		actor += ":" + current.Username
 	}
 	roles := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
-	return issuer.IssueToken(actor, localTokenLifetime, auth.Claims{Roles: roles})
+	return func() (string, error) { return issuer.IssueToken(actor, localTokenLifetime, auth.Claims{Roles: roles}) }, nil
+}
+
+func (c *Client) buildRequest(ctx context.Context, method, target string, body io.Reader) (*http.Request, error) {
+	token, err := c.getToken()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, target, body)
+	if err == nil {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	return request, err
 }
 
 // GetStatus returns the state of every broker and shard.
@@ -241,11 +255,10 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 }
 
 func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *wire.Error {
-	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return wire.Errorf(wire.CodeInvalidArgument, "%v", err)
 	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := c.http.Do(request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {

@@ -191,11 +191,10 @@ func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource
 func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeout time.Duration, consume consumeBody) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	request, err := f.client.buildRequest(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+f.client.token)
 	response, err := f.http.Do(request)
 	if err != nil {
 		return err

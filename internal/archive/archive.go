@@ -63,6 +63,19 @@ type Archive struct {
 
 // Open opens an existing archive of the cluster with clusterID for reading.
 func Open(directory, clusterID string) (*Archive, error) {
+	a, err := openManifest(directory, clusterID)
+	if err == nil {
+		err = forEachShard(a.shards, (*shardArchive).loadTimelines)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// openManifest returns an archive whose timelines are not loaded. Loading them
+// verifies the last segment of each.
+func openManifest(directory, clusterID string) (*Archive, error) {
 	a := &Archive{directory: directory}
 	path := filepath.Join(directory, manifestName)
 	data, err := os.ReadFile(path)
@@ -84,9 +97,6 @@ func Open(directory, clusterID string) (*Archive, error) {
 	}
 	for id := range a.manifest.ShardCount {
 		shard := &shardArchive{id: id, shardCount: a.manifest.ShardCount, directory: filepath.Join(directory, fmt.Sprintf("shard-%04d", id))}
-		if err := shard.loadTimelines(); err != nil {
-			return nil, err
-		}
 		a.shards = append(a.shards, shard)
 	}
 	return a, nil

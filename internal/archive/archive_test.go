@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -18,9 +21,8 @@ import (
 // returns the number of days with an unitemized change.
 func (c *testCluster) expectStatements(directory string, since time.Time) (unitemizedCount int) {
 	c.t.Helper()
-	stored := c.openArchive(directory)
 	for _, account := range c.accounts {
-		statement, err := stored.ReadStatement(account, since)
+		statement, err := ReadStatement(directory, testClusterID, account, since)
 		requireNoError(c.t, err)
 		total := statement.OpeningTotal
 		for _, day := range statement.Days {
@@ -255,7 +257,7 @@ func TestDamageIsReported(t *testing.T) {
 	}
 	flipBit(listFiles(t, directory, "summaries/*"+summarySuffix)[0])
 	if !slices.ContainsFunc(c.accounts, func(account payword.AccountID) bool {
-		_, err := c.openArchive(directory).ReadStatement(account, time.Time{})
+		_, err := ReadStatement(directory, testClusterID, account, time.Time{})
 		return err != nil
 	}) {
 		t.Error("no statement failed on a damaged summary")
@@ -283,6 +285,46 @@ func TestArchiveHasOneWriterAndOneCluster(t *testing.T) {
 	if _, err := OpenWriter(directory, "other", testShardCount); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
 		t.Errorf("OpenWriter for another cluster returned %v, expected a refusal", err)
 	}
+}
+
+// scriptedSource answers every read of entries with readEntries.
+type scriptedSource struct {
+	Source
+	readEntries func(shard uint16, after ledger.Position) ([]byte, error)
+}
+
+func (s scriptedSource) ReadEntries(_ context.Context, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
+	records, err := s.readEntries(shard, after)
+	return records, nil, err
+}
+
+func TestFollowEndsWhenItsTokenExpires(t *testing.T) {
+	source := scriptedSource{readEntries: func(uint16, ledger.Position) ([]byte, error) { return nil, wire.NewError(wire.CodeLoginExpired) }}
+	newTestCluster(t, 9).updateArchive(t.TempDir(), func(writer *Writer) {
+		if err := writer.Follow(t.Context(), source, slog.New(slog.DiscardHandler)); !hasCode(err, wire.CodeLoginExpired) {
+			t.Errorf("Follow returned %v, expected login_expired", err)
+		}
+	})
+}
+
+func TestFetchFailsIfOnlyFollowersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, lastTick := newTestCluster(t, 10), time.Now()
+		source := scriptedSource{readEntries: func(shard uint16, after ledger.Position) ([]byte, error) {
+			if time.Since(lastTick) < time.Second {
+				return nil, wire.NewError(wire.CodeUnavailable)
+			}
+			lastTick = time.Now()
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(time.Second) })
+			records, _, err := c.ReadEntries(t.Context(), shard, after)
+			return records, err
+		}}
+		c.updateArchive(t.TempDir(), func(writer *Writer) {
+			if err := writer.fetchShard(t.Context(), source, writer.shards[0]); !hasCode(err, wire.CodeUnavailable) {
+				t.Errorf("fetchShard returned %v, expected unavailable", err)
+			}
+		})
+	})
 }
 
 func FuzzSummary(f *testing.F) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -49,10 +50,16 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 		return nil, err
 	}
 	audit := &Audit{AuditResult: auditShards(replayers)}
+	var comparisons sync.WaitGroup
 	for id, auditor := range auditors {
-		snapshot := replayers[id].state.Snapshot()
-		auditor.compareBalances(snapshot)
-		snapshot.Release()
+		comparisons.Go(func() {
+			snapshot := replayers[id].state.Snapshot()
+			defer snapshot.Release()
+			auditor.compareBalances(snapshot)
+		})
+	}
+	comparisons.Wait()
+	for _, auditor := range auditors {
 		audit.Violations = append(audit.Violations, auditor.violations...)
 		audit.EventCount += auditor.eventCount
 		audit.GapCount += auditor.gapCount

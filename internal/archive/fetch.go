@@ -1,12 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,19 +80,19 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 			continue
 		case err != nil:
 			return fmt.Errorf("archive shard %d: %w", shard.id, err)
-		case target == nil:
-			target = current
+		case current != nil:
+			// Followers do not extend the deadline: ticks give them new entries for ever.
+			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
 		}
 		if _, end := shard.findEnd(); target != nil && end.EntryCount >= target.EntryCount {
 			return nil
 		}
-		deadline = time.Now().Add(fetchRetryTimeout)
 	}
 }
 
-func hasCode(err error, code wire.Code) bool {
+func hasCode(err error, codes ...wire.Code) bool {
 	failure, isFailure := errors.AsType[*wire.Error](err)
-	return isFailure && failure.Reason == code
+	return isFailure && slices.Contains(codes, failure.Reason)
 }
 
 // fetchEntries makes one request, and returns the shard's position if the leader answered.
@@ -128,21 +129,26 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	return start, errors.Join(err, w.editManifest(markIncomplete))
 }
 
-// Follow keeps the archive current until ctx ends. It logs failures and retries.
-func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger) {
-	var tasks sync.WaitGroup
+// Follow keeps the archive current until ctx ends. It logs failures and retries,
+// but returns the error if the brokers refuse its token, which no retry changes.
+func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger) error {
+	tasks, ctx := errgroup.WithContext(ctx)
 	repeatTask := func(minInterval, maxInterval time.Duration, task func() error) {
-		tasks.Go(func() {
+		tasks.Go(func() error {
 			ticker := time.NewTicker(minInterval)
 			defer ticker.Stop()
 			for {
 				select {
 				case <-ctx.Done():
-					return
+					return nil
 				case <-ticker.C:
 				}
 				start := time.Now()
-				if err := task(); err != nil && ctx.Err() == nil {
+				err := task()
+				if hasCode(err, wire.CodeLoginExpired, wire.CodeUnauthenticated, wire.CodeForbidden) {
+					return err
+				}
+				if err != nil && ctx.Err() == nil {
 					logger.Error("archive is falling behind", "error", err)
 				}
 				ticker.Reset(min(max(10*time.Since(start), minInterval), maxInterval))
@@ -153,7 +159,7 @@ func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger)
 		repeatTask(fetchInterval, fetchInterval, func() error { return w.fetchShard(ctx, source, shard) })
 	}
 	repeatTask(minSummaryInterval, maxSummaryInterval, func() error { return w.Summarize(ctx, source) })
-	tasks.Wait()
+	return tasks.Wait()
 }
 
 // End is the last archived state of one shard.

@@ -86,8 +86,13 @@ type Day struct {
 }
 
 // ReadStatement returns the statement of account from the day of since on, as
-// far as [Writer.Summarize] has come. It reads a few rows for each day.
-func (a *Archive) ReadStatement(account payword.AccountID, since time.Time) (*Statement, error) {
+// far as [Writer.Summarize] has come in the archive in archiveDirectory. It
+// reads a few rows for each day, and no entries.
+func ReadStatement(archiveDirectory, clusterID string, account payword.AccountID, since time.Time) (*Statement, error) {
+	a, err := openManifest(archiveDirectory, clusterID)
+	if err != nil {
+		return nil, err
+	}
 	directory := filepath.Join(a.shards[account.Shard(uint16(len(a.shards)))].directory, summaryDirectoryName)
 	names, err := listNames(directory)
 	if err != nil {

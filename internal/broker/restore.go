@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,8 +30,28 @@ func CheckRestoreTargets(cluster *config.Cluster) error {
 	return nil
 }
 
-// FormatRestored creates the disks of the founding brokers with the state of shards.
+// replaceFounders makes the listed brokers the founders, and saves any change.
+// The original founders may have been removed since.
+func replaceFounders(cluster *config.Cluster) error {
+	previous := cluster.Broker.Founders
+	cluster.Broker.Founders = nil
+	cluster.RecordFounders()
+	for index := range cluster.Broker.Founders {
+		founder := &cluster.Broker.Founders[index]
+		founder.Spare = slices.ContainsFunc(previous, func(other config.Founder) bool { return other.ID == founder.ID && other.Spare })
+	}
+	if slices.Equal(previous, cluster.Broker.Founders) {
+		return nil
+	}
+	return cluster.Save()
+}
+
+// FormatRestored creates the disk of every broker of cluster with the state of
+// shards, and records these brokers as the founders.
 func FormatRestored(cluster *config.Cluster, shards []*ledger.Shard) error {
+	if err := replaceFounders(cluster); err != nil {
+		return err
+	}
 	snapshots := make([]*ledger.Snapshot, len(shards))
 	for id, state := range shards {
 		snapshots[id] = state.Snapshot()

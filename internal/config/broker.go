@@ -28,7 +28,7 @@ type BrokerSettings struct {
 	// `chunkpay backup` continues an archive.
 	FeedRetentionMiB int `toml:"feed_retention_mib"`
 	// Founders records the brokers with which the cluster was created. It must
-	// never change, even when brokers are added or removed.
+	// not change when brokers are added or removed; only a restore replaces it.
 	Founders []Founder `toml:"founders"`
 }
 

@@ -7,9 +7,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/archive"
@@ -68,9 +69,9 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	writer, err := archive.OpenWriter(directory, h.Config.ID, h.Config.ShardCount)
 	requireNoError(t, err)
 	following, stopFollowing := context.WithCancel(h.ctx)
-	var follower sync.WaitGroup
-	follower.Go(func() { writer.Follow(following, h.admin.NewFeedClient(), slog.New(slog.DiscardHandler)) })
-	defer follower.Wait()
+	var follower errgroup.Group
+	follower.Go(func() error { return writer.Follow(following, h.admin.NewFeedClient(), slog.New(slog.DiscardHandler)) })
+	defer func() { requireNoError(t, follower.Wait()) }()
 	defer stopFollowing()
 	h.redeemUntilFinal(payee, closed.buildRedeem(30, true))
 	failed := h.ListRole(config.RoleBroker)[0]
@@ -81,11 +82,11 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
 	payeeID := payee.Handle().Account
 	h.waitUntil("the archive has summarized the last redemption", func() bool {
-		statement, err := writer.ReadStatement(payeeID, time.Time{})
+		statement, err := archive.ReadStatement(directory, h.Config.ID, payeeID, time.Time{})
 		return err == nil && statement.ClosingTotal == 40*earning
 	})
 	stopFollowing()
-	follower.Wait()
+	requireNoError(t, follower.Wait())
 	requireNoError(t, writer.Close())
 	h.requireOutput("statement "+payer.subject, true, open.commitment.Terms.Chain.String())
 	h.requireOutput("audit --offline", true, "across 0 gaps")
@@ -108,6 +109,21 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
 	h.requireOutput("audit --offline", true, "across 4 gaps")
 	h.requireOutput("events", true, `"kind":"earned"`)
+}
+
+func TestRestoreAfterAFounderWasRemoved(t *testing.T) {
+	h := startCluster(t)
+	subject := h.createAccount(payword.Cash, 777)
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	// This is the configuration after broker 3 has replaced the founder 9.
+	h.Config.Broker.Founders[2].ID = 9
+	requireNoError(t, h.Config.Save())
+	h.requireOutput("restore", true, "Restored 1 accounts")
+	h.restartBrokers()
+	h.requireOutput("balance "+subject, true, "777")
+	h.requireBalancedAudit()
 }
 
 func TestPeriodCloseSurvivesACrash(t *testing.T) {
