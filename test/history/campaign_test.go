@@ -19,6 +19,7 @@ var (
 	replicasFlag = flag.Int("replicas", 3, "replicas of each shard in TestCampaign: 3 or 5")
 	brokersFlag  = flag.Int("brokers", 0, "brokers in TestCampaign; more than -replicas adds membership changes")
 	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
+	slowDiskFlag = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
 	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
 )
 
@@ -28,7 +29,16 @@ func TestCampaign(t *testing.T) {
 		t.Skip("enable with -duration 2m")
 	}
 	options := Options{Seed: *seedFlag, Duration: *durationFlag, DeviceCount: *devicesFlag, Faults: strings.Split(*faultsFlag, ",")}
-	requireValidRun(t, NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag)), options)
+	clusterOptions := NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag))
+	if !*slowDiskFlag {
+		requireValidRun(t, clustertest.Start(t, clusterOptions), options)
+		return
+	}
+	clusterOptions.Executable = buildModifiedExecutable(t, slowDisk)
+	running, err := cluster.Start(t.Context(), clusterOptions)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, running.Stop()) }()
+	requireValidRun(t, running, options)
 }
 
 // TestPromisesHoldUnderFaults injects a few faults into each of several clusters.
@@ -45,15 +55,15 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			requireValidRun(t, NewClusterOptions(testCase.replicaCount, testCase.replicaCount), Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
+			running := clustertest.Start(t, NewClusterOptions(testCase.replicaCount, testCase.replicaCount))
+			requireValidRun(t, running, Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
 		})
 	}
 }
 
-func requireValidRun(t *testing.T, clusterOptions cluster.Options, options Options) {
+func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 	t.Logf("seed %d", options.Seed)
 	options.Logf = t.Logf
-	running := clustertest.Start(t, clusterOptions)
 	history, err := Run(t.Context(), running, options)
 	if err != nil {
 		t.Error(err)

@@ -14,12 +14,22 @@ import (
 
 var plantedFlag = flag.Uint64("planted", 0, "run TestPlantedBugsAreCaught with at most this many seeds per bug")
 
-// plantedBugs pairs each bug with the faults that expose it. An acknowledgement
-// before fsync is absent: killing a process drops no unsynced write.
+// slowDisk is no bug. It holds each log batch in the process for 40 ms, so that a
+// kill loses the batch in progress, as a power loss during its fsync would.
+var slowDisk = planted.Bug{
+	File:     "replica/host.go",
+	Original: "err := h.store.Write(stamp, writes)", Replacement: "time.Sleep(40 * time.Millisecond); err := h.store.Write(stamp, writes)",
+}
+
+// plantedBugs pairs each bug with the faults that expose it. All run on slowDisk.
 var plantedBugs = []struct {
 	planted.Bug
 	faults []string
 }{
+	{planted.Bug{
+		Name: "acknowledgement before fsync", File: "replica/core/replica.go",
+		Original: "if r.group.isSynced() {", Replacement: "if true {",
+	}, []string{"kill-majority", "kill-all"}},
 	{planted.Bug{
 		Name: "acknowledgement before commit", File: "replica/core/replica.go",
 		Original: "entries := r.log.getEntries(r.applier.readyIndex, r.state.CommitIndex)\n\tr.applier.readyIndex = r.state.CommitIndex",
@@ -71,11 +81,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			options := NewClusterOptions(3, 3)
-			options.Executable = filepath.Join(t.TempDir(), "chunkpay")
-			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", planted.WriteOverlay(t, bug.Bug), "-o", options.Executable, "../../cmd/chunkpay")
-			if output, err := build.CombinedOutput(); err != nil {
-				t.Fatalf("go build: %v\n%s", err, output)
-			}
+			options.Executable = buildModifiedExecutable(t, slowDisk, bug.Bug)
 			for seed := uint64(1); seed <= *plantedFlag; seed++ {
 				running, err := cluster.Start(t.Context(), options)
 				requireNoError(t, err)
@@ -94,4 +100,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Errorf("%d seeds did not catch the bug", *plantedFlag)
 		})
 	}
+}
+
+func buildModifiedExecutable(t *testing.T, changes ...planted.Bug) string {
+	path := filepath.Join(t.TempDir(), "chunkpay")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", planted.WriteOverlay(t, changes...), "-o", path, "../../cmd/chunkpay")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return path
 }

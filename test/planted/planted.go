@@ -4,7 +4,6 @@ package planted
 
 import (
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,26 +13,30 @@ import (
 // Bug replaces the only occurrence of Original in File, a path below internal/.
 type Bug struct{ Name, File, Original, Replacement string }
 
-// WriteOverlay returns the path of a go build overlay that contains bug. The
-// working directory must be that of a package directly below test/.
-func WriteOverlay(t testing.TB, bug Bug) string {
+// WriteOverlay returns the path of a go build overlay that contains bugs, each in
+// a file of its own. The working directory must be a package directly below test/.
+func WriteOverlay(t testing.TB, bugs ...Bug) string {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", "..", "internal", bug.File))
-	if err != nil {
-		t.Fatal(err)
+	requireNoError := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
-	source, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
+	replacements := map[string]string{}
+	for _, bug := range bugs {
+		path, err := filepath.Abs(filepath.Join("..", "..", "internal", bug.File))
+		requireNoError(err)
+		source, err := os.ReadFile(path)
+		requireNoError(err)
+		if count := strings.Count(string(source), bug.Original); count != 1 {
+			t.Fatalf("%s contains %q %d times, expected once", path, bug.Original, count)
+		}
+		replacements[path] = filepath.Join(t.TempDir(), "modified.go")
+		requireNoError(os.WriteFile(replacements[path], []byte(strings.Replace(string(source), bug.Original, bug.Replacement, 1)), 0o600))
 	}
-	if count := strings.Count(string(source), bug.Original); count != 1 {
-		t.Fatalf("%s contains %q %d times, expected once", path, bug.Original, count)
-	}
-	modified := strings.Replace(string(source), bug.Original, bug.Replacement, 1)
-	modifiedPath, overlayPath := filepath.Join(t.TempDir(), "modified.go"), filepath.Join(t.TempDir(), "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: modifiedPath}})
-	if err = errors.Join(err, os.WriteFile(modifiedPath, []byte(modified), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		t.Fatal(err)
-	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	requireNoError(err)
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }
