@@ -73,9 +73,9 @@ type Policy struct {
 	// WindowGrowthTokens is the number of paid tokens that add one chunk to the
 	// unpaid window, which starts at one chunk. Default 8.
 	WindowGrowthTokens int
-	// MaxStrangerChunks limits the unpaid chunks of all payers that have not paid
+	// MaxNewPayerChunks limits the unpaid chunks of all payers that have not paid
 	// yet, together with those that recently left without paying. Default 16.
-	MaxStrangerChunks int
+	MaxNewPayerChunks int
 	// MaxUnredeemedTokens suspends service to a payer until its tokens are
 	// acknowledged. Default 4,096.
 	MaxUnredeemedTokens int
@@ -100,7 +100,7 @@ func (p *Policy) applyDefaults() error {
 		applyDefault("OutageReserve", &p.OutageReserve, time.Minute),
 		applyDefault("MaxUnpaidChunks", &p.MaxUnpaidChunks, 4),
 		applyDefault("WindowGrowthTokens", &p.WindowGrowthTokens, 8),
-		applyDefault("MaxStrangerChunks", &p.MaxStrangerChunks, 16),
+		applyDefault("MaxNewPayerChunks", &p.MaxNewPayerChunks, 16),
 		applyDefault("MaxUnredeemedTokens", &p.MaxUnredeemedTokens, 4096),
 		applyDefault("MinTokenEarning", &p.MinTokenEarning, 1),
 		applyDefault("MaxTokenAge", &p.MaxTokenAge, 57*time.Second),

@@ -236,7 +236,7 @@ func (c *Client) releaseCommitment(peer PeerID, commitment *payword.Commitment, 
 	}
 }
 
-func (c *Client) rememberAbandonedPayee(account payword.AccountID) {
+func (c *Client) recordAbandonedPayee(account payword.AccountID) {
 	if len(c.abandonedPayees) == maxAbandonedPayees {
 		c.abandonedPayees = slices.Delete(c.abandonedPayees, 0, 1)
 	}

@@ -23,7 +23,7 @@ var (
 // Refusals of Payee.Reserve, besides ErrUnfunded. All are temporary.
 var (
 	ErrWindowFull      = errors.New("client: the payer's unpaid window is full")
-	ErrStrangerLimit   = errors.New("client: unpaid bytes to new payers are at their limit")
+	ErrNewPayerLimit   = errors.New("client: unpaid bytes to new payers are at their limit")
 	ErrUnredeemedLimit = errors.New("client: the payer's unredeemed tokens are at their limit")
 	ErrPayerInDefault  = errors.New("client: the payer recently left without paying")
 )
@@ -50,8 +50,8 @@ type earningState struct {
 // payerDefault records a pair that ended with unpaid bytes.
 type payerDefault struct {
 	payer payword.AccountID
-	// strangerBytes is the unpaid amount if the payer never paid, else 0.
-	strangerBytes int64
+	// newPayerBytes is the unpaid amount if the payer never paid, else 0.
+	newPayerBytes int64
 	at            time.Time
 }
 
@@ -67,7 +67,7 @@ type Payee struct {
 }
 
 // NewPayee starts the earning side of a pair. The payer must be the account that
-// the gateway vouched for, in Signal.Account. Always close the result.
+// the gateway authenticated, in Signal.Account. Always close the result.
 func (c *Client) NewPayee(payer payword.AccountID) *Payee {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -191,8 +191,8 @@ func (e *Payee) Reserve(byteCount int) error {
 		return ErrWindowFull
 	case c.stats.UnredeemedTokens >= policy.MaxUnredeemedTokens && c.countUnredeemedTokens(e.payer) >= policy.MaxUnredeemedTokens:
 		return ErrUnredeemedLimit
-	case e.paidTokenCount == 0 && c.countStrangerBytes()+int64(byteCount) > int64(policy.MaxStrangerChunks)*payword.ChunkSize:
-		return ErrStrangerLimit
+	case e.paidTokenCount == 0 && c.countNewPayerBytes()+int64(byteCount) > int64(policy.MaxNewPayerChunks)*payword.ChunkSize:
+		return ErrNewPayerLimit
 	}
 	e.reservedBytes += int64(byteCount)
 	return nil
@@ -217,8 +217,8 @@ func (e *Payee) countUnpaidBytes(addedBytes int) int64 {
 	return max(e.reservedBytes+int64(addedBytes)-int64(e.paidTokenCount)*payword.ChunkSize, 0)
 }
 
-// countStrangerBytes returns the unpaid bytes of a payer that has never paid, else 0.
-func (e *Payee) countStrangerBytes() int64 {
+// countNewPayerBytes returns the unpaid bytes of a payer that has never paid, else 0.
+func (e *Payee) countNewPayerBytes() int64 {
 	if e.paidTokenCount > 0 {
 		return 0
 	}
@@ -235,12 +235,12 @@ func (e *Payee) countFundedTokens(now time.Time) (tokenCount int) {
 	return tokenCount
 }
 
-func (c *Client) countStrangerBytes() (byteCount int64) {
+func (c *Client) countNewPayerBytes() (byteCount int64) {
 	for _, payee := range c.payees {
-		byteCount += payee.countStrangerBytes()
+		byteCount += payee.countNewPayerBytes()
 	}
 	for _, entry := range c.defaults {
-		byteCount += entry.strangerBytes
+		byteCount += entry.newPayerBytes
 	}
 	return byteCount
 }
@@ -297,7 +297,7 @@ func (e *Payee) close(now time.Time) {
 		if len(c.defaults) == maxDefaults {
 			c.defaults = slices.Delete(c.defaults, 0, 1)
 		}
-		c.defaults = append(c.defaults, payerDefault{payer: e.payer, strangerBytes: e.countStrangerBytes(), at: now})
+		c.defaults = append(c.defaults, payerDefault{payer: e.payer, newPayerBytes: e.countNewPayerBytes(), at: now})
 	}
 	e.closed, e.chains = true, nil
 	c.payees = removeElement(c.payees, e)

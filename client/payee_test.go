@@ -154,22 +154,22 @@ func TestUnpaidWindowGrowsWithPaidTokens(t *testing.T) {
 	}
 }
 
-func TestStrangersShareOneLimit(t *testing.T) {
+func TestNewPayersShareOneLimit(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		uploader := f.startClient("uploader", withPolicy(Policy{MaxStrangerChunks: 2}))
+		uploader := f.startClient("uploader", withPolicy(Policy{MaxNewPayerChunks: 2}))
 		established, nonpayer := f.startPair(f.startClient("established"), uploader), f.startClient("nonpayer")
 		established.transferChunks(1)
 		departed := f.startPair(nonpayer, uploader)
 		requireNoError(t, departed.payee.Reserve(chunkSize))
 		departed.payee.Close()
-		requireNoError(t, f.startPair(f.startClient("stranger"), uploader).payee.Reserve(chunkSize))
+		requireNoError(t, f.startPair(f.startClient("second"), uploader).payee.Reserve(chunkSize))
 
-		newcomer, returned := f.startPair(f.startClient("newcomer"), uploader), f.startPair(nonpayer, uploader)
-		requireError(t, newcomer.payee.Reserve(chunkSize), ErrStrangerLimit)
+		newPair, returned := f.startPair(f.startClient("third"), uploader), f.startPair(nonpayer, uploader)
+		requireError(t, newPair.payee.Reserve(chunkSize), ErrNewPayerLimit)
 		requireError(t, returned.payee.Reserve(chunkSize), ErrPayerInDefault)
 		established.transferChunks(1)
 		advanceTime(defaultRetention)
-		newcomer.transferChunks(1)
+		newPair.transferChunks(1)
 		returned.transferChunks(1)
 	})
 }

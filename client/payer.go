@@ -279,7 +279,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		}
 	}
 	if abandoned {
-		c.rememberAbandonedPayee(p.payee.Account)
+		c.recordAbandonedPayee(p.payee.Account)
 	}
 	p.closed, p.chains, p.retiredChains, p.prepaidBytes = true, nil, nil, 0
 	c.payers = removeElement(c.payers, p)

@@ -86,9 +86,9 @@ func TestWalletOfAnotherAccountIsLeftIntact(t *testing.T) {
 		uploader.Abort()
 
 		f.interceptNext(1, wire.TypeRedeem, wire.NewError(wire.CodeBadTag), false)
-		stranger := f.startClient("stranger", withWallet(wallet))
-		requireError(t, stranger.WaitConnected(t.Context()), ErrWalletAccount)
-		requireError(t, stranger.Close(t.Context()), ErrWalletAccount)
+		otherClient := f.startClient("other", withWallet(wallet))
+		requireError(t, otherClient.WaitConnected(t.Context()), ErrWalletAccount)
+		requireError(t, otherClient.Close(t.Context()), ErrWalletAccount)
 		f.startClient("uploader", withWallet(wallet))
 		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 1)
 	})

@@ -64,17 +64,17 @@ machine B unless stated.
 | | Open p99 | Redeem p99 | Reconnect p99 | Peak RSS |
 | --- | --- | --- | --- | --- |
 | A goroutine per handshake | 6,488 ms | 5,374 ms | 8.0 s | 412 MiB |
-| With the gate | 231 ms | 94 ms | 5.9 s | 335 MiB |
-| With the gate and two threads; the generator lagged by 1.6 s | 1,024 ms | 1,376 ms | 4.7 s | 371 MiB |
-| Gate, and a queue of accepted sockets in front of it; machine A, under `perf` | 254 ms | 95 ms | 5.2 s | 165 MiB |
+| With the semaphore | 231 ms | 94 ms | 5.9 s | 335 MiB |
+| With the semaphore and two threads; the generator lagged by 1.6 s | 1,024 ms | 1,376 ms | 4.7 s | 371 MiB |
+| Semaphore, and a queue of accepted sockets in front of it; machine A, under `perf` | 254 ms | 95 ms | 5.2 s | 165 MiB |
 | The same on machine B | 246 ms | 98 ms | 7.5 s | 218 MiB |
 
 Handshakes were off the loop from the start, and that was not enough. Thousands of runnable goroutines sat in the scheduler's
 queue ahead of those that read broker replies. A semaphore alone does nothing on one thread, since its holder never blocks;
 the holder has to yield once, so that the others reach the semaphore and leave the queue.
 
-Goroutines waiting at the gate then held most of the memory, so a connection now gets its goroutine only when its turn is
-near. Alternated with the gate alone, that lowered RSS from 323 to 165 MiB on A and from 295 to 218 MiB on B. Reconnect p99
+Goroutines waiting at the semaphore then held most of the memory, so a connection now gets its goroutine only when its turn is
+near. Alternated with the semaphore alone, that lowered RSS from 323 to 165 MiB on A and from 295 to 218 MiB on B. Reconnect p99
 fell from 7.2 to 5.2 s on A, but rose from 6.8 to 7.5 s on B, where about 760 connections reached the new limit of 6 s in the
 queue and came back for a full handshake. The limit stays: clients give up after 8 s, so in a larger storm a gateway without
 it would compute handshakes only for clients that have left. A resumed login costs about 0.5 ms, 40% of it the hybrid key exchange.

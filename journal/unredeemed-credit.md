@@ -22,11 +22,11 @@ up to 1/16 drawn for each client, so that the acknowledgement arrives within the
 ## Unpaid chunks
 
 Delivery precedes payment, so the last chunks of any pair can be stolen. A fixed window of 1 costs a round trip for each chunk; a fixed window
-of 4 gives 4 chunks to every stranger. The window starts at 1 and grows by 1 for each 8 paid tokens, up to 4. A payer who stops at the largest
+of 4 gives 4 chunks to every new payer. The window starts at 1 and grows by 1 for each 8 paid tokens, up to 4. A payer who stops at the largest
 window has paid for 24 of 28 chunks, which is worse for it than taking 1 chunk from each new uploader. That strategy is bounded instead by the
-gateway's limit on offers, and by a budget of 16 unpaid chunks for all strangers of an uploader. A loss stays in that budget for 2 minutes.
+gateway's limit on offers, and by a budget of 16 unpaid chunks for all new payers of an uploader. A loss stays in that budget for 2 minutes.
 
-The cost is that 16 defaults in 2 minutes close an uploader to honest strangers too, while its established pairs continue. A default is not a
+The cost is that 16 defaults in 2 minutes close an uploader to honest new payers too, while its established pairs continue. A default is not a
 ban, because an honest payer that crashes during a chunk looks the same.
 
 ## Escrow that a payee can lock

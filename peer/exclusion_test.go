@@ -17,7 +17,7 @@ func TestUselessPayeeGetsFewOffers(t *testing.T) {
 		}
 	}
 	if offerCount != 8 {
-		t.Errorf("the account got %d offers in an hour, expected 8", offerCount)
+		t.Errorf("the account received %d offers in an hour, expected 8", offerCount)
 	}
 	exclusions.recordPairEnd(account, true, true, start)
 	if exclusions.contains(account, start.Add(avoidDuration)) {

@@ -171,7 +171,7 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 	now := time.Now()
 	if p.cache.insert(cacheEntry{id: id, size: len(data), source: source, unread: true, verified: true}) {
 		for _, sink := range p.sinks {
-			sink.noteCachedLocked(id)
+			sink.recordCachedLocked(id)
 		}
 	}
 	evicted := p.evictLocked()

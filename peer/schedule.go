@@ -96,7 +96,7 @@ func (p *Peer) selectSourceLocked(chunk *manifest.Chunk, slack time.Duration, no
 		if delay >= slack {
 			continue
 		}
-		// A spare source gets a chunk now and then, which keeps the pair alive. That
+		// A spare source gets a chunk periodically, which keeps the pair open. That
 		// is cheaper than a new pair when the source is needed.
 		if len(source.requests) == 0 && now.Sub(source.deliveredAt) > p.policy.IdleTimeout/2 {
 			delay = 0

@@ -240,8 +240,8 @@ func (s *sink) subscribeLocked(interest *peerwire.Interest) error {
 	return nil
 }
 
-// noteCachedLocked adds a chunk to the next Have, if the downloader subscribed to it.
-func (s *sink) noteCachedLocked(id manifest.ChunkID) {
+// recordCachedLocked adds a chunk to the next Have, if the downloader subscribed to it.
+func (s *sink) recordCachedLocked(id manifest.ChunkID) {
 	if id.Track == s.track {
 		s.have.Set(id.Index, true)
 		s.haveChanged = s.haveChanged || s.have.Contains(id.Index)

@@ -42,7 +42,7 @@ func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *wire.Er
 	reports, failures := make([]ledger.Report, len(b.shards)), make([]*wire.Error, len(b.shards))
 	var reads sync.WaitGroup
 	for _, s := range b.shards {
-		reads.Go(func() { reports[s.id], failures[s.id] = askLeader[ledger.Report](ctx, b, s.id, "ReportPeers", s.id) })
+		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader[ledger.Report](ctx, b, s.id, "ReportPeers", s.id) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)

@@ -16,8 +16,8 @@ type ShardAnswer[Result any] struct {
 	Failure *wire.Error
 }
 
-// askLeader calls a Control method on the leader of shard.
-func askLeader[Result any](ctx context.Context, b *broker, shard uint16, method string, argument any) (Result, *wire.Error) {
+// queryLeader calls a Control method on the leader of shard.
+func queryLeader[Result any](ctx context.Context, b *broker, shard uint16, method string, argument any) (Result, *wire.Error) {
 	var answer ShardAnswer[Result]
 	for _, node := range b.listBrokers() {
 		if node.ID == uint16(b.node.Leader(replica.GroupID(shard))) {
@@ -42,7 +42,7 @@ func (b *broker) readSnapshot(shard uint16, read func(*ledger.Snapshot) *wire.Er
 
 // ReadClosedPeriods implements admin.BillingBackend.
 func (b *broker) ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *wire.Error) {
-	return askLeader[[]ledger.ClosedPeriod](ctx, b, shard, "ReadClosedPeriods", shard)
+	return queryLeader[[]ledger.ClosedPeriod](ctx, b, shard, "ReadClosedPeriods", shard)
 }
 
 // ReadClosedPeriods must be called on the leader of shard.
@@ -56,7 +56,7 @@ func (c *Control) ReadClosedPeriods(shard uint16, answer *ShardAnswer[[]ledger.C
 
 // ReadBillCredits implements admin.BillingBackend.
 func (b *broker) ReadBillCredits(ctx context.Context, query admin.BillCreditQuery) (*admin.BillCreditPage, *wire.Error) {
-	return askLeader[*admin.BillCreditPage](ctx, b, query.Shard, "ReadBillCredits", query)
+	return queryLeader[*admin.BillCreditPage](ctx, b, query.Shard, "ReadBillCredits", query)
 }
 
 // ReadBillCredits must be called on the leader of query.Shard.
@@ -74,7 +74,7 @@ func (c *Control) ReadBillCredits(query admin.BillCreditQuery, answer *ShardAnsw
 
 // ReadEscrow implements admin.BillingBackend.
 func (b *broker) ReadEscrow(ctx context.Context, account payword.AccountID) (*admin.Escrow, *wire.Error) {
-	return askLeader[*admin.Escrow](ctx, b, account.Shard(b.cluster.ShardCount), "ReadEscrow", account)
+	return queryLeader[*admin.Escrow](ctx, b, account.Shard(b.cluster.ShardCount), "ReadEscrow", account)
 }
 
 // ReadEscrow must be called on the leader of the account's shard.

@@ -28,7 +28,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 				continue
 			}
 			if queueDelay > demand.priority.maxQueueDelay() {
-				r.failure = demand.priority.pickRefusal()
+				r.failure = demand.priority.selectRefusal()
 			} else if !trusted {
 				r.failure = limits.admit(r.account, demand.cost, r.kind == wire.TypeRedeem, now)
 			}
@@ -129,7 +129,7 @@ func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *wire.Error
 	result.cost = 1 + hashCount/hashesPerRequest
 	r.first, r.count = int32(len(p.redemptions)), int32(len(redeem.Redemptions))
 	p.redemptions = p.redemptions[:r.first+r.count]
-	p.verdicts = append(p.verdicts, make([]wire.RedeemResult, r.count)...)
+	p.redeemResults = append(p.redeemResults, make([]wire.RedeemResult, r.count)...)
 	return result, nil
 }
 

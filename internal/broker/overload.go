@@ -45,7 +45,7 @@ var overloadRefusals = func() (refusals [priorityCount][16]wire.Error) {
 	return refusals
 }()
 
-func (p priority) pickRefusal() *wire.Error {
+func (p priority) selectRefusal() *wire.Error {
 	return &overloadRefusals[p][rand.N(len(overloadRefusals[p]))]
 }
 

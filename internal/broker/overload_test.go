@@ -160,7 +160,7 @@ func TestThreadCountRisesAtOnceAndFallsSlowly(t *testing.T) {
 	for index, step := range []struct {
 		busyCores             float64
 		reviewCount, expected int
-	}{{0.1, calmReviewCount - 1, 16}, {0.1, 1, 1}, {0.9, 1, 4}, {3.5, 1, 16}, {1, calmReviewCount, 3}} {
+	}{{0.1, scaleDownReviewCount - 1, 16}, {0.1, 1, 1}, {0.9, 1, 4}, {3.5, 1, 16}, {1, scaleDownReviewCount, 3}} {
 		for range step.reviewCount {
 			governor.review(step.busyCores)
 		}

@@ -66,16 +66,16 @@ func testRetriedOpen(f *fixture) {
 }
 
 func testRedemptionAuthorization(f *fixture) {
-	payer, payee, stranger := f.createAccount(0), f.createAccount(1), f.createAccount(1)
+	payer, payee, thirdParty := f.createAccount(0), f.createAccount(1), f.createAccount(1)
 	chain := f.open(payer, payee)
-	f.redeem(stranger, []payword.Redemption{chain.buildRedemption(5, false)}, wire.CodeForbidden)
+	f.redeem(thirdParty, []payword.Redemption{chain.buildRedemption(5, false)}, wire.CodeForbidden)
 	redeemed := f.redeem(payer, []payword.Redemption{chain.buildRedemption(9, true), chain.buildRedemption(3, false)}, wire.CodeForbidden, wire.CodeOK)
 	if redeemed.HasBalance {
 		f.Errorf("payer was told the payee's balance %+v", redeemed.Balance)
 	}
 	redirected := chain.buildRedemption(5, false)
-	redirected.Terms.Payee.Account = stranger.id
-	f.redeem(stranger, []payword.Redemption{redirected}, wire.CodeBadTag)
+	redirected.Terms.Payee.Account = thirdParty.id
+	f.redeem(thirdParty, []payword.Redemption{redirected}, wire.CodeBadTag)
 	if earned, expected := f.readBalance(payee).Earned, 3*int64(chain.commitment.Terms.Price-chain.commitment.Terms.Fee); earned != expected {
 		f.Errorf("payee earned %d, expected %d", earned, expected)
 	}

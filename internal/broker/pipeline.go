@@ -68,15 +68,15 @@ type pipeline struct {
 // shardQueue holds the work of one shard that is in no proposal yet.
 type shardQueue struct {
 	// batches is ordered by arrival.
-	batches []*inboundBatch
-	size    int
-	upkeep  upkeep
+	batches     []*inboundBatch
+	size        int
+	maintenance maintenance
 	// due is true if a round could not empty the queue.
 	due         bool
 	activeCount int
 }
 
-func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.upkeep.isEmpty() }
+func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenance.isEmpty() }
 
 func newPipeline(b *broker) *pipeline {
 	p := &pipeline{
@@ -118,11 +118,11 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 	}
 }
 
-// enqueueUpkeep adds the broker's own operations to the next entry of shard.
-func (p *pipeline) enqueueUpkeep(shard uint16, work upkeep) {
+// enqueueMaintenance adds the broker's own operations to the next entry of shard.
+func (p *pipeline) enqueueMaintenance(shard uint16, work maintenance) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queues[shard].upkeep = work
+	p.queues[shard].maintenance = work
 	p.scheduleRoundLocked()
 }
 
@@ -184,7 +184,7 @@ func (p *pipeline) cutDueLocked() (proposals []*proposal) {
 func (p *pipeline) cutLocked(shard uint16) *proposal {
 	queue := &p.queues[shard]
 	next := p.proposalPool.take()
-	next.shard, next.upkeep, queue.upkeep = p.broker.shards[shard], queue.upkeep, upkeep{}
+	next.shard, next.maintenance, queue.maintenance = p.broker.shards[shard], queue.maintenance, maintenance{}
 	for len(queue.batches) > 0 && next.size+len(queue.batches[0].requests) <= maxProposalSize {
 		batch := p.popLocked(queue)
 		next.batches = append(next.batches, batch)

@@ -22,19 +22,19 @@ type proposal struct {
 	shard    *shard
 	batches  []*inboundBatch
 	// size is the total size of the requests of batches.
-	size   int
-	upkeep upkeep
+	size        int
+	maintenance maintenance
 
 	// requests has one element for each request of batches, in order. Each
 	// refers to a range of one of the slices below.
 	requests    []request
 	chains      []wire.ChainRequest
 	redemptions []payword.Redemption
-	// verdicts[i] belongs to redemptions[i].
-	verdicts []wire.RedeemResult
-	spends   []wire.Spend
-	commands []wire.Command
-	reads    []read
+	// redeemResults[i] belongs to redemptions[i].
+	redeemResults []wire.RedeemResult
+	spends        []wire.Spend
+	commands      []wire.Command
+	reads         []read
 	// verified is scratch space for the valid redemptions of one request.
 	verified []payword.Redemption
 
@@ -87,8 +87,8 @@ func (p *proposal) reset() {
 		batch.release()
 	}
 	clear(p.batches)
-	p.batches, p.size, p.upkeep = p.batches[:0], 0, upkeep{}
-	p.requests, p.chains, p.redemptions, p.verdicts = p.requests[:0], p.chains[:0], p.redemptions[:0], p.verdicts[:0]
+	p.batches, p.size, p.maintenance = p.batches[:0], 0, maintenance{}
+	p.requests, p.chains, p.redemptions, p.redeemResults = p.requests[:0], p.chains[:0], p.redemptions[:0], p.redeemResults[:0]
 	p.spends, p.commands, p.reads = p.spends[:0], p.commands[:0], p.reads[:0]
 	p.batch.Reset()
 	p.entry = nil
@@ -100,7 +100,7 @@ func (p *proposal) buildEntry(now time.Time) {
 	if p.shard.ledger.Policy() != b.policy {
 		p.batch.SetPolicy(b.policy)
 	}
-	p.upkeep.appendOperations(p.batch)
+	p.maintenance.appendOperations(p.batch)
 	tariff, tariffFailure := b.getTariff()
 	for index := range p.requests {
 		r := &p.requests[index]
@@ -144,17 +144,17 @@ func (p *proposal) appendOperation(r *request) bool {
 
 // selectVerified returns the redemptions of r that passed every check.
 func (p *proposal) selectVerified(r *request) []payword.Redemption {
-	redemptions, verdicts := p.redemptions[r.first:r.first+r.count], p.verdicts[r.first:r.first+r.count]
+	redemptions, redeemResults := p.redemptions[r.first:r.first+r.count], p.redeemResults[r.first:r.first+r.count]
 	allVerified := true
-	for index := range verdicts {
-		allVerified = allVerified && verdicts[index].Code == wire.CodeOK
+	for index := range redeemResults {
+		allVerified = allVerified && redeemResults[index].Code == wire.CodeOK
 	}
 	if allVerified {
 		return redemptions
 	}
 	p.verified = p.verified[:0]
-	for index := range verdicts {
-		if verdicts[index].Code == wire.CodeOK {
+	for index := range redeemResults {
+		if redeemResults[index].Code == wire.CodeOK {
 			p.verified = append(p.verified, redemptions[index])
 		}
 	}

@@ -166,22 +166,22 @@ func (w *worker) encodeOpened(c *codec.Codec, result *ledger.Result, counts *req
 	w.opened.Code(c)
 }
 
-// encodeRedeemed merges the ledger's credits into the verdicts of r. The result
-// is nil if no redemption passed verification.
+// encodeRedeemed merges the ledger's credits into the redeemResults of r.
+// result is nil if no redemption passed verification.
 func encodeRedeemed(c *codec.Codec, p *proposal, r *request, result *ledger.Result, counts *requestCounts) {
-	redeemed := wire.Redeemed{Results: p.verdicts[r.first : r.first+r.count]}
+	redeemed := wire.Redeemed{Results: p.redeemResults[r.first : r.first+r.count]}
 	creditIndex := 0
 	for index := range redeemed.Results {
-		verdict := &redeemed.Results[index]
-		if verdict.Code == wire.CodeOK {
+		redeemResult := &redeemed.Results[index]
+		if redeemResult.Code == wire.CodeOK {
 			credit := result.Credits[creditIndex]
 			creditIndex++
-			if verdict.CreditedCount = credit.TokenCount; credit.Code != wire.CodeOK {
-				*verdict = wire.RedeemResult{Code: credit.Code}
+			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != wire.CodeOK {
+				*redeemResult = wire.RedeemResult{Code: credit.Code}
 			}
 		}
-		counts.redemptions[verdict.Code]++
-		counts.tokens += int(verdict.CreditedCount)
+		counts.redemptions[redeemResult.Code]++
+		counts.tokens += int(redeemResult.CreditedCount)
 	}
 	if result != nil && *r.account == p.redemptions[r.first].Terms.Payee.Account {
 		redeemed.HasBalance, redeemed.Balance = true, result.Balance

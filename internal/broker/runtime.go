@@ -28,8 +28,8 @@ const (
 	timerSlack = time.Millisecond
 
 	threadReviewInterval = 200 * time.Millisecond
-	// calmReviewCount is the number of reviews after which threads are given up.
-	calmReviewCount = 10
+	// scaleDownReviewCount is the number of reviews after which threads are given up.
+	scaleDownReviewCount = 10
 	// targetUtilization leaves room for the bursts of a round.
 	targetUtilization    = 0.35
 	saturatedUtilization = 0.7
@@ -97,7 +97,7 @@ func (g *threadGovernor) review(busyCores float64) int {
 		need = 4 * g.count
 	}
 	g.peakNeed, g.reviewCount = max(g.peakNeed, need), g.reviewCount+1
-	if need >= g.count || g.reviewCount == calmReviewCount {
+	if need >= g.count || g.reviewCount == scaleDownReviewCount {
 		g.count, g.peakNeed, g.reviewCount = min(g.peakNeed, g.maxCount), 0, 0
 	}
 	return g.count

@@ -25,9 +25,9 @@ const (
 // A settlement message must fit a command; otherwise this does not compile.
 const _ = uint(wire.MaxCommandPayload - ledger.MaxSettlementSize)
 
-// upkeep holds the operations that a leader adds on its own. Losing them is
+// maintenance holds the operations that a leader adds on its own. Losing them is
 // harmless: a lost tick delays a seal, and a later acknowledgement covers a lost one.
-type upkeep struct {
+type maintenance struct {
 	elapsed          time.Duration
 	acknowledgements []acknowledgement
 }
@@ -37,9 +37,9 @@ type acknowledgement struct {
 	cursor      ledger.Cursor
 }
 
-func (u *upkeep) isEmpty() bool { return u.elapsed == 0 }
+func (u *maintenance) isEmpty() bool { return u.elapsed == 0 }
 
-func (u *upkeep) appendOperations(batch *ledger.Batch) {
+func (u *maintenance) appendOperations(batch *ledger.Batch) {
 	for _, next := range u.acknowledgements {
 		batch.Acknowledge(next.destination, next.cursor)
 	}
@@ -106,13 +106,13 @@ func (s *settler) runRound(tickDue bool) {
 			s.sendLocked(from.id, uint16(destination))
 		}
 		if tickDue && source.streams != nil && now.After(source.lastTick) {
-			s.broker.pipeline.enqueueUpkeep(from.id, source.takeUpkeep(now))
+			s.broker.pipeline.enqueueMaintenance(from.id, source.takeMaintenance(now))
 		}
 	}
 }
 
-func (s *settlementSource) takeUpkeep(now time.Time) upkeep {
-	work := upkeep{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
+func (s *settlementSource) takeMaintenance(now time.Time) maintenance {
+	work := maintenance{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
 	s.lastTick = now
 	for destination := range s.streams {
 		if stream := &s.streams[destination]; stream.unrecorded {

@@ -33,8 +33,8 @@ type keyWork struct {
 }
 
 type checkOrigin struct {
-	sender  *payword.AccountID
-	verdict *wire.RedeemResult
+	sender *payword.AccountID
+	result *wire.RedeemResult
 }
 
 func newWorker(b *broker) *worker { return &worker{broker: b} }
@@ -54,7 +54,7 @@ func (w *worker) findKeyWork(keyID uint16) *keyWork {
 	return w.keyWork[len(w.keyWork)-1]
 }
 
-// verifyRedemptions sets the verdict of each redemption of an accepted request.
+// verifyRedemptions sets the result of each redemption of an accepted request.
 // A valid redemption gets its receipt tag now, but the tag leaves the broker
 // only with an acknowledgement.
 func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits, now time.Time) {
@@ -62,7 +62,7 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index := range p.requests {
 			if r := &p.requests[index]; r.kind == wire.TypeRedeem && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
-					w.collectCheck(r.account, &p.redemptions[item], &p.verdicts[item])
+					w.collectCheck(r.account, &p.redemptions[item], &p.redeemResults[item])
 				}
 			}
 		}
@@ -72,11 +72,11 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index, origin := range work.origins {
 			switch check := &work.checks[index]; {
 			case !check.TagValid:
-				origin.verdict.Code = wire.CodeBadTag
+				origin.result.Code = wire.CodeBadTag
 			case !check.TokenValid:
-				origin.verdict.Code = wire.CodeBadToken
+				origin.result.Code = wire.CodeBadToken
 			default:
-				origin.verdict.ReceiptTag = check.ReceiptTag
+				origin.result.ReceiptTag = check.ReceiptTag
 				continue
 			}
 			limits.recordFailure(origin.sender, now)
@@ -87,17 +87,17 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 
 // collectCheck refuses a redemption that sender may not submit, and otherwise
 // queues its verification.
-func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, verdict *wire.RedeemResult) {
+func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, result *wire.RedeemResult) {
 	terms := &redemption.Terms
 	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final) {
-		verdict.Code = wire.CodeForbidden
+		result.Code = wire.CodeForbidden
 		return
 	}
 	work := w.findKeyWork(terms.KeyID)
 	if work == nil {
-		verdict.Code = wire.CodeUnknownKey
+		result.Code = wire.CodeUnknownKey
 		return
 	}
 	work.checks = append(work.checks, payword.Check{Redemption: redemption})
-	work.origins = append(work.origins, checkOrigin{sender, verdict})
+	work.origins = append(work.origins, checkOrigin{sender, result})
 }

@@ -34,7 +34,7 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			hello.Conn.(*acceptedConn).enterGate()
+			hello.Conn.(*acceptedConn).acquirePermit()
 			return nil, nil
 		},
 		// A frame is useful only when complete, so small records gain nothing.

@@ -186,7 +186,7 @@ func (h *hub) handleMessage(v *viewer, message wire.RawMessage) {
 // refuseRequest sends refusal. It also ends a connection that has no login, or
 // that keeps sending requests regardless of refusals.
 func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *wire.Error) {
-	if v.account == nil || v.exceedsWasteLimit() {
+	if v.account == nil || v.exceedsUnmeteredLimit() {
 		h.rejectViewer(v, requestID, refusal)
 	} else {
 		h.sendRefusal(v, requestID, refusal)

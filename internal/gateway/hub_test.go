@@ -91,7 +91,7 @@ func TestInvalidMessageIsRefusedAndTheConnectionContinues(t *testing.T) {
 		if len(f.submissions) > 0 {
 			t.Errorf("%d requests reached the ledger, expected none", len(f.submissions))
 		}
-		v.sendBytes(bytes.Repeat(wire.BeginMessage(nil, 255, 9), maxWastedRequests))
+		v.sendBytes(bytes.Repeat(wire.BeginMessage(nil, 255, 9), maxUnmeteredRequests))
 		v.expectClosed(true)
 	})
 }

@@ -30,16 +30,16 @@ type limitListener struct {
 	metrics   *metrics
 	limit     int64
 	openCount atomic.Int64
-	// handshakeGate has one element for each handshake that is computing. Without it,
-	// a storm of handshakes fills the scheduler's queue, and the goroutines that
+	// handshakePermits has one element for each handshake that is computing. Without it,
+	// a burst of handshakes fills the scheduler's queue, and the goroutines that
 	// serve established connections wait behind them for seconds.
-	handshakeGate chan struct{}
+	handshakePermits chan struct{}
 }
 
 func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics) *limitListener {
 	return &limitListener{
 		TCPListener: listener, metrics: metrics, limit: int64(limit),
-		handshakeGate: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		handshakePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -70,33 +70,33 @@ type acceptedConn struct {
 	transport io.ReadWriter
 	listener  *limitListener
 	released  atomic.Bool
-	// insideGate is true only during the handshake, which one goroutine performs.
-	insideGate bool
+	// holdsPermit is true only during the handshake, which one goroutine performs.
+	holdsPermit bool
 }
 
-func (c *acceptedConn) enterGate() {
-	c.listener.handshakeGate <- struct{}{}
-	c.insideGate = true
-	// Other runnable handshakes now reach the gate and leave the scheduler's queue.
+func (c *acceptedConn) acquirePermit() {
+	c.listener.handshakePermits <- struct{}{}
+	c.holdsPermit = true
+	// Other runnable handshakes now block on handshakePermits and leave the scheduler's queue.
 	runtime.Gosched()
 }
 
-func (c *acceptedConn) leaveGate() {
-	if c.insideGate {
-		c.insideGate = false
-		<-c.listener.handshakeGate
+func (c *acceptedConn) releasePermit() {
+	if c.holdsPermit {
+		c.holdsPermit = false
+		<-c.listener.handshakePermits
 	}
 }
 
-// Read and Write leave the gate first, so that no client can stall in it.
+// Read and Write release the permit first, so that no client can hold it by stalling.
 
 func (c *acceptedConn) Read(buffer []byte) (int, error) {
-	c.leaveGate()
+	c.releasePermit()
 	return c.transport.Read(buffer)
 }
 
 func (c *acceptedConn) Write(data []byte) (int, error) {
-	c.leaveGate()
+	c.releasePermit()
 	return c.transport.Write(data)
 }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// connectionsPerThread is the number of connections whose handshakes one core
-	// repeats within about ten seconds after a reconnect storm.
+	// repeats within about ten seconds when they all reconnect.
 	connectionsPerThread = 25_000
 	// timerSlack is small against a tick, and longer than most bursts of work.
 	timerSlack = 2 * time.Millisecond

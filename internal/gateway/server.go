@@ -72,7 +72,7 @@ func Run(ctx context.Context, cluster *config.Cluster, id uint16, logger *slog.L
 	if err != nil {
 		return err
 	}
-	// Heartbeats detect dead viewers, so TCP keep-alive would only add packets.
+	// Heartbeats detect unreachable viewers, so TCP keep-alive would only add packets.
 	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListener}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(ctx, "tcp", node.ListenAddress())

@@ -36,7 +36,7 @@ func (h *hub) sweepViewers() {
 }
 
 func (h *hub) checkViewer(v *viewer) {
-	v.wastedCount = 0
+	v.unmeteredCount = 0
 	silence := h.now - v.lastReceivedAt
 	switch {
 	case v.account == nil:

@@ -41,7 +41,7 @@ type pendingConn struct {
 
 // acceptConnections returns when the listener is closed.
 func (s *Server) acceptConnections() {
-	// In a storm, connections wait here rather than in the kernel's short backlog,
+	// In a burst, connections wait here rather than in the kernel's short backlog,
 	// whose overflow costs a client seconds, or in goroutines, which cost 20 KB each.
 	pending := make(chan pendingConn, min(s.listener.limit, maxPendingHandshakes))
 	defer close(pending)
@@ -59,12 +59,12 @@ func (s *Server) acceptConnections() {
 	}
 }
 
-// startHandshakes starts each handshake once those before it have passed the gate.
+// startHandshakes starts each handshake once those before it have released their permits.
 func (s *Server) startHandshakes(pending <-chan pendingConn) {
 	for next := range pending {
 		if len(pending) > 0 {
-			next.socket.enterGate()
-			next.socket.leaveGate()
+			next.socket.acquirePermit()
+			next.socket.releasePermit()
 		}
 		if time.Since(next.acceptedAt) > maxHandshakeWait {
 			s.metrics.refusedConnections.Inc()
@@ -88,7 +88,7 @@ func (s *Server) serveConnection(socket *acceptedConn) {
 	err := connection.SetDeadline(time.Now().Add(wire.LoginTimeout))
 	if err == nil {
 		err = connection.Handshake()
-		socket.leaveGate()
+		socket.releasePermit()
 	}
 	var input []byte
 	if err == nil {

@@ -154,6 +154,6 @@ func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 		c.sendSegment(c.encryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
 		c.expectStatus(http.StatusBadRequest)
 		listener := f.servers[0].listener
-		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakeGate) == 0 })
+		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakePermits) == 0 })
 	})
 }

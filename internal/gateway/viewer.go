@@ -37,8 +37,8 @@ type viewer struct {
 	// offeredAt is the time of the oldest offer since the last received frame, or 0.
 	offeredAt time.Duration
 
-	// wastedCount counts the refused requests and WebSocket pings since the last sweep.
-	wastedCount        uint16
+	// unmeteredCount counts the refused requests and WebSocket pings since the last sweep.
+	unmeteredCount     uint16
 	pendingLedgerCount uint8
 	// awaitsAnswer is true from an offer until any answer, or the end of the hold.
 	// Waiting for every offer would let one silent uploader delay the others.
@@ -61,13 +61,14 @@ type viewer struct {
 	titleClaims *auth.Claims
 }
 
-// maxWastedRequests is the limit on viewer.wastedCount.
-const maxWastedRequests = 1000
+// maxUnmeteredRequests is the limit on viewer.unmeteredCount.
+const maxUnmeteredRequests = 1000
 
-// exceedsWasteLimit counts one wasted request and reports whether there are too many.
-func (v *viewer) exceedsWasteLimit() bool {
-	v.wastedCount++
-	return v.wastedCount > maxWastedRequests
+// exceedsUnmeteredLimit counts one request that consumed no rate-limit token, and
+// reports whether there are too many.
+func (v *viewer) exceedsUnmeteredLimit() bool {
+	v.unmeteredCount++
+	return v.unmeteredCount > maxUnmeteredRequests
 }
 
 // awaitsReplies reports whether more output is expected soon.

@@ -120,8 +120,8 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 		w.hub.removeViewer(w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
 		// Each ping costs a write, and no rate limit of an account covers it.
-		if w.viewer.exceedsWasteLimit() {
-			w.hub.rejectViewer(w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxWastedRequests, tracker.RefreshInterval))
+		if w.viewer.exceedsUnmeteredLimit() {
+			w.hub.rejectViewer(w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
 		} else if !w.writeMessage(ws.OpPong, payload) {
 			w.hub.removeViewer(w.viewer, causeWriteFailed)
 		}

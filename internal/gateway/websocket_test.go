@@ -103,9 +103,9 @@ func TestWebSocketRefusesInvalidFrames(t *testing.T) {
 
 func TestWebSocketPingsAreLimited(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		output := feedWebSocket(f, bytes.Repeat(encodeClientFrame(ws.OpPing, true, nil), 2*maxWastedRequests), 1000)
-		if pongCount := bytes.Count(output.Bytes(), ws.CompiledPong); pongCount != maxWastedRequests || !output.closed {
-			t.Errorf("received %d pongs and closed = %t, expected %d and true", pongCount, output.closed, maxWastedRequests)
+		output := feedWebSocket(f, bytes.Repeat(encodeClientFrame(ws.OpPing, true, nil), 2*maxUnmeteredRequests), 1000)
+		if pongCount := bytes.Count(output.Bytes(), ws.CompiledPong); pongCount != maxUnmeteredRequests || !output.closed {
+			t.Errorf("received %d pongs and closed = %t, expected %d and true", pongCount, output.closed, maxUnmeteredRequests)
 		}
 	})
 }

@@ -54,7 +54,7 @@ func NewBatch(shardCount uint16) *Batch {
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() { b.operationCount, b.buffer = 0, b.buffer[:headerSize] }
 
-// Len returns the number of operations. It must not exceed MaxBatchOperations.
+// Len returns the number of operations.
 func (b *Batch) Len() int { return b.operationCount }
 
 // Size returns the size of the entry in bytes.

@@ -62,15 +62,15 @@ func (g *loadGenerator) flushBatch(shard uint16) {
 	g.batch.Reset()
 }
 
-func (g *loadGenerator) pickViewer(shard uint16) *device {
+func (g *loadGenerator) drawViewer(shard uint16) *device {
 	return g.viewers[shard][g.random.IntN(len(g.viewers[shard]))]
 }
 
 func (g *loadGenerator) openBatch(shard uint16, size int) {
 	var payees []payword.AccountID
 	for range size {
-		d := g.pickViewer(shard)
-		payees = append(payees, g.pickViewer(1-shard).account)
+		d := g.drawViewer(shard)
+		payees = append(payees, g.drawViewer(1-shard).account)
 		g.batch.Open(d.account, d.buildOpen(payees[len(payees)-1], 64))
 	}
 	g.flushBatch(shard)

@@ -18,10 +18,6 @@ const (
 	headerSize   = 23
 )
 
-// MaxBatchOperations is the number of operations up to which a caller may fill
-// a batch. It bounds the duration of one Apply.
-const MaxBatchOperations = 65536
-
 // ErrUnsupportedVersion reports an entry or a snapshot from a newer release.
 var ErrUnsupportedVersion = errors.New("unsupported version")
 

@@ -91,7 +91,7 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 	if payer.recentChainCount >= s.policy.MaxOpenChains {
 		return wire.CodeEscrowLimit
 	}
-	record := payer.sizeChain(request, session.price, useCash)
+	record := payer.grantChain(request, session.price, useCash)
 	if record.length == 0 {
 		if payer.escrow > 0 {
 			return wire.CodeEscrowLimit
@@ -119,9 +119,9 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 	return wire.CodeOK
 }
 
-// sizeChain returns the longest chain that the escrow limits allow, in the first
+// grantChain returns the longest chain that the escrow limits allow, in the first
 // class that funds a token. Its length is 0 if no class does.
-func (a *account) sizeChain(request *chainRequest, price uint32, useCash bool) escrowRecord {
+func (a *account) grantChain(request *chainRequest, price uint32, useCash bool) escrowRecord {
 	record := escrowRecord{price: price, payeeBucket: request.payeeBucket}
 	usable := a.available
 	if !useCash {

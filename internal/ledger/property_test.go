@@ -64,7 +64,7 @@ type simulation struct {
 	earlierReport []Report
 }
 
-func pickRandom[Element any](random *rand.Rand, elements []Element) Element {
+func drawRandom[Element any](random *rand.Rand, elements []Element) Element {
 	// Half of the draws favour recent elements.
 	if random.IntN(2) == 0 {
 		elements = elements[max(0, len(elements)-8):]
@@ -96,13 +96,13 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 	return s
 }
 
-func (s *simulation) pickDevice() *device { return s.devices[s.random.IntN(len(s.devices))] }
+func (s *simulation) drawDevice() *device { return s.devices[s.random.IntN(len(s.devices))] }
 
-func (s *simulation) pickShard() uint16 { return uint16(s.random.IntN(len(s.shards))) }
+func (s *simulation) drawShard() uint16 { return uint16(s.random.IntN(len(s.shards))) }
 
 func (s *simulation) stepDeposit() {
 	deposit := Deposit{
-		Account: s.pickDevice().account, Reference: s.makeReference(), Amount: 1 + s.random.Int64N(300_000), Class: Classes[s.random.IntN(3)],
+		Account: s.drawDevice().account, Reference: s.makeReference(), Amount: 1 + s.random.Int64N(300_000), Class: Classes[s.random.IntN(3)],
 	}
 	deposit.Disputable = deposit.Class != payword.Promo
 	result := s.applyDeposit(deposit)
@@ -111,14 +111,14 @@ func (s *simulation) stepDeposit() {
 	}
 	s.accounts[deposit.Account].addCredit(deposit.Class, result.Amount)
 	s.deposits = append(s.deposits, deposit)
-	expectEqual(s.t, "Duplicate of a repeated deposit", s.applyDeposit(pickRandom(s.random, s.deposits)).Duplicate, true)
+	expectEqual(s.t, "Duplicate of a repeated deposit", s.applyDeposit(drawRandom(s.random, s.deposits)).Duplicate, true)
 }
 
 func (s *simulation) stepChargeBack() {
 	if len(s.deposits) == 0 {
 		return
 	}
-	deposit := pickRandom(s.random, s.deposits)
+	deposit := drawRandom(s.random, s.deposits)
 	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.ChargeBack(deposit.Account, deposit.Reference) })
 	if result.Code == wire.CodeOK && !result.Duplicate {
 		s.accounts[deposit.Account].paid -= result.Amount
@@ -126,7 +126,7 @@ func (s *simulation) stepChargeBack() {
 }
 
 func (s *simulation) stepOpen() {
-	d, payee := s.pickDevice(), s.pickDevice().account
+	d, payee := s.drawDevice(), s.drawDevice().account
 	s.tariff.Price = 1 + s.random.Uint32N(200)
 	s.tariff.Fee = s.random.Uint32N(s.tariff.Price + 1)
 	lengths := make([]uint16, 1+s.random.IntN(wire.MaxChainsPerOpen))
@@ -155,7 +155,7 @@ func (s *simulation) stepRetryOpen() {
 	if len(s.opens) == 0 {
 		return
 	}
-	open := pickRandom(s.random, s.opens)
+	open := drawRandom(s.random, s.opens)
 	result := open.device.applyOpen(open.request)
 	if open.request.Sequence < open.device.sequence {
 		expectEqual(s.t, "code of an overtaken open", result.Code, wire.CodeStaleSequence)
@@ -168,7 +168,7 @@ func (s *simulation) stepRedeem() {
 	if len(s.chains) == 0 {
 		return
 	}
-	chain := pickRandom(s.random, s.chains)
+	chain := drawRandom(s.random, s.chains)
 	terms := chain.terms
 	index, final := uint16(s.random.IntN(int(terms.Length)+1)), s.random.IntN(2) == 0
 	credit := s.redeemChain(terms, index, final)
@@ -193,18 +193,18 @@ func (s *simulation) stepRedeem() {
 }
 
 func (s *simulation) stepSpend() {
-	d, amount := s.pickDevice(), 1000+s.random.Int64N(20_000)
+	d, amount := s.drawDevice(), 1000+s.random.Int64N(20_000)
 	if d.spendCash(wire.PurposeQuality, amount).Code == wire.CodeOK {
 		s.accounts[d.account].paid -= amount
 	}
 }
 
 func (s *simulation) stepTick() {
-	s.applyBatch(s.pickShard(), func(b *Batch) { b.Tick(time.Duration(s.random.Int64N(int64(3 * time.Second)))) })
+	s.applyBatch(s.drawShard(), func(b *Batch) { b.Tick(time.Duration(s.random.Int64N(int64(3 * time.Second)))) })
 }
 
 func (s *simulation) stepSend() {
-	source, destination := s.pickShard(), s.pickShard()
+	source, destination := s.drawShard(), s.drawShard()
 	if message, itemCount := s.shards[source].AppendSettlement(nil, destination, s.cursors[[2]uint16{source, destination}]); itemCount > 0 {
 		s.packets = append(s.packets, packet{source: source, destination: destination, message: message})
 	}
@@ -216,7 +216,7 @@ func (s *simulation) stepReceive() {
 	if len(s.packets) == 0 {
 		return
 	}
-	received := pickRandom(s.random, s.packets)
+	received := drawRandom(s.random, s.packets)
 	if received.message != nil {
 		cursor := s.applyBatch(received.destination, func(b *Batch) { b.Deliver(received.message) }).Cursor
 		s.packets = append(s.packets, packet{source: received.source, destination: received.destination, cursor: cursor})
@@ -247,7 +247,7 @@ func (s *simulation) stepAudit() {
 }
 
 func (s *simulation) stepRestoreFollower() {
-	shard := s.pickShard()
+	shard := s.drawShard()
 	restoreShard(s.t, s.followers[shard], encodeSnapshot(s.t, s.followers[shard].Snapshot()))
 }
 

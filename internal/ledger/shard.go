@@ -214,9 +214,7 @@ func (s *Shard) Metadata() (version uint64, record []byte) {
 type Status struct {
 	Generation uint16
 	// Period is the open billing period.
-	Period      uint32
-	ServingTime time.Duration
-	Policy      Policy
+	Period uint32
 	// EntryCount is the number of entries that the shard has applied.
 	EntryCount   uint64
 	AccountCount int
@@ -241,7 +239,7 @@ func (s *Shard) Status() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := Status{
-		Generation: s.generation, Period: s.openPeriod(), ServingTime: s.servingTime, Policy: s.policy,
+		Generation: s.generation, Period: s.openPeriod(),
 		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
 	}
 	for index := range s.peers {

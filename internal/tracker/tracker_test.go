@@ -159,7 +159,7 @@ func TestFlashCrowdSpreadsOverUploaders(t *testing.T) {
 			}
 		}
 		if low, high := slices.Min(introductionCounts), slices.Max(introductionCounts); low < 4 || high > 24 {
-			t.Errorf("%d uploaders got %d to %d introductions each, expected 4 to 24", uploaderCount, low, high)
+			t.Errorf("%d uploaders received %d to %d introductions each, expected 4 to 24", uploaderCount, low, high)
 		}
 	}
 }
@@ -205,7 +205,7 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 			for index, peer := range peers {
 				if found := model[peer]; found.Title != model[member.Peer].Title || found.SpareKbps == 0 ||
 					peer == member.Peer || slices.Contains(peers[:index], peer) {
-					t.Fatalf("step %d: peer %d got candidates %v, where %d announced %+v", step, member.Peer, peers, peer, found)
+					t.Fatalf("step %d: peer %d received candidates %v, where %d announced %+v", step, member.Peer, peers, peer, found)
 				}
 			}
 		default:

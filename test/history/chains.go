@@ -43,7 +43,7 @@ func (c *checker) collectChains() {
 		for _, commitment := range o.listCommitments() {
 			id := commitment.Terms.Chain
 			if other := c.chains[id]; other != nil {
-				c.report(RuleUniqueness, "%v and %v both got the chain %v", other.open, o, id)
+				c.report(RuleUniqueness, "%v and %v both received the chain %v", other.open, o, id)
 			}
 			expiryTime := c.findExpiryTime(o.Attempts[0].Call)
 			c.chains[id] = &chainFacts{terms: commitment.Terms, open: o, expiryTime: expiryTime, closeTime: expiryTime}

@@ -95,7 +95,7 @@ func (c *checker) checkOutcome(o *Operation) {
 	}
 	for _, attempt := range o.Attempts {
 		if attempt.Unanswered {
-			c.report(RuleOutcome, "%v got no reply from %s within %v", o, attempt.Endpoint, replyTimeout)
+			c.report(RuleOutcome, "%v received no reply from %s within %v", o, attempt.Endpoint, replyTimeout)
 		}
 		if b := attempt.Balance; b != nil && min(b.Cash, b.Allowance, b.Promo, b.Escrow, b.Debt, b.Earned) < 0 {
 			c.report(RuleOverdraft, "%v returned %+v", o, *b)
@@ -159,7 +159,7 @@ func (c *checker) checkSessions() {
 		}
 		session := o.findDefiniteAttempt().Session
 		if other := owners[session]; other != nil {
-			c.report(RuleUniqueness, "%v and %v both got the session %+v", other, o, session)
+			c.report(RuleUniqueness, "%v and %v both received the session %+v", other, o, session)
 		}
 		owners[session] = o
 	}

@@ -84,7 +84,7 @@ type Attempt struct {
 	// Code is wire.CodeUnknown if no reply arrived.
 	Code    wire.Code
 	Message string `json:",omitempty"`
-	// Unanswered marks an attempt that got neither a reply nor a connection
+	// Unanswered marks an attempt that received neither a reply nor a connection
 	// error within replyTimeout.
 	Unanswered bool `json:",omitempty"`
 

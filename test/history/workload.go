@@ -167,10 +167,10 @@ func (d *device) payChains(ctx context.Context, chains []*heldChain) {
 		for _, chain := range chains {
 			redemptions = append(redemptions, chain.drawRedemption(d.random, remainingCount == 0 && drawPercent(d.random, 80)))
 		}
-		var rivals sync.WaitGroup
+		var senders sync.WaitGroup
 		if drawPercent(d.random, 40) {
-			rival, random := d.drawRivalRedemption(drawElement(d.random, chains)), rand.New(rand.NewPCG(d.random.Uint64(), 0))
-			rivals.Go(func() { d.sendUntilDefinite(ctx, random, rival, abandonPercent) })
+			concurrent, random := d.drawConcurrentRedemption(drawElement(d.random, chains)), rand.New(rand.NewPCG(d.random.Uint64(), 0))
+			senders.Go(func() { d.sendUntilDefinite(ctx, random, concurrent, abandonPercent) })
 		}
 		o := d.addRedemption(payee, payee, "", redemptions...)
 		if d.sendWrite(ctx, o); o.isAcknowledged() {
@@ -180,7 +180,7 @@ func (d *device) payChains(ctx context.Context, chains []*heldChain) {
 				}
 			}
 		}
-		rivals.Wait()
+		senders.Wait()
 	}
 	for _, chain := range chains {
 		if len(d.oldChains) == maxOldChainCount {
@@ -191,9 +191,9 @@ func (d *device) payChains(ctx context.Context, chains []*heldChain) {
 	}
 }
 
-// drawRivalRedemption returns a redemption that races the payee's own: by the
+// drawConcurrentRedemption returns a redemption that races the payee's own: by the
 // payer, by a second device of the payee, or an invalid one.
-func (d *device) drawRivalRedemption(chain *heldChain) *Operation {
+func (d *device) drawConcurrentRedemption(chain *heldChain) *Operation {
 	redemption, sender, invalid := chain.drawRedemption(d.random, false), chain.payee, ""
 	switch d.random.IntN(8) {
 	case 0:

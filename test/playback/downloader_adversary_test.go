@@ -109,15 +109,15 @@ func waitUntilIdle(t *testing.T, uploader *viewer) {
 
 // Each account takes the one chunk that a new payer gets on credit.
 func testNewAccountsShareOneUnpaidLimit(t *testing.T, f *fixture) {
-	const maxStrangerChunks = 16
+	const maxNewPayerChunks = 16
 	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
 	var candidate client.Candidate
-	for index := range maxStrangerChunks + 1 {
+	for index := range maxNewPayerChunks + 1 {
 		downloader := f.startRawDownloader(t, fmt.Sprint("account", index))
 		if index == 0 {
 			candidate = downloader.findUploader(uploader)
 		}
-		if served, expected := downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)), index < maxStrangerChunks; served != expected {
+		if served, expected := downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)), index < maxNewPayerChunks; served != expected {
 			t.Fatalf("account %d was served = %v, expected %v", index, served, expected)
 		}
 		waitUntilIdle(t, uploader)

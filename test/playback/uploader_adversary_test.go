@@ -78,9 +78,9 @@ func testTricklingPeerIsPaidAtMostOnce(t *testing.T, f *fixture) {
 	f.expectSettlement(t, downloader, uploader, countChunks(downloader.Statistics().PeerBytes))
 }
 
-// The liar lists every chunk, and answers each request with NotHeld.
+// The cheater lists every chunk, and answers each request with NotHeld.
 func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
-	liar := f.startUploader(t, "liar", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+	cheater := f.startUploader(t, "cheater", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
 		if piece, isPiece := decodePiece(data); isPiece {
 			return conn.Write(wire.AppendMessage(nil, 0, &peerwire.NotHeld{Index: piece.Index}))
 		}
@@ -88,11 +88,11 @@ func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
 		return conn.Write(append(wire.AppendMessage(nil, 0, &have), data...))
 	}})
 	downloader := f.startViewer(t, "downloader", viewerOptions{policy: peer.Policy{IdleTimeout: 2 * time.Second}})
-	downloader.waitFor(0, "the liar is dropped", func(s peer.Statistics) bool { return s.PairCount > 0 && s.UploaderCount == 0 })
+	downloader.waitFor(0, "the cheater is dropped", func(s peer.Statistics) bool { return s.PairCount > 0 && s.UploaderCount == 0 })
 	if peerCount := downloader.play(0, chunkCount); peerCount != 0 {
-		t.Errorf("%d chunks came from the liar, expected 0", peerCount)
+		t.Errorf("%d chunks came from the cheater, expected 0", peerCount)
 	}
-	f.expectSettlement(t, downloader, liar, 0)
+	f.expectSettlement(t, downloader, cheater, 0)
 }
 
 // The payee attracts an offer, never connects and never finalizes its chain.

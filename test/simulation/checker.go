@@ -19,7 +19,7 @@ type checker struct {
 }
 
 type history struct {
-	// digests[n] is the digest after n+1 entries, on the first replica that got there.
+	// digests[n] is the digest after n+1 entries, on the first replica that applied them.
 	digests []uint64
 	// acknowledgedCount is the number of entries through the last acknowledged one.
 	acknowledgedCount uint64

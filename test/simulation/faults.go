@@ -66,7 +66,7 @@ func (s *simulation) injectFaults(duration time.Duration) {
 	s.runFor(s.drawDuration(0, 2*time.Second))
 	s.faultsActive = true
 	for end := s.now + duration; s.now < end; s.runFor(s.drawDuration(0, maxGap)) {
-		s.noteRepairedServers()
+		s.recordRepairedServers()
 		choose(s, s.servers...).takeBackup()
 		target := choose(s, s.servers...)
 		if p := s.chooseContact(core.GroupID(s.random.IntN(s.layout.GroupCount))); p != nil && s.drawBool(0.4) {
@@ -156,9 +156,9 @@ func (s *server) claimDataLoss() bool {
 	return true
 }
 
-// noteRepairedServers clears lostData where every group has its full number of
+// recordRepairedServers clears lostData where every group has its full number of
 // voters again, and the server's own replicas wait for nothing.
-func (s *simulation) noteRepairedServers() {
+func (s *simulation) recordRepairedServers() {
 	for _, target := range s.servers {
 		if target.lostData && target.process != nil && !target.hasCorruptFile() && s.findUnreadyReplica(target) == "" {
 			s.count("data loss repaired under faults")

@@ -34,10 +34,10 @@ func (s *simulation) healCluster() {
 	s.startAllServers()
 }
 
-// waitUntil runs until findObstacle returns "", and fails with its last result after timeout.
-func (s *simulation) waitUntil(timeout time.Duration, findObstacle func() string) {
+// waitUntil runs until findUnmetCondition returns "", and fails with its last result after timeout.
+func (s *simulation) waitUntil(timeout time.Duration, findUnmetCondition func() string) {
 	deadline := s.now + timeout
-	for obstacle := findObstacle(); obstacle != ""; obstacle = findObstacle() {
+	for unmet := findUnmetCondition(); unmet != ""; unmet = findUnmetCondition() {
 		if s.now >= deadline {
 			var statuses strings.Builder
 			for _, target := range s.servers {
@@ -45,7 +45,7 @@ func (s *simulation) waitUntil(timeout time.Duration, findObstacle func() string
 					fmt.Fprintf(&statuses, "\n%+v", target.process.core.Status())
 				}
 			}
-			s.failf("no progress within %v: %s%s", timeout, obstacle, &statuses)
+			s.failf("no progress within %v: %s%s", timeout, unmet, &statuses)
 		}
 		s.runFor(pollInterval)
 	}
@@ -89,8 +89,8 @@ func (s *simulation) findUnreadyReplica(target *server) string {
 // that only members that are not draining host replicas.
 func (s *simulation) findUnreadyServer() string {
 	for _, target := range s.servers {
-		if obstacle := s.findUnreadyReplica(target); obstacle != "" {
-			return obstacle
+		if unmet := s.findUnreadyReplica(target); unmet != "" {
+			return unmet
 		}
 	}
 	leader, _ := s.findLeader(0)
@@ -258,8 +258,8 @@ func (s *simulation) checkOverride() {
 	s.waitForAcknowledgement(convergenceTimeout, group)
 	s.startAllServers()
 	s.waitUntil(convergenceTimeout, func() string {
-		if obstacle := s.findUnreadyServer(); obstacle != "" {
-			return obstacle
+		if unmet := s.findUnreadyServer(); unmet != "" {
+			return unmet
 		}
 		leader, _ := s.findLeader(group)
 		expected := leader.shards[group].machine.progress

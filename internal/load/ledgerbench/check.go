@@ -61,7 +61,7 @@ func (b *benchmark) computeBalances() []wire.Balance {
 	for _, w := range b.workers {
 		for index := range w.payers {
 			payer := &w.payers[index]
-			balances[payer.account].Allowance = b.initialAllowance() - int64(payer.paidChainCount)*tokensPerChain*price
+			balances[payer.account].Allowance = b.computeInitialAllowance() - int64(payer.paidChainCount)*tokensPerChain*price
 		}
 		for account, chainCount := range w.earnedChainCounts {
 			balances[account].Cash += int64(chainCount) * tokensPerChain * (price - fee)

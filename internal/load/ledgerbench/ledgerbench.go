@@ -129,8 +129,8 @@ func Run(ctx context.Context, cluster *config.Cluster, options Options) (*Result
 	return result, err
 }
 
-// initialAllowance is the deposit of each account.
-func (b *benchmark) initialAllowance() int64 {
+// computeInitialAllowance is the deposit of each account.
+func (b *benchmark) computeInitialAllowance() int64 {
 	return fundedChainCount * tokensPerChain * int64(b.parameters.Price)
 }
 
@@ -153,7 +153,7 @@ func (b *benchmark) fundAccounts(ctx context.Context, result *Result) error {
 	for index := range deposits {
 		subject := fmt.Sprintf("ledger-%s-%d", runID, index)
 		b.subjects, b.accountIDs = append(b.subjects, subject), append(b.accountIDs, payword.DeriveAccountID(accountKey, subject))
-		deposits[index] = admin.Deposit{Account: subject, Amount: b.initialAllowance(), Class: payword.Allowance, Reference: subject}
+		deposits[index] = admin.Deposit{Account: subject, Amount: b.computeInitialAllowance(), Class: payword.Allowance, Reference: subject}
 	}
 	start := time.Now()
 	outcomes, err := b.admin.Deposit(ctx, deposits)

@@ -40,7 +40,7 @@ func (t *electionTimer) postponeCampaign() {
 	t.holdTicks = max(t.holdTicks, min(2*campaignRetryTicks*t.voteCount, maxCampaignRetryTicks))
 }
 
-func (r *replica) noteLeaderContact(term uint64) {
+func (r *replica) recordLeaderContact(term uint64) {
 	if term >= r.state.Term {
 		r.election = electionTimer{}
 	}

@@ -74,9 +74,9 @@ func spreadLeaders(placement [][]Member) {
 // whatever its zone.
 const spareCost = 1 << 30
 
-// substituteDeadMembers returns placed with each dead member replaced by a live
-// one, preferably a spare. A dead member without a substitute stays.
-func substituteDeadMembers(group GroupID, placed, members []Member, isDead func(NodeID) bool) []Member {
+// substituteFailedMembers returns placed with each failed member replaced by a live
+// one, preferably a spare. A failed member without a substitute stays.
+func substituteFailedMembers(group GroupID, placed, members []Member, isDead func(NodeID) bool) []Member {
 	isDeadMember := func(member Member) bool { return isDead(member.ID) }
 	if !slices.ContainsFunc(placed, isDeadMember) {
 		return placed

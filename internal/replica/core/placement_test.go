@@ -75,18 +75,18 @@ func TestAddingMemberMovesFewReplicas(t *testing.T) {
 func TestDeadMemberIsSubstituted(t *testing.T) {
 	members := buildMembers(5)
 	members[4].Spare = true
-	for _, testCase := range []struct{ dead, expected []NodeID }{
+	for _, testCase := range []struct{ failed, expected []NodeID }{
 		{nil, []NodeID{1, 2, 3}},
 		{[]NodeID{1}, []NodeID{2, 3, 5}},
 		{[]NodeID{1, 5}, []NodeID{2, 3, 4}},
 		{[]NodeID{1, 4, 5}, []NodeID{2, 3, 1}},
 	} {
 		var actual []NodeID
-		for _, member := range substituteDeadMembers(0, members[:3], members, func(id NodeID) bool { return slices.Contains(testCase.dead, id) }) {
+		for _, member := range substituteFailedMembers(0, members[:3], members, func(id NodeID) bool { return slices.Contains(testCase.failed, id) }) {
 			actual = append(actual, member.ID)
 		}
 		if !slices.Equal(actual, testCase.expected) {
-			t.Errorf("with nodes %v dead the targets are %v, expected %v", testCase.dead, actual, testCase.expected)
+			t.Errorf("with nodes %v failed the targets are %v, expected %v", testCase.failed, actual, testCase.expected)
 		}
 	}
 }

@@ -142,14 +142,14 @@ func (r *replica) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 	case pb.MsgHeartbeat:
-		r.noteLeaderContact(message.term)
+		r.recordLeaderContact(message.term)
 		message = r.match.limitCommitIndex(message)
 	case pb.MsgHeartbeatResp:
 		if r.leadership != nil {
 			r.leadership.responseTicks[ReplicaID(message.from).Node()] = r.core.tickCount
 		}
 	case pb.MsgApp:
-		r.noteLeaderContact(message.term)
+		r.recordLeaderContact(message.term)
 		if !r.core.writer.isUsable() || r.getApplyBacklogSize() > maxApplyBacklogSize {
 			return
 		}

@@ -186,7 +186,7 @@ func (g *group) acceptSnapshot(offer SnapshotOffer) bool {
 		return false
 	}
 	r.snapshots.incoming = offer.Snapshot
-	r.noteLeaderContact(offer.Term)
+	r.recordLeaderContact(offer.Term)
 	r.step(&pb.Message{
 		Type: pb.MsgSnap.Enum(), From: new(uint64(offer.From)), To: new(uint64(offer.To)), Term: new(offer.Term),
 		Snapshot: r.describeSnapshot(offer.Snapshot.Position),

@@ -51,7 +51,7 @@ type ReplicaState struct {
 	ID         ReplicaID
 	Term, Vote uint64
 	// Invariant: Snapshot.Index <= CommitIndex <= LastIndex. The stored log is
-	// the entries after Snapshot.Index through LastIndex; others are garbage.
+	// the entries after Snapshot.Index through LastIndex; others are obsolete.
 	Snapshot               Snapshot
 	CommitIndex, LastIndex uint64
 	// Recovering is set while this state may be older than what the replica

@@ -34,7 +34,7 @@ func (l *leadership) isCaughtUp(follower ReplicaID) bool {
 // getTargetMembers returns the members that should host the group now, in
 // order of preference for leadership.
 func (l *leadership) getTargetMembers() []Member {
-	return substituteDeadMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
+	return substituteFailedMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
 }
 
 // chooseSuccessor returns the voter that is fitter to lead than this replica,

@@ -162,7 +162,7 @@ func (l *log) listRelocations() []core.Write {
 	return relocations
 }
 
-// startSegment continues the log in a new segment. It overwrites a dead file if
+// startSegment continues the log in a new segment. It overwrites an obsolete file if
 // there is one, because a sync that allocates no blocks needs no journal commit.
 func (s *Store) startSegment() error {
 	files, nextPath := s.options.FS, s.joinPath(logName, nextSegmentName)
