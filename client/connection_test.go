@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 				}
 			}
 		})
-		requireNoError(t, joiner.Announce(Announce{Title: "title"}))
+		testutil.RequireNoError(t, joiner.Announce(Announce{Title: "title"}))
 		joiner.FindPeers(6)
 		close(released)
 		completeExchange()
@@ -66,7 +67,7 @@ func TestIdleClientOnlyAnswersPings(t *testing.T) {
 		advanceTime(3*wire.HeartbeatInterval + time.Second)
 		pong := []wire.Type{wire.TypePong}
 		f.requireFrames("alice", pong, pong, pong)
-		requireEqual(t, "Connections", client.Stats().Connections, 1)
+		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
 	})
 }
 
@@ -74,26 +75,26 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice", func(config *Config) { config.Title = "title" })
 		announce := Announce{Title: "title", ChunksPerMinute: 240, SpareKbps: 100}
-		requireNoError(t, client.Announce(announce))
+		testutil.RequireNoError(t, client.Announce(announce))
 		completeExchange()
 		f.takeFrames("alice")
 
 		announce.SpareKbps = 200
-		requireNoError(t, client.Announce(announce))
+		testutil.RequireNoError(t, client.Announce(announce))
 		client.Report(Report{PeerKiB: 1})
 		advanceTime(30 * time.Second)
 		f.requireFrames("alice")
 
 		announce.Position = 5000
-		requireNoError(t, client.Announce(announce))
+		testutil.RequireNoError(t, client.Announce(announce))
 		advanceTime(announceDelay)
 		f.requireFrames("alice", []wire.Type{wire.TypeAnnounce, wire.TypeReport})
 		published := f.findConn(client).announce
-		requireEqual(t, "extrapolated position", published.Position, 5080)
-		requireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
+		testutil.RequireEqual(t, "extrapolated position", published.Position, 5080)
+		testutil.RequireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
 
 		announce.Position, announce.SpareKbps = 5080, 300
-		requireNoError(t, client.Announce(announce))
+		testutil.RequireNoError(t, client.Announce(announce))
 		for range 2 {
 			client.FlushAnnounce()
 			completeExchange()
@@ -108,10 +109,10 @@ func TestNewTitleMovesTheConnection(t *testing.T) {
 		client := f.startClient("alice")
 		for index := range 8 {
 			title := fmt.Sprint("title-", index)
-			requireNoError(t, client.Announce(Announce{Title: title}))
+			testutil.RequireNoError(t, client.Announce(Announce{Title: title}))
 			completeExchange()
-			requireEqual(t, "gateway of "+title, f.dials[len(f.dials)-1].address, directory.RankGateways(title)[0])
-			requireEqual(t, "announced title", f.findConn(client).announce.Title, title)
+			testutil.RequireEqual(t, "gateway of "+title, f.dials[len(f.dials)-1].address, directory.RankGateways(title)[0])
+			testutil.RequireEqual(t, "announced title", f.findConn(client).announce.Title, title)
 		}
 	})
 }
@@ -136,7 +137,7 @@ func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 		}
 		advanceTime(reconnectBackoff.limit)
 		for index, client := range clients {
-			requireEqual(t, fmt.Sprint("Connected of client ", index), client.Connected(), true)
+			testutil.RequireEqual(t, fmt.Sprint("Connected of client ", index), client.Connected(), true)
 		}
 	})
 }
@@ -150,9 +151,9 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 		liveAddress := directory.OrderGateways("", 0)[19]
 		f.refuseDial = func(address string) bool { return address != liveAddress }
 		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
-		requireEqual(t, "dials in the first round", f.countDials(), 1+fallbacksPerRound)
+		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+fallbacksPerRound)
 		advanceTime(10 * time.Minute)
-		requireEqual(t, "Connected", client.Connected(), true)
+		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
 }
 
@@ -160,7 +161,7 @@ func TestReconnectHonoursTheRetryTime(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.interceptNext(1, wire.TypeHello, &Error{Reason: wire.CodeGatewayFull, RetryAfterMillis: 20_000}, false)
 		client := f.startClient("alice")
-		requireNoError(t, client.WaitConnected(t.Context()))
+		testutil.RequireNoError(t, client.WaitConnected(t.Context()))
 		if delay := f.dials[1].at.Sub(f.dials[0].at); delay < 20*time.Second || f.dials[1].address == f.dials[0].address {
 			t.Errorf("dials are %v, expected another gateway after at least 20 s", f.dials)
 		}
@@ -182,8 +183,8 @@ func TestExpiredLoginIsRefreshedOnTheSameConnection(t *testing.T) {
 		f.takeFrames("alice")
 		f.findConn(client).push(wire.NewError(wire.CodeLoginExpired))
 		completeExchange()
-		requireEqual(t, "token", decodeMessage[wire.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
-		requireEqual(t, "Connections", client.Stats().Connections, 1)
+		testutil.RequireEqual(t, "token", decodeMessage[wire.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
+		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
 	})
 }
 
@@ -218,8 +219,8 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 				if event.Code != CodeOK || event.AttemptCount != 2 || event.Latency() < testCase.expectedDelay {
 					t.Errorf("event is %+v, expected success in 2 attempts after at least %v", event, testCase.expectedDelay)
 				}
-				requireEqual(t, "chain count", len(f.chains), 1)
-				requireEqual(t, "Connections", downloader.Stats().Connections, testCase.expectedConnections)
+				testutil.RequireEqual(t, "chain count", len(f.chains), 1)
+				testutil.RequireEqual(t, "Connections", downloader.Stats().Connections, testCase.expectedConnections)
 			})
 		})
 	}
@@ -244,8 +245,8 @@ func TestCallOutcomes(t *testing.T) {
 		requireError(t, client.SendSignal(0, SignalAnswer, nil), ErrDisconnected)
 
 		balance, err := client.GetBalance(t.Context())
-		requireNoError(t, err)
-		requireEqual(t, "Allowance", balance.Allowance, testFunds)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "Allowance", balance.Allowance, testFunds)
 	})
 }
 
@@ -257,7 +258,7 @@ func TestSignalsAreSplitAtTheFrameLimit(t *testing.T) {
 		})
 		sender, peer := f.startClient("sender"), f.findConn(receiver).id
 		for index := range byte(maxQueuedSignals) {
-			requireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, wire.MaxSignalSize)))
+			testutil.RequireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, wire.MaxSignalSize)))
 		}
 		requireCode(t, sender.SendSignal(peer, SignalAnswer, nil), wire.CodeOverloaded)
 		advanceTime(time.Second)
@@ -280,9 +281,9 @@ func TestCacheDirectoryKeepsTheLastResult(t *testing.T) {
 		requireError(t, err, ErrDisconnected)
 		for _, expectedCallCount := range []int{2, 2, 3, 3} {
 			result, err := source(t.Context())
-			requireNoError(t, err)
-			requireEqual(t, "directory", result, directory)
-			requireEqual(t, "call count", callCount, expectedCallCount)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "directory", result, directory)
+			testutil.RequireEqual(t, "call count", callCount, expectedCallCount)
 			advanceTime(40 * time.Second)
 		}
 	})
@@ -328,8 +329,8 @@ func TestClientLeavesGatewayThatCannotReachTheLedger(t *testing.T) {
 			})
 			start := time.Now()
 			_, err := client.GetBalance(t.Context())
-			requireNoError(t, err)
-			requireEqual(t, "dial count", f.countDials(), 2)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 			if elapsed := time.Since(start); elapsed < outageBackoff.initial/4 || elapsed > time.Minute {
 				t.Errorf("after %v, the read took %v, expected %v to a minute", code, elapsed, outageBackoff.initial/4)
 			}
@@ -344,7 +345,7 @@ func TestLedgerOutageCausesFewReconnections(t *testing.T) {
 			f.interceptNext(math.MaxInt, wire.TypeGetBalance, wire.NewError(wire.CodeUnavailable), false)
 			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
 			_, err := client.GetBalance(t.Context())
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if dialCount := f.countDials(); dialCount > maxDialCount {
 				t.Errorf("an outage of %v caused %d dials, expected at most %d", outage, dialCount, maxDialCount)
 			}
@@ -361,7 +362,7 @@ func TestClientReturnsToItsTitlesGateway(t *testing.T) {
 		}
 		client := f.startClient("alice")
 		advanceTime(time.Hour)
-		requireEqual(t, "connections while the gateway is down", client.Stats().Connections, 1)
+		testutil.RequireEqual(t, "connections while the gateway is down", client.Stats().Connections, 1)
 		if dialCount := f.countDials(); dialCount > 30 {
 			t.Errorf("%d dials in an hour, expected at most 30", dialCount)
 		}
@@ -369,9 +370,9 @@ func TestClientReturnsToItsTitlesGateway(t *testing.T) {
 		f.update(func() { f.refuseDial = nil })
 		advanceTime(returnBackoff.limit + time.Second)
 		dialCount := f.countDials()
-		requireEqual(t, "address of the last dial", f.dials[dialCount-1].address, titleGateway)
+		testutil.RequireEqual(t, "address of the last dial", f.dials[dialCount-1].address, titleGateway)
 		advanceTime(time.Hour)
-		requireEqual(t, "connections after the return", client.Stats().Connections, 2)
-		requireEqual(t, "dials after the return", f.countDials(), dialCount)
+		testutil.RequireEqual(t, "connections after the return", client.Stats().Connections, 2)
+		testutil.RequireEqual(t, "dials after the return", f.countDials(), dialCount)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -45,7 +46,7 @@ func (f *fixture) buildConfig(name string, changes ...func(*Config)) Config {
 func (f *fixture) startClient(name string, changes ...func(*Config)) *Client {
 	f.t.Helper()
 	client, err := New(f.buildConfig(name, changes...))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(client.Abort)
 	completeExchange()
 	return client
@@ -163,7 +164,7 @@ func (f *fixture) openChain(downloader, uploader *Client) (*Payer, *payword.Comm
 func (p *testPair) passCommitments() {
 	p.t.Helper()
 	for _, commitment := range p.payer.TakeCommitments() {
-		requireNoError(p.t, p.payee.AcceptCommitment(commitment))
+		testutil.RequireNoError(p.t, p.payee.AcceptCommitment(commitment))
 	}
 }
 
@@ -172,10 +173,10 @@ func (p *testPair) transferChunks(count int) {
 	p.t.Helper()
 	for range count {
 		p.passCommitments()
-		requireNoError(p.t, p.payee.Reserve(chunkSize))
+		testutil.RequireNoError(p.t, p.payee.Reserve(chunkSize))
 		for _, payment := range p.revealTokens(chunkSize) {
 			_, err := p.payee.AcceptPayment(payment)
-			requireNoError(p.t, err)
+			testutil.RequireNoError(p.t, err)
 		}
 	}
 }
@@ -183,13 +184,8 @@ func (p *testPair) transferChunks(count int) {
 func (p *testPair) revealTokens(byteCount int) []Payment {
 	p.t.Helper()
 	payments, err := p.payer.Pay(byteCount)
-	requireNoError(p.t, err)
+	testutil.RequireNoError(p.t, err)
 	return payments
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	requireError(t, err, nil)
 }
 
 func requireError(t *testing.T, err, expected error) {
@@ -203,12 +199,5 @@ func requireCode(t *testing.T, err error, expected Code) {
 	t.Helper()
 	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Reason != expected {
 		t.Fatalf("error is %v, expected code %v", err, expected)
-	}
-}
-
-func requireEqual[Value comparable](t *testing.T, name string, actual, expected Value) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -30,7 +31,7 @@ func TestAcceptCommitmentRefusals(t *testing.T) {
 		requireError(t, payee.Reserve(1), ErrUnfunded)
 
 		// No forgery has marked the genuine chain as seen.
-		requireNoError(t, payee.AcceptCommitment(genuine))
+		testutil.RequireNoError(t, payee.AcceptCommitment(genuine))
 		requireError(t, payee.AcceptCommitment(genuine), ErrReplay)
 		payee.Close()
 		advanceTime(30 * time.Minute)
@@ -48,7 +49,7 @@ func TestRefusedTermsReturnTheEscrow(t *testing.T) {
 		_, commitment := f.openChain(downloader, uploader)
 		requireError(t, uploader.NewPayee(downloader.Account()).AcceptCommitment(commitment), ErrTermsRefused)
 		advanceTime(time.Minute)
-		requireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+		testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
 	})
 }
 
@@ -66,9 +67,9 @@ func TestHandleExpiresByTheWallClock(t *testing.T) {
 		_, err := pair.payee.AcceptPayment(pair.revealTokens(chunkSize)[0])
 		requireError(t, err, ErrUnknownChain)
 		requireError(t, pair.payee.Reserve(chunkSize), ErrUnfunded)
-		requireEqual(t, "handle is unchanged", uploader.Handle() == oldHandle, false)
+		testutil.RequireEqual(t, "handle is unchanged", uploader.Handle() == oldHandle, false)
 		advanceTime(time.Minute)
-		requireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 3, true})
+		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 3, true})
 	})
 }
 
@@ -87,9 +88,9 @@ func TestSlowPairOutlivesItsHandles(t *testing.T) {
 			}
 			advanceTime(time.Minute)
 		}
-		requireNoError(t, uploader.Close(t.Context()))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), minuteCount)
-		requireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), minuteCount)
+		testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
 	})
 }
 
@@ -105,13 +106,13 @@ func TestHighestPaymentCountsInAnyOrder(t *testing.T) {
 					payments = append(payments, pair.revealTokens(chunkSize)...)
 					payment := payments[random.IntN(len(payments))]
 					newTokenCount, err := pair.payee.AcceptPayment(payment)
-					requireNoError(t, err)
+					testutil.RequireNoError(t, err)
 					highestIndex, acceptedCount = max(highestIndex, int(payment.Index)), acceptedCount+newTokenCount
 					advanceTime(time.Duration(random.IntN(5000)) * time.Millisecond)
 				}
-				requireNoError(t, uploader.Flush(t.Context()))
-				requireEqual(t, "accepted tokens", acceptedCount, highestIndex)
-				requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), highestIndex)
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				testutil.RequireEqual(t, "accepted tokens", acceptedCount, highestIndex)
+				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), highestIndex)
 			})
 		})
 	}
@@ -134,7 +135,7 @@ func TestAcceptPaymentRefusals(t *testing.T) {
 		pair.payee.Close()
 		_, err := pair.payee.AcceptPayment(payment)
 		requireError(t, err, ErrClosed)
-		requireEqual(t, "TokensEarned", uploader.Stats().TokensEarned, 0)
+		testutil.RequireEqual(t, "TokensEarned", uploader.Stats().TokensEarned, 0)
 	})
 }
 
@@ -144,12 +145,12 @@ func TestUnpaidWindowGrowsWithPaidTokens(t *testing.T) {
 			pair := f.startPair(f.startClient("downloader"), f.startClient("uploader"))
 			pair.transferChunks(paidCount)
 			for range expectedWindow {
-				requireNoError(t, pair.payee.Reserve(chunkSize))
+				testutil.RequireNoError(t, pair.payee.Reserve(chunkSize))
 			}
 			requireError(t, pair.payee.Reserve(1), ErrWindowFull)
-			requireEqual(t, "UnpaidBytes", pair.payee.UnpaidBytes(), int64(expectedWindow)*chunkSize)
+			testutil.RequireEqual(t, "UnpaidBytes", pair.payee.UnpaidBytes(), int64(expectedWindow)*chunkSize)
 			pair.payee.Cancel(chunkSize)
-			requireNoError(t, pair.payee.Reserve(chunkSize))
+			testutil.RequireNoError(t, pair.payee.Reserve(chunkSize))
 		})
 	}
 }
@@ -160,9 +161,9 @@ func TestNewPayersShareOneLimit(t *testing.T) {
 		established, nonpayer := f.startPair(f.startClient("established"), uploader), f.startClient("nonpayer")
 		established.transferChunks(1)
 		departed := f.startPair(nonpayer, uploader)
-		requireNoError(t, departed.payee.Reserve(chunkSize))
+		testutil.RequireNoError(t, departed.payee.Reserve(chunkSize))
 		departed.payee.Close()
-		requireNoError(t, f.startPair(f.startClient("second"), uploader).payee.Reserve(chunkSize))
+		testutil.RequireNoError(t, f.startPair(f.startClient("second"), uploader).payee.Reserve(chunkSize))
 
 		newPair, returned := f.startPair(f.startClient("third"), uploader), f.startPair(nonpayer, uploader)
 		requireError(t, newPair.payee.Reserve(chunkSize), ErrNewPayerLimit)

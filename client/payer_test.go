@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -19,13 +20,13 @@ func TestPayRoundsThePairTotalUp(t *testing.T) {
 			for _, payment := range pair.revealTokens(step.byteCount) {
 				index = payment.Index
 			}
-			requireEqual(t, "revealed index", index, step.expectedIndex)
+			testutil.RequireEqual(t, "revealed index", index, step.expectedIndex)
 		}
 		fundedBytes := pair.payer.FundedBytes()
-		requireEqual(t, "FundedBytes", fundedBytes, 253*chunkSize-1)
+		testutil.RequireEqual(t, "FundedBytes", fundedBytes, 253*chunkSize-1)
 		_, err := pair.payer.Pay(int(fundedBytes) + 1)
 		requireError(t, err, ErrUnfunded)
-		requireEqual(t, "FundedBytes after a refusal", pair.payer.FundedBytes(), fundedBytes)
+		testutil.RequireEqual(t, "FundedBytes after a refusal", pair.payer.FundedBytes(), fundedBytes)
 	})
 }
 
@@ -42,11 +43,11 @@ func TestPaymentSpansTwoChains(t *testing.T) {
 		}
 		for _, payment := range []Payment{payments[1], payments[0], payments[0]} {
 			_, err := pair.payee.AcceptPayment(payment)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
-		requireNoError(t, uploader.Flush(t.Context()))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 10)
-		requireEqual(t, "exhausted chain is closed", f.chains[0].closed, true)
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 10)
+		testutil.RequireEqual(t, "exhausted chain is closed", f.chains[0].closed, true)
 	})
 }
 
@@ -65,9 +66,9 @@ func TestPairSurvivesAnOutageAtAnyTime(t *testing.T) {
 				advanceTime(time.Second)
 			}
 			pair.passCommitments()
-			requireNoError(t, uploader.Close(t.Context()))
-			requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 4*(outageStart+2*outageSeconds))
-			requireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+			testutil.RequireNoError(t, uploader.Close(t.Context()))
+			testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 4*(outageStart+2*outageSeconds))
+			testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
 		})
 	}
 }
@@ -77,7 +78,7 @@ func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			f.balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
 			_, commitment := f.openChain(f.startClient("downloader"), f.startClient("uploader"))
-			requireEqual(t, "chain length", commitment.Terms.Length, expectedLength)
+			testutil.RequireEqual(t, "chain length", commitment.Terms.Length, expectedLength)
 		})
 	}
 }
@@ -91,9 +92,9 @@ func TestRefusedOpenIsRequestedAgain(t *testing.T) {
 		requireCode(t, payer.Err(), CodeInsufficientFunds)
 		f.update(func() { f.findBalance(deriveAccount("downloader")).Allowance = testFunds })
 		advanceTime(refusalBackoff.initial)
-		requireNoError(t, payer.Err())
-		requireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
-		requireEqual(t, "notify count", notifyCount, 2)
+		testutil.RequireNoError(t, payer.Err())
+		testutil.RequireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
+		testutil.RequireEqual(t, "notify count", notifyCount, 2)
 	})
 }
 
@@ -114,7 +115,7 @@ func TestManyPairsOpenInConsecutiveRequests(t *testing.T) {
 		}
 		completeExchange()
 		f.requireFrames("downloader", []wire.Type{wire.TypeOpen}, []wire.Type{wire.TypeOpen})
-		requireEqual(t, "chain count", len(f.chains), wire.MaxChainsPerOpen+1)
+		testutil.RequireEqual(t, "chain count", len(f.chains), wire.MaxChainsPerOpen+1)
 	})
 }
 
@@ -131,7 +132,7 @@ func TestUnusedCommitmentIsReleased(t *testing.T) {
 			payer.Abandon()
 		},
 		"client closed while the open is in flight": func(t *testing.T, client *Client, _ *Payer) {
-			requireNoError(t, client.Close(t.Context()))
+			testutil.RequireNoError(t, client.Close(t.Context()))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,8 +143,8 @@ func TestUnusedCommitmentIsReleased(t *testing.T) {
 				completeExchange()
 				endPair(t, downloader, payer)
 				advanceTime(releaseDelay + time.Minute)
-				requireEqual(t, "chain count", len(f.chains), 1)
-				requireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds})
+				testutil.RequireEqual(t, "chain count", len(f.chains), 1)
+				testutil.RequireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds})
 			})
 		})
 	}
@@ -157,11 +158,11 @@ func TestPayerRedeemsForAVanishedPayee(t *testing.T) {
 		uploader.Abort()
 		pair.payer.Abandon()
 		advanceTime(time.Minute)
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 20)
-		requireEqual(t, "chain is closed", f.chains[0].closed, false)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 20)
+		testutil.RequireEqual(t, "chain is closed", f.chains[0].closed, false)
 
 		_, commitment := f.openChain(downloader, f.startClient("uploader"))
-		requireEqual(t, "next chain length", commitment.Terms.Length, 256/abandonedPayeeDivisor)
+		testutil.RequireEqual(t, "next chain length", commitment.Terms.Length, 256/abandonedPayeeDivisor)
 	})
 }
 
@@ -176,16 +177,16 @@ func TestChangingHandlesReplacesOneChain(t *testing.T) {
 			pair.payer.TakeCommitments()
 			pair.revealTokens(chunkSize)
 		}
-		requireEqual(t, "chain count", len(f.chains), 2)
-		requireEqual(t, "payee", f.chains[1].terms.Payee.Account, deriveAccount("uploader"))
+		testutil.RequireEqual(t, "chain count", len(f.chains), 2)
+		testutil.RequireEqual(t, "payee", f.chains[1].terms.Payee.Account, deriveAccount("uploader"))
 	})
 }
 
 func TestPaymentEncodingRoundTrips(t *testing.T) {
 	payment := Payment{Chain: payword.ChainID{PayerShard: 1, Sequence: 2}, Index: 3, Token: payword.Token{4}}
 	data, err := payment.MarshalBinary()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var decoded Payment
-	requireNoError(t, decoded.UnmarshalBinary(data))
-	requireEqual(t, "payment", decoded, payment)
+	testutil.RequireNoError(t, decoded.UnmarshalBinary(data))
+	testutil.RequireEqual(t, "payment", decoded, payment)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -23,12 +24,12 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 		second.payee.Close()
 		for _, delay := range []time.Duration{0, 41 * time.Second} {
 			advanceTime(delay)
-			requireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
+			testutil.RequireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
 			completeExchange()
 		}
 		f.requireFrames("uploader", []wire.Type{wire.TypeSignal}, []wire.Type{wire.TypeSignal, wire.TypeRedeem})
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
-		requireEqual(t, "second chain is closed", f.chains[1].closed, true)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
+		testutil.RequireEqual(t, "second chain is closed", f.chains[1].closed, true)
 	})
 }
 
@@ -53,13 +54,13 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 				if drawEvent(1.0 / 120) {
 					pair.payer.Close()
 					pair.payee.Close()
-					requireNoError(t, uploader.SendSignal(f.findConn(downloader).id, SignalAnswer, nil))
+					testutil.RequireNoError(t, uploader.SendSignal(f.findConn(downloader).id, SignalAnswer, nil))
 					pairs[index] = f.startPair(downloader, uploader)
 				}
 			}
 			if drawEvent(6.0 / 120) {
 				payer, err := uploader.Offer(f.buildCandidate(downloader), nil, 1, nil)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				completeExchange()
 				payer.TakeCommitments()
 				payer.Close()
@@ -99,9 +100,9 @@ func TestReceiptBecomesTheNextAnchor(t *testing.T) {
 		for _, expectedAnchorIndex := range []uint16{0, 5} {
 			f.takeFrames("uploader")
 			pair.transferChunks(5)
-			requireNoError(t, uploader.Flush(t.Context()))
+			testutil.RequireNoError(t, uploader.Flush(t.Context()))
 			redeem := decodeMessage[wire.Redeem](f.takeFrames("uploader")[0].messages[0])
-			requireEqual(t, "anchor index", redeem.Redemptions[0].Anchor.Index, expectedAnchorIndex)
+			testutil.RequireEqual(t, "anchor index", redeem.Redemptions[0].Anchor.Index, expectedAnchorIndex)
 		}
 	})
 }
@@ -112,11 +113,11 @@ func TestLostReplyToAFinalRedemptionIsAcknowledged(t *testing.T) {
 		uploader := f.startClient("uploader", withRedeemLog(&events))
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 		f.interceptNext(1, wire.TypeRedeem, nil, true)
-		requireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
 		if len(events) != 1 || !events[0].Acknowledged || events[0].Code != CodeAlreadyFinal || events[0].TokenCount != 5 {
 			t.Errorf("events are %+v, expected one that acknowledges 5 tokens by already_final", events)
 		}
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
 	})
 }
 
@@ -128,8 +129,8 @@ func TestTokensAcceptedDuringARedemptionAreKept(t *testing.T) {
 		f.interceptNext(1, wire.TypeRedeem, nil, true)
 		advanceTime(time.Minute)
 		pair.transferChunks(2)
-		requireNoError(t, uploader.Close(t.Context()))
-		requireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 7, true})
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 7, true})
 	})
 }
 
@@ -142,10 +143,10 @@ func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 				uploader := f.startClient("uploader")
 				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 				f.interceptNext(3, wire.TypeRedeem, wire.NewError(code), false)
-				requireNoError(t, uploader.Flush(t.Context()))
-				requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
-				requireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
-				requireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
+				testutil.RequireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
+				testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
 			})
 		})
 	}
@@ -158,8 +159,8 @@ func TestCloseRedeemsMoreChainsThanOneFrameHolds(t *testing.T) {
 		for range pairCount {
 			f.startPair(downloader, uploader).transferChunks(1)
 		}
-		requireNoError(t, uploader.Close(t.Context()))
-		requireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds - pairCount*testPrice})
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds - pairCount*testPrice})
 	})
 }
 
@@ -172,9 +173,9 @@ func TestCloseWithoutAGatewayKeepsTheTokens(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		requireError(t, uploader.Close(ctx), context.Canceled)
-		requireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 5)
+		testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 5)
 		f.startClient("uploader", withWallet(wallet))
-		requireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 5, false})
+		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 5, false})
 	})
 }
 
@@ -211,9 +212,9 @@ func TestRandomFaultsLoseNoAcceptedToken(t *testing.T) {
 					paidCount += chunkCount
 					advanceTime(time.Duration(random.IntN(4000)) * time.Millisecond)
 				}
-				requireNoError(t, uploader.Close(t.Context()))
-				requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), paidCount)
-				requireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
+				testutil.RequireNoError(t, uploader.Close(t.Context()))
+				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), paidCount)
+				testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
 			})
 		})
 	}

@@ -9,9 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/gofrs/flock"
+
+	"github.com/novellastream/chunkpay/internal/durable"
 )
 
 // FileStore is a Store in one file. It also uses the same path with the suffixes
@@ -91,14 +92,4 @@ func (osFileSystem) Create(path string) (syncedFile, error) {
 
 func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
-func (osFileSystem) SyncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		// Windows cannot sync a directory.
-		return nil
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (osFileSystem) SyncDirectory(path string) error { return durable.SyncDirectory(path) }

@@ -9,26 +9,28 @@ import (
 	"maps"
 	"path/filepath"
 	"testing"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 func TestFileStoreIsLockedAndPersistent(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	first, second := NewFileStore(path), NewFileStore(path)
 	data, err := first.Open()
-	requireNoError(t, err)
-	requireEqual(t, "a new wallet is nil", data == nil, true)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "a new wallet is nil", data == nil, true)
 	for _, store := range []Store{first, second} {
 		_, err = store.Open()
 		requireError(t, err, ErrWalletLocked)
 	}
-	requireNoError(t, first.Save([]byte("longer contents")))
-	requireNoError(t, first.Save([]byte("contents")))
-	requireNoError(t, first.Close())
+	testutil.RequireNoError(t, first.Save([]byte("longer contents")))
+	testutil.RequireNoError(t, first.Save([]byte("contents")))
+	testutil.RequireNoError(t, first.Close())
 
 	data, err = second.Open()
-	requireNoError(t, err)
-	requireEqual(t, "contents", string(data), "contents")
-	requireNoError(t, second.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "contents", string(data), "contents")
+	testutil.RequireNoError(t, second.Close())
 }
 
 var errPowerLoss = errors.New("power loss")
@@ -119,7 +121,7 @@ func TestFileStoreSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 
 				disk.restart(keepNames, keptPercent)
 				data, err := store.Open()
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				isVersion := func(index int) bool {
 					return index < len(versions) && bytes.Equal(data, versions[index]) && (data == nil) == (index == 0)
 				}
@@ -127,8 +129,8 @@ func TestFileStoreSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 					t.Errorf("operationLimit=%d keepNames=%t keptPercent=%d: the wallet holds %q after version %d was saved",
 						operationLimit, keepNames, keptPercent, data, savedIndex)
 				}
-				requireNoError(t, store.Save([]byte("after the restart")))
-				requireNoError(t, store.Close())
+				testutil.RequireNoError(t, store.Save([]byte("after the restart")))
+				testutil.RequireNoError(t, store.Close())
 			}
 		}
 	}

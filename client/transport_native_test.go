@@ -16,6 +16,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -62,18 +63,18 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 	dialer := &TLSDialer{TLS: tlsConfig}
 	for _, expectedResumption := range []bool{false, true} {
 		conn, err := dialer.Dial(t.Context(), server.Listener.Addr().String())
-		requireNoError(t, err)
-		requireEqual(t, "DidResume", <-resumptions, expectedResumption)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "DidResume", <-resumptions, expectedResumption)
 		frame, err := conn.ReadFrame()
-		requireNoError(t, err)
-		requireEqual(t, "frame", string(frame), "abc")
-		requireNoError(t, conn.WriteFrame([]byte("request")))
-		requireEqual(t, "reply to the ping", (<-received).OpCode, ws.OpPong)
-		requireEqual(t, "payload", string((<-received).Payload), "request")
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "frame", string(frame), "abc")
+		testutil.RequireNoError(t, conn.WriteFrame([]byte("request")))
+		testutil.RequireEqual(t, "reply to the ping", (<-received).OpCode, ws.OpPong)
+		testutil.RequireEqual(t, "payload", string((<-received).Payload), "request")
 		if _, err = conn.ReadFrame(); err == nil || !strings.Contains(err.Error(), "exceed the limit") {
 			t.Errorf("error is %v, expected the size limit", err)
 		}
-		requireNoError(t, conn.Close())
+		testutil.RequireNoError(t, conn.Close())
 	}
 }
 
@@ -99,8 +100,8 @@ func TestFetchDirectory(t *testing.T) {
 		}
 	})
 	directory, err := FetchDirectory(server.URL, tlsConfig)(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "gateway", directory.Gateways[0], "a:1")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "gateway", directory.Gateways[0], "a:1")
 	if _, err = FetchDirectory(server.URL+"/missing", tlsConfig)(t.Context()); err == nil || !strings.Contains(err.Error(), "404") {
 		t.Errorf("error is %v, expected HTTP status 404", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -30,11 +31,11 @@ func TestCrashLosesAtMostOneSaveInterval(t *testing.T) {
 		uploader.Abort()
 
 		f.startClient("uploader", withWallet(wallet))
-		requireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 10, false})
+		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 10, false})
 		// The payer supplies the tokens of the last interval.
 		pair.payer.Abandon()
-		requireNoError(t, downloader.Flush(t.Context()))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 12)
+		testutil.RequireNoError(t, downloader.Flush(t.Context()))
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 12)
 	})
 }
 
@@ -49,11 +50,11 @@ func TestOldCopyOfAPayeeWalletDoesNoHarm(t *testing.T) {
 
 		// The copy runs while the original still earns on the chain, and again later.
 		pair.transferChunks(5)
-		requireNoError(t, f.startClient("uploader", withWallet(oldCopy.Clone())).Close(t.Context()))
+		testutil.RequireNoError(t, f.startClient("uploader", withWallet(oldCopy.Clone())).Close(t.Context()))
 		pair.transferChunks(5)
-		requireNoError(t, uploader.Close(t.Context()))
-		requireNoError(t, f.startClient("uploader", withWallet(oldCopy)).Close(t.Context()))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 15)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireNoError(t, f.startClient("uploader", withWallet(oldCopy)).Close(t.Context()))
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 15)
 	})
 }
 
@@ -69,8 +70,8 @@ func TestPayerWalletSurvivesACrashAndAnOldCopy(t *testing.T) {
 		for _, store := range []Store{wallet.Clone(), wallet} {
 			restarted := f.startClient("downloader", withWallet(store))
 			f.startPair(restarted, f.startClient("other")).transferChunks(1)
-			requireNoError(t, restarted.Close(t.Context()))
-			requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 7)
+			testutil.RequireNoError(t, restarted.Close(t.Context()))
+			testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 7)
 		}
 	})
 }
@@ -90,7 +91,7 @@ func TestWalletOfAnotherAccountIsLeftIntact(t *testing.T) {
 		requireError(t, otherClient.WaitConnected(t.Context()), ErrWalletAccount)
 		requireError(t, otherClient.Close(t.Context()), ErrWalletAccount)
 		f.startClient("uploader", withWallet(wallet))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 1)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 1)
 	})
 }
 
@@ -118,14 +119,14 @@ func TestFailedSaveIsRepeated(t *testing.T) {
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 		_, err := uploader.Spend(t.Context(), PurposeBill, 10)
 		requireError(t, err, errDiskFull)
-		requireEqual(t, "cash after an unsaved spend", f.readBalance("uploader").Cash, 100)
+		testutil.RequireEqual(t, "cash after an unsaved spend", f.readBalance("uploader").Cash, 100)
 
 		advanceTime(5 * time.Second)
 		wallet.failing.Store(false)
 		advanceTime(2 * time.Second)
 		uploader.Abort()
 		f.startClient("uploader", withWallet(wallet))
-		requireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
 	})
 }
 
@@ -150,8 +151,8 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 			_, err = client.Spend(t.Context(), PurposeBill, 30)
 			requireError(t, err, ErrSpendPending)
 			spent, err := client.ResumeSpend(t.Context())
-			requireNoError(t, err)
-			requireEqual(t, "cash", spent.Balance.Cash, 70)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "cash", spent.Balance.Cash, 70)
 			_, err = client.ResumeSpend(t.Context())
 			requireError(t, err, ErrNoPendingSpend)
 		}
@@ -162,8 +163,8 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 		_, err = client.ResumeSpend(t.Context())
 		requireCode(t, err, CodeUnknown)
 		spent, err := client.Spend(t.Context(), PurposeBill, 5)
-		requireNoError(t, err)
-		requireEqual(t, "cash", spent.Balance.Cash, 65)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "cash", spent.Balance.Cash, 65)
 	})
 }
 
@@ -184,9 +185,9 @@ var fixtureContents = walletContents{
 
 func TestVersion1WalletStaysReadable(t *testing.T) {
 	data, err := os.ReadFile("testdata/wallet-v1.bin")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	contents, err := decodeWallet(data)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if !reflect.DeepEqual(*contents, fixtureContents) {
 		t.Errorf("contents are %+v, expected %+v", *contents, fixtureContents)
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 var (
@@ -43,10 +44,10 @@ func buildTitle(t testing.TB, fileCount int, formatPath func(track, file int) st
 		source.files[path] = &fstest.MapFile{Data: data}
 		return nil
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var chunks []Chunk
 	for track := range 2 {
-		requireNoError(t, builder.StartTrack(fmt.Sprint("track", track), Video, track == 1))
+		testutil.RequireNoError(t, builder.StartTrack(fmt.Sprint("track", track), Video, track == 1))
 		for file := range fileCount {
 			path, data := formatPath(track, file), fmt.Appendf(nil, "%010d%010d%010d", track, file, -file)
 			source.files[path] = &fstest.MapFile{Data: data}
@@ -57,12 +58,12 @@ func buildTitle(t testing.TB, fileCount int, formatPath func(track, file int) st
 					Path: path, Offset: int64(10 * part), Size: 10, FileSize: 30,
 					Start: time.Duration(index) * time.Second, Duration: time.Second,
 				})
-				requireNoError(t, builder.AddChunk(chunks[len(chunks)-1]))
+				testutil.RequireNoError(t, builder.AddChunk(chunks[len(chunks)-1]))
 			}
 		}
 	}
 	_, err = builder.Finish(testKey)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return source, chunks
 }
 
@@ -72,17 +73,10 @@ func formatHashedPath(track, file int) string {
 	return fmt.Sprintf("%x.ts", sha256.Sum256([]byte(formatNumberedPath(track, file))))
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTitle(t testing.TB, source Source) *Title {
 	t.Helper()
 	title, err := Open(t.Context(), source, "title", testPublicKeys)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return title
 }
 
@@ -101,12 +95,12 @@ func TestLookupsReturnEveryChunk(t *testing.T) {
 					located, locateErr := title.LocateChunk(t.Context(), expected.Path, expected.Offset+9)
 					loaded, loadErr := title.LoadChunk(t.Context(), expected.ID)
 					found, findErr := title.FindChunkAt(t.Context(), expected.ID.Track, expected.Start+999*time.Millisecond)
-					requireNoError(t, errors.Join(locateErr, loadErr, findErr))
+					testutil.RequireNoError(t, errors.Join(locateErr, loadErr, findErr))
 					if *located != expected || loaded != located || found != located || title.PeekChunk(expected.ID) != located {
 						t.Fatalf("located %+v, loaded %+v, found %+v, expected %+v", located, loaded, found, expected)
 					}
 					_, err := title.FetchChunk(t.Context(), located, nil)
-					requireNoError(t, err)
+					testutil.RequireNoError(t, err)
 				}
 			})
 		}
@@ -172,7 +166,7 @@ func TestEveryAlteredByteIsDetected(t *testing.T) {
 		}
 		file.Data = original
 	}
-	requireNoError(t, readAll())
+	testutil.RequireNoError(t, readAll())
 }
 
 func TestOpenRefusesOtherKeyNameAndVersion(t *testing.T) {
@@ -207,9 +201,9 @@ func TestBuilderRefusesInvalidChunks(t *testing.T) {
 		"decreasing start":       func(c *Chunk) { c.Start = 0 },
 	} {
 		builder, err := NewBuilder("title", "a", nil)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		chunk := Chunk{Path: "a", Size: 1, FileSize: 1, Start: time.Second}
-		requireNoError(t, errors.Join(builder.StartTrack("track", Video, false), builder.AddChunk(chunk)))
+		testutil.RequireNoError(t, errors.Join(builder.StartTrack("track", Video, false), builder.AddChunk(chunk)))
 		if modify(&chunk); builder.AddChunk(chunk) == nil {
 			t.Errorf("%s: AddChunk(%+v) succeeded", name, chunk)
 		}

@@ -16,6 +16,22 @@ func Must[Value any](value Value, err error) Value {
 	return value
 }
 
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// RequireEqual ends the test if actual differs from expected.
+func RequireEqual[Value comparable](t testing.TB, name string, actual, expected Value) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
+	}
+}
+
 // WaitUntil polls condition until it is true, and fails the test after timeout.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 const (
@@ -100,10 +101,10 @@ func TestFFmpegDecodesSameFramesAsFromSource(t *testing.T) {
 func convertToWindowsText(t *testing.T, directory string) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "*.m3u8"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o644))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o644))
 	}
 }

@@ -15,18 +15,12 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // fixture is an origin with one title, and the options of a viewer without a gateway.
 type fixture struct {
@@ -53,7 +47,7 @@ func startOrigin(t *testing.T, titleDirectory string, premiumPlaylists ...string
 func (f *fixture) startViewer(t *testing.T) (viewer *watch.Viewer, baseURL string) {
 	t.Helper()
 	viewer, err := watch.Start(t.Context(), f.options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	server := httptest.NewServer(viewer.NewHandler())
 	t.Cleanup(func() {
 		server.Close()
@@ -66,13 +60,13 @@ func (f *fixture) startViewer(t *testing.T) (viewer *watch.Viewer, baseURL strin
 func fetchFile(t *testing.T, url string, headers ...string) (status int, body string, readErr error) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	request.Host = request.Header.Get("Host")
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
 	return response.StatusCode, string(data), err
@@ -90,7 +84,7 @@ var (
 
 func TestResponses(t *testing.T) {
 	fixture := startOrigin(t, publishtest.WriteFiles(t, titleFiles), "hd.m3u8")
-	requireNoError(t, os.WriteFile(filepath.Join(fixture.installedDirectory, "unlisted.ts"), []byte(segment), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(fixture.installedDirectory, "unlisted.ts"), []byte(segment), 0o644))
 	_, baseURL := fixture.startViewer(t)
 	for _, testCase := range []struct {
 		path           string
@@ -141,7 +135,7 @@ func TestAlteredBytesNeverReachPlayer(t *testing.T) {
 			original := titleFiles[testCase.path]
 			altered := []byte(original)
 			altered[testCase.offset] ^= 1
-			requireNoError(t, os.WriteFile(filepath.Join(fixture.installedDirectory, testCase.path), altered, 0o644))
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(fixture.installedDirectory, testCase.path), altered, 0o644))
 			_, baseURL := fixture.startViewer(t)
 			status, body, err := fetchFile(t, baseURL+"/"+testCase.path)
 			if isAborted := err != nil && strings.HasPrefix(original, body); status != http.StatusBadGateway && !isAborted {
@@ -158,7 +152,7 @@ func TestCacheSurvivesRestart(t *testing.T) {
 		if _, body, err := fetchFile(t, baseURL+"/sd.ts"); err != nil || body != segment {
 			t.Fatalf("received %d bytes and error %v, expected the segment", len(body), err)
 		}
-		requireNoError(t, viewer.Peer.Close(context.Background()))
+		testutil.RequireNoError(t, viewer.Peer.Close(context.Background()))
 		if originBytes := viewer.Peer.Statistics().OriginBytes; originBytes != expectedOriginBytes {
 			t.Errorf("OriginBytes = %d, expected %d", originBytes, expectedOriginBytes)
 		}

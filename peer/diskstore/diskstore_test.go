@@ -6,21 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t *testing.T, directory string, version byte) *Store {
 	t.Helper()
 	store, err := Open(directory, manifest.Hash{version})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return store
 }
 
@@ -29,10 +23,10 @@ func TestChunksSurviveReopeningUntilTitleChanges(t *testing.T) {
 	store := openStore(t, directory, 1)
 	newer, older, deleted := manifest.ChunkID{Index: 1}, manifest.ChunkID{Track: 2, Index: 70000}, manifest.ChunkID{}
 	for _, id := range []manifest.ChunkID{newer, older, deleted} {
-		requireNoError(t, store.Put(id, []byte("chunk")))
+		testutil.RequireNoError(t, store.Put(id, []byte("chunk")))
 	}
 	store.Delete(deleted)
-	requireNoError(t, os.Chtimes(store.resolvePath(older), time.Time{}, time.Now().Add(-time.Hour)))
+	testutil.RequireNoError(t, os.Chtimes(store.resolvePath(older), time.Time{}, time.Now().Add(-time.Hour)))
 
 	store = openStore(t, directory, 1)
 	if listed, expected := store.List(), []peer.StoredChunk{{ID: older, Size: 5}, {ID: newer, Size: 5}}; !slices.Equal(listed, expected) {
@@ -52,10 +46,10 @@ func TestDamagedChunkIsAbsent(t *testing.T) {
 		"altered":   func(data []byte) []byte { return append([]byte{'C'}, data[1:]...) },
 		"truncated": func(data []byte) []byte { return data[:len(data)-1] },
 	} {
-		requireNoError(t, store.Put(id, []byte("chunk")))
+		testutil.RequireNoError(t, store.Put(id, []byte("chunk")))
 		data, err := os.ReadFile(store.resolvePath(id))
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(store.resolvePath(id), damage(data), 0o600))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(store.resolvePath(id), damage(data), 0o600))
 		if store.Get(id, make([]byte, 5)) {
 			t.Errorf("Get returned the %s chunk", name)
 		}

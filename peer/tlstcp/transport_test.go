@@ -11,18 +11,12 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/peer"
 )
 
-func require[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func startTransport(t *testing.T, config Config) *Transport {
-	transport := require(New(config))
+	transport := testutil.Must(New(config))
 	t.Cleanup(func() {
 		if err := transport.Close(); err != nil {
 			t.Error(err)
@@ -63,7 +57,7 @@ func expectClosed(t *testing.T, conn peer.Conn) {
 func TestConnectionOutlivesItsAttempt(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	e := startExchange(ctx, t)
-	downloader, uploader := require(e.connect(e.answer)), require(e.accept())
+	downloader, uploader := testutil.Must(e.connect(e.answer)), testutil.Must(e.accept())
 	defer downloader.Close()
 	cancel()
 
@@ -71,7 +65,7 @@ func TestConnectionOutlivesItsAttempt(t *testing.T) {
 	rand.Read(sent)
 	go func() {
 		defer uploader.Close()
-		require(uploader.Write(sent))
+		testutil.Must(uploader.Write(sent))
 	}()
 	if received, _ := io.ReadAll(downloader); !bytes.Equal(received, sent) {
 		t.Errorf("received %d bytes that differ from the %d sent", len(received), len(sent))
@@ -92,17 +86,17 @@ func TestTicketIsBoundToTheOfferAndUsedOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectClosed(t, require(connectOther(e.answer)))
+	expectClosed(t, testutil.Must(connectOther(e.answer)))
 
-	defer require(e.connect(e.answer)).Close()
-	defer require(e.accept()).Close()
-	expectClosed(t, require(e.connect(e.answer)))
+	defer testutil.Must(e.connect(e.answer)).Close()
+	defer testutil.Must(e.accept()).Close()
+	expectClosed(t, testutil.Must(e.connect(e.answer)))
 }
 
 func TestCancelledAttemptClosesItsConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	e := startExchange(ctx, t)
-	downloader := require(e.connect(e.answer))
+	downloader := testutil.Must(e.connect(e.answer))
 	cancel()
 	expectClosed(t, downloader)
 	e.uploader.mutex.Lock()

@@ -17,23 +17,17 @@ import (
 
 	"github.com/pion/turn/v5"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTransport(t testing.TB, config webrtc.Config) *webrtc.Transport {
 	t.Helper()
 	config.Scope = webrtc.ScopeLoopback
 	transport := webrtc.New(config)
-	requireNoError(t, transport.Validate())
+	testutil.RequireNoError(t, transport.Validate())
 	return transport
 }
 
@@ -43,16 +37,16 @@ func connectPair(t testing.TB, transport *webrtc.Transport) (downloader, uploade
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	offerBytes, connect, err := transport.Offer(ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	answer, accept, err := transport.Answer(ctx, offerBytes)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if size := max(len(offerBytes), len(answer)); size > wire.MaxSignalSize {
 		t.Fatalf("description has %d bytes, maximum %d", size, wire.MaxSignalSize)
 	}
 	downloader, err = connect(answer)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	uploader, err = accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() {
 		downloader.Close()
 		uploader.Close()
@@ -70,7 +64,7 @@ func checkTransfer(t testing.TB, sender, receiver peer.Conn, size int) {
 		written <- err
 	}()
 	_, err := io.ReadFull(receiver, received)
-	requireNoError(t, errors.Join(err, <-written))
+	testutil.RequireNoError(t, errors.Join(err, <-written))
 	if !bytes.Equal(received, expected) {
 		t.Fatalf("the %d bytes received differ from those sent", size)
 	}
@@ -85,7 +79,7 @@ func TestStreamCarriesChunksInBothDirections(t *testing.T) {
 func TestBytesWrittenBeforeCloseArrive(t *testing.T) {
 	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{}))
 	_, err := io.WriteString(downloader, "last payment")
-	requireNoError(t, errors.Join(err, downloader.Close(), downloader.Close()))
+	testutil.RequireNoError(t, errors.Join(err, downloader.Close(), downloader.Close()))
 	if received, _ := io.ReadAll(uploader); string(received) != "last payment" {
 		t.Errorf("received %q, expected the last payment", received)
 	}
@@ -104,7 +98,7 @@ func TestWriteBlocksOnUnreadStreamUntilClose(t *testing.T) {
 		results <- err
 	}()
 	_, err := io.ReadFull(downloader, make([]byte, 1<<20))
-	requireNoError(t, errors.Join(err, uploader.Close()))
+	testutil.RequireNoError(t, errors.Join(err, uploader.Close()))
 	if first, second := <-results, <-results; first == nil || second == nil {
 		t.Errorf("Read and a Write of %d bytes returned %v and %v, expected two errors", size, first, second)
 	}
@@ -112,7 +106,7 @@ func TestWriteBlocksOnUnreadStreamUntilClose(t *testing.T) {
 
 func TestRelayOnlyUsesTURN(t *testing.T) {
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	server, err := turn.NewServer(turn.ServerConfig{
 		Realm: "test",
 		AuthHandler: func(request *turn.RequestAttributes) (string, []byte, bool) {
@@ -123,7 +117,7 @@ func TestRelayOnlyUsesTURN(t *testing.T) {
 			RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
 		}},
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { server.Close() })
 	downloader, uploader, offer := connectPair(t, newTransport(t, webrtc.Config{
 		RelayOnly:  true,
@@ -146,9 +140,9 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	offer, connect, err := transport.Offer(ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	answer, _, err := transport.Answer(ctx, offer)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	answer = regexp.MustCompile(`sha-256 \S+`).ReplaceAll(answer, []byte("sha-256 00"+strings.Repeat(":00", 31)))
 	if _, err := connect(answer); err == nil || ctx.Err() != nil {
 		t.Errorf("an answer with another fingerprint returned %v, expected a failure before the timeout", err)
@@ -159,12 +153,12 @@ func TestClosedAndAbandonedAttemptsReleaseGoroutines(t *testing.T) {
 	transport := newTransport(t, webrtc.Config{})
 	for range 10 {
 		downloader, uploader, _ := connectPair(t, transport)
-		requireNoError(t, errors.Join(downloader.Close(), uploader.Close()))
+		testutil.RequireNoError(t, errors.Join(downloader.Close(), uploader.Close()))
 		ctx, cancel := context.WithCancel(t.Context())
 		offer, _, err := transport.Offer(ctx)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, accept, err := transport.Answer(ctx, offer)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		cancel()
 		if _, err := accept(); !errors.Is(err, context.Canceled) {
 			t.Fatalf("accept returned %v, expected %v", err, context.Canceled)

@@ -19,12 +19,12 @@ import (
 func startClient(t *testing.T, config *client.Config, announce client.Announce) *client.Client {
 	announce.Title, announce.Transports = formatSwarm(t), uint8(peer.TransportTLS)
 	config.Title = announce.Title
-	c := require(client.New(*config))
+	c := testutil.Must(client.New(*config))
 	t.Cleanup(c.Abort)
 	if err := c.Announce(announce); err != nil {
 		t.Fatal(err)
 	}
-	require(c.GetBalance(t.Context()))
+	testutil.Must(c.GetBalance(t.Context()))
 	return c
 }
 
@@ -87,17 +87,17 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 	if answer.Kind != client.SignalAnswer {
 		d.t.Fatalf("signal has kind %d and payload %q, expected an answer", answer.Kind, answer.Payload)
 	}
-	conn := require(connect(answer.Payload))
+	conn := testutil.Must(connect(answer.Payload))
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	messages := wire.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
-	require(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{TimeoutMillis: 60_000})))
+	testutil.Must(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{TimeoutMillis: 60_000})))
 	for reader := peerwire.NewReader(conn); ; {
 		message, _ := reader.ReadMessage()
 		switch message := message.(type) {
 		case nil, *peerwire.Busy:
 			return false
 		case *peerwire.Piece: // At fastUpload, a chunk is one piece.
-			require(io.CopyN(io.Discard, conn, int64(message.Size)))
+			testutil.Must(io.CopyN(io.Discard, conn, int64(message.Size)))
 			return true
 		}
 	}

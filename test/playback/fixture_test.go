@@ -35,14 +35,6 @@ const (
 	waitTimeout              = time.Minute
 )
 
-// require returns value, and panics on an error in a test's set-up.
-func require[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // fixture is a cluster with an origin of one title. Each test has its own swarm
 // and accounts, which are named after it.
 type fixture struct {
@@ -56,10 +48,10 @@ type fixture struct {
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{
 		Cluster: clustertest.Start(t, cluster.Options{GatewayCount: 1}),
-		catalog: require(synthetic.NewCatalog(1, 1, chunkCount*synthetic.ChunkDuration)),
+		catalog: testutil.Must(synthetic.NewCatalog(1, 1, chunkCount*synthetic.ChunkDuration)),
 	}
-	f.admin = require(admin.NewClient(f.Config, ""))
-	f.settings = require(f.admin.GetSettings(t.Context()))
+	f.admin = testutil.Must(admin.NewClient(f.Config, ""))
+	f.settings = testutil.Must(f.admin.GetSettings(t.Context()))
 	server := httptest.NewServer(origin.NewHandler(origin.Options{Synthetic: f.catalog}))
 	t.Cleanup(server.Close)
 	f.originURL = server.URL
@@ -96,19 +88,19 @@ func (f *fixture) buildClientConfig(t *testing.T, subject string, amount int64) 
 	}
 	return &client.Config{
 		Directory: client.StaticGateways(f.Config.Nodes(config.RoleGateway)[0].Address),
-		Login:     client.StaticLogin(require(require(f.Config.LoadLoginIssuer()).IssueToken(subject, time.Hour, auth.Claims{}))),
-		Dialer:    &client.TLSDialer{TLS: require(f.Config.LoadViewerTLS())},
+		Login:     client.StaticLogin(testutil.Must(testutil.Must(f.Config.LoadLoginIssuer()).IssueToken(subject, time.Hour, auth.Claims{}))),
+		Dialer:    &client.TLSDialer{TLS: testutil.Must(f.Config.LoadViewerTLS())},
 	}
 }
 
 func (f *fixture) openTitle(t *testing.T) *manifest.Title {
 	name := synthetic.FormatName(0)
-	source := require(httpsource.New(nil, origin.FormatTitleURL(f.originURL, name), nil))
-	return require(manifest.Open(t.Context(), source, name, []ed25519.PublicKey{f.catalog.PublisherKey()}))
+	source := testutil.Must(httpsource.New(nil, origin.FormatTitleURL(f.originURL, name), nil))
+	return testutil.Must(manifest.Open(t.Context(), source, name, []ed25519.PublicKey{f.catalog.PublisherKey()}))
 }
 
 func startTransport(t *testing.T) *tlstcp.Transport {
-	transport := require(tlstcp.New(tlstcp.Config{ListenAddress: "127.0.0.1:0"}))
+	transport := testutil.Must(tlstcp.New(tlstcp.Config{ListenAddress: "127.0.0.1:0"}))
 	t.Cleanup(func() { _ = transport.Close() })
 	return transport
 }
@@ -123,7 +115,7 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.unfunded {
 		amount = 0
 	}
-	v.Peer = require(peer.New(peer.Config{
+	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: f.openTitle(t), Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),
 		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,
 	}))
@@ -138,7 +130,7 @@ func (f *fixture) startUploader(t *testing.T, name string, bitsPerSecond int64, 
 	v := f.startViewer(t, name, options)
 	v.play(0, chunkCount)
 	v.updateSettings(peer.Settings{UploadBitsPerSecond: bitsPerSecond})
-	require(v.Client().GetBalance(t.Context())) // The announcement precedes it.
+	testutil.Must(v.Client().GetBalance(t.Context())) // The announcement precedes it.
 	return v
 }
 

@@ -18,14 +18,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/replica/core"
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newOptions(t *testing.T, files vfs.FS) Options {
 	return Options{
@@ -37,8 +31,8 @@ func newOptions(t *testing.T, files vfs.FS) Options {
 func loadDisk(t *testing.T, options Options) core.Disk {
 	t.Helper()
 	s, disk, err := Open(options)
-	requireNoError(t, err)
-	requireNoError(t, s.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, s.Close())
 	return disk
 }
 
@@ -79,14 +73,14 @@ func writeRandomBatch(t *testing.T, random *rand.Rand, s *Store, expected *core.
 		writes = append(writes, core.Write{Group: group.Group, State: group.State, Entries: slices.Clone(group.Entries[keptCount:])})
 	}
 	expected.Stamp = core.Stamp{Lineage: 1, Sequence: expected.Stamp.Sequence + 1}
-	requireNoError(t, s.Write(expected.Stamp, writes))
+	testutil.RequireNoError(t, s.Write(expected.Stamp, writes))
 }
 
 // Power is cut before every file operation in turn, on a copy of the disk.
 func TestPowerLossKeepsEverySyncedBatch(t *testing.T) {
 	for seed := range uint64(3) {
 		random, files := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
-		requireNoError(t, Format(newOptions(t, files), nil))
+		testutil.RequireNoError(t, Format(newOptions(t, files), nil))
 		expected := core.FormatDisk(1, newOptions(t, files).Layout)
 		synced := encodeDisk(expected)
 		checkCrash := errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -101,31 +95,31 @@ func TestPowerLossKeepsEverySyncedBatch(t *testing.T) {
 		})
 		for range 3 {
 			s, _, err := Open(newOptions(t, errorfs.Wrap(files, checkCrash)))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			for range 50 {
 				writeRandomBatch(t, random, s, &expected)
 				synced = encodeDisk(expected)
 			}
-			requireNoError(t, s.Close())
+			testutil.RequireNoError(t, s.Close())
 		}
 	}
 }
 
 func TestIdleGroupDoesNotRetainSegments(t *testing.T) {
 	options := newOptions(t, vfs.NewMem())
-	requireNoError(t, Format(options, nil))
+	testutil.RequireNoError(t, Format(options, nil))
 	s, expected, err := Open(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index := uint64(1); index <= 1000; index++ {
 		// Group 0 writes once, and group 1 takes a snapshot every 10 entries.
 		write := core.Write{Group: core.GroupID(min(index-1, 1)), Entries: []*pb.Entry{{Index: new(index), Data: make([]byte, 1000)}}}
 		write.State.Replica = core.ReplicaState{ID: 1, LastIndex: index}
 		write.State.Replica.Snapshot.Index = max(index/10*10, min(index, 2)) - 1
 		expected.Apply(core.Stamp{Sequence: index}, []core.Write{write})
-		requireNoError(t, s.Write(expected.Stamp, []core.Write{write}))
+		testutil.RequireNoError(t, s.Write(expected.Stamp, []core.Write{write}))
 	}
 	numbers, err := s.listSegments()
-	if requireNoError(t, errors.Join(err, s.Close())); len(numbers) > 8 {
+	if testutil.RequireNoError(t, errors.Join(err, s.Close())); len(numbers) > 8 {
 		t.Errorf("%d of about 70 segments remain, expected at most 8", len(numbers))
 	}
 	if loaded := loadDisk(t, options); !bytes.Equal(encodeDisk(loaded), encodeDisk(expected)) || len(loaded.Groups[0].Entries) != 1 {
@@ -150,34 +144,34 @@ func (p rawPayload) Code(c *codec.Codec) { c.Array(p) }
 
 func writeFile(t *testing.T, files vfs.FS, path string, content []byte) {
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = file.Write(content)
-	requireNoError(t, errors.Join(err, file.Close()))
+	testutil.RequireNoError(t, errors.Join(err, file.Close()))
 }
 
 // A damaged log must load as an earlier batch, which its stamp exposes, or as a lost disk.
 func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
 	random, files := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
-	requireNoError(t, Format(newOptions(t, files), nil))
+	testutil.RequireNoError(t, Format(newOptions(t, files), nil))
 	expected := core.FormatDisk(1, newOptions(t, files).Layout)
 	history := [][]byte{encodeDisk(core.Disk{}), encodeDisk(expected)}
 	for range 3 {
 		s, _, err := Open(newOptions(t, files))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for range 20 {
 			writeRandomBatch(t, random, s, &expected)
 			history = append(history, encodeDisk(expected))
 		}
-		requireNoError(t, s.Close())
+		testutil.RequireNoError(t, s.Close())
 	}
 	names, err := files.List("/data/log")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	slices.Sort(names)
 	for trial := range 300 {
 		damaged, path := files.CrashClone(vfs.CrashCloneCfg{}), "/data/log/"+names[trial%len(names)]
 		content, err := damaged.UnsafeGetFileDataBuffer(path)
-		requireNoError(t, err)
-		if requireNoError(t, damaged.Remove(path)); len(content) > 0 && random.IntN(10) > 0 {
+		testutil.RequireNoError(t, err)
+		if testutil.RequireNoError(t, damaged.Remove(path)); len(content) > 0 && random.IntN(10) > 0 {
 			offset := random.IntN(len(content))
 			if content[offset] ^= 1 << random.IntN(8); random.IntN(3) == 0 {
 				content = content[:offset]
@@ -193,7 +187,7 @@ func TestDamagedLogNeverLoadsWrongContent(t *testing.T) {
 
 func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 	options := newOptions(t, vfs.NewMem())
-	requireNoError(t, Format(options, nil))
+	testutil.RequireNoError(t, Format(options, nil))
 	if err := Format(options, nil); !strings.Contains(fmt.Sprint(err), "not empty") {
 		t.Errorf("second Format returned %v, expected a refusal", err)
 	}
@@ -209,13 +203,13 @@ func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 		}
 	}
 	s, disk, err := Open(options)
-	if requireNoError(t, err); len(disk.Groups) != 3 {
+	if testutil.RequireNoError(t, err); len(disk.Groups) != 3 {
 		t.Errorf("the directory has %d groups after the refusals, expected 3", len(disk.Groups))
 	}
 	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "another process") {
 		t.Errorf("second Open returned %v, expected a lock error", err)
 	}
-	requireNoError(t, s.Close())
+	testutil.RequireNoError(t, s.Close())
 	writeFile(t, options.FS, s.getSegmentPath(9), appendRecord(nil, 1, &segmentHeader{version: formatVersion + 1}))
 	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), "log format version 2") {
 		t.Errorf("Open of a later format returned %v, expected a refusal that names the version", err)
@@ -225,13 +219,13 @@ func TestForeignDirectoryIsRefusedAndKept(t *testing.T) {
 func TestOnlyCopyIsNotMovedAside(t *testing.T) {
 	options := newOptions(t, vfs.NewMem())
 	options.Layout.ReplicaCount = 1
-	requireNoError(t, Format(options, nil))
+	testutil.RequireNoError(t, Format(options, nil))
 	s, disk, err := Open(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	offset := s.segments[1].size
-	requireNoError(t, errors.Join(s.Write(disk.Stamp, disk.Groups), s.Write(disk.Stamp, disk.Groups), s.Close()))
+	testutil.RequireNoError(t, errors.Join(s.Write(disk.Stamp, disk.Groups), s.Write(disk.Stamp, disk.Groups), s.Close()))
 	content, err := s.readFile(s.getSegmentPath(1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	content[offset+lengthOffset] ^= 1
 	writeFile(t, options.FS, s.getSegmentPath(1), content)
 	if _, _, err := Open(options); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("the record at offset %d fails its checksum", offset)) {
@@ -242,17 +236,17 @@ func TestOnlyCopyIsNotMovedAside(t *testing.T) {
 func TestSnapshotIsVerifiedBeforeUse(t *testing.T) {
 	files := vfs.NewMem()
 	s, _, err := Open(newOptions(t, files))
-	requireNoError(t, err)
-	defer func() { requireNoError(t, s.Close()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, s.Close()) }()
 	file, err := s.SaveSnapshot(strings.NewReader("state"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var content []byte
 	consume := func(input io.Reader) (err error) { content, err = io.ReadAll(input); return err }
 	if err := s.ReadSnapshot(file, consume); err != nil || string(content) != "state" {
 		t.Errorf("read %q with error %v, expected the saved content", content, err)
 	}
 	stored, err := files.UnsafeGetFileDataBuffer(s.getSnapshotPath(file))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stored[2], content = 'o', nil
 	if err := s.ReadSnapshot(file, consume); !errors.Is(err, core.ErrCorruptSnapshot) || content != nil {
 		t.Errorf("read %q with error %v, expected nothing and %v", content, err, core.ErrCorruptSnapshot)
@@ -264,15 +258,15 @@ func TestRecordKeepsOnlyIntactStamp(t *testing.T) {
 	reopen := func(expected core.Stamp) {
 		t.Helper()
 		record, stamp, err := OpenRecord(directory, 7, 1)
-		requireNoError(t, err)
-		if requireNoError(t, errors.Join(record.Write(written), record.Close())); stamp != expected {
+		testutil.RequireNoError(t, err)
+		if testutil.RequireNoError(t, errors.Join(record.Write(written), record.Close())); stamp != expected {
 			t.Errorf("record holds %+v, expected %+v", stamp, expected)
 		}
 	}
 	reopen(core.Stamp{})
 	reopen(written)
-	requireNoError(t, os.WriteFile(getRecordPath(directory, 7, 1), bytes.Repeat([]byte{1}, recordSize), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(getRecordPath(directory, 7, 1), bytes.Repeat([]byte{1}, recordSize), 0o600))
 	reopen(core.Stamp{})
-	requireNoError(t, RemoveRecord(directory, 7, 1))
+	testutil.RequireNoError(t, RemoveRecord(directory, 7, 1))
 	reopen(core.Stamp{})
 }
