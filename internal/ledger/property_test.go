@@ -64,7 +64,7 @@ type simulation struct {
 	earlierReport []Report
 }
 
-func drawRandom[Element any](random *rand.Rand, elements []Element) Element {
+func drawElement[Element any](random *rand.Rand, elements []Element) Element {
 	// Half of the draws favour recent elements.
 	if random.IntN(2) == 0 {
 		elements = elements[max(0, len(elements)-8):]
@@ -111,14 +111,14 @@ func (s *simulation) stepDeposit() {
 	}
 	s.accounts[deposit.Account].addCredit(deposit.Class, result.Amount)
 	s.deposits = append(s.deposits, deposit)
-	expectEqual(s.t, "Duplicate of a repeated deposit", s.applyDeposit(drawRandom(s.random, s.deposits)).Duplicate, true)
+	expectEqual(s.t, "Duplicate of a repeated deposit", s.applyDeposit(drawElement(s.random, s.deposits)).Duplicate, true)
 }
 
 func (s *simulation) stepChargeBack() {
 	if len(s.deposits) == 0 {
 		return
 	}
-	deposit := drawRandom(s.random, s.deposits)
+	deposit := drawElement(s.random, s.deposits)
 	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.ChargeBack(deposit.Account, deposit.Reference) })
 	if result.Code == wire.CodeOK && !result.Duplicate {
 		s.accounts[deposit.Account].paid -= result.Amount
@@ -155,7 +155,7 @@ func (s *simulation) stepRetryOpen() {
 	if len(s.opens) == 0 {
 		return
 	}
-	open := drawRandom(s.random, s.opens)
+	open := drawElement(s.random, s.opens)
 	result := open.device.applyOpen(open.request)
 	if open.request.Sequence < open.device.sequence {
 		expectEqual(s.t, "code of an overtaken open", result.Code, wire.CodeStaleSequence)
@@ -168,7 +168,7 @@ func (s *simulation) stepRedeem() {
 	if len(s.chains) == 0 {
 		return
 	}
-	chain := drawRandom(s.random, s.chains)
+	chain := drawElement(s.random, s.chains)
 	terms := chain.terms
 	index, final := uint16(s.random.IntN(int(terms.Length)+1)), s.random.IntN(2) == 0
 	credit := s.redeemChain(terms, index, final)
@@ -216,7 +216,7 @@ func (s *simulation) stepReceive() {
 	if len(s.packets) == 0 {
 		return
 	}
-	received := drawRandom(s.random, s.packets)
+	received := drawElement(s.random, s.packets)
 	if received.message != nil {
 		cursor := s.applyBatch(received.destination, func(b *Batch) { b.Deliver(received.message) }).Cursor
 		s.packets = append(s.packets, packet{source: received.source, destination: received.destination, cursor: cursor})
