@@ -81,11 +81,13 @@ func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) 
 	for shard := range shardCount {
 		var first *Checkpoint
 		var firstBroker uint16
+		var report *ledger.Report
 		for _, answer := range answers {
 			if answer.err != nil || shard >= len(answer.result) || answer.result[shard] == nil {
 				continue
 			}
 			round.comparedCount++
+			report = cmp.Or(report, answer.result[shard].Report)
 			if checkpoint := answer.result[shard]; first == nil {
 				first, firstBroker = checkpoint, answer.node.ID
 			} else if checkpoint.Hash != first.Hash {
@@ -94,10 +96,10 @@ func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) 
 					shard, first.Index, first.Hash, firstBroker, checkpoint.Hash, answer.node.ID))
 			}
 		}
-		if first == nil {
-			return nil, wire.Errorf(wire.CodeUnavailable, "no replica of shard %d returned its checkpoint", shard)
+		if report == nil {
+			return nil, wire.Errorf(wire.CodeUnavailable, "the leader of shard %d did not return its checkpoint", shard)
 		}
-		round.reports = append(round.reports, first.Report)
+		round.reports = append(round.reports, *report)
 	}
 	return round, nil
 }

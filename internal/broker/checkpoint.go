@@ -27,9 +27,10 @@ func buildCheckpointEntry() []byte {
 
 // Checkpoint summarizes one replica's state after the entry at Index.
 type Checkpoint struct {
-	Index  uint64
-	Hash   uint64
-	Report ledger.Report
+	Index uint64
+	Hash  uint64
+	// Report is set only on the replica that proposed the entry. Equal hashes imply equal reports.
+	Report *ledger.Report
 }
 
 // checkpointStore keeps the most recent checkpoints of one shard.
@@ -41,7 +42,7 @@ type checkpointStore struct {
 
 // capture computes the checkpoint of state in the background. It skips the
 // checkpoint if too many are being computed, as when a long log is replayed.
-func (s *checkpointStore) capture(index uint64, state *ledger.Shard) {
+func (s *checkpointStore) capture(index uint64, state *ledger.Shard, includeReport bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.computingCount == maxCheckpoints {
@@ -50,7 +51,10 @@ func (s *checkpointStore) capture(index uint64, state *ledger.Shard) {
 	s.computingCount++
 	snapshot := state.Snapshot()
 	go func() {
-		checkpoint := Checkpoint{Index: index, Hash: snapshot.Hash(), Report: snapshot.Report()}
+		checkpoint := Checkpoint{Index: index, Hash: snapshot.Hash()}
+		if includeReport {
+			checkpoint.Report = new(snapshot.Report())
+		}
 		snapshot.Release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

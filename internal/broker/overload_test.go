@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -113,7 +114,7 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 
 func TestAuditReportsDivergentReplica(t *testing.T) {
 	answers := make([]controlAnswer[[]*Checkpoint], 4)
-	for index, checkpoint := range []*Checkpoint{{Hash: 1}, nil, {Hash: 1}, {Hash: 2}} {
+	for index, checkpoint := range []*Checkpoint{{Hash: 1}, nil, {Hash: 1, Report: new(ledger.Report)}, {Hash: 2}} {
 		answers[index].result = []*Checkpoint{checkpoint}
 	}
 	if round, failure := compareCheckpoints(answers, 1); failure != nil || len(round.divergences) != 1 || round.comparedCount != 3 {

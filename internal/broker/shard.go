@@ -48,8 +48,9 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 	}
 	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: entry})
 	if isCheckpointEntry(entry) {
-		s.checkpoints.capture(index, s.ledger)
-		if appliedIndex, isProposer := proposalContext.(*uint64); isProposer {
+		appliedIndex, isProposer := proposalContext.(*uint64)
+		s.checkpoints.capture(index, s.ledger, isProposer)
+		if isProposer {
 			*appliedIndex = index
 		}
 	}
