@@ -82,13 +82,16 @@ func (r *summaryRow) appendTo(output []byte) []byte {
 }
 
 func (r *summaryRow) decode(data *[summaryRowSize]byte) error {
+	return cmp.Or(verifyRow(data), codec.Decode(data[:summaryRowSize-4], r))
+}
+
+func verifyRow(data *[summaryRowSize]byte) error {
 	var checksum uint32
-	c := codec.NewDecoder(data[:])
-	r.Code(&c)
+	c := codec.NewDecoder(data[summaryRowSize-4:])
 	if c.Uint32(&checksum); checksum != uint32(xxh3.Hash(data[:summaryRowSize-4])) {
 		return errors.New("a row has a wrong checksum")
 	}
-	return c.Finish()
+	return nil
 }
 
 // readSummary passes the cursor and the rows of path to read. A missing file has
@@ -161,32 +164,39 @@ func mergeSummary(path string, cursor Cursor, additions map[payword.AccountID]*M
 	})
 }
 
+// mergeRows decodes only the rows that it changes.
 func mergeRows(output io.Writer, rows *io.SectionReader, additions map[payword.AccountID]*Movements) (err error) {
-	compareAccounts := func(a, b payword.AccountID) int { return bytes.Compare(a[:], b[:]) }
-	accounts := slices.SortedFunc(maps.Keys(additions), compareAccounts)
-	var data [summaryRowSize]byte
-	writeRow := func(row summaryRow) {
-		if len(accounts) > 0 && accounts[0] == row.account {
-			row.movements.add(*additions[row.account])
-			accounts = accounts[1:]
-		}
+	accounts := slices.SortedFunc(maps.Keys(additions), func(a, b payword.AccountID) int { return bytes.Compare(a[:], b[:]) })
+	var stored, merged [summaryRowSize]byte
+	var row summaryRow
+	writeBytes := func(data []byte) {
 		if err == nil {
-			_, err = output.Write(row.appendTo(data[:0]))
+			_, err = output.Write(data)
 		}
 	}
-	input := bufio.NewReaderSize(rows, 256<<10)
+	writeAddition := func(previous Movements) {
+		row = summaryRow{accounts[0], previous}
+		row.movements.add(*additions[row.account])
+		accounts = accounts[1:]
+		writeBytes(row.appendTo(merged[:0]))
+	}
+	input, storedAccount := bufio.NewReaderSize(rows, 256<<10), stored[:len(row.account)]
 	for remaining := rows.Size(); remaining > 0 && err == nil; remaining -= summaryRowSize {
-		var row summaryRow
-		if _, err = io.ReadFull(input, data[:]); err == nil {
-			err = row.decode(&data)
+		if _, err = io.ReadFull(input, stored[:]); err == nil {
+			err = verifyRow(&stored)
 		}
-		for len(accounts) > 0 && compareAccounts(accounts[0], row.account) < 0 {
-			writeRow(summaryRow{account: accounts[0]})
+		for len(accounts) > 0 && bytes.Compare(accounts[0][:], storedAccount) < 0 {
+			writeAddition(Movements{})
 		}
-		writeRow(row)
+		if len(accounts) > 0 && bytes.Equal(accounts[0][:], storedAccount) {
+			err = cmp.Or(err, row.decode(&stored))
+			writeAddition(row.movements)
+		} else {
+			writeBytes(stored[:])
+		}
 	}
 	for len(accounts) > 0 {
-		writeRow(summaryRow{account: accounts[0]})
+		writeAddition(Movements{})
 	}
 	return err
 }
