@@ -3,11 +3,8 @@ package gateway
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"crypto/tls"
-	"errors"
 	"io"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -17,63 +14,11 @@ import (
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
-const (
-	// acceptRetryDelay is the pause after accept fails, for example for lack of files.
-	acceptRetryDelay = 100 * time.Millisecond
-	// maxPendingHandshakes limits the connections that wait for their handshake.
-	maxPendingHandshakes = 1 << 15
-	// maxHandshakeWait is the wait after which a client is likely to give up before
-	// its login completes. Serving such connections would starve those behind them.
-	maxHandshakeWait = 6 * time.Second
-)
-
 var (
 	upgradeRequestLine = []byte("GET " + wire.ConnectPath + " HTTP/1.1\r\n")
 	endOfHeader        = []byte("\r\n\r\n")
 	requestReaders     = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 )
-
-// pendingConn is an accepted connection whose handshake has not started.
-type pendingConn struct {
-	socket     *acceptedConn
-	acceptedAt time.Time
-}
-
-// acceptConnections returns when the listener is closed.
-func (s *Server) acceptConnections() {
-	// In a burst, connections wait here rather than in the kernel's short backlog,
-	// whose overflow costs a client seconds, or in goroutines, which cost 20 KB each.
-	pending := make(chan pendingConn, min(s.listener.limit, maxPendingHandshakes))
-	defer close(pending)
-	go s.startHandshakes(pending)
-	for {
-		connection, err := s.listener.acceptWithinLimit()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			s.logger.Warn("cannot accept a connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		pending <- pendingConn{connection, time.Now()}
-	}
-}
-
-// startHandshakes starts each handshake once those before it have released their permits.
-func (s *Server) startHandshakes(pending <-chan pendingConn) {
-	for next := range pending {
-		if len(pending) > 0 {
-			next.socket.acquirePermit()
-			next.socket.releasePermit()
-		}
-		if time.Since(next.acceptedAt) > maxHandshakeWait {
-			s.metrics.refusedConnections.Inc()
-			next.socket.Close()
-		} else {
-			go s.serveConnection(next.socket)
-		}
-	}
-}
 
 // serveConnection performs the TLS handshake. If the first request is a WebSocket
 // upgrade, it answers it directly; all other connections go to net/http.
@@ -161,56 +106,3 @@ func (s *Server) attachConnection(connection *tls.Conn, reader *bufio.Reader) {
 	}
 	s.driver.attach(connection, input)
 }
-
-// prefixedConn is a connection whose first bytes have been read into prefix. It
-// hides the *tls.Conn from net/http, which would otherwise bypass prefix.
-type prefixedConn struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConn) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
-	}
-	size := copy(buffer, c.prefix)
-	c.prefix = c.prefix[size:]
-	return size, nil
-}
-
-// handoffListener is a net.Listener whose connections come from passConnection.
-type handoffListener struct {
-	address     net.Addr
-	connections chan net.Conn
-	closed      <-chan struct{}
-	close       func()
-}
-
-func newHandoffListener(address net.Addr) *handoffListener {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &handoffListener{address: address, connections: make(chan net.Conn), closed: ctx.Done(), close: cancel}
-}
-
-func (l *handoffListener) passConnection(connection net.Conn) {
-	select {
-	case l.connections <- connection:
-	case <-l.closed:
-		connection.Close()
-	}
-}
-
-func (l *handoffListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *handoffListener) Close() error {
-	l.close()
-	return nil
-}
-
-func (l *handoffListener) Addr() net.Addr { return l.address }
