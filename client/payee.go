@@ -178,7 +178,7 @@ func (e *Payee) Reserve(byteCount int) error {
 	for len(c.defaults) > 0 && now.Sub(c.defaults[0].at) >= defaultRetention {
 		c.defaults = slices.Delete(c.defaults, 0, 1)
 	}
-	owedCount := countTokens(e.reservedBytes+int64(byteCount)) - e.paidTokenCount
+	owedCount := int(payword.CountTokens(e.reservedBytes+int64(byteCount))) - e.paidTokenCount
 	windowSize := min(1+e.paidTokenCount/policy.WindowGrowthTokens, policy.MaxUnpaidChunks)
 	switch {
 	case e.closed || c.isStopped():

@@ -164,7 +164,7 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 	var payments []Payment
 	for p.prepaidBytes -= verifiedBytes; p.prepaidBytes < 0; {
 		chain := p.chains[0]
-		tokenCount := min(countTokens(int64(-p.prepaidBytes)), chain.countRemaining())
+		tokenCount := min(int(payword.CountTokens(int64(-p.prepaidBytes))), chain.countRemaining())
 		chain.revealedIndex += uint16(tokenCount)
 		p.paidTokenCount += tokenCount
 		p.client.stats.TokensPaid += int64(tokenCount)
@@ -179,11 +179,6 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 	}
 	p.requestChainIfLow(time.Now())
 	return payments, nil
-}
-
-// countTokens returns the number of tokens that pay for byteCount bytes.
-func countTokens(byteCount int64) int {
-	return int((byteCount + payword.ChunkSize - 1) / payword.ChunkSize)
 }
 
 func (p *Payer) retireChain() {

@@ -21,6 +21,9 @@ const (
 	MaxChainLength = 4096
 )
 
+// CountTokens returns the number of tokens that pay for byteCount bytes on one pair.
+func CountTokens(byteCount int64) int64 { return (byteCount + ChunkSize - 1) / ChunkSize }
+
 // Token is one element of a hash chain.
 type Token [32]byte
 

@@ -167,8 +167,3 @@ func (p *Peer) handleSignal(signal client.Signal) {
 		}
 	}
 }
-
-// countTokens returns the price of byteCount bytes on one pair.
-func countTokens(byteCount int64) int64 {
-	return (byteCount + payword.ChunkSize - 1) / payword.ChunkSize
-}

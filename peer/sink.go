@@ -225,7 +225,7 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 	}
 }
 
-func (s *sink) isOwedTokens() bool { return countTokens(s.sentBytes) > s.tokenCount }
+func (s *sink) isOwedTokens() bool { return payword.CountTokens(s.sentBytes) > s.tokenCount }
 
 func (s *sink) subscribeLocked(interest *peerwire.Interest) error {
 	if interest.Count > peerwire.MaxWindowLength {
@@ -264,7 +264,7 @@ func (p *Peer) maintainSinksLocked(now time.Time) {
 			s.stopLocked(now)
 		case s.state != pairActive:
 		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:
-			s.cancel(fmt.Errorf("%d tokens are unpaid after %v", countTokens(s.sentBytes)-s.tokenCount, paymentTimeout))
+			s.cancel(fmt.Errorf("%d tokens are unpaid after %v", payword.CountTokens(s.sentBytes)-s.tokenCount, paymentTimeout))
 		case now.Sub(s.paidAt) > sinkIdleTimeout:
 			s.stopLocked(now)
 		case s.haveChanged:

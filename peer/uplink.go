@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 const (
@@ -191,7 +192,7 @@ func (s *sink) finishTransferLocked(sent bool) {
 			s.owedSince = now
 		}
 		p.statistics.UploadedBytes += size
-		p.statistics.TokensOwed += countTokens(s.sentBytes+size) - countTokens(s.sentBytes)
+		p.statistics.TokensOwed += payword.CountTokens(s.sentBytes+size) - payword.CountTokens(s.sentBytes)
 		s.sentBytes += size
 	} else {
 		s.payee.Cancel(s.transfer.size)

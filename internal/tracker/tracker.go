@@ -2,9 +2,8 @@
 // the chunks they need next. Its state is soft: viewers rebuild it by announcing.
 //
 // The time of every operation has a bound that is independent of the size of the
-// swarm. The package
-// reads no clock; now is the time since any fixed instant. Its types are not
-// safe for concurrent use.
+// swarm. The package reads no clock; now is the time since any fixed instant. Its
+// types are not safe for concurrent use.
 package tracker
 
 import (

@@ -28,7 +28,7 @@ import (
 func readFile(path string) string { return string(testutil.Must(os.ReadFile("../../" + path))) }
 
 func fetchText(httpClient *http.Client, url string) string {
-	response := testutil.Must(httpClient.Get(url))
+	response := testutil.Must(httpClient.Get(url)) //nolint:bodyclose // The linter does not follow the result of Must.
 	defer response.Body.Close()
 	return string(testutil.Must(io.ReadAll(response.Body)))
 }
