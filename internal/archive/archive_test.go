@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -23,7 +24,7 @@ func (c *testCluster) expectStatements(directory string, since time.Time) (unite
 	c.t.Helper()
 	for _, account := range c.accounts {
 		statement, err := ReadStatement(directory, testClusterID, account, since)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		total := statement.OpeningTotal
 		for _, day := range statement.Days {
 			if total += day.sumChange(); day.Date < since.Format(time.DateOnly) {
@@ -50,18 +51,18 @@ func (c *testCluster) expectAudit(directory string, expectedGapCount int) {
 
 func (c *testCluster) forceSnapshots(directory string) {
 	c.updateArchive(directory, func(writer *Writer) {
-		requireNoError(c.t, writer.Summarize(c.t.Context(), c))
+		testutil.RequireNoError(c.t, writer.Summarize(c.t.Context(), c))
 		for _, shard := range writer.shards {
 			shard.indexer.snapshotDistance = 0
 		}
-		requireNoError(c.t, writer.Summarize(c.t.Context(), c))
+		testutil.RequireNoError(c.t, writer.Summarize(c.t.Context(), c))
 	})
 }
 
 func listFiles(t *testing.T, directory, pattern string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "shard-0000", pattern))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return paths
 }
 
@@ -83,7 +84,7 @@ func TestStatementsExplainEveryBalance(t *testing.T) {
 	}
 	c.expectAudit(directory, 0)
 
-	requireNoError(t, os.RemoveAll(listFiles(t, directory, summaryDirectoryName)[0]))
+	testutil.RequireNoError(t, os.RemoveAll(listFiles(t, directory, summaryDirectoryName)[0]))
 	c.backUp(directory)
 	c.expectStatements(directory, time.Time{})
 }
@@ -94,7 +95,7 @@ func TestGapIsBookedAsUnitemized(t *testing.T) {
 	c.backUp(directory)
 	c.runSteps(300)
 	c.dropRecords()
-	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.Fetch(t.Context(), c)) })
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
 	c.runSteps(300)
 	c.backUp(directory)
 	c.backUp(directory)
@@ -107,7 +108,7 @@ func TestGapIsBookedAsUnitemized(t *testing.T) {
 func TestEventsResumeAtACursor(t *testing.T) {
 	c, directory := newTestCluster(t, 3), t.TempDir()
 	listEvents := func(after Cursor) (events []ledger.Event, last Cursor) {
-		requireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(cursor Cursor, event *ledger.Event) {
+		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(cursor Cursor, event *ledger.Event) {
 			events, last = append(events, *event), cursor
 		}))
 		return events, last
@@ -170,7 +171,7 @@ func TestRestoreOfAnUnmatchedRedemption(t *testing.T) {
 	c.backUp(directory)
 	terms, _ := c.openChain(payer, payee)
 	c.redeemChain(terms, 7, false)
-	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
 
 	if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); restored.UnmatchedEntryCount != 1 || c.getBalance(payee).Cash != 0 {
 		t.Errorf("Restore = %+v, expected it to skip the redemption", restored)
@@ -195,7 +196,7 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 		c.updateArchive(directory, func(writer *Writer) {
 			for id, shard := range writer.shards {
 				c.runSteps(100)
-				requireNoError(t, writer.fetchShard(t.Context(), c, shard))
+				testutil.RequireNoError(t, writer.fetchShard(t.Context(), c, shard))
 				archived[id] = c.shards[id].Status().Totals
 			}
 		})
@@ -221,7 +222,7 @@ func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
 	c.backUp(directory)
 	c.redeemChain(terms, 7, true)
 	c.deliverSettlement(1, 0)
-	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[1])) })
 
 	restored := c.restore(directory, RestoreOptions{})
 	if balance, expected := c.getBalance(payer), (wire.Balance{Cash: 1e6 - 700}); balance != expected || restored.UnfundedCredit != 0 {
@@ -251,9 +252,9 @@ func TestDamageIsReported(t *testing.T) {
 	c.backUp(directory)
 	flipBit := func(path string) {
 		data, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		data[len(data)/2] ^= 1
-		requireNoError(t, os.WriteFile(path, data, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 	}
 	flipBit(listFiles(t, directory, "summaries/*"+summarySuffix)[0])
 	if !slices.ContainsFunc(c.accounts, func(account payword.AccountID) bool {
@@ -266,9 +267,9 @@ func TestDamageIsReported(t *testing.T) {
 	// A second segment makes the damage in the first differ from a torn write.
 	segment := listFiles(t, directory, "timeline-*/*.entries")[0]
 	data, err := os.ReadFile(segment)
-	requireNoError(t, errors.Join(err, os.WriteFile(segment, append(data, 0), 0o600)))
+	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(segment, append(data, 0), 0o600)))
 	c.runSteps(100)
-	c.updateArchive(directory, func(writer *Writer) { requireNoError(t, writer.Fetch(t.Context(), c)) })
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
 	flipBit(segment)
 	if _, err := c.openArchive(directory).Audit(t.Context()); err == nil || !strings.Contains(err.Error(), "damaged or missing") {
 		t.Errorf("Audit returned %v, expected a damaged entry", err)
@@ -331,7 +332,7 @@ func FuzzSummary(f *testing.F) {
 	f.Add((&summaryRow{}).appendTo([]byte(summaryMagic + strings.Repeat("\x00", 16))))
 	path := filepath.Join(f.TempDir(), "day"+summarySuffix)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireNoError(t, os.WriteFile(path, data, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 		if _, err := findMovements(path, payword.AccountID{}); err == nil && (len(data)-summaryHeaderSize)%summaryRowSize != 0 {
 			t.Fatalf("a summary of %d bytes was accepted", len(data))
 		}

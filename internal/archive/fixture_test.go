@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -145,34 +146,27 @@ func (c *testCluster) ReadSnapshot(_ context.Context, shard uint16, consume func
 	return consume(snapshot.Position(), &buffer)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // updateArchive opens the archive as a new process would.
 func (c *testCluster) updateArchive(directory string, update func(*Writer)) {
 	c.t.Helper()
 	writer, err := OpenWriter(directory, testClusterID, testShardCount)
-	requireNoError(c.t, err)
-	defer func() { requireNoError(c.t, writer.Close()) }()
+	testutil.RequireNoError(c.t, err)
+	defer func() { testutil.RequireNoError(c.t, writer.Close()) }()
 	update(writer)
 }
 
 func (c *testCluster) backUp(directory string) {
 	c.t.Helper()
 	c.updateArchive(directory, func(writer *Writer) {
-		requireNoError(c.t, writer.Fetch(c.t.Context(), c))
-		requireNoError(c.t, writer.Summarize(c.t.Context(), c))
+		testutil.RequireNoError(c.t, writer.Fetch(c.t.Context(), c))
+		testutil.RequireNoError(c.t, writer.Summarize(c.t.Context(), c))
 	})
 }
 
 func (c *testCluster) openArchive(directory string) *Archive {
 	c.t.Helper()
 	stored, err := Open(directory, testClusterID)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return stored
 }
 
@@ -182,7 +176,7 @@ func (c *testCluster) restore(directory string, options RestoreOptions) (restore
 	c.updateArchive(directory, func(writer *Writer) {
 		var err error
 		restored, err = writer.Restore(c.t.Context(), options)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 	})
 	c.shards = restored.Shards
 	c.dropRecords()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 var (
@@ -36,8 +37,8 @@ func TestCampaign(t *testing.T) {
 	}
 	clusterOptions.Executable = buildModifiedExecutable(t, slowDisk)
 	running, err := cluster.Start(t.Context(), clusterOptions)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, running.Stop()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, running.Stop()) }()
 	requireValidRun(t, running, options)
 }
 
@@ -92,17 +93,10 @@ func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 // saveEvidence keeps the history and the logs of a failed run.
 func saveEvidence(t *testing.T, running *cluster.Cluster, history *History) {
 	directory, err := os.MkdirTemp("", "chunkpay-history-")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	data, err := json.Marshal(history)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "history.json"), data, 0o600))
-	requireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(running.LogPath(cluster.Origin)))))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "history.json"), data, 0o600))
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(running.LogPath(cluster.Origin)))))
 	t.Logf("the history and the logs are in %s", directory)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -7,15 +7,17 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 // TestPromisesPageIsCurrent keeps the evidence that docs/promises.md cites from
 // being renamed or deleted unnoticed.
 func TestPromisesPageIsCurrent(t *testing.T) {
 	page, err := os.ReadFile("../../docs/promises.md")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var sources strings.Builder
-	requireNoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && (entry.Name() == ".git" || entry.Name() == "bin" || entry.Name() == "node_modules") {
 			return filepath.SkipDir
 		}

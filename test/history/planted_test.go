@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/test/planted"
 )
 
@@ -84,7 +85,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			options.Executable = buildModifiedExecutable(t, slowDisk, bug.Bug)
 			for seed := uint64(1); seed <= *plantedFlag; seed++ {
 				running, err := cluster.Start(t.Context(), options)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				history, err := Run(t.Context(), running, Options{
 					Seed: seed, Faults: bug.faults, Duration: 12 * time.Second, DeviceCount: 3, Logf: func(string, ...any) {},
 				})

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -38,14 +39,14 @@ func (h *harness) requireOutput(line string, expectSuccess bool, expectedOutput 
 func (h *harness) applyToBrokers(action func(config.Identity) error) {
 	h.t.Helper()
 	for _, broker := range h.ListRole(config.RoleBroker) {
-		requireNoError(h.t, action(broker))
+		testutil.RequireNoError(h.t, action(broker))
 	}
 }
 
 func (h *harness) restartBrokers() {
 	h.t.Helper()
 	h.applyToBrokers(h.Restart)
-	requireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
 }
 
 // redeemUntilFinal repeats a redemption until it is acknowledged or refused for good.
@@ -67,18 +68,18 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	// The archive follows the feed while a broker loses its disk.
 	directory := filepath.Join(h.Config.Directory, "archive")
 	writer, err := archive.OpenWriter(directory, h.Config.ID, h.Config.ShardCount)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	following, stopFollowing := context.WithCancel(h.ctx)
 	var follower errgroup.Group
 	follower.Go(func() error { return writer.Follow(following, h.admin.NewFeedClient(), slog.New(slog.DiscardHandler)) })
-	defer func() { requireNoError(t, follower.Wait()) }()
+	defer func() { testutil.RequireNoError(t, follower.Wait()) }()
 	defer stopFollowing()
 	h.redeemUntilFinal(payee, closed.buildRedeem(30, true))
 	failed := h.ListRole(config.RoleBroker)[0]
-	requireNoError(t, h.Kill(failed))
-	requireNoError(t, h.WipeDisk(failed))
+	testutil.RequireNoError(t, h.Kill(failed))
+	testutil.RequireNoError(t, h.WipeDisk(failed))
 	depositor := h.createAccount(payword.Cash, 777)
-	requireNoError(t, h.Restart(failed))
+	testutil.RequireNoError(t, h.Restart(failed))
 	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
 	payeeID := payee.Handle().Account
 	h.waitUntil("the archive has summarized the last redemption", func() bool {
@@ -86,8 +87,8 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 		return err == nil && statement.ClosingTotal == 40*earning
 	})
 	stopFollowing()
-	requireNoError(t, follower.Wait())
-	requireNoError(t, writer.Close())
+	testutil.RequireNoError(t, follower.Wait())
+	testutil.RequireNoError(t, writer.Close())
 	h.requireOutput("statement "+payer.subject, true, open.commitment.Terms.Chain.String())
 	h.requireOutput("audit --offline", true, "across 0 gaps")
 
@@ -98,11 +99,11 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput("restore", true, "in generation 1")
 	h.restartBrokers()
 
-	requireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, wire.CodeAlreadyFinal)
-	requireEqual(t, "code of a lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1, false)).Code, wire.CodeChainLost)
-	requireEqual(t, "code of an open chain", h.redeemUntilFinal(payee, open.buildRedeem(15, true)).Code, wire.CodeOK)
-	requireEqual(t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
-	requireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-45*price)
+	testutil.RequireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, wire.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "code of a lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1, false)).Code, wire.CodeChainLost)
+	testutil.RequireEqual(t, "code of an open chain", h.redeemUntilFinal(payee, open.buildRedeem(15, true)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
+	testutil.RequireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-45*price)
 	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")
 	h.requireBalancedAudit()
 
@@ -119,7 +120,7 @@ func TestRestoreAfterAFounderWasRemoved(t *testing.T) {
 	h.applyToBrokers(h.WipeDisk)
 	// This is the configuration after broker 3 has replaced the founder 9.
 	h.Config.Broker.Founders[2].ID = 9
-	requireNoError(t, h.Config.Save())
+	testutil.RequireNoError(t, h.Config.Save())
 	h.requireOutput("restore", true, "Restored 1 accounts")
 	h.restartBrokers()
 	h.requireOutput("balance "+subject, true, "777")
@@ -136,7 +137,7 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 
 	// The close reaches only shard 0 before all brokers crash.
 	network, err := h.Config.LoadNetwork(h.ListRole(config.RoleBroker)[0])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	brokers := router.Connect(h.Config, network, router.Options{Logger: slog.New(slog.DiscardHandler)})
 	defer brokers.Close()
 	h.waitUntil("shard 0 has closed the period", func() bool {
@@ -149,26 +150,26 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 
 	closePeriod := func(period uint32) admin.PeriodReport {
 		report, err := h.admin.ClosePeriod(h.ctx, period)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return *report
 	}
 	first := closePeriod(1)
-	requireEqual(t, "closing allowance", first.ClosingLiability.Allowance, ampleFunds-20*price)
-	requireEqual(t, "closing cash", first.ClosingLiability.Cash, 20*earning-600)
+	testutil.RequireEqual(t, "closing allowance", first.ClosingLiability.Allowance, ampleFunds-20*price)
+	testutil.RequireEqual(t, "closing cash", first.ClosingLiability.Cash, 20*earning-600)
 	h.redeemUntilFinal(payee, chain.buildRedeem(50, true))
-	requireEqual(t, "report of a repeated close", closePeriod(1), first)
+	testutil.RequireEqual(t, "report of a repeated close", closePeriod(1), first)
 	for range 2 {
 		output, err := h.runCommand("period export 1")
-		requireNoError(t, err)
-		requireEqual(t, "export", output, "account,period,amount\n"+payee.subject+",1,600\n")
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "export", output, "account,period,amount\n"+payee.subject+",1,600\n")
 	}
 
 	second := closePeriod(2)
-	requireEqual(t, "opening liability of period 2", second.OpeningLiability, first.ClosingLiability)
-	requireEqual(t, "value redeemed in period 2", second.Movements.Redeemed.Allowance, 30*price)
+	testutil.RequireEqual(t, "opening liability of period 2", second.OpeningLiability, first.ClosingLiability)
+	testutil.RequireEqual(t, "value redeemed in period 2", second.Movements.Redeemed.Allowance, 30*price)
 	output, err := h.runCommand("period export 2")
-	requireNoError(t, err)
-	requireEqual(t, "export of period 2", output, "account,period,amount\n")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "export of period 2", output, "account,period,amount\n")
 	h.requireOutput("period export 1", true, payee.subject+",1,600\n")
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -38,7 +39,7 @@ func TestBadInputIsRefusedAndHasNoEffect(t *testing.T) {
 	} {
 		h.runSubtest(name, test)
 	}
-	requireNoError(t, h.Err())
+	testutil.RequireNoError(t, h.Err())
 	h.requireBalancedAudit()
 }
 
@@ -69,7 +70,7 @@ func testForgedRedemptions(t *testing.T, h *harness) {
 		redeem := chain.buildRedeem(10, false)
 		testCase.change(&redeem.Redemptions[0])
 		redeem.Shard = redeem.Redemptions[0].Terms.Payee.Account.Shard(h.Config.ShardCount)
-		requireEqual(t, "result for "+name, sendRedeem(h.ctx, testCase.sender, redeem), wire.RedeemResult{Code: testCase.expected})
+		testutil.RequireEqual(t, "result for "+name, sendRedeem(h.ctx, testCase.sender, redeem), wire.RedeemResult{Code: testCase.expected})
 	}
 
 	// A genuine redemption must not be credited on a shard other than the payee's.
@@ -78,16 +79,16 @@ func testForgedRedemptions(t *testing.T, h *harness) {
 		misrouted.Shard = shard
 		requireCode(t, payee.Call(h.ctx, misrouted, new(wire.Redeemed)), wire.CodeInvalidArgument)
 	}
-	requireEqual(t, "outsider's balance", h.readBalance(outsider), client.Balance{})
-	requireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{})
-	requireEqual(t, "tokens that the genuine redemption credited", sendRedeem(h.ctx, payee, chain.buildRedeem(10, false)).CreditedCount, 10)
+	testutil.RequireEqual(t, "outsider's balance", h.readBalance(outsider), client.Balance{})
+	testutil.RequireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{})
+	testutil.RequireEqual(t, "tokens that the genuine redemption credited", sendRedeem(h.ctx, payee, chain.buildRedeem(10, false)).CreditedCount, 10)
 }
 
 func testInvalidRequests(t *testing.T, h *harness) {
 	payer, payee := h.connectPair()
 	session, handle := h.startSession(payer), payee.Handle()
 	accepted := buildChain(session, 5, handle, 100)
-	requireNoError(t, accepted.requestCommitment(h.ctx, payer))
+	testutil.RequireNoError(t, accepted.requestCommitment(h.ctx, payer))
 	buildOpen := func(chainCount int) *wire.Open {
 		return &wire.Open{Session: session, Sequence: 6, Chains: slices.Repeat(accepted.open.Chains, chainCount)}
 	}
@@ -123,8 +124,8 @@ func testInvalidRequests(t *testing.T, h *harness) {
 	for _, length := range []uint16{0, payword.MaxChainLength + 1} {
 		requireCode(t, buildChain(h.startSession(payer), 1, handle, length).requestCommitment(h.ctx, payer), wire.CodeInvalidArgument)
 	}
-	requireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
-	requireEqual(t, "connection count", payer.Stats().Connections, 1)
+	testutil.RequireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
+	testutil.RequireEqual(t, "connection count", payer.Stats().Connections, 1)
 }
 
 // testAlteredBodies flips one bit in each byte of a genuine redemption.
@@ -150,14 +151,14 @@ func testAlteredBodies(t *testing.T, h *harness) {
 		}
 		runTogether(attempts)
 	}
-	requireEqual(t, "balance", h.readBalance(payee), client.Balance{})
+	testutil.RequireEqual(t, "balance", h.readBalance(payee), client.Balance{})
 }
 
 // exchangeFrame sends frame on a new connection, and returns the first refusal,
 // or the error that ends the connection.
 func (h *harness) exchangeFrame(frame []byte) error {
 	conn, err := (&client.TLSDialer{TLS: h.viewerTLS}).Dial(h.ctx, h.Config.Gateways[0].Address)
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	defer conn.Close()
 	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
 	for err = conn.WriteFrame(frame); err == nil; {
@@ -177,9 +178,9 @@ func buildHello(token string) []byte {
 
 func testInvalidLogins(t *testing.T, h *harness) {
 	_, foreignKey, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	forged, err := auth.NewIssuer(foreignKey, h.Config.Login.Issuer, h.Config.Login.Audience).IssueToken("alice", time.Hour, auth.Claims{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	genuine := h.issueToken("alice", time.Hour)
 	for name, testCase := range map[string]struct {
 		frame    []byte

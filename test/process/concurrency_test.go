@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -33,7 +34,7 @@ func runTogether(functions []func()) {
 // routers use the certificate of a gateway.
 func (h *harness) connectEachBroker() (routers []*router.Router) {
 	network, err := h.Config.LoadNetwork(cluster.Gateway(1))
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	for _, broker := range h.Config.Brokers {
 		direct := router.New(router.Options{
 			ShardCount: h.Config.ShardCount, Addresses: []string{broker.Address},
@@ -79,14 +80,14 @@ func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
 			})
 		}
 		runTogether(attempts)
-		requireEqual(t, "earned credit", h.readBalance(senders[3]).Earned, int64(redeem.Redemptions[0].Index)*earning)
+		testutil.RequireEqual(t, "earned credit", h.readBalance(senders[3]).Earned, int64(redeem.Redemptions[0].Index)*earning)
 	}
 	// An attempt that timed out may have credited tokens that no reply reports.
 	if count := creditedCount.Load(); count > roundCount*tokensPerRound {
 		t.Errorf("the replies report %d credited tokens, expected at most %d", count, roundCount*tokensPerRound)
 	}
-	requireEqual(t, "code", sendRedeem(h.ctx, payee, chain.buildRedeem(0, true)).Code, wire.CodeOK)
-	requireEqual(t, "payer's balance", h.waitForSettlement(payer), client.Balance{Allowance: ampleFunds - roundCount*tokensPerRound*price})
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, chain.buildRedeem(0, true)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "payer's balance", h.waitForSettlement(payer), client.Balance{Allowance: ampleFunds - roundCount*tokensPerRound*price})
 	h.requireBalancedAudit()
 }
 
@@ -136,11 +137,11 @@ func TestConcurrentOpensAndSpendsNeverOverdraw(t *testing.T) {
 		tokenCount += int64(length)
 		redemptions = append(redemptions, func() { sendRedeem(h.ctx, payee, chain.buildRedeem(length, true)) })
 	}
-	requireEqual(t, "committed and spent credit", tokenCount*price+spentAmount.Load(), funds-price/2)
-	requireEqual(t, "payer's balance", h.readBalance(payer), client.Balance{Cash: price / 2, Escrow: tokenCount * price})
+	testutil.RequireEqual(t, "committed and spent credit", tokenCount*price+spentAmount.Load(), funds-price/2)
+	testutil.RequireEqual(t, "payer's balance", h.readBalance(payer), client.Balance{Cash: price / 2, Escrow: tokenCount * price})
 	runTogether(redemptions)
-	requireEqual(t, "earned credit", h.readBalance(payee).Earned, tokenCount*earning)
-	requireEqual(t, "settled balance", h.waitForSettlement(payer), client.Balance{Cash: price / 2})
+	testutil.RequireEqual(t, "earned credit", h.readBalance(payee).Earned, tokenCount*earning)
+	testutil.RequireEqual(t, "settled balance", h.waitForSettlement(payer), client.Balance{Cash: price / 2})
 	h.requireBalancedAudit()
 }
 

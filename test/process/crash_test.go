@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -17,26 +18,26 @@ import (
 func (h *harness) killNodes(nodes []config.Identity) {
 	h.t.Helper()
 	for _, node := range nodes {
-		requireNoError(h.t, h.Kill(node))
+		testutil.RequireNoError(h.t, h.Kill(node))
 	}
 }
 
 func (h *harness) restartNodes(nodes []config.Identity) {
 	h.t.Helper()
 	for _, node := range nodes {
-		requireNoError(h.t, h.Restart(node))
+		testutil.RequireNoError(h.t, h.Restart(node))
 	}
-	requireNoError(h.t, h.WaitUntilReady(h.ctx, nodes...))
+	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, nodes...))
 }
 
 func TestReplayAfterRestartingEverythingCreditsNothing(t *testing.T) {
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	openChain, closedChain := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
-	requireNoError(t, payee.NewPayee(payer.Account()).AcceptCommitment(&openChain.commitment))
-	requireEqual(t, "code", sendRedeem(h.ctx, payee, closedChain.buildRedeem(30, true)).Code, wire.CodeOK)
+	testutil.RequireNoError(t, payee.NewPayee(payer.Account()).AcceptCommitment(&openChain.commitment))
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, closedChain.buildRedeem(30, true)).Code, wire.CodeOK)
 	h.waitUntil("the closed chain is settled", func() bool { return h.readBalance(payer).Escrow == 100*price })
-	requireEqual(t, "code", sendRedeem(h.ctx, payee, openChain.buildRedeem(40, false)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, openChain.buildRedeem(40, false)).Code, wire.CodeOK)
 
 	nodes := h.ListNodes()
 	h.killNodes(nodes)
@@ -57,18 +58,18 @@ func TestReplayAfterRestartingEverythingCreditsNothing(t *testing.T) {
 		{payee, closedChain.buildRedeem(100, false), wire.CodeAlreadyFinal},
 	} {
 		result := sendRedeem(h.ctx, replay.sender, replay.redeem)
-		requireEqual(t, "code of a replay", result.Code, replay.expected)
-		requireEqual(t, "tokens that a replay credited", result.CreditedCount, 0)
+		testutil.RequireEqual(t, "code of a replay", result.Code, replay.expected)
+		testutil.RequireEqual(t, "tokens that a replay credited", result.CreditedCount, 0)
 	}
 	originalTerms := closedChain.commitment.Terms
-	requireNoError(t, closedChain.requestCommitment(h.ctx, payer))
-	requireEqual(t, "terms of a replayed open", closedChain.commitment.Terms, originalTerms)
+	testutil.RequireNoError(t, closedChain.requestCommitment(h.ctx, payer))
+	testutil.RequireEqual(t, "terms of a replayed open", closedChain.commitment.Terms, originalTerms)
 	if payee.NewPayee(payer.Account()).AcceptCommitment(&openChain.commitment) == nil {
 		t.Error("the restarted payee accepted a commitment from before its restart")
 	}
-	requireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{Cash: 70 * earning, Earned: 70 * earning})
-	requireEqual(t, "payer's balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 130*price, Escrow: 100 * price})
-	requireEqual(t, "tokens that a new redemption credited", sendRedeem(h.ctx, payee, openChain.buildRedeem(41, false)).CreditedCount, 1)
+	testutil.RequireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{Cash: 70 * earning, Earned: 70 * earning})
+	testutil.RequireEqual(t, "payer's balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 130*price, Escrow: 100 * price})
+	testutil.RequireEqual(t, "tokens that a new redemption credited", sendRedeem(h.ctx, payee, openChain.buildRedeem(41, false)).CreditedCount, 1)
 	h.requireBalancedAudit()
 }
 
@@ -175,17 +176,17 @@ func TestLeaderKilledUnderLoadLosesNothingAcknowledged(t *testing.T) {
 	for range killCount {
 		waitForProgress()
 		leader, err := h.SelectTargets(h.ctx, "ledger_leader")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		h.killNodes(leader)
 		waitForProgress()
 		h.restartNodes(leader)
 	}
 	stopped.Store(true)
-	requireNoError(t, group.Wait())
+	testutil.RequireNoError(t, group.Wait())
 	for index := range loads {
 		tokenCount := loads[index].acknowledgedCount.Load()
-		requireEqual(t, "payee's cash", h.readBalance(loads[index].payee).Cash, tokenCount*earning)
-		requireEqual(t, "payer's balance", h.waitForSettlement(loads[index].payer), client.Balance{Allowance: ampleFunds - tokenCount*price})
+		testutil.RequireEqual(t, "payee's cash", h.readBalance(loads[index].payee).Cash, tokenCount*earning)
+		testutil.RequireEqual(t, "payer's balance", h.waitForSettlement(loads[index].payer), client.Balance{Allowance: ampleFunds - tokenCount*price})
 	}
 	h.requireBalancedAudit()
 }

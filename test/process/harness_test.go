@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -48,11 +49,11 @@ func startCluster(t *testing.T) *harness {
 	}})}
 	var err error
 	h.admin, err = admin.NewClient(h.Config, "")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	h.issuer, err = h.Config.LoadLoginIssuer()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	h.viewerTLS, err = h.Config.LoadViewerTLS()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return h.bindTest(t)
 }
 
@@ -75,8 +76,8 @@ func (h *harness) createAccount(class payword.Class, amount int64) string {
 	subject := "viewer-" + rand.Text()
 	if amount > 0 {
 		results, err := h.admin.Deposit(h.ctx, []admin.Deposit{{Account: subject, Amount: amount, Class: class, Reference: subject}})
-		requireNoError(h.t, err)
-		requireNoError(h.t, results[0].Err())
+		testutil.RequireNoError(h.t, err)
+		testutil.RequireNoError(h.t, results[0].Err())
 	}
 	return subject
 }
@@ -84,7 +85,7 @@ func (h *harness) createAccount(class payword.Class, amount int64) string {
 func (h *harness) issueToken(subject string, lifetime time.Duration) string {
 	h.t.Helper()
 	token, err := h.issuer.IssueToken(subject, lifetime, auth.Claims{})
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	return token
 }
 
@@ -105,9 +106,9 @@ func (h *harness) connectDevice(subject string, gatewayIndex int, changes ...fun
 		change(&settings)
 	}
 	started, err := client.New(settings)
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	h.t.Cleanup(started.Abort)
-	requireNoError(h.t, started.WaitConnected(h.ctx))
+	testutil.RequireNoError(h.t, started.WaitConnected(h.ctx))
 	return device{started, subject}
 }
 
@@ -119,14 +120,14 @@ func (h *harness) connectPair() (payer, payee device) {
 func (h *harness) readBalance(owner device) client.Balance {
 	h.t.Helper()
 	balance, err := owner.GetBalance(h.ctx)
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	return balance
 }
 
 func (h *harness) startSession(owner device) payword.SessionID {
 	h.t.Helper()
 	var started wire.SessionStarted
-	requireNoError(h.t, owner.Call(h.ctx, &wire.StartSession{}, &started))
+	testutil.RequireNoError(h.t, owner.Call(h.ctx, &wire.StartSession{}, &started))
 	return started.Session
 }
 
@@ -161,7 +162,7 @@ func (c *rawChain) requestCommitment(ctx context.Context, payer device) error {
 func (h *harness) openChain(payer, payee device, length uint16) *rawChain {
 	h.t.Helper()
 	chain := buildChain(h.startSession(payer), 1, payee.Handle(), length)
-	requireNoError(h.t, chain.requestCommitment(h.ctx, payer))
+	testutil.RequireNoError(h.t, chain.requestCommitment(h.ctx, payer))
 	return chain
 }
 
@@ -206,16 +207,9 @@ func (h *harness) waitForSettlement(payer device) (balance client.Balance) {
 func (h *harness) requireBalancedAudit() {
 	h.t.Helper()
 	audit, err := h.admin.RunAudit(h.ctx)
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	if !audit.Balanced {
 		h.t.Fatalf("the audit found %v", audit.Violations)
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -223,12 +217,5 @@ func requireCode(t *testing.T, err error, expected wire.Code) {
 	t.Helper()
 	if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Reason != expected || refusal.Message == "" {
 		t.Fatalf("error is %v, expected code %v with a message", err, expected)
-	}
-}
-
-func requireEqual[Value comparable](t *testing.T, name string, actual, expected Value) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -114,11 +115,11 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 		h.crashBeforeReply(payer, dropper, func() error { return chain.requestCommitment(h.ctx, payer) })
 
 		payer = h.connectDevice(payer.subject, 1)
-		requireNoError(t, chain.requestCommitment(h.ctx, payer))
+		testutil.RequireNoError(t, chain.requestCommitment(h.ctx, payer))
 		var lost wire.Opened
-		requireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
-		requireEqual(t, "terms", chain.commitment.Terms, lost.Results[0].Commitment.Terms)
-		requireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
+		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
+		testutil.RequireEqual(t, "terms", chain.commitment.Terms, lost.Results[0].Commitment.Terms)
+		testutil.RequireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
 	})
 
 	for name, final := range map[string]bool{"redemption": false, "final redemption": true} {
@@ -128,8 +129,8 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 			payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
 			payee := h.connectDevice(h.createAccount(payword.Cash, 0), 0, dropper.wrapDialer, withWallet(wallet))
 			paying, receiving, err := acceptNewChain(h.ctx, payer, payee)
-			requireNoError(t, err)
-			requireNoError(t, payTokens(paying, receiving, 7))
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, payTokens(paying, receiving, 7))
 			<-wallet.saved
 			if final {
 				receiving.Close()
@@ -140,13 +141,13 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 			payee = h.connectDevice(payee.subject, 1, withWallet(client.NewFileStore(path)), func(settings *client.Config) {
 				settings.Observer.Redeem = func(event client.RedeemEvent) { repeats = append(repeats, event) }
 			})
-			requireNoError(t, payee.Flush(h.ctx))
+			testutil.RequireNoError(t, payee.Flush(h.ctx))
 			if len(repeats) != 1 || repeats[0].Index != 7 || repeats[0].CreditedCount != 0 {
 				t.Errorf("the wallet submitted %+v, expected index 7 with nothing credited", repeats)
 			}
-			requireEqual(t, "balance", h.readBalance(payee), client.Balance{Cash: 7 * earning, Earned: 7 * earning})
+			testutil.RequireEqual(t, "balance", h.readBalance(payee), client.Balance{Cash: 7 * earning, Earned: 7 * earning})
 			if final {
-				requireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-7*price)
+				testutil.RequireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-7*price)
 			}
 		})
 	}
@@ -162,11 +163,11 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 
 		owner = h.connectDevice(owner.subject, 1, withWallet(client.NewFileStore(path)))
 		spent, err := owner.ResumeSpend(h.ctx)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var lost wire.Spent
-		requireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
-		requireEqual(t, "result", spent, lost)
-		requireEqual(t, "balance", h.readBalance(owner), client.Balance{Cash: ampleFunds - amount})
+		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
+		testutil.RequireEqual(t, "result", spent, lost)
+		testutil.RequireEqual(t, "balance", h.readBalance(owner), client.Balance{Cash: ampleFunds - amount})
 	})
 	h.requireBalancedAudit()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -51,14 +52,14 @@ func (h *harness) readContent(subjects []string) (content ledgerContent) {
 	h.t.Helper()
 	for _, subject := range subjects {
 		account, err := h.admin.GetAccount(h.ctx, subject)
-		requireNoError(h.t, err)
+		testutil.RequireNoError(h.t, err)
 		content.Accounts = append(content.Accounts, *account)
 	}
 	audit, auditErr := h.admin.RunAudit(h.ctx)
 	period, periodErr := h.admin.GetPeriod(h.ctx, 1)
 	credits, creditsErr := h.admin.ListBillCredits(h.ctx, 1, h.Config.ShardCount)
-	requireNoError(h.t, errors.Join(auditErr, periodErr, creditsErr))
-	requireEqual(h.t, "audit is balanced", audit.Balanced, true)
+	testutil.RequireNoError(h.t, errors.Join(auditErr, periodErr, creditsErr))
+	testutil.RequireEqual(h.t, "audit is balanced", audit.Balanced, true)
 	content.Totals, content.Period, content.BillCredits = audit.Totals, *period, credits
 	return content
 }
@@ -75,8 +76,8 @@ func (h *harness) restoreFromArchive() {
 func copyPaths(t *testing.T, destination string, source fs.FS, paths ...string) {
 	t.Helper()
 	for _, root := range paths {
-		requireNoError(t, os.RemoveAll(filepath.Join(destination, root)))
-		requireNoError(t, fs.WalkDir(source, root, func(path string, entry fs.DirEntry, err error) error {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, root)))
+		testutil.RequireNoError(t, fs.WalkDir(source, root, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
 			}
@@ -113,14 +114,14 @@ func storeCluster(t *testing.T, path string) {
 		Content:      h.readContent([]string{payer.subject, payee.subject, "debtor", "frozen"}),
 		ClosedRedeem: codec.Append(nil, closed.buildRedeem(90, false)), OpenRedeem: codec.Append(nil, open.buildRedeem(15, true)),
 	}, "", "  ")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	h.applyToBrokers(h.Kill)
 
 	directory := t.TempDir()
 	copyPaths(t, directory, os.DirFS(h.Config.Directory), append(storedPaths, config.FileName)...)
 	var output bytes.Buffer
 	writer := zip.NewWriter(&output)
-	requireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, expectationName), expected, 0o600),
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, expectationName), expected, 0o600),
 		writer.AddFS(os.DirFS(directory)), writer.Close(), os.WriteFile(path, output.Bytes(), 0o644)))
 }
 
@@ -128,30 +129,30 @@ func storeCluster(t *testing.T, path string) {
 // free ports and valid certificates.
 func startStoredCluster(t *testing.T, path string) (h *harness, expected expectation) {
 	stored, err := zip.OpenReader(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer stored.Close()
 	data, err := fs.ReadFile(stored, expectationName)
-	requireNoError(t, errors.Join(err, json.Unmarshal(data, &expected)))
+	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(data, &expected)))
 	directory := t.TempDir()
 	copyPaths(t, directory, stored, config.FileName)
 	storedSettings, err := config.Load(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	h = startCluster(t)
 	for _, node := range h.ListNodes() {
-		requireNoError(t, h.Kill(node))
+		testutil.RequireNoError(t, h.Kill(node))
 	}
 	h.applyToBrokers(h.WipeDisk)
 	copyPaths(t, h.Config.Directory, stored, storedPaths...)
 	h.Config.ID = storedSettings.ID
-	requireNoError(t, h.Config.Save())
+	testutil.RequireNoError(t, h.Config.Save())
 	for _, node := range h.ListNodes() {
-		requireNoError(t, h.Restart(node))
+		testutil.RequireNoError(t, h.Restart(node))
 	}
-	requireNoError(t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
 	// The issuer of admin tokens is the cluster's ID.
 	h.admin, err = admin.NewClient(h.Config, "")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return h, expected
 }
 
@@ -168,12 +169,12 @@ func (h *harness) requireStoredContent(expected expectation) {
 	h.requireOutput("deposit other 900000 --disputable --reference card", false, wire.CodeConflict.String())
 
 	var closed, open wire.Redeem
-	requireNoError(h.t, errors.Join(codec.Decode(expected.ClosedRedeem, &closed), codec.Decode(expected.OpenRedeem, &open)))
+	testutil.RequireNoError(h.t, errors.Join(codec.Decode(expected.ClosedRedeem, &closed), codec.Decode(expected.OpenRedeem, &open)))
 	payer, payee := h.connectDevice(subjects[0], 0), h.connectDevice(subjects[1], 0)
-	requireEqual(h.t, "code of the closed chain", h.redeemUntilFinal(payee, &closed).Code, wire.CodeAlreadyFinal)
-	requireEqual(h.t, "code of the open chain", h.redeemUntilFinal(payee, &open).Code, wire.CodeOK)
-	requireEqual(h.t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
-	requireEqual(h.t, "payer's balance", h.waitForSettlement(payer), wire.Balance{Allowance: ampleFunds - 45*price})
+	testutil.RequireEqual(h.t, "code of the closed chain", h.redeemUntilFinal(payee, &closed).Code, wire.CodeAlreadyFinal)
+	testutil.RequireEqual(h.t, "code of the open chain", h.redeemUntilFinal(payee, &open).Code, wire.CodeOK)
+	testutil.RequireEqual(h.t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
+	testutil.RequireEqual(h.t, "payer's balance", h.waitForSettlement(payer), wire.Balance{Allowance: ampleFunds - 45*price})
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {

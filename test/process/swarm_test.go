@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -36,7 +37,7 @@ func (h *harness) joinSwarm(subject string, spareKbps uint32) swarmMember {
 		settings.Handlers.Peers = func(candidates []client.Candidate) { member.peers <- candidates }
 		settings.Handlers.Signal = func(signal client.Signal) { member.signals <- signal }
 	})
-	requireNoError(h.t, member.Announce(client.Announce{Title: "title", HeldAhead: 1000, SpareKbps: spareKbps, Transports: 1}))
+	testutil.RequireNoError(h.t, member.Announce(client.Announce{Title: "title", HeldAhead: 1000, SpareKbps: spareKbps, Transports: 1}))
 	return member
 }
 
@@ -49,13 +50,13 @@ func (h *harness) offerPair(downloader, uploader swarmMember) *client.Payer {
 		candidates = receiveEvent(h, downloader.peers)
 		return len(candidates) > 0
 	})
-	requireEqual(h.t, "handle", candidates[0].Handle, uploader.Handle())
+	testutil.RequireEqual(h.t, "handle", candidates[0].Handle, uploader.Handle())
 	ready := make(chan struct{}, 1)
 	paying, err := downloader.Offer(candidates[0], []byte("offer"), 0, func() { ready <- struct{}{} })
-	requireNoError(h.t, err)
-	requireEqual(h.t, "sender of the offer", receiveEvent(h, uploader.signals).Account, downloader.Account())
+	testutil.RequireNoError(h.t, err)
+	testutil.RequireEqual(h.t, "sender of the offer", receiveEvent(h, uploader.signals).Account, downloader.Account())
 	receiveEvent(h, ready)
-	requireNoError(h.t, paying.Err())
+	testutil.RequireNoError(h.t, paying.Err())
 	return paying
 }
 
@@ -64,17 +65,17 @@ func TestPairOutlivesItsGateway(t *testing.T) {
 	downloader := h.joinSwarm(h.createAccount(payword.Allowance, ampleFunds), 0)
 	uploader := h.joinSwarm(h.createAccount(payword.Cash, 0), 20_000)
 	paying, receiving := h.offerPair(downloader, uploader), uploader.NewPayee(downloader.Account())
-	requireNoError(t, receiving.AcceptCommitment(paying.TakeCommitments()[0]))
-	requireNoError(t, payTokens(paying, receiving, 5))
+	testutil.RequireNoError(t, receiving.AcceptCommitment(paying.TakeCommitments()[0]))
+	testutil.RequireNoError(t, payTokens(paying, receiving, 5))
 
 	directory, err := client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS)(h.ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, gateway := range h.Config.Gateways {
 		if gateway.Address == directory.RankGateways("title")[0] {
-			requireNoError(t, h.Kill(cluster.Gateway(gateway.ID)))
+			testutil.RequireNoError(t, h.Kill(cluster.Gateway(gateway.ID)))
 		}
 	}
-	requireNoError(t, payTokens(paying, receiving, 5))
+	testutil.RequireNoError(t, payTokens(paying, receiving, 5))
 	h.waitUntil("the downloader has reconnected", func() bool { return downloader.Stats().Connections > 1 && downloader.Connected() })
 
 	// The viewers meet again on the other gateway, and release an unused chain there.
@@ -83,9 +84,9 @@ func TestPairOutlivesItsGateway(t *testing.T) {
 		h.readBalance(downloader.device)
 		return uploader.Stats().SignalsReceived == 3
 	})
-	requireNoError(t, uploader.Close(h.ctx))
-	requireEqual(t, "downloader's balance", h.waitForSettlement(downloader.device), client.Balance{Allowance: ampleFunds - 10*price})
-	requireEqual(t, "uploader's cash", h.readBalance(h.connectDevice(uploader.subject, 0, func(settings *client.Config) {
+	testutil.RequireNoError(t, uploader.Close(h.ctx))
+	testutil.RequireEqual(t, "downloader's balance", h.waitForSettlement(downloader.device), client.Balance{Allowance: ampleFunds - 10*price})
+	testutil.RequireEqual(t, "uploader's cash", h.readBalance(h.connectDevice(uploader.subject, 0, func(settings *client.Config) {
 		settings.Directory = client.StaticDirectory(directory)
 	})).Cash, 10*earning)
 }
@@ -103,5 +104,5 @@ func TestClientRefreshesItsLoginOnOneConnection(t *testing.T) {
 		return loginCount.Load() > 1
 	})
 	h.readBalance(viewer)
-	requireEqual(t, "connection count", viewer.Stats().Connections, connectionCount)
+	testutil.RequireEqual(t, "connection count", viewer.Stats().Connections, connectionCount)
 }
