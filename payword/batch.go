@@ -15,9 +15,10 @@ type HashJob struct {
 }
 
 // HashTokens replaces the Token of each job with the result of [HashToken]. On
-// processors with AVX-512, it is several times faster for many jobs.
+// processors with AVX-512 or the SHA extensions, it is several times faster for many jobs.
 func HashTokens(jobs []HashJob) {
-	if !multisha.Accelerated || len(jobs) == 1 {
+	laneCount := multisha.CountChainLanes()
+	if laneCount == 0 || len(jobs) == 1 {
 		for index := range jobs {
 			job := &jobs[index]
 			job.Token = HashToken(job.Salt, job.Token, job.Index, job.TargetIndex)
@@ -30,7 +31,7 @@ func HashTokens(jobs []HashJob) {
 	// Each pass gives the free lanes new jobs, and runs until a job ends.
 	for {
 		stepCount := 0
-		for lane := range running {
+		for lane := range laneCount {
 			for running[lane] == nil && len(jobs) > 0 {
 				if job := &jobs[0]; job.Index > job.TargetIndex {
 					running[lane], remainingCounts[lane] = job, int(job.Index-job.TargetIndex)
@@ -46,7 +47,7 @@ func HashTokens(jobs []HashJob) {
 			return
 		}
 		lanes.Advance(stepCount)
-		for lane, job := range running {
+		for lane, job := range running[:laneCount] {
 			if remainingCounts[lane] -= stepCount; job != nil && remainingCounts[lane] == 0 {
 				lanes.ReadLane(lane, (*multisha.Digest)(&job.Token))
 				running[lane] = nil

@@ -2,8 +2,9 @@
 //
 // One hash of a short input is bound by the latency of its 64 dependent rounds.
 // With AVX-512, this package runs 16 inputs in the lanes of each instruction
-// instead. On other processors, and with the build tag purego, it uses
-// crypto/sha256. journal/multi-buffer-sha256.md has the measurements.
+// instead. With only the SHA extensions, it interleaves two hash chains. Otherwise,
+// and with the build tag purego, it uses crypto/sha256.
+// journal/multi-buffer-sha256.md has the measurements.
 package multisha
 
 import (

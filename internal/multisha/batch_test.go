@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// runOnEachPath runs test with crypto/sha256 and, if the processor allows, with lanes.
+// runOnEachPath runs test without AVX-512 and, if the processor has it, with it.
 func runOnEachPath(t *testing.T, test func(t *testing.T)) {
 	supported := Accelerated
 	defer func() { Accelerated = supported }()

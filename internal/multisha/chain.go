@@ -2,12 +2,24 @@ package multisha
 
 import "encoding/binary"
 
-// ChainLanes iterates LaneCount hash chains at once. One step of a lane is
+// CountChainLanes returns the number of lanes of a ChainLanes that this processor
+// advances: LaneCount with AVX-512, 2 with the SHA extensions, and otherwise 0.
+func CountChainLanes() int {
+	switch {
+	case Accelerated:
+		return LaneCount
+	case hasSHAExtensions:
+		return 2
+	}
+	return 0
+}
+
+// ChainLanes iterates several hash chains at once. One step of a lane is
 //
 //	value = SHA-256(salt, counter as 4 big-endian bytes, value); counter--
 //
-// It may be used only if Accelerated is true. The assembly depends on the order
-// of the fields, which is that of the words in the hashed block.
+// It may be used only if CountChainLanes is positive. The assembly depends on
+// the order of the fields, which is that of the words in the hashed block.
 type ChainLanes struct {
 	salts    [4][LaneCount]uint32
 	counters [LaneCount]uint32
@@ -27,8 +39,45 @@ func (c *ChainLanes) SetLane(lane int, salt *[16]byte, counter uint32, value *Di
 
 // Advance performs stepCount steps in every lane.
 func (c *ChainLanes) Advance(stepCount int) {
-	if stepCount > 0 {
+	if stepCount > 0 && Accelerated {
 		advanceChains(c, &initialState, stepCount)
+	} else if stepCount > 0 {
+		c.advancePair(stepCount)
+	}
+}
+
+// singleChain is one lane, laid out for 128-bit loads. Only the last counter is hashed.
+type singleChain struct {
+	salt, counter [4]uint32
+	value         state
+}
+
+// pairConstants holds the initial state in the order of the SHA extensions, and
+// the padding after the 52 bytes of a step.
+var pairConstants = [3][4]uint32{
+	{initialState[5], initialState[4], initialState[1], initialState[0]},
+	{initialState[7], initialState[6], initialState[3], initialState[2]},
+	{0x80000000, 0, 52 * 8},
+}
+
+func (c *ChainLanes) advancePair(stepCount int) {
+	var pair [2]singleChain
+	for lane := range pair {
+		chain := &pair[lane]
+		chain.counter[3] = c.counters[lane]
+		for word := range chain.salt {
+			chain.salt[word] = c.salts[word][lane]
+		}
+		for word := range chain.value {
+			chain.value[word] = c.values[word][lane]
+		}
+	}
+	advanceChainPair(&pair, &pairConstants, stepCount)
+	for lane := range pair {
+		c.counters[lane] = pair[lane].counter[3]
+		for word, value := range pair[lane].value {
+			c.values[word][lane] = value
+		}
 	}
 }
 

@@ -2,7 +2,10 @@
 
 package multisha
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
 // Accelerated reports whether the processor hashes LaneCount inputs at once.
 var Accelerated = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
@@ -17,3 +20,11 @@ func compressLanes(states *laneStates, initial *state, blocks *byte, stride, blo
 //
 //go:noescape
 func advanceChains(chains *ChainLanes, initial *state, stepCount int)
+
+// hasSHAExtensions reports whether advanceChainPair may be called.
+var hasSHAExtensions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
+
+// advanceChainPair performs stepCount steps, at least 1.
+//
+//go:noescape
+func advanceChainPair(chains *[2]singleChain, constants *[3][4]uint32, stepCount int)

@@ -74,7 +74,7 @@
 
 // ROUNDS_64 uses R8, R9 and the label loop.
 #define ROUNDS_64(loop) \
-	LEAQ roundConstants<>(SB), R8; \
+	LEAQ ·roundConstants(SB), R8; \
 	MOVQ $3, R9; \
 loop: \
 	ROUNDS_16(SCHEDULE); \
@@ -234,10 +234,10 @@ DATA byteSwapMask<>+8(SB)/8, $0x0c0d0e0f08090a0b
 GLOBL byteSwapMask<>(SB), RODATA|NOPTR, $16
 
 #define CONSTANTS(offset, a, b, c, d) \
-	DATA roundConstants<>+(offset+0)(SB)/4, $a; \
-	DATA roundConstants<>+(offset+4)(SB)/4, $b; \
-	DATA roundConstants<>+(offset+8)(SB)/4, $c; \
-	DATA roundConstants<>+(offset+12)(SB)/4, $d
+	DATA ·roundConstants+(offset+0)(SB)/4, $a; \
+	DATA ·roundConstants+(offset+4)(SB)/4, $b; \
+	DATA ·roundConstants+(offset+8)(SB)/4, $c; \
+	DATA ·roundConstants+(offset+12)(SB)/4, $d
 
 CONSTANTS(0, 0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5)
 CONSTANTS(16, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5)
@@ -255,4 +255,4 @@ CONSTANTS(192, 0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5)
 CONSTANTS(208, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3)
 CONSTANTS(224, 0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208)
 CONSTANTS(240, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2)
-GLOBL roundConstants<>(SB), RODATA|NOPTR, $256
+GLOBL ·roundConstants(SB), RODATA|NOPTR, $256

@@ -8,3 +8,9 @@ var Accelerated = false
 func compressLanes(*laneStates, *state, *byte, int, int) { panic("multisha: Accelerated is false") }
 
 func advanceChains(*ChainLanes, *state, int) { panic("multisha: Accelerated is false") }
+
+var hasSHAExtensions = false
+
+func advanceChainPair(*[2]singleChain, *[3][4]uint32, int) {
+	panic("multisha: hasSHAExtensions is false")
+}
