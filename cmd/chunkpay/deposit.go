@@ -85,12 +85,9 @@ func importDeposits(command *cobra.Command, client *admin.Client, path string, d
 		return err
 	}
 	defer input.Close()
-	file, err := depositcsv.Read(input)
+	file, err := depositcsv.Read(input, disputable)
 	if err != nil {
 		return fmt.Errorf("%s: %w (nothing was deposited)", path, err)
-	}
-	for index := range file.Deposits {
-		file.Deposits[index].Disputable = disputable
 	}
 	results, err := client.Deposit(command.Context(), file.Deposits)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/auth"
 )
 
 // MaxFileSize is the limit on a file, in bytes.
@@ -32,6 +32,9 @@ const (
 
 var columnNames = []string{"account", "amount", "class", "reference"}
 
+// roundedNumber matches what a spreadsheet saves for a number of 12 digits or more.
+var roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
 // File holds the deposits of a file, and the line on which each starts.
 type File struct {
 	Deposits []admin.Deposit
@@ -41,8 +44,9 @@ type File struct {
 // Read parses and validates a whole file. The header is the first row that has
 // every required column, in any order and case; its delimiter is a comma, a
 // semicolon or a tab. Other columns, rows above the header and empty rows are
-// ignored. An error names the line of the first invalid row.
-func Read(input io.Reader) (*File, error) {
+// ignored. Every deposit gets the value of disputable. An error names the line of
+// the first invalid row.
+func Read(input io.Reader, disputable bool) (*File, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
 	if err != nil {
 		return nil, err
@@ -55,7 +59,7 @@ func Read(input io.Reader) (*File, error) {
 		reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 		reader.TrimLeadingSpace = delimiter != '\t'
 		if header := findHeader(reader); header != nil {
-			return readRows(reader, header)
+			return readRows(reader, header, disputable)
 		}
 	}
 	return nil, fmt.Errorf("none of the first %d rows is a header with the columns %s", maxHeaderRow, strings.Join(columnNames, ", "))
@@ -79,7 +83,7 @@ func findHeader(reader *csv.Reader) []string {
 	return nil
 }
 
-func readRows(reader *csv.Reader, header []string) (*File, error) {
+func readRows(reader *csv.Reader, header []string, disputable bool) (*File, error) {
 	var positions []int
 	for _, name := range columnNames {
 		position := slices.Index(header, name)
@@ -107,7 +111,7 @@ func readRows(reader *csv.Reader, header []string) (*File, error) {
 		if len(row) > len(header) {
 			return nil, fmt.Errorf("line %d has %d fields, but the header has %d; write amounts without separators", line, len(row), len(header))
 		}
-		deposit, err := parseRow(row, positions)
+		deposit, err := parseRow(row, positions, disputable)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
@@ -119,7 +123,7 @@ func readRows(reader *csv.Reader, header []string) (*File, error) {
 	}
 }
 
-func parseRow(row []string, positions []int) (deposit admin.Deposit, err error) {
+func parseRow(row []string, positions []int, disputable bool) (deposit admin.Deposit, err error) {
 	var fields [referenceColumn + 1]string
 	for column, position := range positions {
 		if position < len(row) {
@@ -131,18 +135,18 @@ func parseRow(row []string, positions []int) (deposit admin.Deposit, err error) 
 		if !utf8.ValidString(fields[column]) {
 			return deposit, fmt.Errorf(`%s %q is not UTF-8; save the file as "CSV UTF-8"`, columnNames[column], fields[column])
 		}
+		if strings.Contains(fields[column], "E+") && roundedNumber.MatchString(fields[column]) {
+			return deposit, fmt.Errorf("%s %q was rounded by a spreadsheet; format the column as text", columnNames[column], fields[column])
+		}
 	}
-	deposit.Account, deposit.Reference = fields[accountColumn], fields[referenceColumn]
-	if len(deposit.Reference) > admin.MaxReferenceLength {
-		return deposit, fmt.Errorf("reference has %d bytes, maximum %d", len(deposit.Reference), admin.MaxReferenceLength)
-	}
+	deposit.Account, deposit.Reference, deposit.Disputable = fields[accountColumn], fields[referenceColumn], disputable
 	if deposit.Amount, err = ParseAmount(fields[amountColumn]); err != nil {
 		return deposit, err
 	}
 	if err := deposit.Class.UnmarshalText([]byte(strings.ToLower(fields[classColumn]))); err != nil {
 		return deposit, err
 	}
-	return deposit, auth.ValidateSubject(deposit.Account)
+	return deposit, deposit.Validate()
 }
 
 // ParseAmount parses a number of micro-credits. It accepts no separators,
