@@ -240,12 +240,14 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 			c.preferred.Store(int64(index))
 			return response, nil
 		}
-		if !failure.Reason.Retryable() || failure.Reason == wire.CodeLoginExpired {
+		// A refused token ends the attempts, but says nothing about the earlier ones.
+		tokenRefused := failure.Reason == wire.CodeLoginExpired || failure.Reason == wire.CodeUnauthenticated
+		if !failure.Reason.Retryable() && !tokenRefused {
 			return nil, failure
 		}
 		outcomeUnknown = outcomeUnknown || failure.Reason == wire.CodeUnknown
 		triedAll := (attempt+1)%len(c.addresses) == 0
-		if ctx.Err() != nil || triedAll && (time.Now().After(deadline) || sleep.For(ctx, retryDelay+rand.N(retryDelay)) != nil) {
+		if tokenRefused || ctx.Err() != nil || triedAll && (time.Now().After(deadline) || sleep.For(ctx, retryDelay+rand.N(retryDelay)) != nil) {
 			if outcomeUnknown {
 				failure.Reason = wire.CodeUnknown
 			}

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func TestCallReportsAnUnknownOutcome(t *testing.T) {
+	for _, testCase := range []struct {
+		name         string
+		replies      []wire.Code
+		expectedCode wire.Code
+	}{
+		{"token expires before any attempt", []wire.Code{wire.CodeLoginExpired}, wire.CodeLoginExpired},
+		{"token expires after a refusal", []wire.Code{wire.CodeUnavailable, wire.CodeLoginExpired}, wire.CodeLoginExpired},
+		{"token expires after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeLoginExpired}, wire.CodeUnknown},
+		{"key is removed after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeUnauthenticated}, wire.CodeUnknown},
+		{"ledger refuses after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeNotFound}, wire.CodeNotFound},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			var attemptCount atomic.Int64
+			server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				httpjson.WriteResponse(writer, nil, wire.NewError(testCase.replies[attemptCount.Add(1)-1]))
+			}))
+			defer server.Close()
+			client := &Client{
+				RetryTimeout: time.Minute, addresses: []string{server.Listener.Addr().String()}, http: server.Client(),
+				getToken: func() (string, error) { return "token", nil },
+			}
+			_, err := Call[struct{}](t.Context(), client, http.MethodPost, pathDeposits, nil)
+			if failure, isFailure := errors.AsType[*wire.Error](err); !isFailure || failure.Reason != testCase.expectedCode {
+				t.Errorf("Call returned %v, expected code %v", err, testCase.expectedCode)
+			}
+			if count := int(attemptCount.Load()); count != len(testCase.replies) {
+				t.Errorf("Call made %d attempts, expected %d", count, len(testCase.replies))
+			}
+		})
+	}
+}
