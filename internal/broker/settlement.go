@@ -37,14 +37,14 @@ type acknowledgement struct {
 	cursor      ledger.Cursor
 }
 
-func (u *maintenance) isEmpty() bool { return u.elapsed == 0 }
+func (m *maintenance) isEmpty() bool { return m.elapsed == 0 }
 
-func (u *maintenance) appendOperations(batch *ledger.Batch) {
-	for _, next := range u.acknowledgements {
+func (m *maintenance) appendOperations(batch *ledger.Batch) {
+	for _, next := range m.acknowledgements {
 		batch.Acknowledge(next.destination, next.cursor)
 	}
-	if !u.isEmpty() {
-		batch.Tick(u.elapsed)
+	if !m.isEmpty() {
+		batch.Tick(m.elapsed)
 	}
 }
 
