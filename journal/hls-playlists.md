@@ -28,4 +28,4 @@ Eleven text variants (line ends, byte order mark, blank lines, trailing spaces) 
 playlist. Nine of each gave the same media tracks. CR-only line ends, which RFC 8216 forbids, and an empty file are refused by name.
 
 `watch` answers 403 to the *playlist* of a locked premium rendition although the origin serves it. ffmpeg opens every rendition at
-the start; the expectation, from its HLS demuxer, is that it skips a failed playlist but gives up on a failed first segment.
+the start. It skips a failed playlist and plays the others (checked with 5.1); it is expected to give up on a failed first segment.

@@ -65,8 +65,8 @@ func (v *Viewer) serveFile(writer http.ResponseWriter, request *http.Request) {
 
 func (v *Viewer) openContent(request *http.Request, filePath string) (io.ReadSeeker, error) {
 	track, isTrack := v.FindTrack(filePath)
-	// ffmpeg skips a rendition whose playlist fails, but gives up on the whole
-	// title if a rendition's first segment does.
+	// Refusing the playlist, rather than the first segment, makes ffmpeg skip the
+	// rendition and play the others.
 	if isTrack && v.Title.Tracks()[track].Premium && !v.isEntitled() {
 		return nil, fmt.Errorf("%s is a premium rendition, which needs an entitlement that has not expired: %w", filePath, manifest.ErrForbidden)
 	}

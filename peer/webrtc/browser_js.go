@@ -31,6 +31,9 @@ const (
 type platform struct {
 	configuration map[string]any
 	releasedCount atomic.Uint32
+	// sendBuffer is the Uint8Array from which send copies each piece. A new array
+	// for each would stay alive until a Go collection, which uploading rarely starts.
+	sendBuffer js.Value
 }
 
 func newPlatform(config Config) *platform {
@@ -46,7 +49,7 @@ func newPlatform(config Config) *platform {
 	if config.RelayOnly {
 		configuration["iceTransportPolicy"] = "relay"
 	}
-	return &platform{configuration: configuration}
+	return &platform{configuration: configuration, sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
 }
 
 // connection is one RTCPeerConnection with one data channel, as a byte stream.
@@ -183,7 +186,8 @@ func (c *connection) Write(data []byte) (writtenSize int, err error) {
 		if isClosed(c.closed) {
 			return writtenSize, errClosed
 		}
-		if err := jsbridge.Try(func() { c.channel.Call("send", jsbridge.NewByteArray(piece)) }); err != nil {
+		message := c.platform.sendBuffer.Call("subarray", 0, js.CopyBytesToJS(c.platform.sendBuffer, piece))
+		if err := jsbridge.Try(func() { c.channel.Call("send", message) }); err != nil {
 			return writtenSize, fmt.Errorf("WebRTC: %w", err)
 		}
 		writtenSize += len(piece)
