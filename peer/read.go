@@ -71,6 +71,7 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 	}
 	p.cancelOriginPrefetchLocked()
 	for _, source := range p.sources {
+		source.stoppedBySeek = source.stoppedBySeek || source.state != pairDraining
 		source.stopLocked(now)
 	}
 	p.discovery.restart()

@@ -52,6 +52,9 @@ type source struct {
 	// time at which the source held a chunk that this Peer lacked.
 	deliveredAt, usefulAt time.Time
 	hasDelivered          bool
+	// stoppedBySeek is true if a seek or a change of track ended the pair. Its
+	// account may then get an offer at once, since it may hold the new position too.
+	stoppedBySeek bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
 	// finished is set by the uploader's Goodbye.
@@ -216,7 +219,7 @@ func (s *source) release(cause error) {
 	orderly := errors.Is(cause, errStopped) || errors.Is(cause, errDeclined)
 	s.state = pairDraining
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
-	if s.payer != nil {
+	if s.payer != nil && (!orderly || !s.stoppedBySeek) {
 		p.exclusions.recordPairEnd(s.account, orderly, s.hasDelivered, now)
 	}
 	switch {
