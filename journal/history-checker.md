@@ -54,12 +54,14 @@ counts, not a crash.
 | Doubled refund | `kill` | 1 | The implied consumption is negative |
 | An unknown outcome is reported as refused | `one-way`, `split` | 2 | A balance has no valid order |
 | A pause counts towards expiry | `pause-all` | 1 | A chain expired early |
-| **No fsync at all** | `reboot-all`, `kill-repeated` | **missed** in 4 seeds | |
-| **Acknowledgement before the write ends** | `kill-majority`, `kill-repeated`, `kill-all` | **missed** in 4 seeds | |
+| Acknowledgement before fsync | `kill-majority`, `kill-repeated`, `kill-all` | **missed** in 4 seeds | |
+| No fsync at all | `reboot-all`, `kill-repeated` | **missed** in 4 seeds | |
 
-The first miss is by construction: the page cache survives SIGKILL. The second needs a majority killed between its reply and its
-`write`, which random kills did not hit. The simulation drops unsynced writes and has the second among its own planted bugs; the
-store's power-loss test is aimed at the first. Neither is kept in the list here.
+Both misses have one cause: the page cache survives SIGKILL, so only the short time between a reply and its `write` is exposed. The
+planted builds therefore now hold each log batch in the process for 40 ms (`-slow-disk`), and a kill loses it. With that,
+**acknowledgement before fsync is caught at seed 1**, and the unmodified logic passes (seed 12 below). The other bugs were then caught
+at seed 1, except the stale read, at seed 4. No fsync at all stays out of reach. With that bug,
+`TestPowerLossKeepsEverySyncedBatch` and `TestAcknowledgedEntriesSurvivePowerLossOfAllNodes` both fail.
 
 The first round had three wrong results:
 
@@ -75,14 +77,16 @@ The first round had three wrong results:
 
 The stale read needs a special fault. A leader that is only cut off steps down at about the time that its successor is elected, and
 one that is only paused learns the new term as it resumes. `stale-leader` does both. Readers never retry, since retrying clients soon
-all wait on the one shard that is down.
+all wait on the one shard that is down. It remains the weakest catch. With a burst of reads added at the moment of resumption, five
+trials caught it at seeds 1, 2, 3 and 1, and one was stopped after 110 s without a catch; why most injections miss was not found.
 
 `old-quorum` restarts the lagging broker before it is reconnected. The launcher's partition holds bytes back and delivers them late,
 as TCP does, which could hand that broker the very entries that it is meant to lack.
 
 ## Campaigns
 
-On a 32-core host with a load average near 50, several at a time. Seeds 1 to 4 ran the first 20 faults, and the others all 25.
+On a 32-core host with a load average near 50, several at a time. Seeds 1 to 4 ran the first 20 faults, seed 12 ran 8 of them on the slow disk, and
+the others ran all 25.
 
 | Seed | Replicas | Brokers | Load | Faults | Operations | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -93,3 +97,21 @@ On a 32-core host with a load average near 50, several at a time. Seeds 1 to 4 r
 | 5 | 3 | 3 | 240 s | 49 | 80,081 | 0 |
 | 6 | 5 | 5 | 240 s | 50 | 95,904 | 0 |
 | 7 | 5 | 7 | 240 s | 48 | 116,108 | 0 |
+| 8 | 3 | 3 | 300 s | 45 | 105,031 | 0 |
+| 9 | 5 | 5 | 300 s | 46 | 134,448 | 0 |
+| 10 | 3 | 4 | 300 s | 54 | 116,309 | 0 |
+| 11 | 3 | 5 | 300 s | 56 | 133,563 | 0 |
+| 12 | 3 | 3 | 240 s | 34 | 57,805 | 0 |
+| 13 | 3 | 3 | 240 s | 49 | 89,748 | 0 |
+| 14 | 5 | 5 | aborted at 117 s | 24 | 44,769 | see below |
+| 15 | 3 | 4 | 240 s | 49 | 93,029 | 0 |
+| 16 | 5 | 6 | 240 s | 35 | 113,131 | 0 |
+
+In seed 14, a restarted broker found its port in use. The launcher reserves ports by lock files in the temporary directory, and these
+runs had their own `TMPDIR`, so other clusters on the host could not see the reservation. The abort left operations unknown, which
+the checker reported.
+
+## What the documentation got wrong
+
+"A refusal has no effect" is false in one case: a deposit that is refused, for example with `dispute_limit`, keeps its reference, and
+another account then gets `conflict` for it. No money moves.

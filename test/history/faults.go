@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -182,8 +183,16 @@ func (n *injector) resumeStaleLeader() {
 	n.apply(minority, n.cluster.Pause)
 	n.partition(minority)
 	n.waitForWrites(minority)
+	// These reads begin after the writes, and are waiting when the brokers resume.
+	var readers sync.WaitGroup
+	for _, target := range slices.Concat(n.brokers, n.gateways) {
+		for account := range n.logins {
+			readers.Go(func() { n.readBalance(n.ctx, account, target, probeTimeout) })
+		}
+	}
 	n.apply(minority, n.cluster.Resume)
 	n.hold()
+	readers.Wait()
 	n.apply(n.cluster.ListNodes(), n.cluster.Heal)
 }
 

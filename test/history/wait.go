@@ -94,12 +94,11 @@ func (n *injector) waitUntilSettled() {
 	n.history.FinalBalances = nil
 	for account := range n.logins {
 		n.waitUntil("all escrow is settled", func(ctx context.Context) error {
-			o := n.addOperation(&Operation{Kind: KindRead, Account: account, Sender: account})
-			balance := n.sendOnce(ctx, o, drawElement(n.random, n.gateways), probeTimeout).Balance
-			if balance == nil || balance.Escrow != 0 {
-				return fmt.Errorf("%v returned %+v", o, balance)
+			attempt := n.readBalance(ctx, account, drawElement(n.random, n.gateways), probeTimeout)
+			if attempt.Balance == nil || attempt.Balance.Escrow != 0 {
+				return fmt.Errorf("a read of account %d returned %v with %+v", account, attempt.Code, attempt.Balance)
 			}
-			n.history.FinalBalances = append(n.history.FinalBalances, *balance)
+			n.history.FinalBalances = append(n.history.FinalBalances, *attempt.Balance)
 			return nil
 		})
 	}

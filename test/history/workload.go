@@ -225,13 +225,15 @@ func (d *device) addRedemption(payee, sender int, invalid string, redemptions ..
 	return d.addOperation(&Operation{Kind: KindRedeem, Account: payee, Sender: sender, Invalid: invalid, Redeem: redeem})
 }
 
+func (r *recorder) readBalance(ctx context.Context, account int, target endpoint, timeout time.Duration) *Attempt {
+	return r.sendOnce(ctx, r.addOperation(&Operation{Kind: KindRead, Account: account, Sender: account}), target, timeout)
+}
+
 // readBalances reads random accounts through target until load ends. It never
 // retries, so it keeps asking processes that are cut off or have just resumed.
 func (r *recorder) readBalances(load context.Context, random *rand.Rand, target endpoint) {
 	for load.Err() == nil {
-		account := random.IntN(len(r.logins))
-		o := r.addOperation(&Operation{Kind: KindRead, Account: account, Sender: account})
-		r.sendOnce(load, o, target, drawDuration(random, 100*time.Millisecond, 700*time.Millisecond))
+		r.readBalance(load, random.IntN(len(r.logins)), target, drawDuration(random, 100*time.Millisecond, 700*time.Millisecond))
 		_ = sleep.For(load, drawDuration(random, 0, 60*time.Millisecond))
 	}
 }
