@@ -48,5 +48,15 @@ Seeds refer to the commit at the time; any change to the code changes what a see
 | 81 | Rejections and appends multiply after a rollback | `disk-recovery.md` |
 | 13 | The log is truncated past entries that Raft still reads | `leader-failover.md` |
 | 9861 | An old report removes a repaired replica | `disk-recovery.md` |
+| 44228, 2091082, 2410563 | The loop of seed 81, until the first heartbeat; equal rejections are now sent once per tick | |
+| 2080483, 2920803 | Status called a rebuild complete too early (below) | |
+
+In the last two, a learner's promotion committed, but only the leader knew that, and then the leader's disk was lost. The
+other voter and the learner both held the entry and could elect nobody. No data was lost. Using uncommitted memberships, as
+the Raft thesis does, would close that window, but the library does not. Instead a replica now reports that it waits until
+it has stored its own promotion, so the window belongs to the rebuild, as its status says.
+
+Seeds 50317 and 2421233 were a bug in the simulation. It declared a broker repaired while a corrupted snapshot was named
+only by a write on a hung disk (traced for 50317), and then damaged more than f brokers. It now counts every corrupt file.
 
 It missed the slow leader, which a run on real machines found, because it checked no latency while a fault lasted.

@@ -41,6 +41,7 @@ func (s *server) start() {
 	if s.process != nil {
 		return
 	}
+	s.disk.removeUnusedFiles()
 	p := &process{server: s}
 	s.process = p
 	for group := range core.GroupID(s.layout.GroupCount) {

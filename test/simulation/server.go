@@ -79,10 +79,14 @@ func (s *server) drawDiskDelay(typical time.Duration) time.Duration {
 	return max(s.diskHungUntil-s.now, 0) + s.slowSyncDelay + s.drawLatency(typical)
 }
 
-// hasCorruptFile reports whether the stored state names a corrupt snapshot.
+// hasCorruptFile also counts a file that only a write in progress names.
 func (s *server) hasCorruptFile() bool {
-	return slices.ContainsFunc(s.disk.content.Groups, func(group core.Write) bool {
-		file := group.State.Replica.Snapshot.File
-		return file.ID != 0 && s.disk.files[file.ID] == nil
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.disk.files)), func(content []byte) bool { return content == nil })
+}
+
+// removeUnusedFiles does what package store does at each start.
+func (d *disk) removeUnusedFiles() {
+	maps.DeleteFunc(d.files, func(id uint64, _ []byte) bool {
+		return !slices.ContainsFunc(d.content.Groups, func(group core.Write) bool { return group.State.Replica.Snapshot.File.ID == id })
 	})
 }

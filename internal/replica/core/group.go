@@ -101,6 +101,9 @@ func (g *group) adoptMembership(next Membership) {
 		g.startReplica(ReplicaState{ID: own.ID}, nil)
 	}
 	g.persist(nil)
+	if g.replica != nil && previous.findReplica(g.core.config.ID).Learner {
+		g.replica.promotionSequence = g.writeSequence
+	}
 	g.removeSnapshotAfterSync(obsoleteFile)
 }
 

@@ -31,6 +31,8 @@ type replica struct {
 	node *raft.RawNode
 	// raftAppliedIndex is the last entry that node has handed out. It may read any later one.
 	raftAppliedIndex uint64
+	// promotionSequence is the batch that stores the change from learner to voter, or 0.
+	promotionSequence uint64
 	// leader is the leader of the current term, or 0.
 	leader ReplicaID
 	// leadership is non-nil exactly while this replica is the leader.

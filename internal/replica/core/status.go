@@ -97,6 +97,10 @@ func (r *replica) getWaitReason() string {
 		return fmt.Sprintf("catching up to index %d of term %d", r.state.Floor.Index, r.state.Floor.Term)
 	case r.leader == 0:
 		return fmt.Sprintf("no leader; waiting for a majority of nodes %v", r.group.membership.listNodes(false))
+	case r.group.membership.findReplica(r.core.config.ID).Learner || r.promotionSequence > r.core.writer.syncedSequence:
+		// Until this node has stored its promotion, the leader may be the only
+		// one that knows of it, and the rebuild is not complete.
+		return "catching up as a learner"
 	case r.leadership != nil && !r.leadership.isServing():
 		return "leadership is changing"
 	}
