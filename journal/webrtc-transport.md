@@ -27,6 +27,8 @@ None of the alternatives below was built; they were rejected on their documented
 - Chromium counts closed connections against its limit of 500 until they are collected, and Go keeps its JavaScript references until a
   Go collection. Every 32nd release forces one. This is a precaution: the failure was not reproduced without it.
   `web/bench/peer-churn.js` measures connections and memory.
+- That measurement showed array buffers growing from 27 MB after 100 peers to 75 MB after 600. Each piece sent had its own JavaScript array,
+  pinned until a Go collection, and uploading allocates almost nothing in Go. With one reused send buffer they stay at 16.5 to 16.7 MB.
 
 ## Wallets in tabs
 
