@@ -12,18 +12,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxHugeHeapSize covers the heap of a broker with 20 million accounts.
-const maxHugeHeapSize = 8 << 30
+const (
+	// maxHugeHeapSize covers the heap of a broker with 20 million accounts.
+	maxHugeHeapSize = 8 << 30
+	// chunkSize bounds the memory that one allocation can touch: the runtime zeroes
+	// all of it if it begins in pages that were used before, as a freed stack's are.
+	chunkSize = 16 << 20
+)
 
 // AdviseHeap lets the kernel back the heap with huge pages on systems that
 // enable them only on request, which the Go runtime never makes. Brokers and
 // load generators read their heaps at random, and with small pages each read is a
 // TLB miss. journal/broker-throughput.md and journal/load-generator.md have the gains.
 //
-// It grows the heap by a range that is never touched, marks the range, and frees
-// it. The mark stays with the addresses, which later allocations reuse. Call it
-// before the first collection: the runtime zeroes, and so touches, the whole range
-// if it begins in memory that was used before.
+// It grows the heap by a range that is mostly never touched, marks the range, and
+// frees it. The mark stays with the addresses, which later allocations reuse.
 func AdviseHeap() error {
 	// A kernel without the file has no huge pages to ask for.
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
@@ -44,5 +47,12 @@ func AdviseHeap() error {
 		return fmt.Errorf("reserve %d bytes of address space: %w", 2*size, err)
 	}
 	defer debug.FreeOSMemory()
-	return unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+	// A collection would free the first chunks for the later ones to reuse.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for range size / chunkSize {
+		if err := unix.Madvise(make([]byte, chunkSize), unix.MADV_HUGEPAGE); err != nil {
+			return err
+		}
+	}
+	return nil
 }
