@@ -104,12 +104,14 @@ the others ran all 25.
 | 12 | 3 | 3 | 240 s | 34 | 57,805 | 0 |
 | 13 | 3 | 3 | 240 s | 49 | 89,748 | 0 |
 | 14 | 5 | 5 | aborted at 117 s | 24 | 44,769 | see below |
+| 14, repeated | 5 | 5 | 240 s | 47 | 146,433 | 0 |
 | 15 | 3 | 4 | 240 s | 49 | 93,029 | 0 |
 | 16 | 5 | 6 | 240 s | 35 | 113,131 | 0 |
+| 17 | 3 | 3 | 240 s | 46 | 120,169 | 0 |
 
 In seed 14, a restarted broker found its port in use. The launcher reserves ports by lock files in the temporary directory, and these
 runs had their own `TMPDIR`, so other clusters on the host could not see the reservation. The abort left operations unknown, which
-the checker reported.
+the checker reported. The same seed was repeated with the shared directory.
 
 ## What the documentation got wrong
 
