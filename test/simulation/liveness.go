@@ -24,7 +24,7 @@ func (s *simulation) healCluster() {
 	clear(s.network.blocked)
 	for _, target := range s.servers {
 		target.diskFull, target.slowSyncDelay = false, 0
-		if target.hasCorruptFile() {
+		if target.disk.namesCorruptFile() {
 			target.kill() // only a start detects the damage
 		}
 		if p := target.process; p != nil {

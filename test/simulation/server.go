@@ -84,6 +84,14 @@ func (s *server) hasCorruptFile() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.disk.files)), func(content []byte) bool { return content == nil })
 }
 
+// namesCorruptFile reports whether the stored state refers to a corrupt snapshot.
+func (d *disk) namesCorruptFile() bool {
+	return slices.ContainsFunc(d.content.Groups, func(group core.Write) bool {
+		file := group.State.Replica.Snapshot.File
+		return file.ID != 0 && d.files[file.ID] == nil
+	})
+}
+
 // removeUnusedFiles does what package store does at each start.
 func (d *disk) removeUnusedFiles() {
 	maps.DeleteFunc(d.files, func(id uint64, _ []byte) bool {
