@@ -1,0 +1,63 @@
+# Scheduling chunks and choosing uploaders
+
+**Problem.** Serve 90% of `finale.json` from peers, where upload capacity is 1.37 times demand, and use 90% of all capacity on
+`thin-upload.json`, where it is half of demand.
+
+**Design.** The downloader pulls, and each request carries a deadline. The uploader sends one chunk at a time, earliest deadline first, and
+refuses what it cannot meet. A started transfer is therefore almost never late, which keeps duplicates near zero, and a needy downloader
+displaces one that has alternatives. The first version reached 96% on a dense swarm of 400 and 97.6% of the bound on a thin one.
+
+**Where the rest goes.** Per-viewer counters on four small titles attributed the origin's bytes: viewers out of funds 2.1% of all bytes,
+starts 0.7%, seeks 0.4%, nonpayers 0.2%, and everything else 0.5%, mostly at the end of a title, where nobody is ahead. About 2% more is
+replay of an initial viewer's cache after a backward seek, which the report does not count as coming from peers. So scheduling has about
+half a point left to gain.
+
+## Each policy by itself
+
+One run each, on a loaded host, with the named flag of `chunkpay sim`. Two runs of the default differed by 0.1 points. The first
+column was measured before the change described in the next section.
+
+| Variant | `sparse-finale.json`: share, waste | `sparse-thin.json`: share (bound 48.9%), pairs per viewer and lifetime |
+| --- | --- | --- |
+| default | 93.1%, 1.6% and 93.2%, 1.8% | 47.7%, 2.8 for 62 s |
+| `--urgent-window 6s` | 91.7%, 1.7% | not run |
+| `--read-ahead 6s` | 93.1%, 0.9% | 47.8%, 3.1 for 95 s |
+| `--pipeline-depth 1` | 93.5%, 1.5% | 47.6%, 2.8 for 62 s |
+| `--max-sources 3` | 92.8%, 1.5% | 47.8%, 2.4 for 55 s |
+| `--min-sources 2` | 93.0%, 1.5% | not run |
+| `--idle-timeout 1h` (drop nobody) | 92.9%, 1.6% | 47.7%, 3.1 for 99 s |
+| `--max-queue-delay 1h` (busy only for a missed deadline) | 93.0%, 1.5% | 48.1%, 3.0 for 76 s |
+
+I expected pipelining, the short queue and dropping idle pairs to be worth points each. At a 40 ms round trip and in runs of a minute,
+none is distinguishable from noise: three uploaders already form a pipeline, and deadlines already bound the queue. Only the urgent window
+matters, since every start and seek takes it from the origin. I kept the others for cases that these runs lack (long round trips, a single
+uploader, sessions long enough for pairs to go stale), and that is a judgement, not a measurement. The same goes for 13 s of read-ahead:
+6 s wastes less here, and I did not run it at full size. Matching by position and deadline order have no switch, and were not measured
+alone. The two policies that gain 27 points together are in [swarm-flash-crowd.md](swarm-flash-crowd.md).
+
+## Adding uploaders too eagerly
+
+The first rule added an uploader whenever the buffer was low. But every start has a low buffer, and so do all initial viewers at second 0,
+so each added pairs that it dropped 20 s later. At scale 0.001 on an idle host, `finale.json` missed the rebuffering limit on two seeds of
+three. The runs with the worst share in their first seconds were the worst, and a per-second trace of a smaller run showed about one offer
+per viewer per second, with the generator out of CPU. Now an uploader is added only if the buffer has not grown for 4 s.
+
+| `finale.json`, seeds 1, 2, 3 | before | after |
+| --- | --- | --- |
+| peer share | 94.5%, 94.9%, 94.2% | 94.3%, 94.7%, 94.0% |
+| rebuffering | 0.44%, 0.05%, 0.12% | 0.00%, 0.00%, 0.00% |
+| uploaders, pair lifetime | 3.7 to 3.9 for 87 to 90 s | 3.0 for 106 to 109 s |
+| chains opened | 20,900 to 21,800 | 14,600 to 14,900 |
+
+The rule costs 0.2 points and saves the service a third of its chains. The fall in rebuffering is not its gain alone: the simulator also
+stopped hashing the caches that viewers start with, the generator and the services got cheaper, and the second host was quieter.
+
+I considered growing the read-ahead gradually after a start instead. Upload capacity already limits the fill to 1.37 times the play rate, so
+it would not have lowered the peak, and I did not build it.
+
+## The tracker's view
+
+Announcements ride on other frames to save the gateway work, but an idle uploader sends none, so capacity that has become free would stay
+unknown for up to a minute. That one change forces a frame. The tracker also slides a viewer's held range along with its position, which
+would hide the title's first chunks from joiners while a cache is still filling; such a viewer announces its unfilled cache as held before
+chunk 0.
