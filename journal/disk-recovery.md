@@ -36,7 +36,9 @@ These points came up when it met the real library; unless a seed is named, they 
   recreate a replica that had already voted.
 - **Seed 9861: an old report removed a healthy replica.** A rolled-back replica reported its loss, was then repaired by a
   snapshot from a new leader, and was removed anyway. A second disk fault in the two-voter window stopped the group, with no
-  data lost. A replica must now also be silent for 400 ms.
+  data lost. The first fix, requiring 400 ms of silence, failed on seed 6031598: the repaired replica lost power, and then a
+  report from its previous process arrived. Reports now echo the leader's last report, which dates them on the leader's own
+  clock, and only one written after the replica's last response counts.
 
 ## The runtime record
 

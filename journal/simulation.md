@@ -47,7 +47,7 @@ Seeds refer to the commit at the time; any change to the code changes what a see
 | --- | --- | --- |
 | 81 | Rejections and appends multiply after a rollback | `disk-recovery.md` |
 | 13 | The log is truncated past entries that Raft still reads | `leader-failover.md` |
-| 9861 | An old report removes a repaired replica | `disk-recovery.md` |
+| 9861, 6031598 | An old report removes a repaired replica | `disk-recovery.md` |
 | 44228, 2091082, 2410563 | The loop of seed 81, until the first heartbeat; equal rejections are now sent once per tick | |
 | 2080483, 2920803 | Status called a rebuild complete too early (below) | |
 

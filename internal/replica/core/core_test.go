@@ -190,23 +190,23 @@ func TestProposalWaitsForMembershipChange(t *testing.T) {
 	}
 }
 
-func TestLeaderKeepsRespondingReplicaDespiteOldReport(t *testing.T) {
+func TestLeaderIgnoresLossReportedBeforeLastResponse(t *testing.T) {
 	h := electLeader()
 	g := h.core.groups[0]
-	advance := func(responders ...NodeID) {
+	h.receiveRaftMessage(3, raftMessage{messageType: pb.MsgHeartbeatResp, term: 1})
+	responseTick := uint64(h.core.tickCount)
+	reportLoss := func(echoedTick uint64) {
 		for range 2 * electionTicks {
-			h.core.Receive(3, []Message{&report{groups: []groupReport{{membership: g.membership}}}})
-			for _, node := range responders {
-				h.receiveRaftMessage(node, raftMessage{messageType: pb.MsgHeartbeatResp, term: 1})
-			}
+			h.core.Receive(3, []Message{&report{groups: []groupReport{{membership: g.membership}}, echoes: []reportEcho{{h.core.bootNonce, echoedTick}}}})
+			h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgHeartbeatResp, term: 1})
 			h.advanceTicks(1)
 		}
 	}
-	if advance(2, 3); g.getLeadership().change != nil {
-		t.Error("the leader removes a replica that answers its heartbeats")
+	if reportLoss(responseTick); g.getLeadership().change != nil {
+		t.Error("the leader removes a replica because of a report that may predate its last response")
 	}
-	if advance(2); g.getLeadership().change == nil {
-		t.Error("the leader keeps a silent replica that its node reports as missing")
+	if reportLoss(responseTick + 1); g.getLeadership().change == nil {
+		t.Error("the leader keeps a replica that a later report calls missing")
 	}
 }
 

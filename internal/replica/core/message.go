@@ -150,7 +150,13 @@ type report struct {
 	bootNonce uint64
 	health    health
 	groups    []groupReport
+	// tick is the sender's tick count. echoes names the last report that the
+	// sender had from each peer, which tells that peer how old this one can be.
+	tick   uint64
+	echoes []reportEcho
 }
+
+type reportEcho struct{ bootNonce, tick uint64 }
 
 type groupReport struct {
 	membership Membership
@@ -167,6 +173,11 @@ func (*report) kind() messageKind { return kindReport }
 func (r *report) Code(c *codec.Codec) {
 	c.Uint64(&r.bootNonce)
 	c.Uint8((*uint8)(&r.health))
+	c.Uint64(&r.tick)
+	for index := range codec.List(c, "echoes", &r.echoes, 1<<nodeIDBits) {
+		c.Uint64(&r.echoes[index].bootNonce)
+		c.Uint64(&r.echoes[index].tick)
+	}
 	for index := range codec.List(c, "groups", &r.groups, MaxGroupCount) {
 		group := &r.groups[index]
 		group.membership.Code(c)

@@ -133,7 +133,12 @@ func (c *Core) countReplicas(node NodeID) int {
 }
 
 func (c *Core) buildReport() *report {
-	result := &report{bootNonce: c.bootNonce, health: c.getHealth(), groups: make([]groupReport, len(c.groups))}
+	result := &report{bootNonce: c.bootNonce, health: c.getHealth(), groups: make([]groupReport, len(c.groups)), tick: uint64(c.tickCount)}
+	for _, p := range c.peers {
+		if p.report != nil && p.silentTicks < peerTimeoutTicks {
+			result.echoes = append(result.echoes, reportEcho{p.report.bootNonce, p.report.tick})
+		}
+	}
 	for index, g := range c.groups {
 		entry := &result.groups[index]
 		entry.membership = g.membership

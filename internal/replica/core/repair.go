@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/novellastream/chunkpay/internal/codec"
@@ -61,10 +63,14 @@ func (l *leadership) repairMembership() {
 }
 
 // isLost reports whether the node of id says that it cannot run that replica.
-// The replica must also be silent, because the report may predate a repair.
+// The report must have been written after the replica's last response to this
+// leader; a delayed one could describe a loss that has been repaired.
 func (l *leadership) isLost(id ReplicaID) bool {
 	report := l.core.getLiveReport(id.Node())
-	if report == nil || l.core.tickCount < max(l.startTick, l.responseTicks[id.Node()])+leaseTicks {
+	lastResponseTick := uint64(max(l.startTick, l.responseTicks[id.Node()]))
+	if report == nil || !slices.ContainsFunc(report.echoes, func(echo reportEcho) bool {
+		return echo.bootNonce == l.core.bootNonce && echo.tick > lastResponseTick
+	}) {
 		return false
 	}
 	entry := &report.groups[l.group.id]
