@@ -25,6 +25,9 @@ made together, and their separate gains were smaller than that noise, so the tab
 | 0 ms | 456 ms | 392 ms | 201 ms |
 | 30 ms | 497 ms | 270 ms | 166 ms |
 
+A second run at a load average of 24 to 32 gave 357 and 220 ms, or 203 and 127 ms with `preload()`. Why the gap is larger with no latency
+is not known; that case always runs first.
+
 On this host the target is missed without `preload()`, and about met with it. What remains is processor time in a new tab, mostly
 compilation and the start of the Go runtime, which a loaded host stretches. It has not been measured on an idle one.
 
