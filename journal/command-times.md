@@ -1,0 +1,26 @@
+# Commands at 20 million accounts
+
+Every figure is from `scripts/time-commands.sh` on 8 cores of a host with a load average of 25 to 130, so a factor under 1.5 between two
+runs means little.
+
+| Command | Before | Change | After |
+| --- | --- | --- | --- |
+| `audit` | 1.0 to 1.5 s | Both rounds hashed and summed everything on every replica, but the first contributes only the counters between shards. It now reads those from the leaders, and the hash no longer copies pages | 0.52 to 0.54 s; 0.9 to 1.3 s in a busier run |
+| `audit` | The row above | Only the leader sums its tables; equal hashes prove the rest | 0.32 to 0.68 s |
+| `statement` with a follower | 0.34 to 0.37 s | Opening the archive verified the last 32 MiB segment of all 16 shards, none of which a statement reads | 0.06 to 0.09 s |
+| `audit --offline` | 42 s | The final comparison ran for one shard at a time | 13 to 21 s |
+| A deposit, then `statement` alone | 1.7 s | Unchanged summary rows are copied without decoding | 0.8 to 1.6 s |
+
+## What did not help
+
+One broker spends 12 s of CPU time on a million deposits, and the other two 3.6 s each, because it decodes all the JSON. Rotating the
+requests through the brokers looked like the fix. In three alternating rounds it took 7.2 to 8.2 s, or 6.9 to 8.1 s with 12 requests in flight
+instead of 6, against 7.3 to 9.5 s unchanged. All brokers shared the same cores, so that is within the noise, and it was not kept. It may
+help on separate hosts.
+
+## What the runs found
+
+- One broker start in ten took 10 s. A goroutine dump showed the runtime zeroing the 8 GiB allocation that reserves the huge-page heap: it
+  does so whenever the range begins in used pages, which happens even before the first collection. In chunks of 16 MiB, the slowest of 120
+  starts took 0.27 s.
+- A restore after a broker replacement formatted the founders, one of which no longer existed. It now formats the listed brokers.
