@@ -1,0 +1,54 @@
+# Running at full size
+
+## Problem
+
+The target is 2.3 million viewers on 64 provisioned cores. The machines at hand were small virtual ones whose traffic passes
+through a user-space tunnel on each machine. The tunnel's CPU time is not in the key number, but it needs the same cores.
+
+## Runs of `finale.json`
+
+| Scale | Gateway machines | Result |
+| --- | --- | --- |
+| 0.1 | 3 of 2 cores, the target's share | Never reached second 0. Connecting took 95 s, and the machines had no idle time: 43% of a core for the tunnel, 25% for its helper, and 15 to 25% stolen by the host |
+| 0.1 | 9 of 2 cores | All load carried; 13.2 cores per million. In steady state the tunnel cost four times as much as the gateways |
+| 1 | 80 of 2 cores, 160 gateways | Healthy for 140 s, then collapsed when a million viewers left: 88% of pairs, p99 of 62 s, no violation |
+| 1 | 60 of 4 cores and 48 of 2, 168 gateways | All load carried; the figures of `docs/performance.md` |
+
+The third run had the same viewers per machine as the second, and was expected to behave like it. The brokers were the first
+suspect, wrongly: 99.7% of their entries took under 250 ms. The likely difference is that each tunnel had 100 peers instead of 10, and so
+batched less. That was not measured; nearly doubling the gateways' cores removed the collapse.
+
+A departure is dear. Each one ends about 12 pairs, half of which form again at once, so the leave phase opens 320,000 chains a
+second against 137,000 before it.
+
+## The collapse, which is not fixed
+
+`redemption-burst.json`, in which everyone leaves within 30 s, collapsed on the larger cluster too. From second 50 almost no viewer
+was connected, yet the services still used more than 33 cores, and 11.8 million redemptions were pending when the run gave up.
+
+The probable loop: a saturated network delays replies past 10 s, so clients reconnect. A dial that times out after 8 s goes
+straight to the next gateway, so 1.5 million waiting clients offer about 170,000 handshakes a second. Set-up, unhindered, completed
+about 100,000. Handshakes that finish after their client has left are wasted, so the overload feeds itself.
+
+One fix was written and withdrawn: end a round after two timeouts, then wait 32 s. With a short directory, two silent gateways would
+then hide a live third for ever. Waiting after the whole round avoids that, but delays every client by a minute after an ordinary
+network outage, and it has not been run at full size. Other candidates are to grow the reply timeout while replies are slow, and to delay the
+replacement of a pair while the gateway is slow.
+
+## Faults on real machines
+
+Three brokers on their own machines, under steady load for 270 s, with every account checked afterwards. Neither run had a
+violation or a pending redemption.
+
+The first run, with 40,000 viewers, found a bug that no local test had: capping one broker's disk at 20 operations a second held its
+shards' requests for 11 to 17 s. Its syncs were slow but never hung, so it kept its leadership. A leader now applies without waiting
+for its own sync, and hands over after three slow ones. The second run, with 101,000 viewers, has the result:
+
+| Fault | Worst p99 of redemptions in one second |
+| --- | --- |
+| Power loss of one broker | 0.70 s |
+| Partition of one broker | 0.88 s |
+| One-way partition | 1.00 s |
+| One disk capped at 20 operations a second | under 0.3 s |
+| Power loss of all brokers, restarted after 5 s | 7.0 s |
+| A broker's machine destroyed, and replaced by an empty one | 0.84 s |
