@@ -38,8 +38,8 @@ Each row adds to the one above. Times are in ns for each operation, at batch siz
   the cache misses, are the limit.
 - The profile blamed `readRow`, which only computes an address. Go checks an array pointer for nil by loading its first byte, and that
   was one more miss, in another memory page.
-- Huge pages gain 23%, or about 0.12 cores for a million viewers. The broker does not ask for them, because the first touch of one took
-  6.6 ms on this host, inside Apply. A host with transparent huge pages set to `always` should get the gain without any code.
+- Huge pages gain 23%, or about 0.12 cores for a million viewers. The broker did not ask for them at first, because the first touch of one took
+  6.6 ms on this host, inside Apply. It does now: see [batch-windows.md](batch-windows.md).
 
 ## Chains
 
