@@ -39,6 +39,24 @@ reach a few hundred faults an hour, and a failure there cannot be replayed.
 Four safeguards against very narrow interleavings were not planted, and have direct tests in `internal/replica/core`: vote
 requests after the sync, no gossiped membership on a leader, no proposal during a membership change, and lowering a floor.
 
+## Large runs
+
+A seed takes about 0.18 CPU-seconds. No run found a safety violation; every failure was one of liveness.
+
+| Commit | Where | Seeds completed | Failed seeds |
+| --- | --- | --- | --- |
+| 9519a6b | one machine, stopped early | about 10,000 | 9861 |
+| 263bb28 | one machine, stopped early | about 24,000 | 44228 |
+| 42b617a | 100 machines; one did not finish, and its 1,500 seeds passed elsewhere | 148,500 | 2080483, 2091082, 2410563, 2421233, 2920803 |
+| 8408af0 | one machine, stopped early | over 10,000 | 50317 |
+| e2b1a25 | 32 machines; one was lost | 99,200 | 6031598 |
+| 4cb5917 | 31 machines; 4 had not finished when the logs were fetched | 91,800 | 8110364 |
+| acab27a, with all fixes | one machine | 12,000 | none |
+
+Failures came about once in 100,000 seeds at the end, so the last row is too small to show that none remain. A fix also
+changes what its seed does, so a seed that now passes proves little. The fixes for 44228 and 6031598 have direct tests;
+8110364 was matched to the latter from its trace (a repaired replica is removed 2 s later).
+
 ## Real bugs found
 
 Seeds refer to the commit at the time; any change to the code changes what a seed does.
@@ -47,7 +65,7 @@ Seeds refer to the commit at the time; any change to the code changes what a see
 | --- | --- | --- |
 | 81 | Rejections and appends multiply after a rollback | `disk-recovery.md` |
 | 13 | The log is truncated past entries that Raft still reads | `leader-failover.md` |
-| 9861, 6031598 | An old report removes a repaired replica | `disk-recovery.md` |
+| 9861, 6031598, 8110364 | An old report removes a repaired replica | `disk-recovery.md` |
 | 44228, 2091082, 2410563 | The loop of seed 81, until the first heartbeat; equal rejections are now sent once per tick | |
 | 2080483, 2920803 | Status called a rebuild complete too early (below) | |
 
