@@ -51,7 +51,7 @@ A seed takes about 0.18 CPU-seconds. No run found a safety violation; every fail
 | 8408af0 | one machine, stopped early | over 10,000 | 50317 |
 | e2b1a25 | 32 machines; one was lost | 99,200 | 6031598 |
 | 4cb5917 | 31 machines; 4 had not finished when the logs were fetched | 91,800 | 8110364 |
-| acab27a, with all fixes | one machine | 12,000 | none |
+| acab27a, with all fixes | one machine | 25,000 | none |
 
 Failures came about once in 100,000 seeds at the end, so the last row is too small to show that none remain. A fix also
 changes what its seed does, so a seed that now passes proves little. The fixes for 44228 and 6031598 have direct tests;
