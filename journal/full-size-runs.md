@@ -52,3 +52,10 @@ for its own sync, and hands over after three slow ones. The second run, with 101
 | One disk capped at 20 operations a second | under 0.3 s |
 | Power loss of all brokers, restarted after 5 s | 7.0 s |
 | A broker's machine destroyed, and replaced by an empty one | 0.84 s |
+
+## A soak that looked like a leak
+
+In the one-hour soak, open chains rose from 250,000 at the first seal to 390,000, and kept rising. The first guess was that one epoch
+with a late deadline blocked the seals behind it. The accounts showed otherwise: of 35,000 chains sampled, none was overdue. Nine accounts
+among 4,000 held about 3,000 chains each, which is the cap of 1,024 for each of the three spend windows before a seal, and all others
+held at most 17. The generator's cheaters abandon chains on purpose and never leave, so their number grows with the length of a run.

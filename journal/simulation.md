@@ -52,8 +52,9 @@ A seed takes about 0.18 CPU-seconds. No run found a safety violation; every fail
 | e2b1a25 | 32 machines; one was lost | 99,200 | 6031598 |
 | 4cb5917 | 31 machines; 4 had not finished when the logs were fetched | 91,800 | 8110364 |
 | acab27a, with all fixes | one machine | 25,000 | none |
+| a94b438, with all fixes | 30 machines | 102,000 | none |
 
-Failures came about once in 100,000 seeds at the end, so the last row is too small to show that none remain. A fix also
+Failures came about once in 100,000 seeds at the end, so the last rows are too small to show that none remain. A fix also
 changes what its seed does, so a seed that now passes proves little. The fixes for 44228 and 6031598 have direct tests;
 8110364 was matched to the latter from its trace (a repaired replica is removed 2 s later).
 
