@@ -124,7 +124,7 @@ func newRestoreCommand() *cobra.Command {
 	addArchiveFlag(command)
 	addJSONFlag(command)
 	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
-		"drop the acknowledged entries after the last consistent cut, so that no credit lacks its escrow")
+		"drop the acknowledged entries after the last consistent cut, so that nothing is taken from the fees")
 	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
 		"lowest generation to start; needed if the cluster had generations that this archive never saw")
 	return command
@@ -137,10 +137,12 @@ func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool)
 	case restored.UnmatchedEntryCount > 0 && stopAtCut:
 		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
 	case restored.UnmatchedEntryCount > 0:
-		fmt.Fprintf(output, "Applied %d entries after the last consistent cut; they redeem %d micro-credits whose escrow is not archived.\n",
-			restored.UnmatchedEntryCount, restored.UnfundedCredit)
+		fmt.Fprintf(output, "Applied %d entries after the last consistent cut, and reconciled the shards:\n"+
+			"  %d micro-credits were earned from chains whose open is not archived, and are taken from the fees.\n"+
+			"  %d micro-credits were paid for redemptions that are not archived, and are refunded.\n",
+			restored.UnmatchedEntryCount, restored.UnfundedCredit, restored.RefundedCredit)
 	}
 	if !restored.Consistent {
-		fmt.Fprintln(output, "The shards end at different times, so `chunkpay audit` reports their differences as a loss.")
+		fmt.Fprintln(output, "The backup stopped just after it downloaded a snapshot, so `chunkpay audit` reports differences between shards as a loss.")
 	}
 }

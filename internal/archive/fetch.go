@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -14,12 +15,16 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
 const (
 	// fetchInterval is how far Follow lets the archive lag.
 	fetchInterval = time.Second
+	// shortRoundDuration is about the time from an open to its first redemption.
+	shortRoundDuration = 100 * time.Millisecond
 	// Follow rewrites the day's summaries at most a tenth of the time, within these intervals.
 	minSummaryInterval, maxSummaryInterval = 5 * time.Second, time.Minute
 	// fetchRetryTimeout is long enough for an election.
@@ -36,8 +41,11 @@ type Source interface {
 // Fetch archives, durably, every entry that was committed before the call.
 func (w *Writer) Fetch(ctx context.Context, source Source) error {
 	// A downloaded snapshot needs one more round, for the entries of other shards
-	// that it depends on.
-	for complete := false; !complete; {
+	// that it depends on. The shards end up to a round apart, so rounds also
+	// repeat for as long as they are slow and become faster.
+	previousDuration := time.Duration(math.MaxInt64)
+	for complete, converged := false, false; !complete || !converged; {
+		start := time.Now()
 		var startCount int
 		_ = w.editManifest(func(*manifest) { startCount = w.downloadEventCount }) // changes nothing, so it cannot fail
 		if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.fetchShard(ctx, source, shard) }); err != nil {
@@ -50,6 +58,8 @@ func (w *Writer) Fetch(ctx context.Context, source Source) error {
 		if err != nil {
 			return err
 		}
+		duration := time.Since(start)
+		converged, previousDuration = duration <= shortRoundDuration || duration > previousDuration/2, duration
 	}
 	return nil
 }
@@ -133,16 +143,9 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 // but returns the error if the brokers refuse its token, which no retry changes.
 func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	repeatTask := func(minInterval, maxInterval time.Duration, task func() error) {
+	repeatTask := func(findDelay func(lastDuration time.Duration) time.Duration, task func() error) {
 		tasks.Go(func() error {
-			ticker := time.NewTicker(minInterval)
-			defer ticker.Stop()
-			for {
-				select {
-				case <-ctx.Done():
-					return nil
-				case <-ticker.C:
-				}
+			for delay := findDelay(0); sleep.For(ctx, delay) == nil; {
 				start := time.Now()
 				err := task()
 				if hasCode(err, wire.CodeLoginExpired, wire.CodeUnauthenticated, wire.CodeForbidden) {
@@ -151,14 +154,21 @@ func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger)
 				if err != nil && ctx.Err() == nil {
 					logger.Error("archive is falling behind", "error", err)
 				}
-				ticker.Reset(min(max(10*time.Since(start), minInterval), maxInterval))
+				delay = findDelay(time.Since(start))
 			}
+			return nil
 		})
 	}
+	// No shard waits for another, but all are fetched at the same times, so that
+	// they almost always end at a consistent cut.
+	findFetchDelay := func(time.Duration) time.Duration { return pacing.FindAlignedDelay(time.Now(), fetchInterval) }
 	for _, shard := range w.shards {
-		repeatTask(fetchInterval, fetchInterval, func() error { return w.fetchShard(ctx, source, shard) })
+		repeatTask(findFetchDelay, func() error { return w.fetchShard(ctx, source, shard) })
 	}
-	repeatTask(minSummaryInterval, maxSummaryInterval, func() error { return w.Summarize(ctx, source) })
+	findSummaryDelay := func(lastDuration time.Duration) time.Duration {
+		return min(max(10*lastDuration, minSummaryInterval), maxSummaryInterval)
+	}
+	repeatTask(findSummaryDelay, func() error { return w.Summarize(ctx, source) })
 	return tasks.Wait()
 }
 

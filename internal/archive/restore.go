@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 // RestoreOptions configures [Writer.Restore].
@@ -27,19 +26,19 @@ type Restored struct {
 	Generation uint16          `json:"generation"`
 	// Time is that of the last restored entry of the shard that ends first.
 	Time time.Time `json:"time"`
-	// Consistent is false if shards may have lost entries that others depend on.
+	// Consistent is false if a downloaded snapshot may depend on entries that
+	// the archive lacks. Such differences between shards cannot be reconciled.
 	Consistent bool `json:"consistent"`
 	// UnmatchedEntryCount is the number of archived entries after the last
 	// consistent cut. They are applied unless RestoreOptions.StopAtCut is set.
 	UnmatchedEntryCount uint64 `json:"unmatched_entry_count"`
-	// UnfundedCredit is the value that those entries redeemed from chains whose
-	// open is not archived, so that no payer is debited.
-	UnfundedCredit int64              `json:"unfunded_credit"`
-	Audit          ledger.AuditResult `json:"audit"`
+	ledger.Reconciliation
+	Audit ledger.AuditResult `json:"audit"`
 }
 
 // Restore rebuilds every shard from its last snapshot and all entries after it,
-// and starts a new generation, in which no chain that was lost can be redeemed.
+// reconciles the shards, and starts a new generation, in which no lost chain can
+// be redeemed.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
 	replayers, err := w.newReplayers(acceptAny)
 	if err == nil {
@@ -53,16 +52,18 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	for _, r := range replayers {
 		_, end := r.archive.findEnd()
 		restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
+		restored.Shards = append(restored.Shards, r.state)
 		newestGeneration = max(newestGeneration, end.Generation)
 	}
-	if !options.StopAtCut && slices.ContainsFunc(replayers, func(r *replayer) bool { return len(r.pending) > 0 }) {
-		restored.Consistent = false
-		if restored.UnfundedCredit, err = applyUnmatchedEntries(ctx, replayers); err != nil {
+	if !options.StopAtCut {
+		if err := restored.applyUnmatchedEntries(ctx, replayers); err != nil {
 			return nil, err
 		}
 	}
-	for _, r := range replayers {
-		restored.addShard(r.state)
+	ledger.ReclaimReferences(restored.Shards)
+	restored.Time = findEarliestTime(restored.Shards)
+	for _, shard := range restored.Shards {
+		newestGeneration = max(newestGeneration, slices.Max(shard.Status().PeerGenerations))
 	}
 	if newestGeneration == math.MaxUint16 {
 		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)
@@ -77,40 +78,28 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
 }
 
-// applyUnmatchedEntries advances every replayer to its end, and returns the value
-// redeemed on the way from chains that no shard has issued.
-func applyUnmatchedEntries(ctx context.Context, replayers []*replayer) (unfundedCredit int64, err error) {
-	redeemed := map[payword.ChainID]int64{}
-	frontiers := make([]ledger.Frontier, len(replayers))
-	for id, r := range replayers {
-		r.state.SetObserver(func(event *ledger.Event) {
-			if event.Kind == ledger.EventEarned {
-				redeemed[event.Chain] += event.Amount + event.Fee
-			}
-		})
-		r.state.RetainOutbox(true)
-		if err := r.advance(ctx, nil); err != nil {
-			return 0, err
-		}
-		r.state.RetainOutbox(false)
-		r.state.SetObserver(nil)
-		frontiers[id] = r.state.Frontier()
-	}
-	for chain, value := range redeemed {
-		if !frontiers[chain.PayerShard].HasIssued(chain) {
-			unfundedCredit += value
+// applyUnmatchedEntries advances every replayer from the cut to its end, and
+// reconciles the shards.
+func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer) error {
+	reconciler := ledger.NewReconciler(r.Shards)
+	for _, next := range replayers {
+		if err := next.advance(ctx, nil); err != nil {
+			return err
 		}
 	}
-	return unfundedCredit, nil
+	r.Reconciliation = reconciler.Reconcile()
+	return nil
 }
 
-func (r *Restored) addShard(shard *ledger.Shard) {
-	snapshot := shard.Snapshot()
-	defer snapshot.Release()
-	if len(r.Shards) == 0 || snapshot.Time().Before(r.Time) {
-		r.Time = snapshot.Time()
+func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
+	for id, shard := range shards {
+		snapshot := shard.Snapshot()
+		if id == 0 || snapshot.Time().Before(earliest) {
+			earliest = snapshot.Time()
+		}
+		snapshot.Release()
 	}
-	r.Shards = append(r.Shards, shard)
+	return earliest
 }
 
 // startGeneration also delivers all settlement, so that every shard knows which

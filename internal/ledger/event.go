@@ -38,6 +38,8 @@ type Event struct {
 	Refund     int64             `json:"refund,omitempty"`
 	Fee        int64             `json:"fee,omitempty"`
 	Chain      payword.ChainID   `json:"chain,omitzero"`
+	// price is that of one token, in EventEarned and EventSettled.
+	price uint32
 }
 
 // SetObserver makes Apply call observer for each event, in order. The observer

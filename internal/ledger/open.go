@@ -177,7 +177,7 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	peer.flows.SettledTokens += int64(tokenCount)
 	if s.observer != nil {
 		s.emitEvent(Event{
-			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund,
+			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price,
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}

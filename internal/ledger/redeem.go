@@ -56,7 +56,7 @@ func (s *Shard) redeemClaim(payee *accountRow, claim *tokenClaim) Credit {
 		peer.flows.RedeemedTokens += int64(tokenCount)
 		if s.observer != nil {
 			s.emitEvent(Event{
-				Kind: EventEarned, Account: payee.key, Class: claim.class, Amount: value - fee, Fee: fee,
+				Kind: EventEarned, Account: payee.key, Class: claim.class, Amount: value - fee, Fee: fee, price: claim.price,
 				Chain: payword.ChainID{PayerShard: claim.payerShard, Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence},
 			})
 		}

@@ -116,15 +116,6 @@ func (s *state) countItemsBefore(peer *peer, cursor Cursor) int {
 	return 0
 }
 
-// RetainOutbox makes Apply ignore acknowledgements while retain is true, which
-// changes nothing but the outbox. A replay uses it past a consistent cut, where
-// the destination may lack the entries that applied the acknowledged items.
-func (s *Shard) RetainOutbox(retain bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.retainsOutbox = retain
-}
-
 func (s *Shard) acknowledgeItems(op *operation) wire.Code {
 	if op.peer >= s.shardCount {
 		return wire.CodeInvalidArgument

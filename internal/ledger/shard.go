@@ -27,7 +27,8 @@ type Shard struct {
 	state
 	versions versions
 	observer func(*Event)
-	// retainsOutbox is set by RetainOutbox.
+	// retainsOutbox makes Apply ignore acknowledgements. A Reconciler sets it,
+	// because the destination may lack the entries that applied the items.
 	retainsOutbox bool
 
 	// The remaining fields are scratch memory of Apply.
