@@ -7,25 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
 
-const (
-	// ledgerRetryTimeout is long enough for an election.
-	ledgerRetryTimeout = 3 * time.Second
-	ledgerRetryDelay   = 100 * time.Millisecond
-	// maxLoggedItems is the largest write whose items are logged one by one.
-	maxLoggedItems = 16
-)
+// maxLoggedItems is the largest write whose items are logged one by one.
+const maxLoggedItems = 16
 
 // write is an item of a bulk write.
 type write interface {
@@ -194,35 +187,6 @@ func (s *Server) claimReferences(ctx context.Context, requests []router.Request,
 		}
 	}
 	return failure
-}
-
-// callUntilFinal repeats each of the idempotent requests until its reply is an
-// acknowledgement or a final refusal.
-func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) ([]wire.RawMessage, *wire.Error) {
-	deadline := time.Now().Add(ledgerRetryTimeout)
-	replies := s.options.Router.CallAll(requests)
-	for {
-		var retries []router.Request
-		var positions []int
-		var failure *wire.Error
-		for index, reply := range replies {
-			if reply.Type() != wire.TypeError {
-				continue
-			}
-			if refusal := reply.Decode(new(wire.Outcome)); refusal.Reason.Retryable() {
-				retries, positions, failure = append(retries, requests[index]), append(positions, index), refusal
-			}
-		}
-		if failure == nil {
-			return replies, nil
-		}
-		if time.Now().After(deadline) || sleep.For(ctx, max(ledgerRetryDelay, failure.RetryAfter())) != nil {
-			return nil, wire.Errorf(failure.Reason, "shard %d: %s", retries[len(retries)-1].Shard, failure.Message)
-		}
-		for index, reply := range s.options.Router.CallAll(retries) {
-			replies[positions[index]] = reply
-		}
-	}
 }
 
 func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *wire.Error) {

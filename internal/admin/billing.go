@@ -148,7 +148,9 @@ func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*PeriodR
 	var opening, closing ledger.Totals
 	var closedAtMillis int64
 	for shard := range s.options.Cluster.ShardCount {
-		periods, failure := s.options.Backend.ReadClosedPeriods(ctx, shard)
+		periods, failure := retryUntilFinal(ctx, func() ([]ledger.ClosedPeriod, *wire.Error) {
+			return s.options.Backend.ReadClosedPeriods(ctx, shard)
+		})
 		if failure != nil {
 			return nil, failure
 		}
@@ -176,7 +178,8 @@ func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *wi
 	if failure := cmp.Or(periodFailure, offsetFailure, shardFailure); failure != nil {
 		return nil, failure
 	}
-	return s.options.Backend.ReadBillCredits(request.Context(), BillCreditQuery{Shard: shard, Period: period, Offset: offset})
+	ctx, query := request.Context(), BillCreditQuery{Shard: shard, Period: period, Offset: offset}
+	return retryUntilFinal(ctx, func() (*BillCreditPage, *wire.Error) { return s.options.Backend.ReadBillCredits(ctx, query) })
 }
 
 func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *wire.Error) {
@@ -184,5 +187,6 @@ func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *wire.Er
 	if err := auth.ValidateSubject(subject); err != nil {
 		return nil, wire.Errorf(wire.CodeInvalidArgument, "%v", err)
 	}
-	return s.options.Backend.ReadEscrow(request.Context(), payword.DeriveAccountID(s.accountKey, subject))
+	ctx, account := request.Context(), payword.DeriveAccountID(s.accountKey, subject)
+	return retryUntilFinal(ctx, func() (*Escrow, *wire.Error) { return s.options.Backend.ReadEscrow(ctx, account) })
 }

@@ -13,11 +13,13 @@ func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *wire.Er
 }
 
 func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *wire.Error) {
-	return s.options.Backend.RunAudit(request.Context())
+	ctx := request.Context()
+	return retryUntilFinal(ctx, func() (*Audit, *wire.Error) { return s.options.Backend.RunAudit(ctx) })
 }
 
 func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *wire.Error) {
-	return s.options.Backend.GetSettings(request.Context())
+	ctx := request.Context()
+	return retryUntilFinal(ctx, func() (*Settings, *wire.Error) { return s.options.Backend.GetSettings(ctx) })
 }
 
 func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *wire.Error) {
@@ -26,7 +28,8 @@ func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *
 		return nil, failure
 	}
 	log.recordStart("settings", settings)
-	return s.options.Backend.ReplaceSettings(request.Context(), settings)
+	ctx := request.Context()
+	return retryUntilFinal(ctx, func() (*Settings, *wire.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
 }
 
 func parseBrokerID(request *http.Request) (uint16, *wire.Error) {

@@ -23,6 +23,8 @@ import (
 
 const (
 	readTimeout = time.Minute
+	// drainTimeout lets a request reach the end of its retries.
+	drainTimeout = ledgerRetryTimeout + router.DefaultTimeout
 	// maxConcurrentRequests limits the memory of request bodies. Further requests wait.
 	maxConcurrentRequests = 16
 )
@@ -139,17 +141,21 @@ func (s *Server) addMonitoring() {
 	}
 }
 
-// Serve serves HTTPS on listener until ctx ends.
+// Serve serves HTTPS on listener until ctx ends, and then answers the requests
+// that it has received.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
 	server := &http.Server{
 		Handler: s.mux, TLSConfig: tlsConfig, ReadTimeout: readTimeout,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
-		s.options.Logger.Error("admin server stopped", "error", err)
-	}
+	drainer := httpserver.NewDrainer(server)
+	go func() {
+		if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
+			s.options.Logger.Error("admin server stopped", "error", err)
+		}
+	}()
+	<-ctx.Done()
+	drainer.Drain(listener, drainTimeout)
 }
 
 func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Claims, *wire.Error) {

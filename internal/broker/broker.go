@@ -40,6 +40,10 @@ const (
 // acceptRetryDelay follows a failed accept, such as at the open-file limit.
 const acceptRetryDelay = 100 * time.Millisecond
 
+// redirectDelay is how long a broker that has handed its shards over still answers
+// not_leader. A batch that was on its way would otherwise end as unknown.
+const redirectDelay = 200 * time.Millisecond
+
 // Options configures Run.
 type Options struct {
 	Cluster *config.Cluster
@@ -70,6 +74,10 @@ type broker struct {
 	settingsMutex sync.Mutex
 	// settings is nil until shard 0 has been read.
 	settings atomic.Pointer[activeSettings]
+	// acceptsGateways is set once the first read of the settings has ended, with
+	// or without success. Until then, gateways hold their requests, because the
+	// broker would refuse opens.
+	acceptsGateways atomic.Bool
 
 	connectionMutex sync.Mutex
 	connections     map[*connection]struct{}
@@ -144,9 +152,10 @@ func Run(ctx context.Context, options Options) error {
 
 	// Connections outlive ctx, because the handover needs them.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	var goroutines sync.WaitGroup
+	servingAdmin, stopServingAdmin := context.WithCancel(serving)
+	var goroutines, adminGoroutine sync.WaitGroup
+	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
-	goroutines.Go(func() { adminServer.Serve(serving, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.followSettings(serving) })
 	goroutines.Go(func() { b.settler.run(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
@@ -157,8 +166,12 @@ func Run(ctx context.Context, options Options) error {
 	case <-b.node.Done():
 		err = b.node.Err()
 	}
+	// Admin requests end first, while the broker still knows the leaders.
+	stopServingAdmin()
+	adminGoroutine.Wait()
 	err = errors.Join(err, b.node.Close())
 	b.pipeline.drain()
+	time.Sleep(redirectDelay)
 	stopServing()
 	goroutines.Wait()
 	return err

@@ -109,6 +109,9 @@ func (b *broker) followSettings(ctx context.Context) {
 		if _, failure := b.GetSettings(ctx); failure != nil && !failure.Reason.Retryable() {
 			b.logger.Error("settings cannot be read", "error", failure)
 		}
+		if !b.acceptsGateways.Swap(true) {
+			b.broadcast((*connection).sendLeadership)
+		}
 		interval := settingsPollInterval
 		if settings := b.settings.Load(); settings == nil {
 			interval = settingsRetryInterval

@@ -38,12 +38,17 @@ func (c *Cluster) LogPath(identity config.Identity) string {
 
 // Restart starts a node that is not running. It does not wait until it is ready.
 func (c *Cluster) Restart(identity config.Identity) error {
+	return c.RestartWith(identity, c.options.Executable)
+}
+
+// RestartWith is Restart with another chunkpay binary.
+func (c *Cluster) RestartWith(identity config.Identity, executable string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.processes[identity]; c.stopped || (previous != nil && previous.isRunning()) {
 		return fmt.Errorf("start %v: it is running, or the cluster has stopped", identity)
 	}
-	command := exec.Command(c.options.Executable, string(identity.Role), "--dir", c.Config.Directory)
+	command := exec.Command(executable, string(identity.Role), "--dir", c.Config.Directory)
 	if identity != Origin {
 		command.Args = append(command.Args, "--id", strconv.Itoa(int(identity.ID)))
 	}

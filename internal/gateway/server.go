@@ -204,6 +204,7 @@ func (s *Server) serve(ctx context.Context) error {
 	s.logger.Info("gateway is listening", "address", s.listener.Addr(), "admin_address", s.adminListener.Addr(),
 		"connection_limit", s.listener.limit)
 	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
+	drainer := httpserver.NewDrainer(public)
 	group, ctx := errgroup.WithContext(ctx)
 	s.driver.start()
 	go s.acceptConnections()
@@ -211,13 +212,8 @@ func (s *Server) serve(ctx context.Context) error {
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	s.runTimers(ctx)
 
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	s.listener.Close()
 	admin.Close()
-	if public.Shutdown(shutdownContext) != nil {
-		public.Close()
-	}
+	drainer.Drain(s.listener, shutdownTimeout)
 	// Closing the router first gives every forwarded request an explicit answer.
 	s.router.Close()
 	s.hub.update(s.hub.close)

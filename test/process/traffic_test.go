@@ -1,0 +1,164 @@
+package process_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// httpCaller is a client behind a load balancer: it tries the next server if it
+// could not send its request, and never sends a request twice.
+type httpCaller struct {
+	client    *http.Client
+	addresses []string
+	token     string
+	callCount int
+}
+
+func (c *httpCaller) call(method, path string, request, response any) (err error) {
+	var body []byte
+	if request != nil {
+		body = testutil.Must(json.Marshal(request))
+	}
+	c.callCount++
+	for attempt := range c.addresses {
+		var sent atomic.Bool
+		ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }})
+		target := "https://" + c.addresses[(c.callCount+attempt)%len(c.addresses)] + path
+		if err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))), response); sent.Load() {
+			break
+		}
+	}
+	return err
+}
+
+func (c *httpCaller) send(request *http.Request, output any) error {
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s %s: status %d, body %s, error %v", request.Method, request.URL, response.StatusCode, body, err)
+	}
+	return json.Unmarshal(body, output)
+}
+
+// newCaller returns a caller of all nodes with role, on new or reused connections.
+func (h *harness) newCaller(role config.Role, token string, reusesConnections bool) *httpCaller {
+	transport := &http.Transport{TLSClientConfig: h.viewerTLS, DisableKeepAlives: !reusesConnections}
+	h.t.Cleanup(transport.CloseIdleConnections)
+	caller := &httpCaller{client: &http.Client{Transport: transport, Timeout: testTimeout}, token: token}
+	for _, node := range h.Config.Nodes(role) {
+		address := node.Address
+		if role == config.RoleBroker {
+			address = node.AdminAddress
+		}
+		caller.addresses = append(caller.addresses, address)
+	}
+	return caller
+}
+
+// newPaymentCycle returns a function that opens a chain to its own account and
+// redeems it, through the gateways' HTTP API.
+func (h *harness) newPaymentCycle(reusesConnections bool) func() error {
+	owner := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
+	caller := h.newCaller(config.RoleGateway, h.issueToken(owner.subject, time.Hour), reusesConnections)
+	session, handle, sequence := h.startSession(owner), owner.Handle(), uint32(0)
+	return func() error {
+		sequence++
+		chain := buildChain(session, sequence, handle, 4)
+		var opened wire.Opened
+		if err := caller.call(http.MethodPost, "/v1/open", chain.open, &opened); err != nil {
+			return err
+		}
+		chain.commitment = opened.Results[0].Commitment
+		var redeemed wire.Redeemed
+		if err := caller.call(http.MethodPost, "/v1/redeem", chain.buildRedeem(1, true), &redeemed); err != nil {
+			return err
+		}
+		var balance wire.Balance
+		err := caller.call(http.MethodGet, "/v1/balance", nil, &balance)
+		if expected := int64(sequence) * earning; err == nil && balance.Earned != expected {
+			err = fmt.Errorf("earned %d after %+v, expected %d", balance.Earned, redeemed.Results, expected)
+		}
+		return err
+	}
+}
+
+// newBillingCycle returns a function that deposits and reads through the admin API.
+func (h *harness) newBillingCycle(reusesConnections bool) func() error {
+	roles := auth.Claims{Roles: []auth.Role{auth.RoleBilling}}
+	token := testutil.Must(testutil.Must(h.Config.LoadAdminIssuer()).IssueToken("billing", time.Hour, roles))
+	caller, subject, depositCount := h.newCaller(config.RoleBroker, token, reusesConnections), rand.Text(), int64(0)
+	return func() error {
+		depositCount++
+		items := map[string]any{"items": []admin.Deposit{{Account: subject, Amount: 1, Class: payword.Cash, Reference: rand.Text()}}}
+		var escrow admin.Escrow
+		var audit admin.Audit
+		for _, err := range []error{
+			caller.call(http.MethodPost, "/v1/deposits", items, new(any)),
+			caller.call(http.MethodGet, "/v1/accounts/"+subject+"/escrow", nil, &escrow),
+			caller.call(http.MethodGet, "/v1/settings", nil, new(any)),
+			caller.call(http.MethodPost, "/v1/audit", nil, &audit),
+		} {
+			if err != nil {
+				return err
+			}
+		}
+		if escrow.Balance.Cash != depositCount || !audit.Balanced {
+			return fmt.Errorf("cash is %d with violations %q, expected %d and none", escrow.Balance.Cash, audit.Violations, depositCount)
+		}
+		return nil
+	}
+}
+
+// runUnderTraffic calls operate while HTTP callers pay and deposit, and fails the
+// test if any of their requests fails.
+func (h *harness) runUnderTraffic(operate func()) {
+	const paymentCallerCount, cycleDelay = 12, 10 * time.Millisecond
+	cycles := []func() error{h.newBillingCycle(true), h.newBillingCycle(false)}
+	for index := range paymentCallerCount {
+		cycles = append(cycles, h.newPaymentCycle(index%4 != 0))
+	}
+	ctx, stop := context.WithCancel(h.ctx)
+	var callers errgroup.Group
+	var cycleCount atomic.Int64
+	for _, runCycle := range cycles {
+		callers.Go(func() (err error) {
+			for err == nil && sleep.For(ctx, cycleDelay) == nil {
+				err = runCycle()
+				cycleCount.Add(1)
+			}
+			return err
+		})
+	}
+	defer func() {
+		stop()
+		if err := callers.Wait(); err != nil {
+			h.t.Errorf("a request failed: %v", err)
+		}
+		h.t.Logf("the callers ran %d cycles", cycleCount.Load())
+	}()
+	h.waitUntil("the callers have started", func() bool { return cycleCount.Load() >= int64(len(cycles)) })
+	operate()
+}
