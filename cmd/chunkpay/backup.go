@@ -16,6 +16,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/broker"
 )
 
+// minRetention keeps a deletion away from the entries that a reader is replaying.
+const minRetention = time.Hour
+
 func init() {
 	registerCommand(newBackupCommand)
 	registerCommand(newRestoreCommand)
@@ -60,14 +63,19 @@ func newBackupCommand() *cobra.Command {
 		Long: "Copy the ledger's feed into an archive, and continue an existing archive where it ends.\n" +
 			"The archive serves restore, statement, events, rings and audit --offline.\n" +
 			"It holds no keys: back up the cluster directory's configuration and keys separately.",
-		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow",
+		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow --retain 48h",
 		Args:    cobra.NoArgs,
 	}
 	addArchiveFlag(command)
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
+	retention := command.Flags().Duration("retain", 0, "delete the entries and snapshots that are older, such as 48h; statements keep all days (default: delete nothing)")
 	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+		if *retention != 0 && *retention < minRetention {
+			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
+		}
 		ctx, source := command.Context(), client.NewFeedClient()
 		return updateArchive(command, func(writer *archive.Writer) error {
+			writer.Retention = *retention
 			if err := writer.Fetch(ctx, source); err != nil {
 				return err
 			}

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,7 +12,6 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/archive"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 func init() { registerCommand(newStatementCommand) }
@@ -31,40 +30,38 @@ func newStatementCommand() *cobra.Command {
 		GroupID: groupMoney,
 		Short:   "Explain an account's balance by day, and list its open escrow",
 		Long: "Explain an account's balance by UTC day, in micro-credits, and list its open escrow.\n" +
-			"The days come from the archive, which is brought up to date first unless `backup --follow` is doing that.",
+			"The days come from the archive. Unless `chunkpay backup` is running, later movements are replayed from\n" +
+			"the brokers' feed. What that does not reach within --timeout appears as one sum, in the row `since`.",
 		Example: "  chunkpay statement alice\n  chunkpay statement alice --days 7 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	addArchiveFlag(command)
 	dayCount := command.Flags().Uint16("days", 90, "number of days to itemize")
+	timeout := command.Flags().Duration("timeout", 700*time.Millisecond, "time after which movements that the archive has not summarized are left as a sum")
 	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
-		escrow, err := client.GetEscrow(command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		if err := summarizeAccount(command, client, escrow.ID); err != nil && !errors.Is(err, archive.ErrLocked) {
-			slog.Warn("archive was not brought up to date", "error", err)
-		}
+		replayContext, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
 		settings, err := loadCluster(command)
 		if err != nil {
 			return err
 		}
-		statement, err := archive.ReadStatement(getArchiveDirectory(command), settings.ID, escrow.ID, time.Now().AddDate(0, 0, 1-int(*dayCount)))
+		escrow, err := client.GetEscrow(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		result := accountStatement{arguments[0], statement, archive.SumBalance(escrow.Balance) - statement.ClosingTotal, escrow}
-		return printResult(command, result, func(output io.Writer) { printStatement(output, &result) })
-	})
-}
-
-func summarizeAccount(command *cobra.Command, client *admin.Client, account payword.AccountID) error {
-	return updateArchive(command, func(writer *archive.Writer) error {
-		ctx, source := command.Context(), client.NewFeedClient()
-		if err := writer.Fetch(ctx, source); err != nil {
+		directory := getArchiveDirectory(command)
+		history, err := archive.ReadHistory(directory, settings.ID, settings.ShardCount, escrow.ID)
+		if err != nil {
 			return err
 		}
-		return writer.Summarize(ctx, source, account.Shard(uint16(len(writer.ListEnds()))))
+		if !archive.IsLocked(directory) {
+			if err := history.CatchUp(replayContext, client.NewFeedClient()); err != nil {
+				slog.Warn("movements since the last backup are not itemized; run `chunkpay backup`, or raise --timeout", "archive", directory, "error", err)
+			}
+		}
+		statement := history.BuildStatement(time.Now().AddDate(0, 0, 1-int(*dayCount)))
+		result := accountStatement{arguments[0], statement, archive.SumBalance(escrow.Balance) - statement.ClosingTotal, escrow}
+		return printResult(command, result, func(output io.Writer) { printStatement(output, &result) })
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -96,8 +97,7 @@ func openManifest(directory, clusterID string) (*Archive, error) {
 		return nil, fmt.Errorf("%s has %d shards, expected 1 to %d", path, a.manifest.ShardCount, ledger.MaxShardCount)
 	}
 	for id := range a.manifest.ShardCount {
-		shard := &shardArchive{id: id, shardCount: a.manifest.ShardCount, directory: filepath.Join(directory, fmt.Sprintf("shard-%04d", id))}
-		a.shards = append(a.shards, shard)
+		a.shards = append(a.shards, newShardArchive(directory, id, a.manifest.ShardCount))
 	}
 	return a, nil
 }
@@ -105,6 +105,10 @@ func openManifest(directory, clusterID string) (*Archive, error) {
 // Writer is an archive that this process has locked for writing.
 type Writer struct {
 	*Archive
+	// Retention, unless it is 0, makes Summarize delete the entries and snapshots
+	// that no state of the last Retention needs.
+	Retention time.Duration
+
 	lock *flock.Flock
 	// manifestMutex guards Archive.manifest and downloadEventCount.
 	manifestMutex sync.Mutex
@@ -134,6 +138,14 @@ func OpenWriter(directory, clusterID string, shardCount uint16) (*Writer, error)
 		return nil, errors.Join(err, lock.Close())
 	}
 	return w, nil
+}
+
+// IsLocked reports whether a process is writing to the archive in directory.
+func IsLocked(directory string) bool {
+	lock := flock.New(filepath.Join(directory, lockName), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	acquired, err := lock.TryRLock()
+	return !acquired && err == nil
 }
 
 // Close releases the lock.
@@ -202,6 +214,10 @@ type shardArchive struct {
 	snapshots []snapshotFile
 }
 
+func newShardArchive(archiveDirectory string, id, shardCount uint16) *shardArchive {
+	return &shardArchive{id: id, shardCount: shardCount, directory: filepath.Join(archiveDirectory, fmt.Sprintf("shard-%04d", id))}
+}
+
 type timeline struct {
 	number    uint64
 	directory string
@@ -217,6 +233,12 @@ func (f snapshotFile) getCursor() Cursor { return Cursor{f.timeline.number, f.po
 
 func (f snapshotFile) getPath() string {
 	return filepath.Join(f.timeline.directory, fmt.Sprintf(snapshotNameFormat, f.position.EntryCount, f.position.Generation, f.position.Hash))
+}
+
+// isWrittenBefore reports whether the file exists and was written before limit.
+func (f snapshotFile) isWrittenBefore(limit time.Time) bool {
+	info, err := os.Stat(f.getPath())
+	return err == nil && info.ModTime().Before(limit)
 }
 
 func (s *shardArchive) openTimeline(number uint64) (t *timeline, err error) {

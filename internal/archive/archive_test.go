@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -18,13 +19,19 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
+func (c *testCluster) readHistory(directory string, account payword.AccountID) *History {
+	c.t.Helper()
+	history, err := ReadHistory(directory, testClusterID, testShardCount, account)
+	testutil.RequireNoError(c.t, err)
+	return history
+}
+
 // expectStatements checks every account's statement against its balance, and
 // returns the number of days with an unitemized change.
 func (c *testCluster) expectStatements(directory string, since time.Time) (unitemizedCount int) {
 	c.t.Helper()
 	for _, account := range c.accounts {
-		statement, err := ReadStatement(directory, testClusterID, account, since)
-		testutil.RequireNoError(c.t, err)
+		statement := c.readHistory(directory, account).BuildStatement(since)
 		total := statement.OpeningTotal
 		for _, day := range statement.Days {
 			if total += day.sumChange(); day.Date < since.Format(time.DateOnly) {
@@ -105,6 +112,76 @@ func TestGapIsBookedAsUnitemized(t *testing.T) {
 	c.expectAudit(directory, testShardCount)
 }
 
+func TestCatchUpEqualsABackup(t *testing.T) {
+	c, directory := newTestCluster(t, 11), filepath.Join(t.TempDir(), "missing")
+	fetchEntries := func() {
+		c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+	}
+	for round, prepare := range []func(){func() {}, fetchEntries, func() { c.forceSnapshots(directory) }, func() { c.dropRecords(); fetchEntries() }} {
+		c.runSteps(200)
+		prepare()
+		c.now = c.now.Add(15 * time.Hour)
+		c.runSteps(200)
+		var statements []*Statement
+		for _, account := range c.accounts {
+			history := c.readHistory(directory, account)
+			testutil.RequireNoError(t, history.CatchUp(t.Context(), c))
+			statements = append(statements, history.BuildStatement(time.Time{}))
+		}
+		c.backUp(directory)
+		for index, account := range c.accounts {
+			if expected := c.readHistory(directory, account).BuildStatement(time.Time{}); !reflect.DeepEqual(statements[index], expected) {
+				t.Fatalf("round %d: statement is %+v, expected %+v", round, statements[index], expected)
+			}
+		}
+	}
+}
+
+func TestCatchUpEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	source := scriptedSource{readEntries: func(uint16, ledger.Position) ([]byte, error) {
+		cancel()
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	}}
+	if err := newTestCluster(t, 12).readHistory(t.TempDir(), testPayer).CatchUp(ctx, source); !errors.Is(err, context.Canceled) {
+		t.Errorf("CatchUp returned %v, expected context.Canceled", err)
+	}
+}
+
+func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
+	c, directory := newTestCluster(t, 13), t.TempDir()
+	for round := range 6 {
+		if c.runSteps(200); round == 2 {
+			c.dropRecords()
+		}
+		c.backUp(directory)
+		c.runSteps(200)
+		c.updateArchive(directory, func(writer *Writer) {
+			writer.Retention = 36 * time.Hour
+			testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
+			testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
+			for _, shard := range writer.shards {
+				testutil.RequireNoError(t, shard.indexer.writeSnapshot())
+				for _, file := range shard.listSnapshots() {
+					dayBefore := testutil.Must(os.Stat(file.getPath())).ModTime().Add(-24 * time.Hour)
+					testutil.RequireNoError(t, os.Chtimes(file.getPath(), dayBefore, dayBefore))
+				}
+			}
+		})
+		c.expectStatements(directory, time.Time{})
+	}
+	if paths := listFiles(t, directory, "timeline-000000/*"); len(paths) != 0 {
+		t.Errorf("timeline 0 still has %q", paths)
+	}
+	testutil.RequireEqual(t, "snapshot count", len(listFiles(t, directory, "timeline-*/*.snapshot")), 3)
+	c.runSteps(200)
+	c.backUp(directory)
+	c.expectAudit(directory, testShardCount)
+	c.restore(directory, RestoreOptions{StopAtCut: true})
+	c.expectExactConservation()
+}
+
 func TestEventsResumeAtACursor(t *testing.T) {
 	c, directory := newTestCluster(t, 3), t.TempDir()
 	listEvents := func(after Cursor) (events []ledger.Event, last Cursor) {
@@ -159,7 +236,7 @@ func TestDamageIsReported(t *testing.T) {
 	}
 	flipBit(listFiles(t, directory, "summaries/*"+summarySuffix)[0])
 	if !slices.ContainsFunc(c.accounts, func(account payword.AccountID) bool {
-		_, err := ReadStatement(directory, testClusterID, account, time.Time{})
+		_, err := ReadHistory(directory, testClusterID, testShardCount, account)
 		return err != nil
 	}) {
 		t.Error("no statement failed on a damaged summary")

@@ -108,14 +108,19 @@ func hasCode(err error, codes ...wire.Code) bool {
 // fetchEntries makes one request, and returns the shard's position if the leader answered.
 func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
 	timeline, end := s.findEnd()
-	records, current, err := source.ReadEntries(ctx, s.id, end)
+	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
 	if err != nil || len(records) == 0 {
 		return current, err
 	}
-	if size, _ := feed.MeasureRun(records, end); size != len(records) {
-		return nil, fmt.Errorf("only %d of %d received bytes are valid records after entry %d", size, len(records), end.EntryCount)
-	}
 	return current, errors.Join(timeline.log.Append(records), timeline.log.Sync())
+}
+
+func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
+	records, current, err := source.ReadEntries(ctx, shard, after)
+	if size, _ := feed.MeasureRun(records, after); err == nil && size != len(records) {
+		return nil, nil, fmt.Errorf("only %d of %d received bytes are valid records after entry %d", size, len(records), after.EntryCount)
+	}
+	return records, current, err
 }
 
 // startTimeline downloads a snapshot, and returns its position.

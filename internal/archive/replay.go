@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -62,13 +63,36 @@ func (r *replayer) loadSnapshot(file snapshotFile) error {
 // advance applies entries until the archive ends or, unless frontiers is nil, an
 // entry depends on more than frontiers include.
 func (r *replayer) advance(ctx context.Context, frontiers []ledger.Frontier) error {
-	for ctx.Err() == nil {
-		if len(r.pending) == 0 {
-			if more, err := r.readMore(); err != nil || !more {
-				return err
-			}
-			continue
+	for {
+		if err := r.applyPending(ctx, frontiers); err != nil || len(r.pending) > 0 {
+			return err
 		}
+		if more, err := r.readMore(); err != nil || !more {
+			return err
+		}
+	}
+}
+
+// advanceFromSource applies the entries that source committed before the call,
+// without archiving them.
+func (r *replayer) advanceFromSource(ctx context.Context, source Source) error {
+	var target *ledger.Position
+	for target == nil || r.cursor.EntryCount < target.EntryCount {
+		records, current, err := readVerifiedEntries(ctx, source, r.archive.id, r.state.Position())
+		if err != nil {
+			return err
+		}
+		target, r.pending = cmp.Or(target, current), records
+		if err := r.applyPending(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyPending is advance on r.pending alone.
+func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier) error {
+	for ctx.Err() == nil && len(r.pending) > 0 {
 		record, rest, err := feed.ParseRecord(r.pending)
 		ready := frontiers == nil
 		if err == nil && !ready {
@@ -152,10 +176,7 @@ func advanceToCut(ctx context.Context, replayers []*replayer) error {
 // ReplayCluster passes to observe the events of all shards from since on, one
 // at a time, each after the events that caused it.
 func (a *Archive) ReplayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
-	replayers, err := a.newReplayers(func(file snapshotFile) bool {
-		info, err := os.Stat(file.getPath())
-		return err == nil && info.ModTime().Before(since)
-	})
+	replayers, err := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,8 @@
 package archive
 
 import (
-	"path/filepath"
-	"strings"
-	"time"
-
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 // Movements sums the events of one account, in micro-credits.
@@ -83,37 +78,4 @@ type Day struct {
 	Date string `json:"date"`
 	Movements
 	ClosingTotal int64 `json:"closing_total"`
-}
-
-// ReadStatement returns the statement of account from the day of since on, as
-// far as [Writer.Summarize] has come in the archive in archiveDirectory. It
-// reads a few rows for each day, and no entries.
-func ReadStatement(archiveDirectory, clusterID string, account payword.AccountID, since time.Time) (*Statement, error) {
-	a, err := openManifest(archiveDirectory, clusterID)
-	if err != nil {
-		return nil, err
-	}
-	directory := filepath.Join(a.shards[account.Shard(uint16(len(a.shards)))].directory, summaryDirectoryName)
-	names, err := listNames(directory)
-	if err != nil {
-		return nil, err
-	}
-	statement := &Statement{Days: []Day{}}
-	for _, name := range names {
-		date, isSummary := strings.CutSuffix(name, summarySuffix)
-		if !isSummary {
-			continue
-		}
-		movements, err := findMovements(filepath.Join(directory, name), account)
-		if err != nil {
-			return nil, err
-		}
-		statement.ClosingTotal += movements.sumChange()
-		if date < since.UTC().Format(time.DateOnly) {
-			statement.OpeningTotal = statement.ClosingTotal
-		} else if movements != (Movements{}) {
-			statement.Days = append(statement.Days, Day{Date: date, Movements: movements, ClosingTotal: statement.ClosingTotal})
-		}
-	}
-	return statement, nil
 }

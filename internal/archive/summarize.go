@@ -37,14 +37,10 @@ type pendingDay struct {
 	movements map[payword.AccountID]*Movements
 }
 
-// Summarize brings the day summaries of the listed shards, or of all, up to the
-// archived entries, and adds snapshots where they are due. Calls must not be
-// concurrent.
-func (w *Writer) Summarize(ctx context.Context, source Source, shardIDs ...uint16) error {
-	shards := slices.DeleteFunc(slices.Clone(w.shards), func(shard *shardArchive) bool {
-		return len(shardIDs) > 0 && !slices.Contains(shardIDs, shard.id)
-	})
-	err := forEachShard(shards, func(shard *shardArchive) error { return shard.updateSummaries(ctx) })
+// Summarize brings the day summaries up to the archived entries, adds snapshots
+// where they are due, and applies w.Retention. Calls must not be concurrent.
+func (w *Writer) Summarize(ctx context.Context, source Source) error {
+	err := forEachShard(w.shards, func(shard *shardArchive) error { return shard.updateSummaries(ctx) })
 	if err != nil {
 		return err
 	}
@@ -53,9 +49,14 @@ func (w *Writer) Summarize(ctx context.Context, source Source, shardIDs ...uint1
 	if err := w.Fetch(ctx, source); err != nil {
 		return err
 	}
-	for _, shard := range shards {
+	for _, shard := range w.shards {
 		if shard.indexer.replayedSize >= shard.indexer.snapshotDistance {
 			if err := shard.indexer.writeSnapshot(); err != nil {
+				return err
+			}
+		}
+		if w.Retention > 0 {
+			if err := shard.deleteHistoryBefore(time.Now().Add(-w.Retention)); err != nil {
 				return err
 			}
 		}

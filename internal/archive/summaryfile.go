@@ -39,8 +39,10 @@ const (
 )
 
 func (s *shardArchive) getSummaryPath(day int64) string {
-	return filepath.Join(s.directory, summaryDirectoryName, time.UnixMilli(day*millisPerDay).UTC().Format(time.DateOnly)+summarySuffix)
+	return filepath.Join(s.directory, summaryDirectoryName, formatDate(time.UnixMilli(day*millisPerDay))+summarySuffix)
 }
+
+func formatDate(at time.Time) string { return at.UTC().Format(time.DateOnly) }
 
 func readSummarizedCursor(s *shardArchive) (Cursor, error) {
 	return readSummaryCursor(filepath.Join(s.directory, summaryDirectoryName, summarizedName))
@@ -135,20 +137,21 @@ func readSummaryCursor(path string) (cursor Cursor, err error) {
 }
 
 // findMovements returns the movements of account in the summary at path.
-func findMovements(path string, account payword.AccountID) (movements Movements, err error) {
-	err = readSummary(path, func(_ Cursor, rows *io.SectionReader) (err error) {
+func findMovements(path string, account payword.AccountID) (day summarizedDay, err error) {
+	err = readSummary(path, func(cursor Cursor, rows *io.SectionReader) (err error) {
+		day.cursor = cursor
 		sort.Find(int(rows.Size()/summaryRowSize), func(index int) int {
 			var data [summaryRowSize]byte
 			var row summaryRow
 			_, readErr := rows.ReadAt(data[:], int64(index)*summaryRowSize)
 			if err = cmp.Or(err, readErr, row.decode(&data)); row.account == account {
-				movements = row.movements
+				day.movements = row.movements
 			}
 			return bytes.Compare(account[:], row.account[:])
 		})
 		return err
 	})
-	return movements, err
+	return day, err
 }
 
 // mergeSummary adds additions to the summary at path, and sets its cursor.

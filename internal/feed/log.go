@@ -170,12 +170,36 @@ func (l *Log) deleteOldSegmentsLocked() error {
 		size += s.size
 	}
 	for l.options.MaxSize > 0 && len(l.segments) > 1 && size+l.options.SegmentSize > l.options.MaxSize {
-		if err := os.Remove(l.getPath(l.segments[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		size -= l.segments[0].size
+		if err := l.deleteFirstSegmentLocked(); err != nil {
 			return err
 		}
-		size, l.segments = size-l.segments[0].size, l.segments[1:]
 	}
 	return nil
+}
+
+func (l *Log) deleteFirstSegmentLocked() error {
+	if err := os.Remove(l.getPath(l.segments[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	l.segments = l.segments[1:]
+	return nil
+}
+
+// DeleteThrough deletes the segments that hold no entry after the first entryCount.
+func (l *Log) DeleteThrough(entryCount uint64) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.segments) > 1 && l.segments[1].startCount <= entryCount {
+		if err := l.deleteFirstSegmentLocked(); err != nil {
+			return err
+		}
+	}
+	if len(l.segments) != 1 || l.end.EntryCount > entryCount {
+		return nil
+	}
+	l.appendable = false
+	return errors.Join(l.closeLocked(), l.deleteFirstSegmentLocked())
 }
 
 // Read returns verified, consecutive records that follow after, up to the end of

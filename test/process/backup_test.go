@@ -83,8 +83,8 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
 	payeeID := payee.Handle().Account
 	h.waitUntil("the archive has summarized the last redemption", func() bool {
-		statement, err := archive.ReadStatement(directory, h.Config.ID, payeeID, time.Time{})
-		return err == nil && statement.ClosingTotal == 40*earning
+		history, err := archive.ReadHistory(directory, h.Config.ID, h.Config.ShardCount, payeeID)
+		return err == nil && history.BuildStatement(time.Time{}).ClosingTotal == 40*earning
 	})
 	stopFollowing()
 	testutil.RequireNoError(t, follower.Wait())
@@ -107,6 +107,8 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")
 	h.requireBalancedAudit()
 
+	h.requireOutput("statement --timeout 1m "+payee.subject, true, "not itemized")
+	h.requireOutput("backup --retain 48h", true, "Archived")
 	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
 	h.requireOutput("audit --offline", true, "across 4 gaps")
 	h.requireOutput("events", true, `"kind":"earned"`)

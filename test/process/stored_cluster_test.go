@@ -194,6 +194,7 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 			h.requireOutput("audit --offline", true, "across 4 gaps")
 			h.restoreFromArchive()
 			h.requireStoredContent(expected)
+			h.requireOutput("backup", true, "Archived")
 			h.requireOutput("statement --json "+expected.Content.Accounts[1].Account, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
 		})
 	}

@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// deleteHistoryBefore deletes all that precedes the last summarized snapshot that
+// was written before limit. Summaries stay, and so do statements.
+func (s *shardArchive) deleteHistoryBefore(limit time.Time) error {
+	snapshots := s.listSnapshots()
+	for index, oldestKept := range slices.Backward(snapshots) {
+		if oldestKept.getCursor().isAfter(s.indexer.cursor) || !oldestKept.isWrittenBefore(limit) {
+			continue
+		}
+		// Entries go first: a timeline without a snapshot is not loaded, so after a
+		// crash nothing would delete its entries.
+		if err := s.deleteEntriesThrough(oldestKept.getCursor()); err != nil {
+			return err
+		}
+		for _, file := range snapshots[:index] {
+			if err := s.removeSnapshot(file); err != nil {
+				return err
+			}
+		}
+		break
+	}
+	return nil
+}
+
+func (s *shardArchive) deleteEntriesThrough(cursor Cursor) error {
+	s.mutex.Lock()
+	timelines := slices.Clone(s.timelines)
+	s.mutex.Unlock()
+	for _, t := range timelines {
+		if t.number == cursor.Timeline {
+			return t.log.DeleteThrough(cursor.EntryCount)
+		}
+		if err := t.log.DeleteThrough(math.MaxUint64); err != nil {
+			return err
+		}
+	}
+	return nil
+}
