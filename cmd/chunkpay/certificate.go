@@ -4,9 +4,15 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/config"
 )
 
-func init() { registerCommand(newRenewCertificateCommand) }
+func init() {
+	registerCommand(newRenewCertificateCommand)
+	registerCommand(newRotateAuthorityCommand)
+	registerCommand(newRotateAdminKeyCommand)
+}
 
 func newRenewCertificateCommand() *cobra.Command {
 	return &cobra.Command{
@@ -14,7 +20,9 @@ func newRenewCertificateCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Short:   "Replace the TLS key and certificate of nodes",
 		Long: "Replace keys/NAME.key and keys/NAME.crt. NAME is broker-ID, gateway-ID, or public for the\n" +
-			"certificate that gateways show to viewers. A process uses the new files after its next restart.",
+			"certificate that gateways show to viewers. Running nodes use the files once they are copied there.\n" +
+			"The name ticket replaces the secret of TLS session tickets, which a gateway reads at its start.\n" +
+			"The old certificate stays valid until `chunkpay rotate-authority` has replaced the authority.",
 		Example: "  chunkpay renew-certificate broker-1 gateway-1 public",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
@@ -26,9 +34,72 @@ func newRenewCertificateCommand() *cobra.Command {
 				if err := settings.RenewCertificate(name); err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "Renewed keys/%s.crt.\n", name)
+				fmt.Fprintf(command.OutOrStdout(), "Renewed keys/%s.*\n", name)
 			}
 			return nil
 		},
 	}
+}
+
+var authorityInstructions = map[config.AuthorityStep]string{
+	config.AuthorityAdded: "Step 1 of 3: keys/ca.crt now holds the old and the new authority.\n" +
+		"Copy it to every node and to every client that has it, restart those clients, and run this command again.",
+	config.CertificatesReissued: "Step 2 of 3: the new authority has issued all certificates again.\n" +
+		"Copy keys/broker-ID.*, keys/gateway-ID.* and keys/public.* to their nodes, and run this command again.",
+	config.AuthorityRetired: "Step 3 of 3: keys/ca.crt now holds only the new authority.\n" +
+		"Copy it to every node and client. To end connections made with old certificates, restart the brokers in turn.",
+}
+
+func newRotateAuthorityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "rotate-authority",
+		GroupID: groupCluster,
+		Short:   "Replace the certificate authority and all certificates, in three steps",
+		Long: "Replace the certificate authority of the running cluster, which invalidates every earlier certificate.\n" +
+			"Run it three times. Each run takes one step and names the files to copy. It changes nothing\n" +
+			"while a node lacks the files of the previous step.",
+		Example: "  chunkpay rotate-authority",
+		Args:    cobra.NoArgs,
+	}
+	force := command.Flags().Bool("force", false, "take the next step without asking the nodes, such as when one is down")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		step, err := settings.RotateAuthority(command.Context(), *force)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), authorityInstructions[step])
+		}
+		return err
+	}
+	return command
+}
+
+func newRotateAdminKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "rotate-admin-key",
+		GroupID: groupCluster,
+		Short:   "Sign admin tokens with a new key, or invalidate those of earlier keys",
+		Long: "Replace keys/admin.key, and add the new key to keys/admin.jwks. Earlier tokens stay valid until\n" +
+			"--retire-others. Running brokers use keys/admin.jwks once it is copied there.",
+		Example: "  chunkpay rotate-admin-key\n  chunkpay rotate-admin-key --retire-others",
+		Args:    cobra.NoArgs,
+	}
+	retire := command.Flags().Bool("retire-others", false, "create no key, and remove all but the current one from keys/admin.jwks")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		change, result := settings.RotateAdminKey, "keys/admin.key is new, and earlier tokens are still valid."
+		if *retire {
+			change, result = settings.RetireAdminKeys, "Only tokens of the current keys/admin.key are valid."
+		}
+		if err = change(); err == nil {
+			fmt.Fprintln(command.OutOrStdout(), result, "Copy keys/admin.jwks to every broker.")
+		}
+		return err
+	}
+	return command
 }

@@ -38,13 +38,23 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 
 // MarshalKeySet returns the JWKS document that verifies the tokens of an Issuer.
 func MarshalKeySet(publicKey ed25519.PublicKey) ([]byte, error) {
+	return ExtendKeySet([]byte("{}"), publicKey)
+}
+
+// ExtendKeySet returns the JWKS document keySet with publicKey added.
+func ExtendKeySet(keySet []byte, publicKey ed25519.PublicKey) ([]byte, error) {
+	var document jwkset.JWKSMarshal
+	if err := json.Unmarshal(keySet, &document); err != nil {
+		return nil, err
+	}
 	key, err := jwkset.NewJWKFromKey(publicKey, jwkset.JWKOptions{
 		Metadata: jwkset.JWKMetadataOptions{KID: formatKeyID(publicKey)},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return json.MarshalIndent(jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{key.Marshal()}}, "", "  ")
+	document.Keys = append(document.Keys, key.Marshal())
+	return json.MarshalIndent(document, "", "  ")
 }
 
 func formatKeyID(publicKey ed25519.PublicKey) string { return hex.EncodeToString(publicKey[:4]) }

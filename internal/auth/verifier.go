@@ -10,27 +10,35 @@ import (
 	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/novellastream/chunkpay/internal/reload"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
 // Verifier checks tokens against a JSON Web Key Set. It accepts RS256, ES256
 // and EdDSA, and is safe for concurrent use.
 type Verifier struct {
-	keys   keyfunc.Keyfunc
-	parser *jwt.Parser
+	findKey jwt.Keyfunc
+	parser  *jwt.Parser
 }
 
-// NewFileVerifier returns a Verifier for the key set in the file at path.
+// NewFileVerifier returns a Verifier for the key set in the file at path, whose
+// changes it follows.
 func NewFileVerifier(path, issuer, audience string) (*Verifier, error) {
-	data, err := os.ReadFile(path)
+	keys, err := reload.New(func() (keyfunc.Keyfunc, error) {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		keys, err := keyfunc.NewJWKSetJSON(data)
+		if err != nil {
+			return nil, fmt.Errorf("key set %s: %w", path, err)
+		}
+		return keys, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	keys, err := keyfunc.NewJWKSetJSON(data)
-	if err != nil {
-		return nil, fmt.Errorf("key set %s: %w", path, err)
-	}
-	return newVerifier(keys, issuer, audience), nil
+	return newVerifier(func(token *jwt.Token) (any, error) { return keys.Get().Keyfunc(token) }, issuer, audience), nil
 }
 
 // NewRemoteVerifier returns a Verifier for the key set at url, which it
@@ -42,11 +50,11 @@ func NewRemoteVerifier(ctx context.Context, url, issuer, audience string) (*Veri
 	if err != nil {
 		return nil, fmt.Errorf("key set %s: %w", url, err)
 	}
-	return newVerifier(keys, issuer, audience), nil
+	return newVerifier(keys.Keyfunc, issuer, audience), nil
 }
 
-func newVerifier(keys keyfunc.Keyfunc, issuer, audience string) *Verifier {
-	return &Verifier{keys: keys, parser: jwt.NewParser(
+func newVerifier(findKey jwt.Keyfunc, issuer, audience string) *Verifier {
+	return &Verifier{findKey: findKey, parser: jwt.NewParser(
 		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
 		jwt.WithIssuer(issuer), jwt.WithAudience(audience),
 	)}
@@ -58,7 +66,7 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *wire.Error) {
 		return nil, wire.Errorf(wire.CodeTooLarge, "token has %d bytes, maximum %d", len(token), wire.MaxLoginTokenSize)
 	}
 	claims := new(Claims)
-	_, err := v.parser.ParseWithClaims(token, claims, v.keys.Keyfunc)
+	_, err := v.parser.ParseWithClaims(token, claims, v.findKey)
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, wire.Errorf(wire.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))

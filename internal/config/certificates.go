@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -10,23 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"time"
 )
 
 const (
-	authorityLifetime   = 10 * 365 * 24 * time.Hour
-	certificateLifetime = 825 * 24 * time.Hour
+	certificateLifetime  = 825 * 24 * time.Hour
+	certificateBlockType = "CERTIFICATE"
 )
-
-func (c *Cluster) createAuthority() error {
-	return c.issueCertificate(authorityKeyName, authorityLifetime, &x509.Certificate{
-		Subject: pkix.Name{CommonName: "chunkpay " + c.ID},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true,
-		KeyUsage: x509.KeyUsageCertSign,
-	})
-}
 
 // IssueNodeCertificate creates the key and certificate with which a node
 // authenticates to other services. It needs the authority's private key.
@@ -37,7 +29,7 @@ func (c *Cluster) IssueNodeCertificate(identity Identity) error {
 	}
 	template := newLeafTemplate(identity.String(), []string{parseHost(node.AdminAddress), identity.formatServerName()})
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
-	return c.issueCertificate(identity.String(), certificateLifetime, template)
+	return c.issueCertificate(identity.String(), template)
 }
 
 // issuePublicCertificate creates the certificate that gateways show to viewers.
@@ -47,7 +39,7 @@ func (c *Cluster) issuePublicCertificate() error {
 	for _, node := range c.Gateways {
 		hosts = append(hosts, parseHost(node.Address))
 	}
-	return c.issueCertificate(publicKeyName, certificateLifetime, newLeafTemplate("chunkpay gateway", hosts))
+	return c.issueCertificate(publicKeyName, newLeafTemplate("chunkpay gateway", hosts))
 }
 
 // parseHost returns the host of an address that validate has accepted.
@@ -73,27 +65,35 @@ func newLeafTemplate(commonName string, hosts []string) *x509.Certificate {
 	return template
 }
 
-func (c *Cluster) issueCertificate(name string, lifetime time.Duration, template *x509.Certificate) error {
+// createCertificate generates a key and its certificate, which is self-signed if issuer is nil.
+func createCertificate(
+	lifetime time.Duration, template, issuer *x509.Certificate, issuerKey *ecdsa.PrivateKey,
+) (*ecdsa.PrivateKey, *x509.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
-	}
-	parent, parentKey := template, any(key)
-	if !template.IsCA {
-		authority, err := c.loadCertificate(authorityKeyName)
-		if err != nil {
-			return err
-		}
-		parent, parentKey = authority.Leaf, authority.PrivateKey
+		return nil, nil, err
 	}
 	// NotBefore allows for hosts whose clocks run behind.
 	template.NotBefore = time.Now().Add(-24 * time.Hour)
 	template.NotAfter = template.NotBefore.Add(lifetime)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+	data, err := x509.CreateCertificate(rand.Reader, template, cmp.Or(issuer, template), key.Public(), cmp.Or(issuerKey, key))
 	if err != nil {
-		return fmt.Errorf("issue certificate %s: %w", name, err)
+		return nil, nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
 	}
-	return errors.Join(c.writePrivateKey(name, key), c.writePEM(name+".crt", "CERTIFICATE", certificate))
+	certificate, err := x509.ParseCertificate(data)
+	return key, certificate, err
+}
+
+func (c *Cluster) issueCertificate(name string, template *x509.Certificate) error {
+	authority, authorityKey, err := c.loadIssuingAuthority()
+	if err != nil {
+		return err
+	}
+	key, certificate, err := createCertificate(certificateLifetime, template, authority, authorityKey)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.writePrivateKey(name, key), c.writePEM(name+".crt", certificateBlockType, certificate.Raw))
 }
 
 func (c *Cluster) loadCertificate(name string) (tls.Certificate, error) {
@@ -113,18 +113,12 @@ func (c *Cluster) LoadPublicCertificate() (tls.Certificate, error) {
 	return c.loadCertificate(publicKeyName)
 }
 
-// AuthorityPath returns the path of the cluster's CA certificate.
-func (c *Cluster) AuthorityPath() string { return c.resolveKeyPath(authorityKeyName + ".crt") }
-
 func (c *Cluster) addAuthority(pool *x509.CertPool) (*x509.CertPool, error) {
-	data, err := os.ReadFile(c.AuthorityPath())
-	if err != nil {
-		return nil, err
+	authorities, err := c.readCertificates(authorityKeyName)
+	for _, authority := range authorities {
+		pool.AddCert(authority)
 	}
-	if !pool.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no certificate", c.AuthorityPath())
-	}
-	return pool, nil
+	return pool, err
 }
 
 // LoadViewerTLS returns the TLS configuration of a client of the gateways. It

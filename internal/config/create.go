@@ -28,17 +28,15 @@ func (c *Cluster) Create(directory string) (err error) {
 		return fmt.Errorf("create a cluster in %s: %w", directory, err)
 	}
 	errs := []error{
-		c.createAuthority(), c.issuePublicCertificate(), c.CreateLedgerKey(1),
+		c.createAuthority(authorityKeyName), c.issuePublicCertificate(), c.CreateLedgerKey(1),
 		c.createTokenKey(loginKeyName), c.createTokenKey(adminKeyName), c.createPublisherKey(),
 	}
 	for _, name := range []string{accountKeyName, ticketKeyName} {
 		_, err := c.createSecret(name, secretSize)
 		errs = append(errs, err)
 	}
-	for _, role := range []Role{RoleBroker, RoleGateway} {
-		for _, node := range c.Nodes(role) {
-			errs = append(errs, c.IssueNodeCertificate(Identity{role, node.ID}))
-		}
+	for _, identity := range c.listIdentities() {
+		errs = append(errs, c.IssueNodeCertificate(identity))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -120,6 +121,25 @@ func (c *Cluster) writeKeyFile(fileName string, data []byte) error {
 	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(c.ResolvePath(keyDirectory)))
 }
+
+// replaceKeyFile replaces a file atomically.
+func (c *Cluster) replaceKeyFile(fileName string, data []byte) error {
+	return durable.ReplaceFile(c.resolveKeyPath(fileName), func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// renameKey durably replaces the private key newName by oldName.
+func (c *Cluster) renameKey(oldName, newName string) error {
+	if err := os.Rename(c.resolveKeyPath(oldName+".key"), c.resolveKeyPath(newName+".key")); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(c.ResolvePath(keyDirectory))
+}
+
+// removeKey removes the private key name, if it exists.
+func (c *Cluster) removeKey(name string) error { return os.RemoveAll(c.resolveKeyPath(name + ".key")) }
 
 func (c *Cluster) writePEM(fileName, blockType string, data []byte) error {
 	return c.writeKeyFile(fileName, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}))

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/proxy"
+
+	"github.com/novellastream/chunkpay/internal/reload"
 )
 
 // ProxyVariable names the environment variable that holds the host:port of a
@@ -53,12 +55,11 @@ func ParseIdentity(text string) (Identity, error) {
 // Network makes the mutual-TLS connections of one node.
 type Network struct {
 	Identity Identity
-	tls      *tls.Config
+	tls      *reload.Value[*tls.Config]
 	dialer   proxy.ContextDialer
 }
 
-// LoadNetwork reads the certificate of the node with the given identity.
-func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
+func (c *Cluster) loadNodeTLS(identity Identity) (*tls.Config, error) {
 	certificate, err := c.loadCertificate(identity.String())
 	if err != nil {
 		return nil, err
@@ -72,6 +73,16 @@ func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
 	// Services send batches, for which small initial records only add system calls.
 	settings.DynamicRecordSizingDisabled = true
 	settings.SessionTicketsDisabled = true
+	return settings, nil
+}
+
+// LoadNetwork reads the certificate of the node with the given identity, and the
+// authority's. New connections follow changes of these files.
+func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
+	settings, err := reload.New(func() (*tls.Config, error) { return c.loadNodeTLS(identity) })
+	if err != nil {
+		return nil, err
+	}
 	network := &Network{Identity: identity, tls: settings, dialer: &net.Dialer{}}
 	if address := os.Getenv(ProxyVariable); address != "" {
 		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
@@ -91,7 +102,7 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", identity, err)
 	}
-	settings := n.tls.Clone()
+	settings := n.tls.Get().Clone()
 	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}
 	connection := tls.Client(raw, settings)
 	if err := completeHandshake(ctx, connection); err != nil {
@@ -104,7 +115,7 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 // identity of the other node. The connection's NegotiatedProtocol is one of
 // protocols, or empty if the other node named none. On an error, raw is closed.
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, Identity, error) {
-	settings := n.tls.Clone()
+	settings := n.tls.Get().Clone()
 	settings.NextProtos = protocols
 	connection := tls.Server(raw, settings)
 	if err := completeHandshake(ctx, connection); err != nil {
@@ -121,7 +132,20 @@ func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...str
 // AdminServerTLS returns the TLS configuration of the node's admin address,
 // whose clients authenticate by token instead of by certificate.
 func (n *Network) AdminServerTLS() *tls.Config {
-	return &tls.Config{Certificates: n.tls.Certificates, MinVersion: tls.VersionTLS13}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.tls.Get().Certificates[0], nil },
+		// Only probeNode uses the internal name. The request for a certificate
+		// tells it which authorities the node trusts.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if hello.ServerName != n.Identity.formatServerName() {
+				return nil, nil
+			}
+			settings := n.tls.Get().Clone()
+			settings.ClientAuth = tls.RequestClientCert
+			return settings, nil
+		},
+	}
 }
 
 func completeHandshake(ctx context.Context, connection *tls.Conn) error {

@@ -32,6 +32,15 @@ func (c *Cluster) RemoveNode(identity Identity) error {
 	return c.Save()
 }
 
+func (c *Cluster) listIdentities() (identities []Identity) {
+	for _, role := range []Role{RoleBroker, RoleGateway} {
+		for _, node := range c.Nodes(role) {
+			identities = append(identities, Identity{role, node.ID})
+		}
+	}
+	return identities
+}
+
 func (c *Cluster) setNodes(role Role, nodes []Node) {
 	if role == RoleBroker {
 		c.Brokers = nodes
@@ -42,10 +51,19 @@ func (c *Cluster) setNodes(role Role, nodes []Node) {
 
 // RenewCertificate replaces the key and certificate of a node, such as
 // "broker-2", or with the name "public" those that gateways show to viewers. The
-// previous files stay, with the suffix ".old".
+// name "ticket" replaces the secret of their TLS session tickets. The previous
+// files stay, with the suffix ".old".
 func (c *Cluster) RenewCertificate(name string) error {
-	issue := c.issuePublicCertificate
-	if name != publicKeyName {
+	var issue func() error
+	switch name {
+	case publicKeyName:
+		issue = c.issuePublicCertificate
+	case ticketKeyName:
+		issue = func() error {
+			_, err := c.createSecret(ticketKeyName, secretSize)
+			return err
+		}
+	default:
 		identity, err := ParseIdentity(name)
 		if err == nil {
 			_, err = c.FindNode(identity)
@@ -56,7 +74,7 @@ func (c *Cluster) RenewCertificate(name string) error {
 		issue = func() error { return c.IssueNodeCertificate(identity) }
 	}
 	// Without the authority's key, the files must stay where they are.
-	if _, err := readPEM(c.resolveKeyPath(authorityKeyName + ".key")); err != nil {
+	if _, _, err := c.loadIssuingAuthority(); err != nil {
 		return err
 	}
 	for _, extension := range []string{".key", ".crt"} {
