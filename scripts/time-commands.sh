@@ -4,9 +4,10 @@
 #
 #   scripts/time-commands.sh CHUNKPAY_BINARY NEW_DIRECTORY ACCOUNT_COUNT
 #
-# 20 million accounts need about 50 GB of memory and 30 GB of disk.
+# 20 million accounts need about 50 GB of memory and 30 GB of disk. With
+# REPLICA_COUNT=1, the cluster has one broker and needs about half of that.
 set -euo pipefail
-binary=$(realpath "$1") account_count=$3 host=${HOST:-127.0.0.1}
+binary=$(realpath "$1") account_count=$3 host=${HOST:-127.0.0.1} replica_count=${REPLICA_COUNT:-3}
 mkdir "$2"
 cd "$2"
 export CHUNKPAY_DIR=cluster
@@ -46,7 +47,8 @@ start_cluster() {
 stop_process() { kill -INT "$1" && wait "$1"; }
 
 trap 'kill -INT $(jobs -p) 2>/dev/null; wait' EXIT
-chunkpay init --brokers "$host,$host,$host" --gateways "$host" --origin "$host:7080" >/dev/null
+brokers=$(for _ in $(seq "$replica_count"); do echo "$host"; done | paste -sd,)
+chunkpay init --replicas "$replica_count" --brokers "$brokers" --gateways "$host" --origin "$host:7080" >/dev/null
 start_cluster
 token=$(chunkpay admin-token timer --roles support,billing,operator)
 for ((first = 0; first < account_count; first += 1000000)); do
@@ -70,6 +72,7 @@ time_command 'GET escrow' 3 call_api /v1/accounts/viewer-$((account_count - 1))/
 time_command 'POST balances, 10,000 items' 3 call_api /v1/balances -d "{\"items\":[$(seq -s, -f '"%g"' 10000)]}"
 time_command 'GET /metrics' 3 call_api /metrics
 time_command 'GET /readyz' 3 call_api /readyz
+time_command 'statement, with no archive' 3 chunkpay statement viewer-@
 time_command 'backup: first, then no backlog' 3 chunkpay backup
 time_command statement 3 chunkpay statement viewer-@
 time_command 'deposit, then statement' 3 deposit_and_print_statement viewer-@

@@ -54,6 +54,10 @@ func Read(input io.Reader, disputable bool) (*File, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("file exceeds %d bytes; split it", MaxFileSize)
 	}
+	if !bytes.Contains(data, []byte("\n")) {
+		// Excel's format "CSV (Macintosh)" ends lines with a carriage return alone.
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	}
 	for _, delimiter := range ",;\t" {
 		reader := csv.NewReader(bytes.NewReader(data))
 		reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true

@@ -23,6 +23,7 @@ func TestReadSavedForms(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":               cleanFile,
 		"BOM and CRLF":        "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
+		"CR":                  strings.ReplaceAll(cleanFile, "\n", "\r"),
 		"semicolons":          "sep=;\n" + strings.ReplaceAll(cleanFile, ",", ";"),
 		"UTF-16 with tabs":    utf16File,
 		"title and empty row": "March top-ups\n\n" + cleanFile + ",,,\n \n",

@@ -125,6 +125,9 @@ func TestAccountCommandsAcrossARestart(t *testing.T) {
 	s.runWhileUp(func() {
 		s.expectSuccess("deposit alice 2000000 --reference r1", "nothing changed")
 		s.expectSuccess("deposit --csv good.csv", "2 were deposited before")
+		// A refused deposit leaves its reference to the same account.
+		s.expectFailure("deposit carol 1000000001 --reference r2 --disputable", "dispute_limit")
+		s.expectFailure("deposit bob 40 --reference r2", "conflict")
 		s.expectSuccess("deposit carol 40 --reference r2 --disputable", "Credited 40")
 		s.expectSuccess("chargeback carol r2", "Charged back 40")
 		s.expectBalance("alice", balance{Cash: 1_499_700})
