@@ -35,9 +35,9 @@ stop_servers() {
 }
 trap 'stop_servers QUIT; rm -rf "$work_directory"' EXIT
 
-# Prints the CPU seconds of the servers, with their running and exited children.
-measure_server_cpu() {
-  cat /proc/[0-9]*/stat 2>/dev/null | sed 's/ (.*) / /' | awk -v pids=" ${server_pids[*]} " -v ticks="$(getconf CLK_TCK)" '
+# Prints the total CPU seconds of the given process IDs, with their running and exited children.
+measure_cpu() {
+  cat /proc/[0-9]*/stat 2>/dev/null | sed 's/ (.*) / /' | awk -v pids=" $* " -v ticks="$(getconf CLK_TCK)" '
     index(pids, " " $1 " ") || index(pids, " " $3 " ") { sum += $13 + $14 + $15 + $16 }
     END { print sum / ticks }' || true
 }
@@ -89,10 +89,10 @@ run_postgres() {
   run_query -c "ALTER SYSTEM SET synchronous_standby_names='ANY 1 (s1,s2)'" -c 'SELECT pg_reload_conf()' \
     -f test/compare/postgres/schema.sql -c CHECKPOINT >/dev/null
   wait_for_standbys
-  cpu_before=$(measure_server_cpu)
+  cpu_before=$(measure_cpu "${server_pids[@]}")
   outcome=$("$work_directory/postgres-load" -duration "${seconds}s")
   wait_for_standbys
-  print_row PostgreSQL "${outcome% *} / ${outcome#* }" "${outcome% *}" "$cpu_before" "$(measure_server_cpu)"
+  print_row PostgreSQL "${outcome% *} / ${outcome#* }" "${outcome% *}" "$cpu_before" "$(measure_cpu "${server_pids[@]}")"
   if [[ $(run_query -c 'SELECT (SELECT sum(balance) FROM account) = (SELECT sum(redeemed) FROM chain)') != t ]]; then
     echo "PostgreSQL: balances do not sum to the redeemed marks" >&2 && exit 1
   fi
@@ -100,29 +100,48 @@ run_postgres() {
   rm -rf "$data"
 }
 
-# Runs $1 transfers on fresh files, and sets tigerbeetle_cpu and tigerbeetle_rate.
-run_tigerbeetle_transfers() {
-  local addresses=127.0.0.1:25001,127.0.0.1:25002,127.0.0.1:25003 replica
+# Prints the CPU seconds of each server, on one line.
+measure_each_server_cpu() {
+  local pid
+  for pid in "${server_pids[@]}"; do measure_cpu "$pid"; done | paste -sd ' '
+}
+
+# CPU time counts from the reply to the first batch of transfers, which excludes the creation of accounts.
+run_tigerbeetle() {
+  local addresses=127.0.0.1:25001,127.0.0.1:25002,127.0.0.1:25003 transfer_count=$((seconds * 150000))
+  local replica line rate='' cpu_before='' cpu_after=''
   for replica in 0 1 2; do
-    "$tigerbeetle" format --cluster=0 --replica="$replica" --replica-count=3 "$work_directory/$replica.tb" 2>/dev/null
-    "$tigerbeetle" start --addresses="$addresses" --cache-grid=4GiB "$work_directory/$replica.tb" 2>/dev/null &
+    "$tigerbeetle" format --cluster=0 --replica="$replica" --replica-count=3 "$work_directory/$replica.tb" 2>"$work_directory/$replica.log"
+    "$tigerbeetle" start --addresses="$addresses" --cache-grid=4GiB "$work_directory/$replica.tb" 2>>"$work_directory/$replica.log" &
     server_pids+=($!)
   done
-  tigerbeetle_rate=$("$tigerbeetle" benchmark --addresses="$addresses" --account-count=1000000 --account-distribution=zipfian \
-    --no-history --query-count=0 --transfer-count="$1" --clients=4 2>&1 | awk '/load accepted/ { print $4 }')
-  for replica in "${server_pids[@]}"; do kill -0 "$replica"; done
-  tigerbeetle_cpu=$(measure_server_cpu)
+  # A replica that starts late would have to catch up during the measurement.
+  for replica in 0 1 2; do
+    until grep -q 'listening on' "$work_directory/$replica.log"; do
+      kill -0 "${server_pids[replica]}" 2>/dev/null || fail_tigerbeetle "replica $replica exited during its start"
+      sleep 0.2
+    done
+  done
+  while read -r line; do
+    case $line in
+      *' tx in '*) cpu_before=${cpu_before:-$(measure_each_server_cpu)} ;;
+      'load accepted = '*) cpu_after=$(measure_each_server_cpu) rate=${line//[^0-9]/} ;;
+    esac
+  done < <("$tigerbeetle" benchmark --addresses="$addresses" --account-count=1000000 --account-distribution=zipfian --no-history \
+    --query-count=0 --transfer-count="$transfer_count" --clients=4 --print-batch-timings 2>&1 | tee "$work_directory/client.log")
+  [[ -n $rate ]] || fail_tigerbeetle 'the benchmark printed no rate'
+  # Two replicas are a quorum, so an idle third would go unnoticed and lower the cost.
+  awk '{ for (i = 1; i <= 3; i++) { used[i] = $(i + 3) - $i; sum += used[i] } for (i in used) if (used[i] < sum / 5) exit 1 }' \
+    <<<"$cpu_before $cpu_after" || fail_tigerbeetle "a replica was idle: CPU seconds went from $cpu_before to $cpu_after"
+  print_row TigerBeetle "$rate" "$transfer_count" "(${cpu_before// /+})" "(${cpu_after// /+})"
   stop_servers TERM
   rm "$work_directory"/*.tb
 }
 
-# A run with few transfers measures the start-up and the creation of accounts, which are subtracted.
-run_tigerbeetle() {
-  local setup_count=10000 transfer_count=$((seconds * 150000)) setup_cpu
-  run_tigerbeetle_transfers "$setup_count"
-  setup_cpu=$tigerbeetle_cpu
-  run_tigerbeetle_transfers "$((setup_count + transfer_count))"
-  print_row TigerBeetle "$tigerbeetle_rate" "$transfer_count" "$setup_cpu" "$tigerbeetle_cpu"
+fail_tigerbeetle() {
+  tail -n 5 "$work_directory"/*.log >&2
+  echo "TigerBeetle: $1" >&2
+  exit 1
 }
 
 go build -o "$work_directory/chunkpay" ./cmd/chunkpay
