@@ -17,6 +17,8 @@ const (
 	maxSnapshotSends = 3
 	// snapshotRetryTicks is the delay after a failure to save or send.
 	snapshotRetryTicks = 20
+	// smallStateSize is in bytes. A log of that size is replayed in about 0.3 s.
+	smallStateSize = 32 << 20
 )
 
 type snapshotProgress struct {
@@ -75,11 +77,11 @@ func (r *replica) getSnapshotUrgency() float64 {
 	if r.snapshots.replaceFile {
 		return math.Inf(1)
 	}
-	// The log may grow to half the size of the state, which bounds both the
-	// write amplification and the replay at start. The threshold varies by
-	// replica, so that the replicas of a group do not all save at once.
+	// The log may grow to the size of a small state or half that of a large one,
+	// which bounds both the write amplification and the replay at start. The threshold
+	// varies by replica, so that the replicas of a group do not all save at once.
 	snapshot := r.state.Snapshot
-	threshold := max(r.core.config.SnapshotLogSize, int(snapshot.File.Size/2))
+	threshold := max(r.core.config.SnapshotLogSize, int(min(snapshot.File.Size, smallStateSize)), int(snapshot.File.Size/2))
 	threshold += threshold / 64 * int(hashPair(r.group.id, r.core.config.ID)%16)
 	return float64(r.log.getSize(snapshot.Index, r.applier.dispatchedIndex)) / float64(threshold)
 }
