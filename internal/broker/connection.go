@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -126,7 +127,7 @@ func (c *connection) writePackets(ctx context.Context) {
 		c.mutex.Unlock()
 		if len(packets) > 0 {
 			_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout))
-			if _, err := c.stream.Write(packets); err != nil {
+			if err := coalesce.Write(c.stream, packets); err != nil {
 				break
 			}
 		}

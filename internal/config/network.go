@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/reload"
 )
 
@@ -104,6 +105,9 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 	}
 	settings := n.tls.Get().Clone()
 	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}
+	if n.Identity.Role == RoleBroker {
+		raw = coalesce.Wrap(raw)
+	}
 	connection := tls.Client(raw, settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
@@ -117,7 +121,7 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, Identity, error) {
 	settings := n.tls.Get().Clone()
 	settings.NextProtos = protocols
-	connection := tls.Server(raw, settings)
+	connection := tls.Server(coalesce.Wrap(raw), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
 	}

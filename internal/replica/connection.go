@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/codec"
 )
 
@@ -79,7 +80,10 @@ func (c *connection) Write(data []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
-	return c.Conn.Write(data)
+	if err := coalesce.Write(c.Conn, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // startFrame returns buffer, emptied, with room for the frame header.
