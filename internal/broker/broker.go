@@ -216,6 +216,7 @@ func (b *broker) startReplicas(directory string) (err error) {
 	b.node, err = replica.Start(replica.Config{
 		ID: replica.NodeID(b.id), Layout: buildLayout(b.cluster), Logger: b.logger,
 		Directory: directory, RuntimeDirectory: findRuntimeDirectory(b.cluster),
+		RoundInterval:   b.cluster.Broker.BatchWindow,
 		RebuildDelay:    b.cluster.Broker.RebuildDelay,
 		NewStateMachine: func(group replica.GroupID) replica.StateMachine { return b.shards[group] },
 		Dial: func(ctx context.Context, peer replica.NodeID) (net.Conn, error) {

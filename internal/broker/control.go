@@ -21,7 +21,7 @@ const (
 	controlDialTimeout = 700 * time.Millisecond
 	controlTimeout     = 10 * time.Second
 	// checkpointApplyTimeout is how long a replica may lag and still be audited.
-	checkpointApplyTimeout = 500 * time.Millisecond
+	checkpointApplyTimeout = 700 * time.Millisecond
 )
 
 // Control is the RPC service through which the broker that received an admin

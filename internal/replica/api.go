@@ -75,6 +75,9 @@ type Config struct {
 	OnLeaderChange func(group GroupID, leader NodeID)
 	Logger         *slog.Logger
 
+	// RoundInterval, unless 0, is the period of wall time at which all leaders
+	// propose under load. The node then lets their entries share one sync.
+	RoundInterval time.Duration
 	// RebuildDelay is how long a node must be silent before its replicas are
 	// rebuilt on another.
 	RebuildDelay time.Duration

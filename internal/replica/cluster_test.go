@@ -88,6 +88,7 @@ func newCluster(t testing.TB, layout Layout) *testCluster {
 	c.config = Config{
 		Layout: layout, Directory: testDataDirectory, RuntimeDirectory: t.TempDir(), Dial: c.dial,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), SnapshotLogSize: 4096, RebuildDelay: 2 * time.Second,
+		RoundInterval: 10 * time.Millisecond,
 	}
 	for _, member := range layout.Members {
 		server := c.addServer(member.ID)

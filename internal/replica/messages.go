@@ -3,6 +3,7 @@ package replica
 import (
 	"bufio"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -139,6 +140,11 @@ func (n *Node) receiveMessages(conn *connection, from NodeID) error {
 		if err != nil {
 			return err
 		}
-		n.step(func() { n.core.Receive(from, messages) })
+		n.step(func() {
+			if slices.ContainsFunc(messages, core.HasEntries) {
+				n.recordEntriesLocked(from)
+			}
+			n.core.Receive(from, messages)
+		})
 	}
 }

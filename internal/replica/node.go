@@ -40,6 +40,9 @@ type Node struct {
 	core           *core.Core
 	senders        map[NodeID]*sender
 	flushScheduled bool
+	gate           syncGate
+	// gateTimer runs while gate holds the log's writes.
+	gateTimer *time.Timer
 
 	logTasks  *queue[func()]
 	callbacks *queue[func()]
@@ -68,6 +71,7 @@ func startOnFS(config Config, files vfs.FS) (*Node, error) {
 		logTasks: newQueue[func()](), callbacks: newQueue[func()](),
 	}
 	n.lifetime, n.endLifetime = context.WithCancelCause(context.Background())
+	n.gate.interval, n.gateTimer = config.RoundInterval, pacing.NewStoppedTimer(func() { n.step(n.updateGateLocked) })
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	disk, recordedStamp, err := n.openStorage(files)
 	if err != nil {

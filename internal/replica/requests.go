@@ -27,7 +27,10 @@ func (n *Node) submit(request func() error) error {
 // Propose replicates one entry. It never blocks, and reports the outcome
 // through proposal.Done, possibly before it returns.
 func (n *Node) Propose(group GroupID, proposal Proposal) {
-	if err := n.submit(func() error { return n.core.Propose(group, proposal) }); err != nil {
+	if err := n.submit(func() error {
+		n.recordEntriesLocked(n.config.ID)
+		return n.core.Propose(group, proposal)
+	}); err != nil {
 		proposal.Done(err)
 	}
 }

@@ -6,9 +6,16 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// maxCurrentBacklogSize is the size of committed, unapplied entries up to which
-// a replica offers to take over as leader.
-const maxCurrentBacklogSize = 4 << 20
+const (
+	// maxCurrentBacklogSize is the size of committed, unapplied entries up to which
+	// a replica offers to take over as leader.
+	maxCurrentBacklogSize = 4 << 20
+	// No request waits for a follower's state machine, and the first of several
+	// entries pays the cache misses of all. So a follower applies once in
+	// followerApplyTicks, or as soon as followerApplySize bytes are ready.
+	followerApplyTicks = 4
+	followerApplySize  = 512 << 10
+)
 
 // applyProgress tracks the state machine, which runs outside the Core.
 type applyProgress struct {
@@ -21,6 +28,8 @@ type applyProgress struct {
 	appliedIndex, dispatchedIndex, readyIndex uint64
 	// busyTicks is the time since the last progress, while entries are dispatched.
 	busyTicks int
+	// due is true during the tick in which a follower applies, until it has.
+	due bool
 }
 
 func (p *applyProgress) tick() {
@@ -91,6 +100,11 @@ func (r *replica) dispatchBatch() {
 	if !progress.loaded || progress.dispatchedIndex == progress.readyIndex && !hasReads {
 		return
 	}
+	isFollowing := l == nil && r.leader != 0
+	if isFollowing && !progress.due && r.log.getSize(progress.dispatchedIndex, progress.readyIndex) < followerApplySize {
+		return
+	}
+	progress.due = false
 	lastIndex, loadCount := progress.readyIndex, progress.loadCount
 	batch := &Batch{entries: r.log.getEntries(progress.dispatchedIndex, lastIndex)}
 	progress.dispatchedIndex = lastIndex

@@ -236,3 +236,46 @@ func TestEqualRejectionIsSentOncePerTick(t *testing.T) {
 		}
 	}
 }
+
+// appendCommitted passes a follower one entry of leader 2, and commits it.
+func (h *manualHost) appendCommitted(index uint64, data []byte) {
+	h.receiveRaftMessage(2, raftMessage{
+		messageType: pb.MsgApp, term: 1, logTerm: min(index-1, 1), index: index - 1, commit: index,
+		entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(index), Data: data}},
+	})
+}
+
+func TestHeldWriteIsNotAcknowledged(t *testing.T) {
+	h := startCore(3)
+	h.finishRecovery(0, Position{})
+	h.core.HoldWrites(true)
+	h.appendCommitted(1, []byte("entry"))
+	if h.completeAll(); h.hasSent(pb.MsgAppResp) {
+		t.Error("the entry was acknowledged while writes were held")
+	}
+	h.core.HoldWrites(false)
+	if h.completeAll(); !h.hasSent(pb.MsgAppResp) {
+		t.Error("the entry was not acknowledged after writes were released")
+	}
+}
+
+func TestFollowerDelaysOnlySmallBacklogWhileItHasLeader(t *testing.T) {
+	h := startCore(3)
+	h.finishRecovery(0, Position{})
+	requireApplied := func(event string, expectedIndex uint64) {
+		t.Helper()
+		if h.completeAll(); h.core.groups[0].replica.applier.appliedIndex != expectedIndex {
+			t.Fatalf("applied index after %s is %d, expected %d", event, h.core.groups[0].replica.applier.appliedIndex, expectedIndex)
+		}
+	}
+	h.appendCommitted(1, []byte("entry"))
+	requireApplied("a small entry", 0)
+	h.advanceTicks(followerApplyTicks)
+	requireApplied("the interval", 1)
+	h.appendCommitted(2, make([]byte, followerApplySize))
+	requireApplied("a large entry", 2)
+	h.appendCommitted(3, []byte("entry"))
+	requireApplied("another small entry", 2)
+	h.core.ReportDisconnect(2)
+	requireApplied("the loss of the leader", 3)
+}

@@ -75,6 +75,12 @@ func EstimateSize(message Message) int {
 	return size
 }
 
+// HasEntries reports whether message carries log entries.
+func HasEntries(message Message) bool {
+	carrier, isRaft := message.(*raftMessage)
+	return isRaft && len(carrier.entries) > 0
+}
+
 // raftMessage carries the fields of a Raft message that cross the network.
 type raftMessage struct {
 	group                                    GroupID

@@ -42,6 +42,8 @@ type logWriter struct {
 	// slowCount is the number of consecutive slow writes.
 	slowCount int
 	full      bool
+	// held keeps the next batch from starting.
+	held bool
 }
 
 type syncWaiter struct {
@@ -56,6 +58,10 @@ func (c *Core) SetDiskFull(full bool) {
 		c.config.Logger.Warn("free disk space crossed its limit", "full", full)
 	}
 }
+
+// HoldWrites delays the next sync while held is true, so that it covers more
+// writes. No timeout applies to the delay: the host must end it within a tick.
+func (c *Core) HoldWrites(held bool) { c.writer.held = held }
 
 func (w *logWriter) isUsable() bool { return !w.full && w.elapsedTicks < stallTicks }
 
@@ -112,7 +118,7 @@ func (g *group) runAfterSync(callback func()) {
 
 func (c *Core) startWrite() {
 	w := &c.writer
-	if w.inProgress || len(w.writes) == 0 {
+	if w.inProgress || w.held || len(w.writes) == 0 {
 		return
 	}
 	w.stamp.Sequence++
