@@ -265,5 +265,7 @@ func (l *Log) closeLocked() error {
 	}
 	file := l.file
 	l.file = nil
-	return errors.Join(file.Sync(), file.Close())
+	err := file.Sync()
+	dropCachedPages(file)
+	return errors.Join(err, file.Close())
 }

@@ -11,6 +11,8 @@ import (
 
 const (
 	spoolSegmentSize = 4 << 20
+	// writeSize keeps the encoded records in a core's cache until they are written.
+	writeSize = 256 << 10
 	// maxPendingSize bounds the memory of a spool whose disk hangs.
 	maxPendingSize = 64 << 20
 )
@@ -71,11 +73,13 @@ func (s *Spool) Flush() error {
 
 	buffer := flushBufferPool.Get().(*[]byte)
 	defer flushBufferPool.Put(buffer)
-	*buffer = (*buffer)[:0]
-	for index := range records {
-		*buffer = codec.Append(*buffer, &records[index])
+	var err error
+	for index := 0; index < len(records) && err == nil; {
+		for *buffer = (*buffer)[:0]; index < len(records) && len(*buffer) < writeSize; index++ {
+			*buffer = codec.Append(*buffer, &records[index])
+		}
+		err = s.log.Append(*buffer)
 	}
-	err := s.log.Append(*buffer)
 	if droppedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("dropped %d feed records, because more than %d bytes waited for the disk", droppedCount, maxPendingSize))
 	}
