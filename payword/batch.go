@@ -94,8 +94,7 @@ var tagInputSize = len(appendTagInput(nil, new(Terms), 0, new(Token)))
 func appendTagInput(output []byte, terms *Terms, index uint16, token *Token) []byte {
 	c := codec.NewEncoder(output)
 	terms.Code(&c)
-	c.Uint16(&index)
-	c.Array(token[:])
+	c.Fields(34).Uint16(&index).Array32((*[32]byte)(token)).End()
 	return c.Buffer()
 }
 

@@ -59,10 +59,11 @@ func (m *Commitment) Code(c *codec.Codec) {
 	if c.Decoding() && m.Proof == nil {
 		m.Proof = []Digest{} // In JSON, an empty proof is a list and not null.
 	}
-	for index := range codec.List(c, "proof", &m.Proof, maxProofLength) {
-		c.Array(m.Proof[index][:])
+	f := c.Fields(len(codec.List(c, "proof", &m.Proof, maxProofLength))*len(Digest{}) + len(m.Signature))
+	for index := range m.Proof {
+		f = f.Array32((*[32]byte)(&m.Proof[index]))
 	}
-	c.Array(m.Signature[:])
+	f.Array32((*[32]byte)(m.Signature[:32])).Array32((*[32]byte)(m.Signature[32:])).End()
 }
 
 // MarshalBinary returns the encoding that peers exchange.

@@ -61,9 +61,12 @@ func NewHandle(account AccountID) Handle {
 }
 
 // Code implements the binary encoding.
-func (h *Handle) Code(c *codec.Codec) {
-	c.Array(h.Account[:])
-	c.Array(h.Nonce[:])
+func (h *Handle) Code(c *codec.Codec) { h.codeFields(c.Fields(handleSize)).End() }
+
+const handleSize = len(AccountID{}) + len(Nonce{})
+
+func (h *Handle) codeFields(f codec.Fields) codec.Fields {
+	return f.Array16((*[16]byte)(&h.Account)).Array8((*[8]byte)(&h.Nonce))
 }
 
 // ChainID identifies a chain. The payer's shard assigns consecutive sequences
@@ -81,11 +84,12 @@ func (id ChainID) String() string {
 }
 
 // Code implements the binary encoding.
-func (id *ChainID) Code(c *codec.Codec) {
-	c.Uint16(&id.PayerShard)
-	c.Uint16(&id.Generation)
-	c.Uint16(&id.PayeeShard)
-	c.Uint64(&id.Sequence)
+func (id *ChainID) Code(c *codec.Codec) { id.codeFields(c.Fields(chainIDSize)).End() }
+
+const chainIDSize = 14
+
+func (id *ChainID) codeFields(f codec.Fields) codec.Fields {
+	return f.Uint16(&id.PayerShard).Uint16(&id.Generation).Uint16(&id.PayeeShard).Uint64(&id.Sequence)
 }
 
 // SessionID identifies the sequence of opens and spends of one device. The
@@ -98,9 +102,7 @@ type SessionID struct {
 
 // Code implements the binary encoding.
 func (id *SessionID) Code(c *codec.Codec) {
-	c.Uint16(&id.Shard)
-	c.Uint16(&id.Generation)
-	c.Uint64(&id.Number)
+	c.Fields(12).Uint16(&id.Shard).Uint16(&id.Generation).Uint64(&id.Number).End()
 }
 
 // Class is a class of credit. The zero value is no class.

@@ -40,15 +40,9 @@ type Terms struct {
 
 // Code implements the binary encoding, which begins with Chain.
 func (t *Terms) Code(c *codec.Codec) {
-	t.Chain.Code(c)
-	c.Array(t.Salt[:])
-	c.Uint16(&t.Length)
-	c.Uint32(&t.Price)
-	c.Uint32(&t.Fee)
-	c.Uint8((*uint8)(&t.Class))
-	c.Array(t.Payer[:])
-	t.Payee.Code(c)
-	c.Uint16(&t.KeyID)
+	f := t.Chain.codeFields(c.Fields(chainIDSize + 45 + handleSize))
+	f = f.Array16((*[16]byte)(&t.Salt)).Uint16(&t.Length).Uint32(&t.Price).Uint32(&t.Fee).Uint8((*uint8)(&t.Class))
+	t.Payee.codeFields(f.Array16((*[16]byte)(&t.Payer))).Uint16(&t.KeyID).End()
 }
 
 // Tag is a truncated HMAC-SHA-256 that only brokers can compute.
@@ -71,9 +65,7 @@ type Anchor struct {
 
 // Code implements the binary encoding.
 func (a *Anchor) Code(c *codec.Codec) {
-	c.Uint16(&a.Index)
-	c.Array(a.Token[:])
-	c.Array(a.Tag[:])
+	c.Fields(50).Uint16(&a.Index).Array32((*[32]byte)(&a.Token)).Array16((*[16]byte)(&a.Tag)).End()
 }
 
 // Redemption claims the tokens of a chain up to Index.
@@ -90,8 +82,7 @@ type Redemption struct {
 func (r *Redemption) Code(c *codec.Codec) {
 	r.Terms.Code(c)
 	r.Anchor.Code(c)
-	c.Uint16(&r.Index)
-	c.Array(r.Token[:])
+	c.Fields(34).Uint16(&r.Index).Array32((*[32]byte)(&r.Token)).End()
 	c.Bool(&r.Final)
 }
 

@@ -140,15 +140,16 @@ func (c *Codec) Int64(value *int64) {
 
 // Bool codes one byte that is 0 or 1.
 func (c *Codec) Bool(value *bool) {
-	var encoded uint8
-	if *value {
-		encoded = 1
-	}
-	c.Uint8(&encoded)
-	if encoded > 1 {
-		c.Fail(fmt.Errorf("%w: boolean value %d", ErrInvalid, encoded))
-	} else if c.decoding {
-		*value = encoded == 1
+	if !c.decoding {
+		var encoded uint8
+		if *value {
+			encoded = 1
+		}
+		c.buffer = append(c.buffer, encoded)
+	} else if field := c.consume(1); field != nil && field[0] <= 1 {
+		*value = field[0] == 1
+	} else if field != nil {
+		c.Fail(fmt.Errorf("%w: boolean value %d", ErrInvalid, field[0]))
 	}
 }
 
@@ -166,9 +167,18 @@ func (c *Codec) Array(value []byte) {
 // allocates for elements that are absent; it then returns 0. An encoder checks
 // no limit: the receiver does.
 func (c *Codec) Length(name string, length, limit int) int {
+	if !c.decoding && length <= 0x7f {
+		c.buffer = append(c.buffer, byte(length))
+		return length
+	}
 	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(length))
 		return length
+	}
+	// Most lengths are valid and have one byte.
+	if input := c.Buffer(); len(input) > 0 && int(input[0]) <= min(0x7f, limit, len(input)-1) {
+		c.offset++
+		return int(input[0])
 	}
 	decoded, size := binary.Uvarint(c.Buffer())
 	switch {

@@ -111,7 +111,7 @@ func (a *itemArena) reset() { a.chains, a.claims = a.chains[:0], a.claims[:0] }
 func (op *operation) code(c *codec.Codec, items *itemArena) {
 	c.Uint8((*uint8)(&op.kind))
 	if op.kind <= kindSetFrozen {
-		c.Array(op.account[:])
+		c.Fields(16).Array16((*[16]byte)(&op.account)).End()
 	}
 	switch op.kind {
 	case kindStartSession:
@@ -120,9 +120,7 @@ func (op *operation) code(c *codec.Codec, items *itemArena) {
 		c.Bool(&op.flag)
 		for index := range codeItems(c, op, &items.chains) {
 			chain := &items.chains[op.itemOffset+index]
-			c.Uint16(&chain.payeeShard)
-			c.Uint16(&chain.length)
-			c.Uint8(&chain.payeeBucket)
+			c.Fields(5).Uint16(&chain.payeeShard).Uint16(&chain.length).Uint8(&chain.payeeBucket).End()
 		}
 	case kindRedeem:
 		for index := range codeItems(c, op, &items.claims) {
@@ -168,18 +166,12 @@ func (op *operation) code(c *codec.Codec, items *itemArena) {
 
 func (op *operation) codeRequestIdentity(c *codec.Codec) {
 	op.session.Code(c)
-	c.Uint32(&op.sequence)
-	c.Array(op.digest[:])
+	c.Fields(20).Uint32(&op.sequence).Array16(&op.digest).End()
 }
 
 func (t *tokenClaim) code(c *codec.Codec) {
-	c.Uint16(&t.payerShard)
-	c.Uint16(&t.generation)
-	c.Uint64(&t.sequence)
-	c.Uint16(&t.index)
-	c.Uint32(&t.price)
-	c.Uint32(&t.fee)
-	c.Uint8((*uint8)(&t.class))
+	c.Fields(23).Uint16(&t.payerShard).Uint16(&t.generation).Uint64(&t.sequence).
+		Uint16(&t.index).Uint32(&t.price).Uint32(&t.fee).Uint8((*uint8)(&t.class)).End()
 	c.Bool(&t.final)
 }
 

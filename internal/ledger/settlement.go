@@ -14,8 +14,9 @@ import (
 const (
 	settlementVersion  = 1
 	maxItemsPerMessage = 4096
+	itemSize           = 15
 	// MaxSettlementSize is the limit on one settlement message, in bytes.
-	MaxSettlementSize = 32 + 15*maxItemsPerMessage
+	MaxSettlementSize = 32 + itemSize*maxItemsPerMessage
 )
 
 type itemKind uint8
@@ -47,10 +48,7 @@ type settlementItem struct {
 func codeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int) {
 	for index := range codec.List(c, "settlement items", items, limit) {
 		item := &(*items)[index]
-		c.Uint8((*uint8)(&item.kind))
-		c.Uint16(&item.generation)
-		c.Uint64(&item.sequence)
-		c.Uint32(&item.value)
+		c.Fields(itemSize).Uint8((*uint8)(&item.kind)).Uint16(&item.generation).Uint64(&item.sequence).Uint32(&item.value).End()
 		if item.kind < itemClosed || item.kind > itemSuperseded {
 			c.Fail(fmt.Errorf("%w: settlement item kind %d", codec.ErrInvalid, item.kind))
 		}

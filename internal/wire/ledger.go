@@ -84,8 +84,7 @@ func (m *Open) Code(c *codec.Codec) {
 	for index := range codec.List(c, "chains", &m.Chains, MaxChainsPerOpen) {
 		chain := &m.Chains[index]
 		chain.Payee.Code(c)
-		c.Array(chain.Root[:])
-		c.Uint16(&chain.Length)
+		c.Fields(34).Array32((*[32]byte)(&chain.Root)).Uint16(&chain.Length).End()
 	}
 }
 
@@ -161,9 +160,7 @@ func (*Redeemed) Type() Type { return TypeRedeemed }
 func (m *Redeemed) Code(c *codec.Codec) {
 	for index := range codec.List(c, "results", &m.Results, MaxRedemptionsPerRedeem) {
 		result := &m.Results[index]
-		c.Uint8((*uint8)(&result.Code))
-		c.Uint16(&result.CreditedCount)
-		c.Array(result.ReceiptTag[:])
+		c.Fields(19).Uint8((*uint8)(&result.Code)).Uint16(&result.CreditedCount).Array16((*[16]byte)(&result.ReceiptTag)).End()
 	}
 	c.Bool(&m.HasBalance)
 	if m.HasBalance {
@@ -198,12 +195,7 @@ func (*Balance) Type() Type { return TypeBalance }
 
 // Code implements Message.
 func (m *Balance) Code(c *codec.Codec) {
-	c.Int64(&m.Cash)
-	c.Int64(&m.Allowance)
-	c.Int64(&m.Promo)
-	c.Int64(&m.Escrow)
-	c.Int64(&m.Debt)
-	c.Int64(&m.Earned)
+	c.Fields(48).Int64(&m.Cash).Int64(&m.Allowance).Int64(&m.Promo).Int64(&m.Escrow).Int64(&m.Debt).Int64(&m.Earned).End()
 }
 
 // Purpose is what a Spend buys.
