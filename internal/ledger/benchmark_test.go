@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -139,6 +141,9 @@ func TestAbandonedChainTakesAtMost32Bytes(t *testing.T) {
 }
 
 func TestApplyDoesNotAllocate(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes a sync.Pool drop items at random")
+	}
 	d := newFundedDevice(t, payword.Cash, 1e9)
 	redemptions := []payword.Redemption{{Terms: d.openChain(payer, payword.MaxChainLength)}}
 	request, batch, results := d.buildOpen(payee, 1), NewBatch(2), new(Results)

@@ -67,8 +67,8 @@ func (f *Frontier) HasIssued(chain payword.ChainID) bool {
 // that applies only such entries is always at a consistent cut. What a superseded
 // generation did counts as done.
 func (s *Shard) HasDependencies(entry []byte, frontiers []Frontier) (bool, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
 	if err := s.entry.decode(entry); err != nil {
 		return false, err
 	}

@@ -12,11 +12,24 @@ const (
 	prefetchWindow = 32
 	// maxPrefetchedClaims bounds the claims of one window that are requested.
 	maxPrefetchedClaims = 4 * prefetchWindow
+	// prefetchedTailLength is the number of elements that are requested at the end of a list.
+	prefetchedTailLength = 8
 )
 
 // prefetchValue requests all cache lines of value.
 func prefetchValue[Value any](value *Value) {
 	prefetchMemory(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
+
+func prefetchSlice[Element any](elements []Element) {
+	if len(elements) > 0 {
+		prefetchMemory(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
+// prefetchDirectory requests the numbers of the most recent blocks.
+func (t *chainTable[Value]) prefetchDirectory() {
+	prefetchSlice(t.blocks[max(len(t.blocks)-prefetchedTailLength, 0):])
 }
 
 // chainLocation is a sequence whose block is known, or has a nil block.
@@ -66,6 +79,37 @@ func (t *keyedTable[Value]) prefetchMatch(hash uint32) {
 func (t *table[Row]) prefetchRow(index uint32) {
 	if index < t.rowCount {
 		prefetchValue(t.readRow(index))
+	}
+}
+
+// prefetchPeers requests the ends of the chain tables and outboxes of all peers,
+// if an entry with operationCount operations is likely to touch most of them. Each
+// loop loads only what the one before it has requested.
+func (s *Shard) prefetchPeers(operationCount int) {
+	if operationCount < len(s.peers) {
+		return
+	}
+	prefetchSlice(s.peers)
+	for index := range s.peers {
+		peer := &s.peers[index]
+		prefetchValue(peer.currentIssued())
+		prefetchSlice(peer.received)
+		prefetchSlice(peer.outbox[len(peer.outbox):min(len(peer.outbox)+prefetchedTailLength, cap(peer.outbox))])
+	}
+	for index := range s.peers {
+		peer := &s.peers[index]
+		peer.currentIssued().chains.prefetchDirectory()
+		if len(peer.received) > 0 {
+			peer.received[len(peer.received)-1].marks.prefetchDirectory()
+		}
+	}
+	for index := range s.peers {
+		issued := s.peers[index].currentIssued()
+		issued.chains.prefetchBlock(issued.next)
+	}
+	for index := range s.peers {
+		issued := s.peers[index].currentIssued()
+		issued.chains.prefetchBlock(issued.next).prefetchChain()
 	}
 }
 

@@ -60,3 +60,7 @@ type Results struct {
 	grants  []Grant
 	credits []Credit
 }
+
+func (r *Results) reset() {
+	r.Operations, r.grants, r.credits = r.Operations[:0], r.grants[:0], r.credits[:0]
+}

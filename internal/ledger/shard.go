@@ -10,6 +10,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,11 +32,31 @@ type Shard struct {
 	// because the destination may lack the entries that applied the items.
 	retainsOutbox bool
 
-	// The remaining fields are scratch memory of Apply.
+	// scratch is nil unless an entry is being processed.
+	*scratch
+}
+
+// scratch is the working memory for one entry.
+type scratch struct {
 	entry            decodedEntry
 	message          settlementMessage
 	discardedResults Results
 	event            Event
+}
+
+// scratchPool lets the shards of a process take turns with memory that is cached.
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+// lockWithScratch locks the shard and sets s.scratch, until unlockWithScratch.
+func (s *Shard) lockWithScratch() {
+	s.mutex.Lock()
+	s.scratch = scratchPool.Get().(*scratch)
+}
+
+func (s *Shard) unlockWithScratch() {
+	scratchPool.Put(s.scratch)
+	s.scratch = nil
+	s.mutex.Unlock()
 }
 
 // state is everything that a snapshot holds.
@@ -108,8 +129,8 @@ func (s *Shard) Reset() {
 // results unless that is nil. An error means that the entry cannot be decoded
 // and had no effect. Apply keeps no reference to entry.
 func (s *Shard) Apply(entry []byte, results *Results) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
 	if err := s.entry.decode(entry); err != nil {
 		return err
 	}
@@ -119,16 +140,16 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 	if results == nil {
 		results = &s.discardedResults
 	}
-	results.Operations, results.grants, results.credits = results.Operations[:0], results.grants[:0], results.credits[:0]
-	operations := s.entry.operations
-	extendArena(&results.Operations, len(operations))
-	for index := range operations {
-		if index%prefetchWindow == 0 {
-			s.prefetchOperations(operations[index:min(index+prefetchWindow, len(operations))])
+	results.reset()
+	s.prefetchPeers(len(s.entry.operations))
+	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
+		s.prefetchOperations(operations)
+		s.discardedResults.reset()
+		outcomes := extendArena(&results.Operations, len(operations))
+		for index := range operations {
+			outcomes[index].Code = s.applyOperation(&operations[index], &outcomes[index], results)
+			operations[index].payload = nil
 		}
-		result := &results.Operations[index]
-		result.Code = s.applyOperation(&operations[index], result, results)
-		operations[index].payload = nil
 	}
 	s.entryCount, s.historyHash, s.wallMillis = s.entryCount+1, HashEntry(s.historyHash, entry), s.entry.wallMillis
 	return nil
