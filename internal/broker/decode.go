@@ -30,10 +30,11 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 			if queueDelay > demand.priority.maxQueueDelay() {
 				r.failure = demand.priority.selectRefusal()
 			} else if !trusted {
-				r.failure = limits.admit(r.account, demand.cost, r.kind == wire.TypeRedeem, now)
+				r.cost = int32(demand.cost)
 			}
 		}
 	}
+	limits.admitRequests(p.requests, now)
 }
 
 // demand is what overload control needs to know about a request.

@@ -3,7 +3,7 @@ package broker
 import (
 	"hash/maphash"
 	"math/rand/v2"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -54,34 +54,54 @@ func (p priority) selectRefusal() *wire.Error {
 type accountLimits struct {
 	seed               maphash.Seed
 	start              time.Time
-	requests, failures *rateTable
+	requests, failures rateLimit
+
+	// mutex is taken once for a whole proposal. Atomic stores in its place would
+	// wait for one cache miss after the other.
+	mutex sync.Mutex
+	slots [rateSlotCount]struct{ requests, failures rateSlot }
 }
 
 func newAccountLimits(settings config.BrokerSettings) *accountLimits {
 	return &accountLimits{
 		seed: maphash.MakeSeed(), start: time.Now(),
-		requests: newRateTable(settings.AccountRequestRate, 4*time.Second),
-		failures: newRateTable(settings.AccountFailureRate, time.Minute),
+		requests: newRateLimit(settings.AccountRequestRate, 4*time.Second),
+		failures: newRateLimit(settings.AccountFailureRate, time.Minute),
 	}
 }
 
-// admit charges account for a request, or returns the refusal.
-func (l *accountLimits) admit(account *payword.AccountID, cost int, needsVerification bool, now time.Time) *wire.Error {
-	key, clock := maphash.Comparable(l.seed, *account), now.Sub(l.start)
-	if needsVerification {
-		if delay := l.failures.measureDelay(key, clock); delay > 0 {
+// admitRequests charges the account of each request that has a cost, or sets its failure.
+func (l *accountLimits) admitRequests(requests []request, now time.Time) {
+	clock := now.Sub(l.start)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range requests {
+		if r := &requests[index]; r.cost > 0 {
+			r.failure = l.admitLocked(r, clock)
+		}
+	}
+}
+
+func (l *accountLimits) admitLocked(r *request, clock time.Duration) *wire.Error {
+	key := maphash.Comparable(l.seed, *r.account)
+	slot := &l.slots[key%rateSlotCount]
+	if r.kind == wire.TypeRedeem {
+		if delay := l.failures.measureDelay(&slot.failures, key, clock); delay > 0 {
 			return newRateRefusal("failed verifications", l.failures.rate, delay)
 		}
 	}
-	if delay := l.requests.measureDelay(key, clock); delay > 0 {
+	if delay := l.requests.measureDelay(&slot.requests, key, clock); delay > 0 {
 		return newRateRefusal("requests", l.requests.rate, delay)
 	}
-	l.requests.charge(key, cost, clock)
+	l.requests.charge(&slot.requests, key, int(r.cost), clock)
 	return nil
 }
 
 func (l *accountLimits) recordFailure(account *payword.AccountID, now time.Time) {
-	l.failures.charge(maphash.Comparable(l.seed, *account), 1, now.Sub(l.start))
+	key := maphash.Comparable(l.seed, *account)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failures.charge(&l.slots[key%rateSlotCount].failures, key, 1, now.Sub(l.start))
 }
 
 func newRateRefusal(subject string, rate int, delay time.Duration) *wire.Error {
@@ -92,47 +112,41 @@ func newRateRefusal(subject string, rate int, delay time.Duration) *wire.Error {
 
 const rateSlotCount = 1 << 14
 
-// rateTable limits rates by the generic cell rate algorithm, in fixed memory.
+// rateLimit limits rates by the generic cell rate algorithm, in fixed memory.
 //
 // Keys that share a slot are not charged for each other: a key takes over the
 // slot unless its holder has used a quarter of its burst, and otherwise goes
-// uncounted. Concurrent charges may be lost. Both errors admit too much, never
-// too little.
-type rateTable struct {
+// uncounted. That error admits too much, never too little.
+type rateLimit struct {
 	rate     int
 	interval time.Duration
 	burst    time.Duration
-	slots    [rateSlotCount]rateSlot
 }
 
 type rateSlot struct {
-	key atomic.Uint64
+	key uint64
 	// paidUntil is the time at which the key's past requests are within the rate.
-	paidUntil atomic.Int64
+	paidUntil time.Duration
 }
 
-func newRateTable(rate int, burst time.Duration) *rateTable {
-	return &rateTable{rate: rate, interval: time.Second / time.Duration(rate), burst: burst}
+func newRateLimit(rate int, burst time.Duration) rateLimit {
+	return rateLimit{rate: rate, interval: time.Second / time.Duration(rate), burst: burst}
 }
 
 // measureDelay returns how long key must wait; a value of 0 or less admits it.
-func (t *rateTable) measureDelay(key uint64, now time.Duration) time.Duration {
-	slot := &t.slots[key%rateSlotCount]
-	if slot.key.Load() != key {
+func (l *rateLimit) measureDelay(slot *rateSlot, key uint64, now time.Duration) time.Duration {
+	if slot.key != key {
 		return 0
 	}
-	return time.Duration(slot.paidUntil.Load()) - now - t.burst
+	return slot.paidUntil - now - l.burst
 }
 
-func (t *rateTable) charge(key uint64, cost int, now time.Duration) {
-	slot := &t.slots[key%rateSlotCount]
-	paidUntil := max(time.Duration(slot.paidUntil.Load()), now)
-	if slot.key.Load() != key {
-		if paidUntil-now > t.burst/4 {
+func (l *rateLimit) charge(slot *rateSlot, key uint64, cost int, now time.Duration) {
+	if slot.key != key {
+		if slot.paidUntil-now > l.burst/4 {
 			return
 		}
-		slot.key.Store(key)
-		paidUntil = now
+		*slot = rateSlot{key: key}
 	}
-	slot.paidUntil.Store(int64(paidUntil + time.Duration(cost)*t.interval))
+	slot.paidUntil = max(slot.paidUntil, now) + time.Duration(cost)*l.interval
 }

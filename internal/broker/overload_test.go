@@ -90,8 +90,13 @@ func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
 func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	limits := newAccountLimits(config.BrokerSettings{AccountRequestRate: 10, AccountFailureRate: 1})
 	busy, now := &payword.AccountID{1}, time.Now()
+	admit := func(account *payword.AccountID, now time.Time) *wire.Error {
+		requests := []request{{account: account, kind: wire.TypeOpen, cost: 1}}
+		limits.admitRequests(requests, now)
+		return requests[0].failure
+	}
 	admittedCount := 0
-	for limits.admit(busy, 1, false, now) == nil && admittedCount < 1000 {
+	for admit(busy, now) == nil && admittedCount < 1000 {
 		admittedCount++
 	}
 	if admittedCount != 41 {
@@ -99,15 +104,15 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	}
 	// So many other accounts share every slot with the busy one.
 	for other := range 16 * rateSlotCount {
-		if refusal := limits.admit(&payword.AccountID{2, byte(other), byte(other >> 8), byte(other >> 16)}, 1, false, now); refusal != nil {
+		if refusal := admit(&payword.AccountID{2, byte(other), byte(other >> 8), byte(other >> 16)}, now); refusal != nil {
 			t.Fatalf("first request of account %d was refused: %v", other, refusal)
 		}
 	}
-	refusal := limits.admit(busy, 1, false, now)
+	refusal := admit(busy, now)
 	if refusal == nil || refusal.Reason != wire.CodeRateLimited {
 		t.Fatalf("request beyond the burst has refusal %v, expected rate_limited", refusal)
 	}
-	if refusal := limits.admit(busy, 1, false, now.Add(refusal.RetryAfter())); refusal != nil {
+	if refusal := admit(busy, now.Add(refusal.RetryAfter())); refusal != nil {
 		t.Errorf("request after the retry delay was refused: %v", refusal)
 	}
 }

@@ -64,6 +64,8 @@ type request struct {
 	first, count int32
 	// operation is an index into results.Operations, or noOperation.
 	operation int32
+	// cost is what the request counts towards its account's rate limit, or 0 if it is exempt or refused.
+	cost int32
 }
 
 // read is a linearizable read, and its result.

@@ -9,8 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
-
 	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -62,15 +60,14 @@ func TuneRuntime(ctx context.Context, logger *slog.Logger) {
 // more than the work itself. journal/batch-windows.md has the measurements.
 func adaptThreadCount(ctx context.Context) {
 	governor := threadGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
-	self := process.Process{Pid: int32(os.Getpid())}
 	previousSeconds, previousTime := 0.0, time.Now()
 	for waitForAlignedTime(ctx, threadReviewInterval) {
-		times, err := self.Times()
+		seconds, err := measureCPUSeconds()
 		if err != nil {
 			runtime.SetDefaultGOMAXPROCS()
 			return
 		}
-		seconds, now := times.User+times.System, time.Now()
+		now := time.Now()
 		runtime.GOMAXPROCS(governor.review((seconds - previousSeconds) / now.Sub(previousTime).Seconds()))
 		previousSeconds, previousTime = seconds, now
 	}
