@@ -13,18 +13,21 @@ func TestPairs(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	for name, test := range map[string]func(*testing.T, *fixture){
-		"HonestPairSettlesExactly":         testHonestPairSettlesExactly,
-		"PaymentsKeepPaceOnASaturatedLink": testPaymentsKeepPaceOnASaturatedLink,
-		"SpendingLimit":                    testSpendingLimit,
-		"UploadOffSwitch":                  testUploadOffSwitch,
-		"UnfundedViewerPlaysFromTheOrigin": testUnfundedViewerPlaysFromTheOrigin,
-		"VanishedUploaderIsPaid":           testVanishedUploaderIsPaid,
-		"CorruptChunkIsNeverPlayed":        testCorruptChunkIsNeverPlayed,
-		"TricklingPeerIsPaidAtMostOnce":    testTricklingPeerIsPaidAtMostOnce,
-		"FalseHaveEarnsNothing":            testFalseHaveEarnsNothing,
-		"NewAccountsShareOneUnpaidLimit":   testNewAccountsShareOneUnpaidLimit,
-		"CommitmentIsAcceptedByOneProcess": testCommitmentIsAcceptedByOneProcess,
-		"SilentPayeeLocksLittleEscrow":     testSilentPayeeLocksLittleEscrow,
+		"HonestPairSettlesExactly":           testHonestPairSettlesExactly,
+		"PaymentsKeepPaceOnASaturatedLink":   testPaymentsKeepPaceOnASaturatedLink,
+		"SpendingLimit":                      testSpendingLimit,
+		"UploadOffSwitch":                    testUploadOffSwitch,
+		"UnfundedViewerPlaysFromTheOrigin":   testUnfundedViewerPlaysFromTheOrigin,
+		"VanishedUploaderIsPaid":             testVanishedUploaderIsPaid,
+		"CorruptChunkIsNeverPlayed":          testCorruptChunkIsNeverPlayed,
+		"TricklingPeerIsPaidAtMostOnce":      testTricklingPeerIsPaidAtMostOnce,
+		"FalseHaveEarnsNothing":              testFalseHaveEarnsNothing,
+		"NewAccountsShareOneUnpaidLimit":     testNewAccountsShareOneUnpaidLimit,
+		"CommitmentIsAcceptedByOneProcess":   testCommitmentIsAcceptedByOneProcess,
+		"SilentPayeeLocksLittleEscrow":       testSilentPayeeLocksLittleEscrow,
+		"RingCannotLaunderPromo":             testRingCannotLaunderPromo,
+		"RingLaundersAtMostOneAllowance":     testRingLaundersAtMostOneAllowance,
+		"ChargebackRingGainsLessThanItsDebt": testChargebackRingGainsLessThanItsDebt,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
