@@ -17,8 +17,9 @@ const maxReadAttempts = 3
 // suffices. It blocks until they arrive, ctx ends, or the origin has failed.
 //
 // A read of a video track, or of an audio track in a title without video, moves
-// the play position there, and the Peer reads ahead from it. Other tracks come
-// from the origin on demand.
+// the play position there, and the Peer reads ahead from it. Other tracks are
+// fetched on demand: alternate audio that is not yet due from the same peers, and
+// the rest from the origin.
 func (p *Peer) ReadChunk(ctx context.Context, id manifest.ChunkID, buffer []byte) ([]byte, Source, error) {
 	if p.title.Contains(id) && p.isMainTrack(id.Track) {
 		p.moveCursor(id)

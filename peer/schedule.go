@@ -15,7 +15,7 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		return
 	}
 	for id := range p.waiters {
-		if !p.isExpectedFromPeerLocked(id, now) {
+		if !p.isExpectedFromPeerLocked(id, now) && !p.requestAudioLocked(id, now) {
 			p.fetchFromOriginLocked(id)
 		}
 	}
@@ -36,22 +36,25 @@ func (p *Peer) scheduleLocked(now time.Time) {
 		if p.cache.contains(id) || p.origin.fetches[id] != nil {
 			continue
 		}
-		// The origin may need a long segment's whole play time to deliver it. A
-		// requested chunk may be late by a third of the urgent window, since
-		// fetching it twice costs more than the smaller margin.
-		slack, grace := chunk.Start-playhead-max(p.policy.UrgentWindow, chunk.Duration), p.policy.UrgentWindow/3
+		slack, grace := p.computeSlack(chunk, playhead)
 		switch requested := p.isRequestedLocked(id); {
 		case requested && slack > -grace:
 		case slack >= 0:
-			if source := p.selectSourceLocked(chunk, slack, now); source != nil {
-				source.requestLocked(chunk, slack+grace/2, now)
-			} else if p.shouldSeedChunkLocked(id, slack) && p.origin.canPrefetch(now) {
+			holds := func(s *source) bool { return s.have.Contains(id.Index) }
+			if !p.requestChunkLocked(chunk, slack+grace/2, now, holds) && p.shouldSeedChunkLocked(id, slack) && p.origin.canPrefetch(now) {
 				p.fetchFromOriginLocked(id)
 			}
 		case len(p.waiters[id]) > 0 || p.origin.canPrefetch(now):
 			p.fetchFromOriginLocked(id)
 		}
 	}
+}
+
+// computeSlack returns the time until chunk is urgent, and how long after that a
+// request for it may still be answered. The origin may need a long segment's whole
+// play time to deliver it, and fetching a chunk twice costs more than the grace.
+func (p *Peer) computeSlack(chunk *manifest.Chunk, playhead time.Duration) (slack, grace time.Duration) {
+	return chunk.Start - playhead - max(p.policy.UrgentWindow, chunk.Duration), p.policy.UrgentWindow / 3
 }
 
 func (p *Peer) getReadAheadLocked() time.Duration {
@@ -66,7 +69,7 @@ func (p *Peer) getHorizonLocked(cursor *manifest.Chunk, playhead time.Duration) 
 
 func (p *Peer) isRequestedLocked(id manifest.ChunkID) bool {
 	for _, source := range p.sources {
-		if source.track == id.Track && source.findRequest(id.Index) >= 0 {
+		if source.findRequest(source.encodeIndex(id)) >= 0 {
 			return true
 		}
 	}
@@ -84,16 +87,17 @@ func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID, now time.Time) bool
 		id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.discovery.searching || p.isHoldingReadsLocked(now))
 }
 
-// selectSourceLocked returns the source to ask for a chunk that becomes urgent
-// after slack, or nil.
-func (p *Peer) selectSourceLocked(chunk *manifest.Chunk, slack time.Duration, now time.Time) (best *source) {
+// requestChunkLocked asks the fastest of the sources that satisfy holds for chunk,
+// and reports whether one is expected to deliver it within timeout.
+func (p *Peer) requestChunkLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time, holds func(*source) bool) bool {
+	var best *source
 	var bestDelay time.Duration
 	for _, source := range p.sources {
-		if !source.have.Contains(chunk.ID.Index) || !source.canRequestLocked(chunk.Size, now) {
+		if !holds(source) || !source.canRequestLocked(chunk.Size, now) {
 			continue
 		}
 		delay := source.estimateDelay()
-		if delay >= slack {
+		if delay >= timeout {
 			continue
 		}
 		// A spare source gets a chunk periodically, which keeps the pair open. That
@@ -106,9 +110,10 @@ func (p *Peer) selectSourceLocked(chunk *manifest.Chunk, slack time.Duration, no
 		}
 	}
 	if best == nil || !p.canSpendLocked(best.price) {
-		return nil
+		return false
 	}
-	return best
+	best.requestLocked(chunk, timeout, now)
+	return true
 }
 
 // canSpendLocked reports whether the spending limit allows one more token of

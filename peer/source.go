@@ -43,7 +43,9 @@ type source struct {
 	// have.Bitmap is nil until the first Have.
 	have          peerwire.Have
 	interestStart uint32
-	requests      []request
+	// notHeldIndex is the Index of the last NotHeld.
+	notHeldIndex uint32
+	requests     []request
 	// delay estimates the time from a request to its last piece. It decays while
 	// the source is idle, so that one slow period does not exclude a source for good.
 	delay        time.Duration
@@ -66,9 +68,11 @@ type request struct {
 	sentAt, deadline time.Time
 }
 
-// findRequest returns the position in requests of the chunk at index, or -1.
+func (s *source) encodeIndex(id manifest.ChunkID) uint32 { return peerwire.EncodeIndex(s.track, id) }
+
+// findRequest returns the position in requests of the chunk that a message names by index, or -1.
 func (s *source) findRequest(index uint32) int {
-	return slices.IndexFunc(s.requests, func(r request) bool { return r.chunk.ID.Index == index })
+	return slices.IndexFunc(s.requests, func(r request) bool { return s.encodeIndex(r.chunk.ID) == index })
 }
 
 func (s *source) estimateDelay() time.Duration {
@@ -91,7 +95,7 @@ func (s *source) canRequestLocked(size int, now time.Time) bool {
 
 func (s *source) requestLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time) {
 	s.requests = append(s.requests, request{chunk: chunk, sentAt: now, deadline: now.Add(timeout)})
-	message := peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: encodeMillis(timeout)}
+	message := peerwire.Request{Index: s.encodeIndex(chunk.ID), TimeoutMillis: encodeMillis(timeout)}
 	if p := s.peer; len(p.sinks) > 0 && p.isBufferLowLocked(now) {
 		message.RelayMbps = uint8(min(p.settings.UploadBitsPerSecond/1e6, math.MaxUint8))
 	}

@@ -65,7 +65,7 @@ func (s *source) handleMessage(message wire.Message, current *assembly) error {
 			return err
 		}
 		s.have.Set(message.Index, false)
-		s.backoffUntil = now.Add(tickInterval)
+		s.notHeldIndex, s.backoffUntil = message.Index, now.Add(tickInterval)
 	case *peerwire.Busy:
 		if err := s.removeRefusedLocked(message.Index, current); err != nil {
 			return err
@@ -113,7 +113,7 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 	}
 	chunk, data := current.chunk, current.buffer.getData(current.chunk.Size)
 	remaining := data[current.receivedSize:]
-	if piece.Index != chunk.ID.Index || piece.Offset != uint32(current.receivedSize) || piece.Size == 0 || piece.Size > uint32(len(remaining)) {
+	if piece.Index != s.encodeIndex(chunk.ID) || piece.Offset != uint32(current.receivedSize) || piece.Size == 0 || piece.Size > uint32(len(remaining)) {
 		return fmt.Errorf("%w: piece %+v, expected 1 to %d bytes at offset %d of chunk %d",
 			peerwire.ErrViolation, *piece, len(remaining), current.receivedSize, chunk.ID.Index)
 	}
@@ -152,10 +152,13 @@ func (s *source) discardAssembly(current *assembly) {
 // payLocked completes the request for a verified chunk and sends its token. The
 // chunk is paid for even if the origin has supplied it meanwhile.
 func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
-	position := s.findRequest(chunk.ID.Index)
-	s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)
+	position := s.findRequest(s.encodeIndex(chunk.ID))
+	// Small chunks of alternate audio do not show that the source is worth its pair.
+	if chunk.ID.Track == s.track {
+		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)
+		s.deliveredAt, s.usefulAt, s.peer.discovery.seeding = now, now, false
+	}
 	s.requests = slices.Delete(s.requests, position, position+1)
-	s.deliveredAt, s.usefulAt = now, now
 	s.recentBytes += float64(chunk.Size)
 	s.peer.statistics.PeerBytes += int64(chunk.Size)
 
@@ -163,7 +166,7 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	if err != nil {
 		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
 	}
-	s.hasDelivered, s.peer.discovery.seeding = true, false
+	s.hasDelivered = true
 	for _, payment := range payments {
 		if observe := s.peer.observer.TokenSent; observe != nil {
 			observe(payment)

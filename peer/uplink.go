@@ -99,8 +99,9 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 	if s.state != pairActive {
 		return nil // Goodbye answers it.
 	}
-	entry := p.cache.find(manifest.ChunkID{Track: s.track, Index: request.Index})
-	if entry == nil {
+	id := peerwire.DecodeIndex(s.track, request.Index)
+	entry := p.cache.find(id)
+	if entry == nil || id.Track != s.track && !p.isSharedAudio(id.Track) {
 		s.refuseNotHeldLocked(request.Index)
 		return nil
 	}
@@ -249,7 +250,7 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 	p := s.peer
 	buffer := acquireChunkBuffer()
 	defer buffer.release()
-	_, found := p.loadCached(s.ctx, manifest.ChunkID{Track: s.track, Index: current.index}, buffer.getData(current.size))
+	_, found := p.loadCached(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
 	pieceSize := int(min(max(current.bitsPerSecond/8/int64(time.Second/pieceDuration), minPieceSize), manifest.ChunkSize))
 	pieceCount := (current.size + pieceSize - 1) / pieceSize
 	for offset := 0; found && offset < current.size; pieceCount-- {

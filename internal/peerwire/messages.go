@@ -1,9 +1,9 @@
 // Package peerwire defines the messages between two viewers: the signalling
 // payloads that set up a pair, and the stream protocol on its connection.
 //
-// A pair has one downloader and one uploader, and concerns one track. Messages
-// use the framing of package wire, with request ID 0. Only Piece is followed by
-// raw bytes. docs/swarm.md describes the exchange.
+// A pair has one downloader and one uploader, and concerns one track and its
+// alternate audio. Messages use the framing of package wire, with request ID 0.
+// Only Piece is followed by raw bytes. docs/swarm.md describes the exchange.
 package peerwire
 
 import (
@@ -89,6 +89,7 @@ func (m *Have) Set(index uint32, held bool) {
 
 // Request asks for one chunk. Its answer is NotHeld, Busy, or the chunk's pieces.
 type Request struct {
+	// Index is a result of EncodeIndex, which the answer repeats.
 	Index uint32
 	// TimeoutMillis is the time within which the last piece must be sent.
 	TimeoutMillis uint16

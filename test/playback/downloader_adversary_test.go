@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 )
@@ -30,15 +31,17 @@ func startClient(t *testing.T, config *client.Config, announce client.Announce) 
 
 // rawDownloader is a funded account that speaks the peer protocol directly.
 type rawDownloader struct {
-	t          *testing.T
-	fixture    *fixture
-	client     *client.Client
+	t      *testing.T
+	client *client.Client
+	// title and index select the chunk that it requests, as in peerwire.Request.
+	title      *manifest.Title
+	index      uint32
 	candidates chan []client.Candidate
 	signals    chan client.Signal
 }
 
 func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
-	d := &rawDownloader{t: t, fixture: f, candidates: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 1)}
+	d := &rawDownloader{t: t, title: f.openTitle(t), candidates: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 1)}
 	config := f.buildClientConfig(t, formatSwarm(t)+"-"+name, initialAllowance)
 	config.Handlers.Peers = func(candidates []client.Candidate) { d.candidates <- candidates }
 	config.Handlers.Signal = func(signal client.Signal) { d.signals <- signal }
@@ -77,7 +80,7 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 	defer cancel()
 	payload, connect, err := startTransport(d.t).Offer(ctx)
 	if err == nil {
-		offer := peerwire.Offer{TitleID: d.fixture.openTitle(d.t).ID(), Transport: uint8(peer.TransportTLS), Payload: payload}
+		offer := peerwire.Offer{TitleID: d.title.ID(), Transport: uint8(peer.TransportTLS), Payload: payload}
 		err = d.client.SendSignal(candidate.Peer, client.SignalOffer, codec.Append(nil, &offer))
 	}
 	if err != nil {
@@ -90,11 +93,11 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 	conn := testutil.Must(connect(answer.Payload))
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	messages := wire.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
-	testutil.Must(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{TimeoutMillis: 60_000})))
+	testutil.Must(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{Index: d.index, TimeoutMillis: 60_000})))
 	for reader := peerwire.NewReader(conn); ; {
 		message, _ := reader.ReadMessage()
 		switch message := message.(type) {
-		case nil, *peerwire.Busy:
+		case nil, *peerwire.Busy, *peerwire.NotHeld:
 			return false
 		case *peerwire.Piece: // At fastUpload, a chunk is one piece.
 			testutil.Must(io.CopyN(io.Discard, conn, int64(message.Size)))

@@ -68,6 +68,8 @@ type viewer struct {
 
 // viewerOptions describes a viewer. The zero value is an honest, funded downloader.
 type viewerOptions struct {
+	// title defaults to that of the fixture's origin.
+	title    *manifest.Title
 	unfunded bool
 	settings peer.Settings
 	policy   peer.Policy
@@ -115,8 +117,11 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.unfunded {
 		amount = 0
 	}
+	if options.title == nil {
+		options.title = f.openTitle(t)
+	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
-		Title: f.openTitle(t), Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),
+		Title: options.title, Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),
 		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,
 	}))
 	t.Cleanup(v.Abort)

@@ -15,6 +15,8 @@ func TestPairs(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"HonestPairSettlesExactly":           testHonestPairSettlesExactly,
 		"PaymentsKeepPaceOnASaturatedLink":   testPaymentsKeepPaceOnASaturatedLink,
+		"AlternateAudioUsesTheVideosPair":    testAlternateAudioUsesTheVideosPair,
+		"OtherTracksAreNotServed":            testOtherTracksAreNotServed,
 		"SpendingLimit":                      testSpendingLimit,
 		"UploadOffSwitch":                    testUploadOffSwitch,
 		"UnfundedViewerPlaysFromTheOrigin":   testUnfundedViewerPlaysFromTheOrigin,
