@@ -6,7 +6,7 @@ const RUN_COUNT = 9;
 
 await runMeasurement(async (site) => {
   for (site.latencyMs of [0, 30]) {
-    const samples = { plain: [], chunkpay: [], "chunkpay-preloaded": [] };
+    const samples = { plain: [], chunkpay: [] };
     for (let run = -WARM_UP_COUNT; run < RUN_COUNT; run++) {
       for (const [engine, times] of Object.entries(samples)) {
         const { page, firstFrameMs } = await site.openViewer(engine, "viewer");

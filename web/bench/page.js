@@ -36,10 +36,6 @@ const ENGINES = {
 
 /** Starts playback, and returns the milliseconds to the first frame. */
 window.play = async (engine, options) => {
-  if (engine === "chunkpay-preloaded") {
-    await (await import("../dist/index.js")).Chunkpay.preload("/chunkpay.wasm");
-    return window.play("chunkpay", options);
-  }
   const startedAt = performance.now();
   const video = document.querySelector("video");
   window.totals = { peerBytes: 0, originBytes: 0, stallCount: 0 };

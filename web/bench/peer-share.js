@@ -1,24 +1,33 @@
 // Measures the peer share of chunkpay and of p2p-media-loader, alternately, on one audience.
 //
-//   node bench/peer-share.js [JOIN_INTERVAL_SECONDS [RUN_COUNT [ENGINE...]]]
+//   node bench/peer-share.js [--join-interval SECONDS] [--watch SECONDS] [--runs COUNT] [--engine NAME]...
 //
 // The share of played bytes comes from the CDN's log, so it is the same measurement for both. The share of downloaded
 // bytes comes from each engine's counters, and includes what was fetched ahead and never played.
 import { stat } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
 import { SEGMENT_SECONDS } from "../test/cluster.js";
 import { runMeasurement } from "./site.js";
 
 const VIEWER_COUNT = 8;
-/** How long the audience plays after the last viewer has joined. */
-const WATCH_SECONDS = 60;
-const [joinIntervalSeconds = 5, runCount = 3] = process.argv.slice(2, 4).map(Number);
-const engines = process.argv.length > 4 ? process.argv.slice(4) : ["chunkpay", "p2p-media-loader"];
+const { values: options } = parseArgs({
+  options: {
+    "join-interval": { type: "string", default: "5" },
+    // How long the audience plays after the last viewer has joined. With 180, every page plays the whole title.
+    watch: { type: "string", default: "60" },
+    runs: { type: "string", default: "3" },
+    engine: { type: "string", multiple: true, default: ["chunkpay", "p2p-media-loader"] },
+  },
+});
+const [joinIntervalSeconds, watchSeconds, runCount] = [options["join-interval"], options.watch, options.runs].map(
+  Number,
+);
 
 /** Returns the bytes that a viewer has played, and how many of them the CDN sent to it. */
 async function measurePlayedBytes(site, account, playedSeconds) {
   const totals = { playedBytes: 0, playedOriginBytes: 0 };
-  for (let index = 0; index < playedSeconds / SEGMENT_SECONDS; index++) {
+  for (let index = 0; index < Math.floor(playedSeconds) / SEGMENT_SECONDS; index++) {
     for (const path of ["480p", "audio"].map((rendition) => `sample/${rendition}/segment${index}.m4s`)) {
       const { size } = await stat(site.cluster.resolveOriginPath(path));
       const entries = site.cdnLog.filter((entry) => entry.account === account && entry.path === `titles/${path}`);
@@ -41,7 +50,7 @@ async function measureAudience(site, engine, accounts) {
       sleep(index * joinIntervalSeconds * 1000).then(() => site.openViewer(engine, account)),
     ),
   );
-  await sleep(WATCH_SECONDS * 1000);
+  await sleep(watchSeconds * 1000);
   const totals = await Promise.all(
     viewers.map(async ({ page }, index) => {
       const counters = await page.evaluate(() => ({
@@ -53,19 +62,20 @@ async function measureAudience(site, engine, accounts) {
     }),
   );
   const sum = (name) => sumField(totals, name);
+  const audioLog = site.cdnLog.filter((entry) => entry.path.includes("/audio/"));
   const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
   const formatSize = (byteCount) => `${(byteCount / 1e6).toFixed(0)} MB`;
   console.log(
     `${engine}: peer share ${formatPercent(1 - sum("playedOriginBytes") / sum("playedBytes"))} of ${formatSize(sum("playedBytes"))} played, ` +
       `${formatPercent(sum("peerBytes") / (sum("peerBytes") + sum("originBytes")))} of ${formatSize(sum("peerBytes") + sum("originBytes"))} downloaded; ` +
-      `the CDN sent ${formatSize(sumField(site.cdnLog, "byteCount"))}; ${sum("stallCount")} stalls`,
+      `the CDN sent ${formatSize(sumField(site.cdnLog, "byteCount"))}, ${formatSize(sumField(audioLog, "byteCount"))} of it audio; ${sum("stallCount")} stalls`,
   );
 }
 
 await runMeasurement(async (site) => {
   site.latencyMs = 30;
   for (let run = 0; run < runCount; run++) {
-    for (const engine of engines) {
+    for (const engine of options.engine) {
       await measureAudience(
         site,
         engine,

@@ -27,7 +27,7 @@ async function fetchJson<Result>(url: string, init?: RequestInit): Promise<Resul
 }
 
 async function startPage(): Promise<void> {
-  const [catalog] = await Promise.all([fetchJson<Catalog>("/player/catalog"), Chunkpay.preload()]);
+  const catalog = await fetchJson<Catalog>("/player/catalog");
   const query = new URLSearchParams(location.search);
   const account = query.get("account") ?? "alice";
   const title = catalog.titles.find(({ name }) => name === (query.get("title") ?? name));

@@ -14,6 +14,7 @@ import {
   isMetered,
   mergeSettings,
 } from "./settings.js";
+import { StartupReader } from "./startup.js";
 import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
 import { ChunkpayError } from "./types.js";
 import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./types.js";
@@ -23,6 +24,8 @@ const TICK_INTERVAL_MS = 1000;
 const STORAGE_TIMEOUT_MS = 2000;
 /** hls.js would buffer up to 600 s, all of which a seek or an exit wastes. The peer reads further ahead by itself. */
 const PLAYER_BUFFER_SECONDS = 10;
+/** A fragment that is due within this play time does not wait for the module. It is the peer's urgent window. */
+const URGENT_SECONDS = 3;
 
 /** One viewer of one title: a peer behind the loaders of one hls.js instance. */
 export class Chunkpay {
@@ -30,8 +33,9 @@ export class Chunkpay {
   readonly hlsConfig: Partial<HlsConfig>;
 
   readonly #options: Options;
-  readonly #publisherKeys: Uint8Array[];
+  readonly #publisherKeys: Uint8Array<ArrayBuffer>[];
   readonly #origin: Origin;
+  readonly #startupReader: StartupReader;
   readonly #swarm: CoreSwarm | undefined;
   readonly #events = new EventTarget();
   /** Aborts when `close` is called, which removes every listener of this object. */
@@ -40,7 +44,9 @@ export class Chunkpay {
   readonly #walletLoading: Promise<Wallet | undefined>;
   #settings: Settings;
   #storage: AccountStorage | undefined;
-  /** Undefined after a failed start, so that the next load tries again. */
+  /** The one start of the session that no caller needs. It never rejects. */
+  #backgroundStart: Promise<unknown> | undefined;
+  /** Undefined after a failed start, so that the next caller tries again. */
   #sessionStarting: Promise<CoreSession> | undefined;
   /** Set from the start of the session until `close` is called. */
   #session: CoreSession | undefined;
@@ -52,21 +58,23 @@ export class Chunkpay {
   /** The play time of the first fragment that hls.js asked for. */
   #startSeconds: number | undefined;
 
-  /** Downloads and starts the WebAssembly module ahead of the first title. */
+  /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
     await loadCore(wasmUrl);
   }
 
-  /** Starts to load the module and the manifest. It throws a TypeError for an invalid option. */
+  /** Starts to load the manifest. It throws a TypeError for an invalid option. */
   constructor(options: Options) {
     this.#options = options;
     this.#publisherKeys = decodePublisherKeys(options.publisherKey);
     this.#settings = mergeSettings(DEFAULT_SETTINGS, options.settings);
     this.#origin = new Origin(options);
+    this.#startupReader = new StartupReader(this.#origin, options.title, this.#publisherKeys, this.#lifetime.signal);
     this.#swarm = options.swarm && convertSwarmOptions(options.swarm, (error) => this.#reportError(error));
     const host: LoaderHost = {
       origin: this.#origin,
-      hasStarted: () => this.#session !== undefined,
+      startupReader: this.#startupReader,
+      waitForSession: (dueSeconds) => this.#waitForSession(dueSeconds),
       getSession: () => this.#getSession(),
       reportError: (error) => this.#reportError(error),
     };
@@ -81,7 +89,6 @@ export class Chunkpay {
     this.#walletLoading = this.#loadWallet();
     this.#timer = setInterval(() => this.#runTick(), TICK_INTERVAL_MS);
     getNetworkInformation()?.addEventListener("change", () => this.updateSettings({}), this.#listenerOptions);
-    this.#runInBackground(this.#getSession());
   }
 
   /**
@@ -133,7 +140,7 @@ export class Chunkpay {
 
   /** Whether a level of hls.js is a premium rendition. */
   isPremium(level: Level): boolean {
-    return this.#session?.premiumPlaylists.includes(this.#origin.resolvePath(level.uri)) ?? false;
+    return (this.#session ?? this.#startupReader).premiumPlaylists.includes(this.#origin.resolvePath(level.uri));
   }
 
   /** Reads the account's current balance from the ledger. */
@@ -189,6 +196,19 @@ export class Chunkpay {
     return session;
   }
 
+  /** Starting the module occupies the page's thread, so it follows the first frame (journal/browser-startup.md). */
+  #startInBackground(): Promise<unknown> {
+    return (this.#backgroundStart ??= this.#getSession().catch((error: unknown) => this.#reportError(error)));
+  }
+
+  async #waitForSession(dueSeconds: number): Promise<boolean> {
+    const slackMs = 1000 * (dueSeconds - (this.#findPlayhead() ?? dueSeconds) - URGENT_SECONDS);
+    if (!this.#session && slackMs > 0) {
+      await Promise.race([this.#startInBackground(), new Promise((resolve) => setTimeout(resolve, slackMs))]);
+    }
+    return this.#session !== undefined;
+  }
+
   #checkOpen(): void {
     if (this.#lifetime.signal.aborted) throw new ChunkpayError("closed", "this Chunkpay is closed");
   }
@@ -202,7 +222,6 @@ export class Chunkpay {
   }
 
   async #startSession(): Promise<CoreSession> {
-    this.#origin.prefetch("chunkpay.manifest", this.#lifetime.signal);
     const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
       throw convertError(error, "wasm_unavailable");
     });
@@ -210,11 +229,14 @@ export class Chunkpay {
     const session = await core.open({
       title: this.#options.title,
       publisherKeys: this.#publisherKeys,
-      origin: this.#origin,
+      origin: this.#startupReader,
       settings: convertSettings(this.#settings),
       swarm: this.#swarm,
       wallet,
     });
+    // Without the playhead, the peer would take the chunks after the repeated reads for urgent.
+    this.#sendPlayhead(session);
+    await this.#startupReader.handOver(session);
     if (this.#lifetime.signal.aborted) return session;
     this.#session = session;
     this.updateSettings({});
@@ -298,18 +320,23 @@ export class Chunkpay {
     const media = this.#hls?.media;
     if (!media || media === this.#monitor?.media) return;
     this.#monitor = new PlaybackMonitor(media, this.#lifetime.signal);
+    media.addEventListener("loadeddata", () => void this.#startInBackground(), this.#listenerOptions);
     // Unlike a timer, these events are not throttled in a background tab.
     for (const type of ["timeupdate", "seeking"]) {
       media.addEventListener(type, () => this.#sendPlayhead(), this.#listenerOptions);
     }
   }
 
-  #sendPlayhead(): void {
+  #findPlayhead(): number | undefined {
     const media = this.#hls?.media;
     // Before the first frame, currentTime is 0 even if playback will start elsewhere.
     const hasPosition = media && (media.seeking || media.played.length > 0 || media.currentTime > 0);
-    const seconds = hasPosition ? media.currentTime : this.#startSeconds;
-    if (seconds !== undefined) this.#runInBackground(this.#session?.setPlayhead(seconds));
+    return hasPosition ? media.currentTime : this.#startSeconds;
+  }
+
+  #sendPlayhead(session = this.#session): void {
+    const seconds = this.#findPlayhead();
+    if (seconds !== undefined) this.#runInBackground(session?.setPlayhead(seconds));
   }
 
   #updateLevelCap(): void {
@@ -322,7 +349,7 @@ export class Chunkpay {
 
   #runTick(): void {
     const session = this.#session;
-    if (!session) return;
+    if (!session) return void this.#startInBackground();
     this.#sendPlayhead();
     this.#updateLevelCap();
     if (this.#monitor) this.#runInBackground(session.reportPlayback(this.#monitor.takeReport()));

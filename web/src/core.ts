@@ -25,7 +25,7 @@ export interface CoreOrigin {
 
 export interface RangeResponse {
   status: number;
-  bytes: Uint8Array;
+  bytes: Uint8Array<ArrayBuffer>;
 }
 
 export interface CoreSettings {

@@ -1,13 +1,23 @@
-import type { Loader, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoaderStats } from "hls.js";
+import type {
+  FragmentLoaderContext,
+  Loader,
+  LoaderCallbacks,
+  LoaderConfiguration,
+  LoaderContext,
+  LoaderStats,
+} from "hls.js";
 import type { CoreSession } from "./core.js";
 import { convertError } from "./errors.js";
 import type { Origin } from "./origin.js";
+import type { StartupReader } from "./startup.js";
 import type { ChunkpayError } from "./types.js";
 
 /** What a loader needs from its {@link Chunkpay}. */
 export interface LoaderHost {
   readonly origin: Origin;
-  hasStarted(): boolean;
+  readonly startupReader: StartupReader;
+  /** Waits for the session until the play time `dueSeconds` is urgent, and reports whether it has started. */
+  waitForSession(dueSeconds: number): Promise<boolean>;
   getSession(): Promise<CoreSession>;
   reportError(error: ChunkpayError): void;
 }
@@ -77,13 +87,19 @@ export function createLoaderClass<Context extends LoaderContext>(host: LoaderHos
 
     async #read(context: Context): Promise<string | ArrayBuffer> {
       const path = host.origin.resolvePath(context.url);
-      const isPlaylist = context.responseType !== "arraybuffer";
-      if (isPlaylist && !host.hasStarted()) host.origin.prefetch(path, this.#controller.signal);
-      const session = await host.getSession();
-      if (isPlaylist) return session.readPlaylist(path, this.#controller.signal);
       const offset = context.rangeEnd ? (context.rangeStart ?? 0) : 0;
       const length = (context.rangeEnd ?? 0) - offset;
-      return (await session.readRange(path, offset, length, this.#controller.signal)).buffer;
+      const isPlaylist = context.responseType !== "arraybuffer";
+      const { signal } = this.#controller;
+      if (!(await host.waitForSession((context as Partial<FragmentLoaderContext>).frag?.start ?? 0))) {
+        const data = await host.startupReader.read({ path, offset, length }, signal).catch(() => undefined);
+        // The decoder removes a byte order mark.
+        if (data) return isPlaylist ? new TextDecoder().decode(data) : data.buffer;
+        signal.throwIfAborted();
+      }
+      const session = await host.getSession();
+      if (isPlaylist) return session.readPlaylist(path, signal);
+      return (await session.readRange(path, offset, length, signal)).buffer;
     }
 
     /** Ends the load, and returns its callbacks if it was pending. */

@@ -1,10 +1,9 @@
 import type { CoreOrigin, RangeResponse } from "./core.js";
+import { ROOT_READ_BYTES } from "./manifest.js";
 import { ChunkpayError, type Entitlement, type Options } from "./types.js";
 
-/** The size of the first read of a manifest's root, and more than that of any usual top playlist. */
-const PREFETCH_BYTES = 64 * 1024;
 /** Reads of fewer bytes measure latency rather than throughput. */
-const MIN_SAMPLE_BYTES = PREFETCH_BYTES + 1;
+const MIN_SAMPLE_BYTES = ROOT_READ_BYTES + 1;
 /** The weight of each sample in the moving averages. */
 const SAMPLE_WEIGHT = 0.2;
 
@@ -17,7 +16,6 @@ export class Origin implements CoreOrigin {
   readonly #options: Options;
   readonly #directoryUrl: URL;
   readonly #query: string;
-  readonly #prefetches = new Map<string, Promise<RangeResponse | undefined>>();
   // Throughput is bytes over the time during which any read is active, so that concurrent reads count that time once.
   #activeReadCount = 0;
   #measuredUntil = 0;
@@ -50,25 +48,7 @@ export class Origin implements CoreOrigin {
     return this.#meanBytes > 0 ? (byteCount * this.#meanMs) / this.#meanBytes : undefined;
   }
 
-  /** Starts to read the beginning of a file that the module will ask for as soon as it has loaded. */
-  prefetch(path: string, signal: AbortSignal): void {
-    if (this.#prefetches.has(path)) return;
-    this.#prefetches.set(
-      path,
-      this.#fetchRange(path, 0, PREFETCH_BYTES, signal).catch(() => undefined),
-    );
-  }
-
   async readRange(path: string, offset: number, length: number, signal: AbortSignal): Promise<RangeResponse> {
-    const prefetching = this.#prefetches.get(path);
-    // A prefetch is used once, so that a retry after a failed verification reaches the origin.
-    this.#prefetches.delete(path);
-    const prefetched = offset + length <= PREFETCH_BYTES ? await prefetching : undefined;
-    if (!prefetched) return this.#fetchRange(path, offset, length, signal);
-    return { status: prefetched.status, bytes: prefetched.bytes.subarray(offset, offset + length) };
-  }
-
-  async #fetchRange(path: string, offset: number, length: number, signal: AbortSignal): Promise<RangeResponse> {
     const request = await this.#buildRequest(path, offset, length);
     const startedAt = performance.now();
     const isSample = length >= MIN_SAMPLE_BYTES;
@@ -108,7 +88,7 @@ export class Origin implements CoreOrigin {
 }
 
 /** Returns at most `length` bytes of the body from `offset` on, however much the server sends. */
-async function readBody(response: Response, offset: number, length: number): Promise<Uint8Array> {
+async function readBody(response: Response, offset: number, length: number): Promise<Uint8Array<ArrayBuffer>> {
   const reader = response.body?.getReader();
   const bytes = new Uint8Array(length);
   // The position in `bytes` of the next byte of the body. Reading on to the end of the body keeps the connection reusable.

@@ -41,7 +41,7 @@ export function convertSettings(settings: Settings): CoreSettings {
   return { ...settings, uploadBitsPerSecond: isUploading ? settings.uploadBitsPerSecond : 0 };
 }
 
-export function decodePublisherKeys(keys: string | string[]): Uint8Array[] {
+export function decodePublisherKeys(keys: string | string[]): Uint8Array<ArrayBuffer>[] {
   return [keys].flat().map((key) => {
     if (!/^[A-Za-z0-9+/]{43}=$/.test(key)) throw new TypeError(`publisherKey ${key} is not 32 bytes in base64`);
     return Uint8Array.from(atob(key), (character) => character.charCodeAt(0));

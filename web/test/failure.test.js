@@ -68,6 +68,38 @@ describe("a page whose origin, peers or platform fail", { skip: findSkipReason("
     assert.ok(paths.includes("sample/480p/segment29.m4s") && !paths.includes("sample/480p/segment30.m4s"), `${paths}`);
   });
 
+  test("never plays an altered first segment, which precedes the module", async (t) => {
+    for (const rendition of ["240p", "480p"]) {
+      await alterFile(t, `${rendition}/segment0.m4s`, (data) => data.fill(data.at(-1) ^ 1, data.length - 1));
+    }
+    const player = await Player.open(context, cluster, "viewer");
+    await player.waitUntil("it reports the alteration", () => window.errorCodes.includes("integrity"));
+    assert.equal(await player.page.evaluate(() => window.video.getVideoPlaybackQuality().totalVideoFrames), 0);
+  });
+
+  test("plays and seeks without the module, and still verifies", async (t) => {
+    await alterFile(t, "480p/segment30.m4s", (data) => data.fill(data.at(-1) ^ 1, data.length - 1));
+    const prepare = (page) => page.evaluateOnNewDocument(() => delete window.WebAssembly);
+    const player = await Player.open(context, cluster, "viewer", { prepare });
+    await player.waitForPlayback();
+    await player.waitUntil("it reports the module", () => window.errorCodes.includes("wasm_unavailable"));
+    await recordFragments(player);
+    await player.page.evaluate(() => window.hls.on("hlsError", (_, { frag }) => (window.failedIndex ??= frag?.sn)));
+    await player.playFrom(54);
+    await player.waitUntil("the altered segment fails", () => window.failedIndex === 30);
+    const paths = (await getFragments(player)).map(([path]) => path);
+    assert.ok(paths.includes("sample/480p/segment29.m4s") && !paths.includes("sample/480p/segment30.m4s"), `${paths}`);
+  });
+
+  test("plays through the module alone if WebCrypto lacks Ed25519", async () => {
+    const prepare = (page) =>
+      page.evaluateOnNewDocument(() => (crypto.subtle.importKey = () => Promise.reject(new Error("not supported"))));
+    const player = await Player.open(context, cluster, "viewer", { prepare });
+    await player.waitForPlayback();
+    assert.deepEqual(await player.page.evaluate(() => window.errorCodes), []);
+    await player.close();
+  });
+
   test("neither gets nor pays for chunks that a peer altered", async () => {
     await cluster.grantAllowance("victim");
     const cheater = await Player.open(context, cluster, "cheater");

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { stat } from "node:fs/promises";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser, Player } from "./browser.js";
@@ -46,6 +47,25 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     }
     assert.deepEqual(await player.page.evaluate(() => window.errorCodes), []);
     await player.close();
+  });
+
+  test("the module caches what was read before it started, with no second download", async () => {
+    const requests = [];
+    const prepare = async (page) => {
+      page.on("request", (request) => requests.push(`${request.url()} ${request.headers().range}`));
+      // With only the first segments from the origin, the module's cache can hold nothing else.
+      await page.evaluateOnNewDocument(() => {
+        const fetch = window.fetch;
+        window.fetch = (request, init) =>
+          /segment[1-9]/.test(request.url) ? new Promise(() => {}) : fetch(request, init);
+      });
+    };
+    const player = await Player.open(context, cluster, "starter", { prepare });
+    await player.waitForPlayback();
+    const { size } = await stat(cluster.resolveOriginPath("sample", "240p", "segment0.m4s"));
+    await player.waitUntil("the first segment is cached", (size) => window.statistics?.cacheBytes > size, size);
+    const titleRequests = requests.filter((request) => request.includes("/titles/"));
+    assert.deepEqual(titleRequests, [...new Set(titleRequests)]);
   });
 
   test("a purchase unlocks the premium rendition, also after a reload", async () => {
