@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: More than a million refunds wait for another shard.
           runbook: docs/monitoring.md#settlementbacklog
+      - alert: ArchiveBehind
+        expr: min(chunkpay_archive_lag_seconds) > 5 or absent(chunkpay_archive_lag_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The backup is more than 5 s behind the ledger, or is not running.
+          runbook: docs/monitoring.md#archivebehind
       - alert: GatewayNearLimit
         expr: chunkpay_gateway_connections / chunkpay_gateway_connection_limit > 0.9
         for: 5m

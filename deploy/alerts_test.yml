@@ -103,3 +103,27 @@ tests:
             exp_annotations:
               summary: Players report stalls for more than 1% of watch time.
               runbook: docs/monitoring.md#rebuffering
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_archive_lag_seconds', values: 1x10 60x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ArchiveBehind}
+      - eval_time: 25m
+        alertname: ArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The backup is more than 5 s behind the ledger, or is not running.
+              runbook: docs/monitoring.md#archivebehind
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_archive_lag_seconds', values: 1x10 stale}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ArchiveBehind}
+      - eval_time: 25m
+        alertname: ArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The backup is more than 5 s behind the ledger, or is not running.
+              runbook: docs/monitoring.md#archivebehind

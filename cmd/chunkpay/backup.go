@@ -2,27 +2,27 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/archive"
-	"github.com/novellastream/chunkpay/internal/broker"
+	"github.com/novellastream/chunkpay/internal/httpserver"
 )
 
 // minRetention keeps a deletion away from the entries that a reader is replaying.
 const minRetention = time.Hour
 
-func init() {
-	registerCommand(newBackupCommand)
-	registerCommand(newRestoreCommand)
-}
+func init() { registerCommand(newBackupCommand) }
 
 // addArchiveFlag adds the flag --archive, which getArchiveDirectory reads.
 func addArchiveFlag(command *cobra.Command) {
@@ -68,6 +68,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
+	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", 0, "delete the entries and snapshots that are older, such as 48h; statements keep all days (default: delete nothing)")
 	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
@@ -81,7 +82,7 @@ func newBackupCommand() *cobra.Command {
 			}
 			if *follow {
 				slog.Info("archive is current; following the feed", "archive", getArchiveDirectory(command))
-				if err := writer.Follow(ctx, source, slog.Default()); err != nil {
+				if err := followFeed(ctx, writer, source, *metricsAddress); err != nil {
 					return err
 				}
 			} else if err := writer.Summarize(ctx, source); err != nil {
@@ -95,62 +96,18 @@ func newBackupCommand() *cobra.Command {
 	})
 }
 
-func newRestoreCommand() *cobra.Command {
-	var options archive.RestoreOptions
-	command := &cobra.Command{
-		Use:     "restore",
-		GroupID: groupCluster,
-		Short:   "Create the brokers' data directories from an archive",
-		Long: "Create the data directories of the brokers in chunkpay.toml from an archive, under data/ in the cluster directory.\n" +
-			"Stop every broker and move its old data directory away first; never start one on that again.\n" +
-			"Afterwards, copy chunkpay.toml and its data directory to each broker's host.",
-		Example: "  chunkpay restore --archive /backup/chunkpay",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := loadCluster(command)
-			if err != nil {
-				return err
-			}
-			if _, err := openArchive(command); err != nil {
-				return err
-			}
-			if err := broker.CheckRestoreTargets(settings); err != nil {
-				return err
-			}
-			return updateArchive(command, func(writer *archive.Writer) error {
-				restored, err := writer.Restore(command.Context(), options)
-				if err == nil {
-					err = broker.FormatRestored(settings, restored.Shards)
-				}
-				if err != nil {
-					return err
-				}
-				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored, options.StopAtCut) })
-			})
-		},
+// followFeed keeps the archive current until ctx ends, and serves its monitoring
+// routes unless metricsAddress is empty.
+func followFeed(ctx context.Context, writer *archive.Writer, source archive.Source, metricsAddress string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if metricsAddress != "" {
+		listener, err := net.Listen("tcp", metricsAddress)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		slog.Info("serving metrics", "address", listener.Addr())
+		group.Go(func() error { return httpserver.Serve(ctx, listener, writer.NewMonitoringHandler()) })
 	}
-	addArchiveFlag(command)
-	addJSONFlag(command)
-	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
-		"drop the acknowledged entries after the last consistent cut, so that nothing is taken from the fees")
-	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
-		"lowest generation to start; needed if the cluster had generations that this archive never saw")
-	return command
-}
-
-func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {
-	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
-		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
-	switch {
-	case restored.UnmatchedEntryCount > 0 && stopAtCut:
-		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
-	case restored.UnmatchedEntryCount > 0:
-		fmt.Fprintf(output, "Applied %d entries after the last consistent cut, and reconciled the shards:\n"+
-			"  %d micro-credits were earned from chains whose open is not archived, and are taken from the fees.\n"+
-			"  %d micro-credits were paid for redemptions that are not archived, and are refunded.\n",
-			restored.UnmatchedEntryCount, restored.UnfundedCredit, restored.RefundedCredit)
-	}
-	if !restored.Consistent {
-		fmt.Fprintln(output, "The backup stopped just after it downloaded a snapshot, so `chunkpay audit` reports differences between shards as a loss.")
-	}
+	group.Go(func() error { return writer.Follow(ctx, source, slog.Default()) })
+	return group.Wait()
 }

@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -205,6 +206,8 @@ type shardArchive struct {
 	directory      string
 	// fetchMutex admits one fetch at a time.
 	fetchMutex sync.Mutex
+	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
+	currentAsOf atomic.Int64
 	// indexer is created by the first update of the summaries.
 	indexer *indexer
 

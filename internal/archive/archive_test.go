@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -302,6 +304,24 @@ func TestFetchFailsIfOnlyFollowersAnswer(t *testing.T) {
 			if err := writer.fetchShard(t.Context(), source, writer.shards[0]); !hasCode(err, wire.CodeUnavailable) {
 				t.Errorf("fetchShard returned %v, expected unavailable", err)
 			}
+		})
+	})
+}
+
+func TestReadinessFollowsTheSlowestShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 14)
+		c.updateArchive(t.TempDir(), func(writer *Writer) {
+			readStatus := func() int {
+				response := httptest.NewRecorder()
+				writer.NewMonitoringHandler().ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+				return response.Code
+			}
+			testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
+			testutil.RequireEqual(t, "status after a fetch", readStatus(), http.StatusOK)
+			time.Sleep(2 * maxReadyLag)
+			testutil.RequireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[0]))
+			testutil.RequireEqual(t, "status after a fetch of one shard", readStatus(), http.StatusServiceUnavailable)
 		})
 	})
 }

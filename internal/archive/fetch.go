@@ -77,7 +77,8 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 	shard.fetchMutex.Lock()
 	defer shard.fetchMutex.Unlock()
 	var target *ledger.Position
-	deadline := time.Now().Add(fetchRetryTimeout)
+	start := time.Now()
+	deadline := start.Add(fetchRetryTimeout)
 	for {
 		current, err := shard.fetchEntries(ctx, source)
 		if hasCode(err, wire.CodeNotFound) {
@@ -95,6 +96,7 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
 		}
 		if _, end := shard.findEnd(); target != nil && end.EntryCount >= target.EntryCount {
+			shard.currentAsOf.Store(start.UnixNano())
 			return nil
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -75,7 +76,11 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 	t.Run("rules and dashboard use exported metrics", func(t *testing.T) {
 		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(settings.LoadAdminTLS())}}
 		testutil.Must(testutil.Must(admin.NewClient(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
-		var exported string
+		writer := testutil.Must(archive.OpenWriter(t.TempDir(), settings.ID, settings.ShardCount))
+		defer writer.Close()
+		backup := httptest.NewServer(writer.NewMonitoringHandler())
+		defer backup.Close()
+		exported := fetchText(backup.Client(), backup.URL+"/metrics")
 		for _, node := range append(settings.Gateways, settings.Brokers...) {
 			exported += fetchText(scraper, "https://"+node.AdminAddress+"/metrics")
 		}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/archive"
+	"github.com/novellastream/chunkpay/internal/broker"
+)
+
+func init() { registerCommand(newRestoreCommand) }
+
+func newRestoreCommand() *cobra.Command {
+	var options archive.RestoreOptions
+	command := &cobra.Command{
+		Use:     "restore",
+		GroupID: groupCluster,
+		Short:   "Create the brokers' data directories from an archive",
+		Long: "Create the data directories of the brokers in chunkpay.toml from an archive, under data/ in the cluster directory.\n" +
+			"Stop every broker and move its old data directory away first; never start one on that again.\n" +
+			"Afterwards, copy chunkpay.toml and its data directory to each broker's host.",
+		Example: "  chunkpay restore --archive /backup/chunkpay",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := loadCluster(command)
+			if err != nil {
+				return err
+			}
+			if _, err := openArchive(command); err != nil {
+				return err
+			}
+			if err := broker.CheckRestoreTargets(settings); err != nil {
+				return err
+			}
+			return updateArchive(command, func(writer *archive.Writer) error {
+				restored, err := writer.Restore(command.Context(), options)
+				if err == nil {
+					err = broker.FormatRestored(settings, restored.Shards)
+				}
+				if err != nil {
+					return err
+				}
+				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored, options.StopAtCut) })
+			})
+		},
+	}
+	addArchiveFlag(command)
+	addJSONFlag(command)
+	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
+		"drop the acknowledged entries after the last consistent cut, so that nothing is taken from the fees")
+	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
+		"lowest generation to start; needed if the cluster had generations that this archive never saw")
+	return command
+}
+
+func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {
+	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
+		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
+	switch {
+	case restored.UnmatchedEntryCount > 0 && stopAtCut:
+		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
+	case restored.UnmatchedEntryCount > 0:
+		fmt.Fprintf(output, "Applied %d entries after the last consistent cut, and reconciled the shards:\n"+
+			"  %d micro-credits were earned from chains whose open is not archived, and are taken from the fees.\n"+
+			"  %d micro-credits were paid for redemptions that are not archived, and are refunded.\n",
+			restored.UnmatchedEntryCount, restored.UnfundedCredit, restored.RefundedCredit)
+	}
+	if !restored.Consistent {
+		fmt.Fprintln(output, "The backup stopped just after it downloaded a snapshot, so `chunkpay audit` reports differences between shards as a loss.")
+	}
+}
