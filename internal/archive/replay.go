@@ -64,7 +64,7 @@ func (r *replayer) loadSnapshot(file snapshotFile) error {
 // entry depends on more than frontiers include.
 func (r *replayer) advance(ctx context.Context, frontiers []ledger.Frontier) error {
 	for {
-		if err := r.applyPending(ctx, frontiers); err != nil || len(r.pending) > 0 {
+		if err := r.applyPending(ctx, frontiers); err != nil || r.isBlocked() {
 			return err
 		}
 		if more, err := r.readMore(); err != nil || !more {
@@ -111,6 +111,19 @@ func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier
 		r.pending, r.replayedSize = rest, r.replayedSize+int64(len(record.Entry))
 	}
 	return ctx.Err()
+}
+
+// isBlocked reports, after advance, whether the next entry lacks its dependencies.
+func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
+
+// applyUnmatched applies the next entry of a blocked replayer.
+func (r *replayer) applyUnmatched(reconciler *ledger.Reconciler) error {
+	record, rest, err := feed.ParseRecord(r.pending)
+	if err != nil {
+		return err
+	}
+	r.pending, r.cursor.EntryCount = rest, record.Position.EntryCount
+	return reconciler.ApplyUnmatched(r.state, record.Entry)
 }
 
 // readMore fills pending or crosses a gap, and reports whether it did either.

@@ -79,11 +79,20 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 }
 
 // applyUnmatchedEntries advances every replayer from the cut to its end, and
-// reconciles the shards.
+// reconciles the shards. It keeps them as close to a cut as it can, so that the
+// reconciler holds only the differences, even if one archive ends hours early.
 func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer) error {
 	reconciler := ledger.NewReconciler(r.Shards)
-	for _, next := range replayers {
-		if err := next.advance(ctx, nil); err != nil {
+	for slices.ContainsFunc(replayers, (*replayer).isBlocked) {
+		for _, blocked := range replayers {
+			if !blocked.isBlocked() {
+				continue
+			}
+			if err := blocked.applyUnmatched(reconciler); err != nil {
+				return err
+			}
+		}
+		if err := advanceToCut(ctx, replayers); err != nil {
 			return err
 		}
 	}

@@ -55,9 +55,9 @@ func (s *Shard) Frontier() Frontier {
 	return frontier
 }
 
-// HasIssued reports whether the payer's shard, at f, has issued chain or
+// hasIssued reports whether the payer's shard, at f, has issued chain or
 // superseded its generation.
-func (f *Frontier) HasIssued(chain payword.ChainID) bool {
+func (f *Frontier) hasIssued(chain payword.ChainID) bool {
 	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{f.generation, f.peers[chain.PayeeShard].nextSequence})
 }
 
@@ -74,7 +74,7 @@ func (s *Shard) HasDependencies(entry []byte, frontiers []Frontier) (bool, error
 	}
 	awaitsChain := func(claim tokenClaim) bool {
 		return claim.payerShard != s.id && claim.payerShard < s.shardCount &&
-			!frontiers[claim.payerShard].HasIssued(payword.ChainID{Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence})
+			!frontiers[claim.payerShard].hasIssued(payword.ChainID{Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence})
 	}
 	awaitsSettlement := func(op operation) bool { return s.awaitsSettlement(&op, frontiers) }
 	return !slices.ContainsFunc(s.entry.items.claims, awaitsChain) && !slices.ContainsFunc(s.entry.operations, awaitsSettlement), nil

@@ -1,19 +1,17 @@
 package ledger
 
-import (
-	"github.com/novellastream/chunkpay/payword"
-)
+import "github.com/novellastream/chunkpay/payword"
 
 // Reconciler makes shards agree whose histories end at different times, as in a
-// restore. The caller brings all shards to a consistent cut, calls
-// [NewReconciler], applies the remaining entries of one shard at a time, and
-// calls [Reconciler.Reconcile].
+// restore. The caller applies each entry for which [Shard.HasDependencies] is
+// false through [Reconciler.ApplyUnmatched], and at the end calls
+// [Reconciler.Reconcile]. Neither may be concurrent with other use of the shards.
 //
 // The repairs are not log entries and lower some counters, so the shards must
 // then start a new generation from a snapshot.
 type Reconciler struct {
 	shards []*Shard
-	// redemptions and settlements are the movements between shards after the cut.
+	// redemptions and settlements lacked their cause when they were applied.
 	redemptions, settlements []Event
 }
 
@@ -27,36 +25,39 @@ type Reconciliation struct {
 	RefundedCredit int64 `json:"refunded_credit"`
 }
 
-// NewReconciler replaces the observer of each of shards, which is indexed by ID.
-func NewReconciler(shards []*Shard) *Reconciler {
-	r := &Reconciler{shards: shards}
-	for _, shard := range shards {
-		shard.observer, shard.retainsOutbox = r.recordEvent, true
-	}
-	return r
+// NewReconciler returns a Reconciler of shards, which is indexed by ID.
+func NewReconciler(shards []*Shard) *Reconciler { return &Reconciler{shards: shards} }
+
+// ApplyUnmatched applies entry to shard, and removes that shard's observer.
+func (r *Reconciler) ApplyUnmatched(shard *Shard, entry []byte) error {
+	shard.observer, shard.retainsOutbox = r.recordEvent, true
+	defer func() { shard.observer, shard.retainsOutbox = nil, false }()
+	return shard.Apply(entry, nil)
 }
 
 func (r *Reconciler) recordEvent(event *Event) {
-	switch {
-	case event.Chain.PayerShard == event.Chain.PayeeShard:
-	case event.Kind == EventEarned:
+	switch chain := event.Chain; {
+	case event.Kind == EventEarned && !r.isIssued(chain):
 		r.redemptions = append(r.redemptions, *event)
-	case event.Kind == EventSettled:
-		r.settlements = append(r.settlements, *event)
+	case event.Kind == EventSettled && chain.PayerShard != chain.PayeeShard:
+		if mark, _, _ := r.shards[chain.PayeeShard].editReceivedChain(chain); mark != nil {
+			r.settlements = append(r.settlements, *event)
+		}
 	}
+}
+
+// isIssued reports whether the payer's shard has issued chain or superseded its generation.
+func (r *Reconciler) isIssued(chain payword.ChainID) bool {
+	payer := r.shards[chain.PayerShard]
+	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{payer.generation, payer.peers[chain.PayeeShard].currentIssued().next})
 }
 
 // Reconcile repairs each movement whose cause another shard lacks. Afterwards,
 // every chain that one side has closed or never issued is closed on the other
 // side too, or has a settlement item in an outbox.
 func (r *Reconciler) Reconcile() (result Reconciliation) {
-	frontiers := make([]Frontier, len(r.shards))
-	for id, shard := range r.shards {
-		shard.observer, shard.retainsOutbox = nil, false
-		frontiers[id] = shard.Frontier()
-	}
 	for _, event := range r.redemptions {
-		if !frontiers[event.Chain.PayerShard].HasIssued(event.Chain) {
+		if !r.isIssued(event.Chain) {
 			result.UnfundedCredit += r.shards[event.Chain.PayeeShard].writeOffRedemption(&event)
 		}
 	}
@@ -68,14 +69,19 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 	return result
 }
 
+// editReceivedChain returns the high-water mark of chain on the payee's shard, or
+// nil if the chain is closed or sealed.
+func (s *Shard) editReceivedChain(chain payword.ChainID) (mark *uint16, block *chainBlock[uint16], received *receivedChains) {
+	if received = s.peers[chain.PayerShard].ensureReceived(chain.Generation); chain.Sequence >= received.sealed {
+		mark, block = received.marks.editChain(&s.versions, chain.Sequence)
+	}
+	return mark, block, received
+}
+
 // closeReceivedChain closes chain on the payee's shard without telling the
 // payer's, and returns its high-water mark.
 func (s *Shard) closeReceivedChain(chain payword.ChainID) (tokenCount uint16, wasOpen bool) {
-	received := s.peers[chain.PayerShard].ensureReceived(chain.Generation)
-	if chain.Sequence < received.sealed {
-		return 0, false
-	}
-	mark, block := received.marks.editChain(&s.versions, chain.Sequence)
+	mark, block, received := s.editReceivedChain(chain)
 	if mark == nil {
 		return 0, false
 	}
