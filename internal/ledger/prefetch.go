@@ -1,6 +1,6 @@
 package ledger
 
-import "unsafe"
+import "github.com/novellastream/chunkpay/internal/prefetch"
 
 // An operation needs several dependent loads that miss the cache: an index slot
 // or a session, then the account; a chain block, then the chain. The functions
@@ -16,20 +16,9 @@ const (
 	prefetchedTailLength = 8
 )
 
-// prefetchValue requests all cache lines of value.
-func prefetchValue[Value any](value *Value) {
-	prefetchMemory(unsafe.Pointer(value), unsafe.Sizeof(*value))
-}
-
-func prefetchSlice[Element any](elements []Element) {
-	if len(elements) > 0 {
-		prefetchMemory(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
-	}
-}
-
 // prefetchDirectory requests the numbers of the most recent blocks.
 func (t *chainTable[Value]) prefetchDirectory() {
-	prefetchSlice(t.blocks[max(len(t.blocks)-prefetchedTailLength, 0):])
+	prefetch.Slice(t.blocks[max(len(t.blocks)-prefetchedTailLength, 0):])
 }
 
 // chainLocation is a sequence whose block is known, or has a nil block.
@@ -43,7 +32,7 @@ func (t *chainTable[Value]) prefetchBlock(sequence uint64) chainLocation[Value] 
 	if !found {
 		return chainLocation[Value]{}
 	}
-	prefetchValue(t.blocks[position].block)
+	prefetch.Value(t.blocks[position].block)
 	return chainLocation[Value]{t.blocks[position].block, sequence % sequencesPerBlock}
 }
 
@@ -51,7 +40,7 @@ func (t *chainTable[Value]) prefetchBlock(sequence uint64) chainLocation[Value] 
 func (l chainLocation[Value]) prefetchChain() *Value {
 	if l.block != nil {
 		if index := l.block.findValue(l.offset); index >= 0 {
-			prefetchValue(&l.block.values[index])
+			prefetch.Value(&l.block.values[index])
 			return &l.block.values[index]
 		}
 	}
@@ -61,7 +50,7 @@ func (l chainLocation[Value]) prefetchChain() *Value {
 func (t *keyedTable[Value]) prefetchSlot(key *[16]byte) (hash uint32) {
 	hash = hashKey(key)
 	if len(t.slots) > 0 {
-		prefetchValue(&t.slots[findHomeSlot(hash, len(t.slots))])
+		prefetch.Value(&t.slots[findHomeSlot(hash, len(t.slots))])
 	}
 	return hash
 }
@@ -78,7 +67,7 @@ func (t *keyedTable[Value]) prefetchMatch(hash uint32) {
 
 func (t *table[Row]) prefetchRow(index uint32) {
 	if index < t.rowCount {
-		prefetchValue(t.readRow(index))
+		prefetch.Value(t.readRow(index))
 	}
 }
 
@@ -89,12 +78,12 @@ func (s *Shard) prefetchPeers(operationCount int) {
 	if operationCount < len(s.peers) {
 		return
 	}
-	prefetchSlice(s.peers)
+	prefetch.Slice(s.peers)
 	for index := range s.peers {
 		peer := &s.peers[index]
-		prefetchValue(peer.currentIssued())
-		prefetchSlice(peer.received)
-		prefetchSlice(peer.outbox[len(peer.outbox):min(len(peer.outbox)+prefetchedTailLength, cap(peer.outbox))])
+		prefetch.Value(peer.currentIssued())
+		prefetch.Slice(peer.received)
+		prefetch.Slice(peer.outbox[len(peer.outbox):min(len(peer.outbox)+prefetchedTailLength, cap(peer.outbox))])
 	}
 	for index := range s.peers {
 		peer := &s.peers[index]

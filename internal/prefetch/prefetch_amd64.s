@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchMemory(address unsafe.Pointer, size uintptr)
-TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
+// func Memory(address unsafe.Pointer, size uintptr)
+TEXT ·Memory(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ size+8(FP), BX
 	ADDQ AX, BX

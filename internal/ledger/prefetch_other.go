@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package ledger
-
-import "unsafe"
-
-func prefetchMemory(unsafe.Pointer, uintptr) {}
