@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -46,6 +47,8 @@ type search struct {
 	position, nextChunk int64
 	matches             []match
 	holderCount         int
+	// probes is reused between scans.
+	probes []*Member
 }
 
 // FindCandidates appends up to count uploaders for asker to output, best first.
@@ -59,7 +62,7 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 		return output
 	}
 	s := &t.search
-	*s = search{number: s.number + 1, asker: asker, now: now, matches: s.matches[:0]}
+	*s = search{number: s.number + 1, asker: asker, now: now, matches: s.matches[:0], probes: s.probes}
 	_, s.position, s.nextChunk = asker.estimateRange(now)
 
 	if list := asker.swarm.networks[asker.network]; list != nil {
@@ -98,18 +101,25 @@ func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
 	s := &t.search
 	position, nextChunk := clampChunk(s.position), clampChunk(s.nextChunk)
 	remainingProbes := probesPerCandidate * holderGoal
-	index := t.random.IntN(len(list.ranges))
-	for range min(len(list.ranges), maxScanCount) {
-		if held := list.ranges[index]; held.first <= nextChunk && position < held.end {
-			if remainingProbes == 0 || s.holderCount >= holderGoal {
-				return
+	index, remainingRanges := t.random.IntN(len(list.ranges)), min(len(list.ranges), maxScanCount)
+	for remainingRanges > 0 && remainingProbes > 0 && s.holderCount < holderGoal {
+		// Each probe misses the cache, so as many as the goal needs are requested together.
+		probes := s.probes[:0]
+		for probeCount := min(remainingProbes, holderGoal-s.holderCount); remainingRanges > 0 && len(probes) < probeCount; remainingRanges-- {
+			if held := list.ranges[index]; held.first <= nextChunk && position < held.end {
+				probes = append(probes, list.members[index])
+				prefetch.Value(list.members[index])
 			}
-			remainingProbes--
-			s.examineUploader(list.members[index])
+			if index++; index == len(list.ranges) {
+				index = 0
+			}
 		}
-		if index++; index == len(list.ranges) {
-			index = 0
+		for _, uploader := range probes {
+			s.examineUploader(uploader)
 		}
+		remainingProbes -= len(probes)
+		clear(probes)
+		s.probes = probes
 	}
 }
 
@@ -118,8 +128,11 @@ func (t *Tracker) sampleFillers(members []*Member, count int) {
 	if len(members) == 0 {
 		return
 	}
-	start := t.random.IntN(len(members))
-	for offset := range min(len(members), max(minFillerSample, 2*count)) {
+	start, sampleSize := t.random.IntN(len(members)), min(len(members), max(minFillerSample, 2*count))
+	for offset := range sampleSize {
+		prefetch.Value(members[(start+offset)%len(members)])
+	}
+	for offset := range sampleSize {
 		t.search.examineUploader(members[(start+offset)%len(members)])
 	}
 }

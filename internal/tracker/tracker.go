@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -110,6 +111,9 @@ func (m *Member) Title() string {
 	}
 	return m.swarm.key.title
 }
+
+// PrefetchSwarm requests the memory, outside m, that most operations on m read first.
+func (m *Member) PrefetchSwarm() { prefetch.Value(m.swarm) }
 
 // Premium reports whether m is in the swarm of a premium rendition.
 func (m *Member) Premium() bool { return m.swarm != nil && m.swarm.key.premium }
