@@ -1,0 +1,94 @@
+package tlsrecord
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+)
+
+// Accept performs the server's handshake on socket, with the settings of config
+// but only TLS 1.3 and without its KeyLogWriter. Sessions resume only if config has
+// explicit ticket keys. Accept does not close socket.
+func Accept(socket net.Conn, config *tls.Config) (*Conn, error) {
+	c := &Conn{Conn: socket}
+	tap := &handshakeTap{Conn: socket, result: c}
+	config = config.Clone()
+	config.MinVersion, config.KeyLogWriter = tls.VersionTLS13, &tap.secrets
+	handshake := tls.Server(tap, config)
+	if err := handshake.Handshake(); err != nil {
+		return nil, err
+	}
+	state := handshake.ConnectionState()
+	suite := cipherSuites[state.CipherSuite]
+	if suite == nil {
+		return nil, fmt.Errorf("TLS: cipher suite %s is not supported", tls.CipherSuiteName(state.CipherSuite))
+	}
+	readKey, readErr := deriveTrafficKey(suite, tap.secrets.client)
+	writeKey, writeErr := deriveTrafficKey(suite, tap.secrets.server)
+	if err := errors.Join(readErr, writeErr); err != nil {
+		return nil, err
+	}
+	// crypto/tls may have used the write key already, for session tickets. Each record
+	// that decrypts with it advances the sequence number; handshake records do not.
+	for sent := tap.sent; len(sent) > 0; {
+		size := findRecordSize(sent)
+		writeKey.decryptRecord(sent[:size])
+		sent = sent[size:]
+	}
+	c.session.readKey, c.session.writeKey, c.resumed = readKey, writeKey, state.DidResume
+	return c, nil
+}
+
+// FindSocket returns the socket of the call of Accept that has received hello.
+func FindSocket(hello *tls.ClientHelloInfo) net.Conn { return hello.Conn.(*handshakeTap).Conn }
+
+// handshakeTap is the transport of crypto/tls.
+type handshakeTap struct {
+	net.Conn
+	result *Conn
+	// unreadSize is the number of bytes of the current record that Read has not returned.
+	unreadSize int
+	// sent is a copy of all output.
+	sent    []byte
+	secrets trafficSecrets
+}
+
+// Read never crosses the end of a record, so that all input after the client's
+// Finished message stays in result.
+func (t *handshakeTap) Read(buffer []byte) (int, error) {
+	c := t.result
+	for len(c.input) == 0 || t.unreadSize == 0 && len(c.input) < headerSize {
+		if err := c.receiveInput(); err != nil {
+			return 0, err
+		}
+	}
+	if t.unreadSize == 0 {
+		t.unreadSize = findRecordSize(c.input)
+	}
+	size := copy(buffer, c.input[:min(len(c.input), t.unreadSize)])
+	c.input, t.unreadSize = c.input[size:], t.unreadSize-size
+	return size, nil
+}
+
+func (t *handshakeTap) Write(records []byte) (int, error) {
+	t.sent = append(t.sent, records...)
+	return t.Conn.Write(records)
+}
+
+// trafficSecrets is a tls.Config.KeyLogWriter that keeps the first application
+// traffic secrets of one connection.
+type trafficSecrets struct{ client, server []byte }
+
+// Write parses one line of the key log: label, client random and secret.
+func (s *trafficSecrets) Write(line []byte) (size int, err error) {
+	secret := bytes.TrimSpace(line[bytes.LastIndexByte(line, ' ')+1:])
+	if bytes.HasPrefix(line, []byte("CLIENT_TRAFFIC_SECRET_0 ")) {
+		s.client, err = hex.AppendDecode(nil, secret)
+	} else if bytes.HasPrefix(line, []byte("SERVER_TRAFFIC_SECRET_0 ")) {
+		s.server, err = hex.AppendDecode(nil, secret)
+	}
+	return len(line), err
+}
