@@ -56,8 +56,10 @@ func ParseIdentity(text string) (Identity, error) {
 // Network makes the mutual-TLS connections of one node.
 type Network struct {
 	Identity Identity
-	tls      *reload.Value[*tls.Config]
-	dialer   proxy.ContextDialer
+	// WrapSocket, if set, replaces the socket of each connection to a broker before its handshake.
+	WrapSocket func(net.Conn) net.Conn
+	tls        *reload.Value[*tls.Config]
+	dialer     proxy.ContextDialer
 }
 
 func (c *Cluster) loadNodeTLS(identity Identity) (*tls.Config, error) {
@@ -102,6 +104,9 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 	raw, err := n.dialer.DialContext(ctx, "tcp", broker.Address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", identity, err)
+	}
+	if n.WrapSocket != nil {
+		raw = n.WrapSocket(raw)
 	}
 	settings := n.tls.Get().Clone()
 	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}

@@ -26,6 +26,8 @@ type batch struct {
 	recipients []recipient
 	// deadline is when the first request times out.
 	deadline time.Time
+	// sentAt is when the batch was last passed to a broker.
+	sentAt time.Time
 	// replies is scratch space for Options.Deliver.
 	replies []Reply
 }

@@ -144,8 +144,9 @@ func (l *link) writePackets(ctx context.Context, connection net.Conn) {
 }
 
 func (l *link) sendLocked(b *batch) {
+	b.sentAt = time.Now()
 	if len(l.inFlight) == 0 {
-		l.silentSince = time.Now()
+		l.silentSince = b.sentAt
 	}
 	l.inFlight[b.id] = b
 	l.output = append(l.output, b.packet...)

@@ -165,6 +165,20 @@ func (r *Router) CountServedShards() int {
 	return count
 }
 
+// InspectBacklog reports whether any request is unanswered, and the longest time
+// for which a broker has had one.
+func (r *Router) InspectBacklog() (unanswered bool, longestWait time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for _, l := range r.links {
+		for _, b := range l.inFlight {
+			longestWait = max(longestWait, now.Sub(b.sentAt))
+		}
+	}
+	return r.queuedBytes > 0, longestWait
+}
+
 // Submit copies a request of account into the batch of shard. If it returns nil,
 // Options.Deliver receives exactly one reply with tag. It never blocks.
 func (r *Router) Submit(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {

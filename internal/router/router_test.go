@@ -215,6 +215,26 @@ func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
 	})
 }
 
+func TestBacklogLastsFromSubmitToTheReply(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		expectBacklog := func(expectedUnanswered bool, expectedWait time.Duration) {
+			f.Helper()
+			if unanswered, wait := f.router.InspectBacklog(); unanswered != expectedUnanswered || wait != expectedWait {
+				f.Errorf("InspectBacklog() = (%t, %v), expected (%t, %v)", unanswered, wait, expectedUnanswered, expectedWait)
+			}
+		}
+		f.first.update(func() { f.first.paused = true })
+		_ = f.submit(1)
+		time.Sleep(time.Millisecond)
+		expectBacklog(true, 0)
+		f.router.Flush()
+		time.Sleep(5 * time.Millisecond)
+		expectBacklog(true, 5*time.Millisecond)
+		f.expectReply(1, wire.CodeUnknown, maxHoldTime)
+		expectBacklog(false, 0)
+	})
+}
+
 func TestSilentLeaderEndsInUnknownAndIsUsedAgain(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		f.first.update(func() { f.first.paused = true })

@@ -1,0 +1,51 @@
+package timerslack
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sleeper pauses one goroutine at a time without the process's timer slack, which
+// the kernel does not apply to a timerfd.
+type Sleeper struct {
+	timer *os.File
+	raw   syscall.RawConn
+}
+
+// NewSleeper returns a Sleeper, which the caller must close.
+func NewSleeper() (*Sleeper, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("timerfd_create: %w", err)
+	}
+	s := &Sleeper{timer: os.NewFile(uintptr(fd), "timerfd")}
+	if s.raw, err = s.timer.SyscallConn(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Sleep returns after duration, or at once if s is closed.
+func (s *Sleeper) Sleep(duration time.Duration) {
+	// A busy scheduler does not poll files, but it does check deadlines. Errors
+	// mean that the deadline has passed or that s is closed.
+	_ = s.timer.SetReadDeadline(time.Now().Add(duration))
+	armed := false
+	_ = s.raw.Read(func(fd uintptr) (expired bool) {
+		if expired, armed = armed, true; !expired {
+			// An ordinary system call would wake the runtime's monitor thread.
+			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		}
+		return expired
+	})
+}
+
+// Close releases the timer.
+func (s *Sleeper) Close() error { return s.timer.Close() }
