@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
 // ticketKeyPeriod is the time for which one key encrypts new session tickets.
@@ -34,10 +35,10 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			hello.Conn.(*acceptedConn).acquirePermit()
+			tlsrecord.FindSocket(hello).(*acceptedConn).acquirePermit()
 			return nil, nil
 		},
-		// A frame is useful only when complete, so small records gain nothing.
+		// The handshake is useful only when complete, so small records gain nothing.
 		DynamicRecordSizingDisabled: true,
 	}
 	return c, c.refresh()

@@ -1,9 +1,12 @@
 package gateway
 
 import (
-	"crypto/tls"
+	"net"
 	"sync"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
 const (
@@ -23,11 +26,13 @@ type goroutineDriver struct {
 	goroutines sync.WaitGroup
 }
 
-func (d *goroutineDriver) start() {}
+func (d *goroutineDriver) start(*router.Router) {}
+
+func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return socket }
 
 func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }
 
-func (d *goroutineDriver) attach(connection *tls.Conn, input []byte) {
+func (d *goroutineDriver) attach(connection *tlsrecord.Conn, input []byte) {
 	c := &goroutineStream{connection: connection}
 	d.hub.update(func() {
 		c.webSocket.attach(d.hub, &d.scratch, c)
@@ -42,7 +47,7 @@ func (d *goroutineDriver) stop() { d.goroutines.Wait() }
 
 // goroutineStream is a stream over a blocking connection.
 type goroutineStream struct {
-	connection *tls.Conn
+	connection *tlsrecord.Conn
 	webSocket  webSocket
 
 	mutex sync.Mutex
@@ -63,7 +68,7 @@ func (c *goroutineStream) readInput() {
 		h.update(func() {
 			c.webSocket.receiveBytes(buffer[:size])
 			if !open {
-				h.removeViewer(c.webSocket.viewer, causeDisconnected)
+				h.removeViewer(&c.webSocket.viewer, causeDisconnected)
 			}
 		})
 	}
@@ -87,7 +92,10 @@ func (c *goroutineStream) countQueuedBytes() int {
 	return c.queuedBytes
 }
 
-func (c *goroutineStream) close() {
+func (c *goroutineStream) prefetchWrite() {}
+
+func (c *goroutineStream) close(lastData []byte) {
+	c.write(lastData)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closed = true
@@ -121,6 +129,6 @@ func (c *goroutineStream) writeQueue() {
 	}
 	if c.writing = c.closed; c.closed {
 		// The WebSocket close frame marks the end; a TLS alert could block.
-		c.connection.NetConn().Close()
+		c.connection.Conn.Close()
 	}
 }

@@ -1,15 +1,19 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"fmt"
+	"net"
+	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/prefetch"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/timerslack"
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -21,7 +25,10 @@ const (
 	maxReadSize = wire.MaxFrameSize + 1024
 	// tickLead is how long before a multiple of the tick, in wall time, the loop runs.
 	// Its requests then join the batch window that ends there.
-	tickLead = 5 * time.Millisecond
+	tickLead = 3 * time.Millisecond
+	// overdueTickDivisor shortens the tick while a broker's reply is late. Waiting for a
+	// whole tick would cost the viewer's next request a batch window.
+	overdueTickDivisor = 5
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
@@ -30,15 +37,15 @@ const (
 // While there is traffic, it polls once per tick instead of waiting for events.
 // Waking an idle core costs several times more than handling a frame, so this way
 // one wake-up, and one batch per shard, serve all the frames of a tick. With no
-// traffic it blocks in epoll_wait and reacts at once. See journal/gateway-io.md.
+// traffic it waits for an event and reacts at once. See journal/gateway-io.md.
 type loopDriver struct {
-	hub  *hub
-	tick time.Duration
-	// flushRequests sends the ledger requests that the hub has submitted.
-	flushRequests func()
-	epollFD       int
-	// wakeFD is an eventfd in the epoll set, which ends a blocking poll.
-	wakeFD int
+	hub     *hub
+	tick    time.Duration
+	router  *router.Router
+	poller  *poller
+	sleeper *timerslack.Sleeper
+	// brokerSockets maps a file descriptor to its *brokerSocket.
+	brokerSockets sync.Map
 	// stopped is closed when the loop has ended.
 	stopped chan struct{}
 
@@ -46,96 +53,140 @@ type loopDriver struct {
 
 	// streams is indexed by file descriptor.
 	streams []*loopStream
-	// blocked is true while the loop needs a write to wakeFD to run again.
-	blocked               bool
-	scratch               webSocketScratch
-	ciphertext, plaintext [maxReadSize]byte
-	// records is lent to crypto/tls during a read. It fits a partial record and a read.
-	records [2 * maxReadSize]byte
+	// blocked is true while the loop needs an event to run again.
+	blocked bool
+	scratch webSocketScratch
+	// input fits a partial record and a read.
+	input [tlsrecord.MaxRecordSize + maxReadSize]byte
+	// records is reused between writes.
+	records []byte
 }
 
-func newLoopDriver(h *hub, tick time.Duration, flushRequests func()) (driver, error) {
-	d := &loopDriver{hub: h, tick: tick, flushRequests: flushRequests, stopped: make(chan struct{})}
+func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
+	d := &loopDriver{hub: h, tick: tick, stopped: make(chan struct{})}
 	var err error
-	if d.epollFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return nil, fmt.Errorf("epoll_create1: %w", err)
+	if d.poller, err = newPoller(); err != nil {
+		return nil, err
 	}
-	if d.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
-		return nil, errors.Join(fmt.Errorf("eventfd: %w", err), unix.Close(d.epollFD))
-	}
-	// Every write to an eventfd is a new edge, so the loop never has to read it.
-	if err := d.watchSocket(unix.EPOLL_CTL_ADD, d.wakeFD, unix.EPOLLIN|unix.EPOLLET); err != nil {
-		return nil, errors.Join(fmt.Errorf("epoll_ctl: %w", err), unix.Close(d.epollFD), unix.Close(d.wakeFD))
+	if d.sleeper, err = timerslack.NewSleeper(); err != nil {
+		return nil, errors.Join(err, d.poller.close())
 	}
 	return d, nil
 }
 
-func (d *loopDriver) watchSocket(operation, fd int, events uint32) error {
-	return unix.EpollCtl(d.epollFD, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+func (d *loopDriver) start(brokers *router.Router) {
+	d.router = brokers
+	go d.runLoop()
 }
-
-func (d *loopDriver) start() { go d.runLoop() }
 
 func (d *loopDriver) stop() {
 	<-d.stopped
-	_, _ = unix.Close(d.epollFD), unix.Close(d.wakeFD)
+	_, _ = d.poller.close(), d.sleeper.Close()
 }
 
 func (d *loopDriver) scheduleFlush() {
 	if d.blocked {
 		d.blocked = false
-		// This fails only after 2^64 - 1 writes.
-		_, _ = unix.Write(d.wakeFD, binary.NativeEndian.AppendUint64(nil, 1))
+		d.poller.wake()
 	}
 }
 
-func (d *loopDriver) attach(connection *tls.Conn, input []byte) {
-	s := &loopStream{driver: d, connection: connection, socket: connection.NetConn().(*acceptedConn)}
+func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
+	socket := connection.Conn.(*acceptedConn)
+	s := &loopStream{driver: d, listener: socket.listener}
 	var err error
-	if s.fd, err = s.socket.detach(s); err != nil {
+	if s.fd, err = duplicateSocket(socket.Conn.(*net.TCPConn)); err != nil {
+		socket.Close()
 		return
 	}
-	handshakeBufferField.moveContents(connection, nil)
+	// The duplicate keeps the socket open, and takes over its slot.
+	_ = socket.Conn.Close()
+	data, records := connection.Detach(&s.session)
 	d.hub.update(func() {
 		if s.fd >= len(d.streams) {
 			d.streams = append(d.streams, make([]*loopStream, s.fd+1-len(d.streams))...)
 		}
 		d.streams[s.fd] = s
 		s.webSocket.attach(d.hub, &d.scratch, s)
-		if !s.webSocket.viewer.closed && d.watchSocket(unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) != nil {
-			d.hub.removeViewer(s.webSocket.viewer, causeDisconnected)
+		if !s.webSocket.viewer.closed && d.poller.watchSocket(unix.EPOLL_CTL_ADD, s.fd, streamEvents) != nil {
+			d.hub.removeViewer(&s.webSocket.viewer, causeDisconnected)
 		}
 		s.webSocket.receiveBytes(input)
-		// The TLS layer may hold records that it read along with input.
-		s.decryptInput(nil)
+		s.webSocket.receiveBytes(data)
+		s.receiveRecords(records)
 	})
 }
 
 func (d *loopDriver) runLoop() {
 	defer close(d.stopped)
-	events := make([]unix.EpollEvent, maxEventsPerPoll)
-	for blocked := false; ; {
-		eventCount := pollEvents(d.epollFD, events, blocked)
+	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
+	for events := buffer[:0]; ; {
+		d.handleEvents(events)
+		d.router.Flush()
+		// The router's goroutines now write the requests and read the replies.
+		runtime.Gosched()
+		unanswered, longestWait := d.router.InspectBacklog()
+
 		d.hub.lock()
-		for _, event := range events[:eventCount] {
-			// A stale event for a reused descriptor causes only a read that finds nothing.
-			if fd := int(event.Fd); fd < len(d.streams) && d.streams[fd] != nil {
-				d.streams[fd].handleEvents(event.Events)
-			}
-		}
-		hadOutput := len(d.hub.dirtyViewers) > 0
-		d.flushRequests()
+		idle, closed := len(events) == 0 && !unanswered && len(d.hub.dirtyViewers) == 0, d.hub.closed
+		d.blocked = idle
 		d.hub.flushOutput()
-		blocked = eventCount == 0 && !hadOutput
-		d.blocked = blocked
-		closed := d.hub.closed
 		d.hub.unlock()
 
-		if closed {
+		switch {
+		case closed:
 			return
-		}
-		if !blocked && eventCount < len(events) {
-			time.Sleep(pacing.FindAlignedDelay(time.Now().Add(tickLead), d.tick))
+		case idle:
+			events = d.waitForEvents(buffer)
+		case len(events) == len(buffer):
+			events = d.poller.pollEvents(buffer)
+		case longestWait > d.tick/2:
+			events = d.pollOnTick(buffer, d.tick/overdueTickDivisor)
+		default:
+			events = d.pollOnTick(buffer, d.tick)
 		}
 	}
+}
+
+func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick time.Duration) []unix.EpollEvent {
+	d.sleeper.Sleep(pacing.FindAlignedDelay(time.Now().Add(tickLead), tick))
+	return d.poller.pollEvents(buffer)
+}
+
+func (d *loopDriver) waitForEvents(buffer []unix.EpollEvent) []unix.EpollEvent {
+	events, err := d.poller.waitForEvents(buffer)
+	if err != nil {
+		// The wait needs a free file descriptor; a tick does not.
+		return d.pollOnTick(buffer, d.tick)
+	}
+	return events
+}
+
+// handleEvents takes the hub's mutex.
+func (d *loopDriver) handleEvents(events []unix.EpollEvent) {
+	d.hub.lock()
+	defer d.hub.unlock()
+	d.blocked = false
+	for index, event := range events {
+		// A connection is used every few seconds, so none of its memory is cached. These
+		// misses overlap with the system call for the current event.
+		prefetch.Value(d.findStream(events, index+2))
+		if next := d.findStream(events, index+1); next != nil {
+			next.prefetchRead()
+		}
+		// A stale event for a reused descriptor causes only a read that finds nothing.
+		if stream := d.findStream(events, index); stream != nil {
+			stream.handleEvents(event.Events)
+		} else if socket, found := d.brokerSockets.Load(int(event.Fd)); found {
+			socket.(*brokerSocket).wakeWaiters()
+		}
+	}
+}
+
+// findStream returns the stream of events[index], or nil if either does not exist.
+func (d *loopDriver) findStream(events []unix.EpollEvent, index int) *loopStream {
+	if index >= len(events) || int(events[index].Fd) >= len(d.streams) {
+		return nil
+	}
+	return d.streams[events[index].Fd]
 }

@@ -5,22 +5,6 @@ import (
 	"net"
 )
 
-// prefixedConn is a connection whose first bytes have been read into prefix. It
-// hides the *tls.Conn from net/http, which would otherwise bypass prefix.
-type prefixedConn struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConn) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
-	}
-	size := copy(buffer, c.prefix)
-	c.prefix = c.prefix[size:]
-	return size, nil
-}
-
 // handoffListener is a net.Listener whose connections come from passConnection.
 type handoffListener struct {
 	address     net.Addr

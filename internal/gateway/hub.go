@@ -57,8 +57,10 @@ type hub struct {
 	tracker  *tracker.Tracker
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
-	freeBuffers  [][]byte
-	sweepCount   int
+	// dueViewers is reused between calls of writeOutputs.
+	dueViewers  []*viewer
+	freeBuffers [][]byte
+	sweepCount  int
 	// candidates is reused between FindPeers requests.
 	candidates []wire.Candidate
 }
@@ -90,14 +92,13 @@ func (h *hub) update(change func()) {
 	h.scheduleFlush()
 }
 
-// addViewer registers a new connection. If the hub is closed, so is the result.
-func (h *hub) addViewer(connection link) *viewer {
-	v := &viewer{link: connection, lastReceivedAt: h.now, lastSentAt: h.now}
+// addViewer initializes v for a new connection. If the hub is closed, it closes v.
+func (h *hub) addViewer(v *viewer, connection link) {
+	*v = viewer{link: connection, lastReceivedAt: h.now, lastSentAt: h.now}
 	h.viewers.addViewer(v)
 	if h.closed {
 		h.removeViewer(v, causeShutdown)
 	}
-	return v
 }
 
 // removeViewer closes the connection of v and discards its unsent output. It has
@@ -221,6 +222,10 @@ func (h *hub) forwardLedgerRequest(v *viewer, message wire.RawMessage) *wire.Err
 // connected. It takes the mutex.
 func (h *hub) deliverReplies(replies []router.Reply) {
 	h.update(func() {
+		due := h.dueViewers[:0]
+		for _, reply := range replies {
+			h.viewers.prefetchViewer(wire.PeerID(reply.Tag))
+		}
 		for _, reply := range replies {
 			v := h.viewers.findViewer(wire.PeerID(reply.Tag))
 			if v == nil {
@@ -234,8 +239,9 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 			// The process is awake anyway, and a complete frame gains nothing from the
 			// next tick. Its viewer's next request can then join the next batch window.
 			if !v.awaitsReplies() {
-				h.writeOutput(v)
+				due = append(due, v)
 			}
 		}
+		h.writeOutputs(due)
 	})
 }

@@ -131,6 +131,8 @@ func (v *fakeViewer) sendFrame(frame []byte) bool {
 
 func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }
 
+func (v *fakeViewer) prefetchWrite() {}
+
 func (v *fakeViewer) close() { v.closed = true }
 
 func splitFrame(t testing.TB, frame []byte) (messages []wire.RawMessage) {
@@ -164,8 +166,8 @@ func newOffer(receiver *fakeViewer) *wire.Signal {
 }
 
 func (f *hubFixture) connect() *fakeViewer {
-	v := &fakeViewer{fixture: f}
-	f.update(func() { v.viewer = f.addViewer(v) })
+	v := &fakeViewer{fixture: f, viewer: new(viewer)}
+	f.update(func() { f.addViewer(v.viewer, v) })
 	return v
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"io"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -53,7 +52,7 @@ func (l *limitListener) acceptWithinLimit() (*acceptedConn, error) {
 		}
 		if l.openCount.Load() < l.limit {
 			l.openCount.Add(1)
-			return &acceptedConn{Conn: connection, transport: connection, listener: l}, nil
+			return &acceptedConn{Conn: connection, listener: l}, nil
 		}
 		l.metrics.refusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
@@ -62,29 +61,35 @@ func (l *limitListener) acceptWithinLimit() (*acceptedConn, error) {
 	}
 }
 
+func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }
+
+func (l *limitListener) acquirePermit() {
+	l.handshakePermits <- struct{}{}
+	// Other runnable handshakes now block on handshakePermits and leave the scheduler's queue.
+	runtime.Gosched()
+}
+
+func (l *limitListener) releasePermit() { <-l.handshakePermits }
+
 // acceptedConn is the socket under a viewer's TLS connection. It occupies one slot
 // of listener until it is closed.
 type acceptedConn struct {
-	// Conn is nil once the event loop has taken the socket.
 	net.Conn
-	transport io.ReadWriter
-	listener  *limitListener
-	released  atomic.Bool
+	listener *limitListener
+	released atomic.Bool
 	// holdsPermit is true only during the handshake, which one goroutine performs.
 	holdsPermit bool
 }
 
 func (c *acceptedConn) acquirePermit() {
-	c.listener.handshakePermits <- struct{}{}
+	c.listener.acquirePermit()
 	c.holdsPermit = true
-	// Other runnable handshakes now block on handshakePermits and leave the scheduler's queue.
-	runtime.Gosched()
 }
 
 func (c *acceptedConn) releasePermit() {
 	if c.holdsPermit {
 		c.holdsPermit = false
-		<-c.listener.handshakePermits
+		c.listener.releasePermit()
 	}
 }
 
@@ -92,21 +97,17 @@ func (c *acceptedConn) releasePermit() {
 
 func (c *acceptedConn) Read(buffer []byte) (int, error) {
 	c.releasePermit()
-	return c.transport.Read(buffer)
+	return c.Conn.Read(buffer)
 }
 
 func (c *acceptedConn) Write(data []byte) (int, error) {
 	c.releasePermit()
-	return c.transport.Write(data)
+	return c.Conn.Write(data)
 }
 
 func (c *acceptedConn) Close() error {
-	defer c.releaseSlot()
-	return c.Conn.Close()
-}
-
-func (c *acceptedConn) releaseSlot() {
 	if !c.released.Swap(true) {
-		c.listener.openCount.Add(-1)
+		defer c.listener.releaseSlot()
 	}
+	return c.Conn.Close()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -91,16 +92,30 @@ func (h *hub) beginHold(v *viewer) {
 // flushOutput sends one frame to each viewer with output, except those that
 // briefly wait for further replies.
 func (h *hub) flushOutput() {
-	held := h.dirtyViewers[:0]
+	held, due := h.dirtyViewers[:0], h.dueViewers[:0]
 	for _, v := range h.dirtyViewers {
 		if v.output != nil && h.now < v.holdUntil && v.awaitsReplies() {
 			v.held = true
 			held = append(held, v)
-		} else {
-			v.dirty = false
-			h.writeOutput(v)
+		} else if v.dirty = false; v.output != nil {
+			due = append(due, v)
 		}
 	}
 	clear(h.dirtyViewers[len(held):])
 	h.dirtyViewers = held
+	h.writeOutputs(due)
+}
+
+// writeOutputs sends the output of viewers, and keeps the slice as dueViewers. The
+// cache misses of each viewer overlap with the write of the one before.
+func (h *hub) writeOutputs(viewers []*viewer) {
+	for index, v := range viewers {
+		if index+1 < len(viewers) {
+			viewers[index+1].link.prefetchWrite()
+			prefetch.Slice(viewers[index+1].output)
+		}
+		h.writeOutput(v)
+	}
+	clear(viewers)
+	h.dueViewers = viewers
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/timerslack"
 )
 
@@ -14,8 +15,12 @@ const (
 	// connectionsPerThread is the number of connections whose handshakes one core
 	// repeats within about ten seconds when they all reconnect.
 	connectionsPerThread = 25_000
-	// timerSlack is small against a tick, and longer than most bursts of work.
+	// timerSlack is longer than most bursts of work, and small against a tick.
 	timerSlack = 2 * time.Millisecond
+	// singleThreadTimerSlack lets the runtime's monitor sleep through whole ticks. It
+	// applies to an event loop, whose own timer is exact, on one thread: with several,
+	// the scheduler makes short sleeps that must stay short.
+	singleThreadTimerSlack = 50 * time.Millisecond
 )
 
 // TuneRuntime configures the Go runtime for a process that is one gateway. A host
@@ -23,15 +28,22 @@ const (
 // lowers GOMAXPROCS unless that variable is set. It may restart the program; see
 // [timerslack.Raise] and journal/gateway-io.md.
 func TuneRuntime(settings *config.GatewaySettings) error {
-	if err := timerslack.Raise(timerSlack); err != nil {
-		slog.Warn("continuing with the default timer slack", "error", err)
-	}
 	limit, err := findConnectionLimit(settings)
 	if err != nil {
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+limit/connectionsPerThread))
+	}
+	slack := timerSlack
+	if settings.Tick > 0 && runtime.GOMAXPROCS(0) == 1 {
+		slack = singleThreadTimerSlack
+	}
+	if err := timerslack.Raise(slack); err != nil {
+		slog.Warn("continuing with the default timer slack", "error", err)
+	}
+	if err := hugepages.AdviseHeap(); err != nil {
+		slog.Info("the heap uses small pages", "error", err)
 	}
 	return nil
 }

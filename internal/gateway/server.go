@@ -25,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -39,9 +40,12 @@ const (
 
 // driver is an I/O layer.
 type driver interface {
-	start()
+	// start begins to serve. brokers receives the requests that the hub submits.
+	start(brokers *router.Router)
 	// attach takes over an upgraded connection, from which input has already been read.
-	attach(connection *tls.Conn, input []byte)
+	attach(connection *tlsrecord.Conn, input []byte)
+	// wrapBrokerSocket implements [config.Network.WrapSocket].
+	wrapBrokerSocket(socket net.Conn) net.Conn
 	// scheduleFlush implements hubOptions.scheduleFlush.
 	scheduleFlush()
 	// stop returns once the driver has ended. The hub is closed first.
@@ -118,7 +122,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
-	s.hub.scheduleFlush = s.driver.scheduleFlush
+	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
 		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: flushDelay, Logger: logger,
 	})
@@ -130,7 +134,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 // selectDriver creates the I/O layer and returns the FlushDelay that its router needs.
 func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, error) {
 	if settings.Tick > 0 {
-		loop, err := newLoopDriver(s.hub, settings.Tick, func() { s.router.Flush() })
+		loop, err := newLoopDriver(s.hub, settings.Tick)
 		if !errors.Is(err, errors.ErrUnsupported) {
 			s.driver, s.hub.holdTime = loop, settings.ReplyHold
 			return 0, err
@@ -206,7 +210,7 @@ func (s *Server) serve(ctx context.Context) error {
 	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
 	drainer := httpserver.NewDrainer(public)
 	group, ctx := errgroup.WithContext(ctx)
-	s.driver.start()
+	s.driver.start(s.router)
 	go s.acceptConnections()
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })

@@ -9,6 +9,6 @@ import (
 )
 
 // newLoopDriver fails, because the event loop needs epoll.
-func newLoopDriver(*hub, time.Duration, func()) (driver, error) { return nil, errors.ErrUnsupported }
+func newLoopDriver(*hub, time.Duration) (driver, error) { return nil, errors.ErrUnsupported }
 
 func configureListener(_, _ string, _ syscall.RawConn) error { return nil }

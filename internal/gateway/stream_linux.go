@@ -1,136 +1,132 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"errors"
-	"fmt"
+	"bytes"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/novellastream/chunkpay/internal/prefetch"
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
-// wouldBlockError ends a read of crypto/tls when the input is exhausted. Since it
-// is temporary, crypto/tls keeps any partial record and can be read again.
-type wouldBlockError struct{}
+// streamEvents is edge-triggered, because a level-triggered poll examines each socket
+// again in the tick after its event, when its state has left the cache.
+const streamEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 
-func (wouldBlockError) Error() string   { return "no more input is available" }
-func (wouldBlockError) Timeout() bool   { return true }
-func (wouldBlockError) Temporary() bool { return true }
-
-var errQueueFull = fmt.Errorf("more than %d bytes are unsent", maxQueuedBytes)
-
-// loopStream is a stream of a loopDriver. It is on both sides of crypto/tls: the
-// stream methods carry plaintext, and Read and Write carry records. The hub's
-// mutex guards it.
+// loopStream is a stream of a loopDriver. The hub's mutex guards it.
 type loopStream struct {
-	driver     *loopDriver
-	connection *tls.Conn
-	fd         int
-	// input is the part of the current read that crypto/tls has not consumed.
-	input []byte
-	// queue holds the records that the socket has not accepted. Invariant: the
-	// socket is watched for EPOLLOUT exactly while queue is not nil.
+	driver *loopDriver
+	fd     int
+	// partial is the start of a record whose end has not arrived.
+	partial []byte
+	// queue holds the records that the socket has not accepted, or is nil.
 	queue []byte
-	// disconnected is true once the viewer has closed its end, so no close frame is due.
-	disconnected bool
-	webSocket    webSocket
-	socket       *acceptedConn
+	// failed is true once nothing more can be sent: the viewer has closed its end,
+	// or a record has been dropped.
+	failed    bool
+	session   tlsrecord.Session
+	webSocket webSocket
+	// listener holds a slot for the stream until it is closed.
+	listener *limitListener
 }
 
 func (s *loopStream) handleEvents(events uint32) {
-	v := s.webSocket.viewer
-	if events&unix.EPOLLOUT != 0 && s.writeQueue() != nil {
+	v := &s.webSocket.viewer
+	if events&unix.EPOLLOUT != 0 && s.queue != nil && !s.writeQueue() {
 		s.driver.hub.removeViewer(v, causeWriteFailed)
 	}
 	if events&^unix.EPOLLOUT == 0 || v.closed {
 		return
 	}
-	// The poll is level-triggered, so one read suffices and bounds the connection's share.
-	buffer := s.driver.ciphertext[:]
-	if size, errno := receiveFromSocket(s.fd, buffer); size > 0 {
-		s.decryptInput(buffer[:size])
-	} else if errno != unix.EAGAIN {
-		s.disconnected = true
+	input := s.driver.input[:]
+	offset := copy(input, s.partial)
+	size, errno := receiveFromSocket(s.fd, input[offset:offset+maxReadSize])
+	switch {
+	case size == 0:
+		s.failed = errno != unix.EAGAIN
+	case size == maxReadSize || events&unix.EPOLLRDHUP != 0:
+		// One read bounds the connection's share of a tick. This repeats the event for what remains.
+		s.failed = s.driver.poller.watchSocket(unix.EPOLL_CTL_MOD, s.fd, streamEvents) != nil
+	}
+	s.receiveRecords(input[:offset+size])
+	if s.failed {
 		s.driver.hub.removeViewer(v, causeDisconnected)
 	}
 }
 
-// decryptInput passes all complete records, up to the end of input, to the WebSocket.
-func (s *loopStream) decryptInput(input []byte) {
-	s.input = input
-	recordBufferField.moveContents(s.connection, s.driver.records[:])
-	for v, buffer := s.webSocket.viewer, s.driver.plaintext[:]; !v.closed; {
-		size, err := s.connection.Read(buffer)
-		s.webSocket.receiveBytes(buffer[:size])
-		if errors.Is(err, wouldBlockError{}) {
-			break
-		} else if err != nil {
+// receiveRecords passes the complete records of input to the WebSocket, and keeps the rest.
+func (s *loopStream) receiveRecords(input []byte) {
+	s.partial = nil
+	for v := &s.webSocket.viewer; len(input) > 0 && !v.closed; {
+		data, size, err := s.session.OpenRecord(input)
+		if err != nil {
 			s.driver.hub.removeViewer(v, causeDisconnected)
+		} else if size == 0 {
+			s.partial = bytes.Clone(input)
+			return
 		}
+		s.webSocket.receiveBytes(data)
+		input = input[size:]
 	}
-	s.input = nil
-	// What remains is at most the start of a record, and usually nothing.
-	recordBufferField.moveContents(s.connection, nil)
-}
-
-// Read supplies crypto/tls with the records that handleEvents has received.
-func (s *loopStream) Read(buffer []byte) (int, error) {
-	if len(s.input) == 0 {
-		return 0, wouldBlockError{}
-	}
-	size := copy(buffer, s.input)
-	s.input = s.input[size:]
-	return size, nil
-}
-
-// Write sends records from crypto/tls, and queues what the socket does not accept.
-func (s *loopStream) Write(records []byte) (int, error) {
-	unsent := records
-	if s.queue == nil {
-		size, errno := sendToSocket(s.fd, records)
-		if errno != 0 && errno != unix.EAGAIN {
-			return 0, errno
-		}
-		if unsent = records[size:]; len(unsent) == 0 {
-			return size, nil
-		}
-		if err := s.driver.watchSocket(unix.EPOLL_CTL_MOD, s.fd, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
-			return size, err
-		}
-	}
-	if len(s.queue)+len(unsent) > maxQueuedBytes {
-		return 0, errQueueFull
-	}
-	s.queue = append(s.queue, unsent...)
-	return len(records), nil
-}
-
-func (s *loopStream) writeQueue() error {
-	size, errno := sendToSocket(s.fd, s.queue)
-	if errno != 0 && errno != unix.EAGAIN {
-		return errno
-	}
-	if s.queue = s.queue[size:]; len(s.queue) > 0 {
-		return nil
-	}
-	s.queue = nil
-	return s.driver.watchSocket(unix.EPOLL_CTL_MOD, s.fd, unix.EPOLLIN)
 }
 
 func (s *loopStream) write(data []byte) bool {
-	if s.disconnected {
+	if !s.failed {
+		s.driver.records = s.session.AppendRecords(s.driver.records[:0], data)
+		s.failed = !s.sendRecords(s.driver.records)
+	}
+	return !s.failed
+}
+
+// sendRecords queues what the socket does not accept. It returns false if the
+// socket has failed or the queue is full.
+func (s *loopStream) sendRecords(records []byte) bool {
+	if s.queue == nil {
+		size, errno := sendToSocket(s.fd, records)
+		if records = records[size:]; len(records) == 0 {
+			return true
+		}
+		if errno != 0 && errno != unix.EAGAIN {
+			return false
+		}
+	}
+	if len(s.queue)+len(records) > maxQueuedBytes {
 		return false
 	}
-	_, err := s.connection.Write(data)
-	return err == nil
+	s.queue = append(s.queue, records...)
+	return true
 }
+
+// writeQueue returns false if the socket has failed.
+func (s *loopStream) writeQueue() bool {
+	size, errno := sendToSocket(s.fd, s.queue)
+	if s.queue = s.queue[size:]; len(s.queue) == 0 {
+		s.queue = nil
+	}
+	return errno == 0 || errno == unix.EAGAIN
+}
+
+// prefetchRead requests the memory, outside s, that handleEvents will read.
+func (s *loopStream) prefetchRead() {
+	s.session.PrefetchReadKey()
+	prefetch.Value(s.webSocket.viewer.account)
+	s.webSocket.viewer.member.PrefetchSwarm()
+}
+
+func (s *loopStream) prefetchWrite() { s.session.PrefetchWriteKey() }
 
 func (s *loopStream) countQueuedBytes() int { return len(s.queue) }
 
 // close drops the queue. The kernel still delivers what it has accepted.
-func (s *loopStream) close() {
+func (s *loopStream) close(lastData []byte) {
+	if !s.failed && s.queue == nil {
+		records := s.session.AppendClosure(s.session.AppendRecords(s.driver.records[:0], lastData))
+		// With MSG_MORE, the records and the FIN share a packet.
+		_, _ = transferBytes(unix.SYS_SENDTO, s.fd, records, sendFlags|unix.MSG_MORE)
+	}
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.
 	_ = unix.Close(s.fd)
-	s.socket.releaseSlot()
+	s.listener.releaseSlot()
 }

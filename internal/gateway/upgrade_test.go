@@ -108,12 +108,32 @@ func TestFramesMayFollowTheUpgradeRequestInAnyRecords(t *testing.T) {
 	})
 }
 
+func (f *serverFixture) logInRawClient() *rawClient {
+	c := f.dialRawClient()
+	c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour))))))
+	c.expectStatus(http.StatusSwitchingProtocols)
+	c.expectTypes(wire.TypeWelcome)
+	return c
+}
+
+func TestAllInputIsReadWithoutFurtherPackets(t *testing.T) {
+	runServerTest(t, func(_ *testing.T, f *serverFixture) {
+		c := f.logInRawClient()
+		// These frames have no reply, and take several reads.
+		pongs := encodeClientFrame(ws.OpBinary, true, buildFrame(slices.Repeat([]wire.Message{&wire.Pong{}}, 4000)...))
+		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}))
+		c.sendSegment(c.encryptRecords(pongs, pongs, pongs, request))
+		c.expectTypes(wire.TypeBalance)
+
+		c.sendSegment(c.encryptRecords(encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.Pong{}))))
+		c.socket.Close()
+		testutil.WaitUntil(f.t, testTimeout, "the gateway sees the end that follows a frame", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+	})
+}
+
 func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 	runServerTest(t, func(_ *testing.T, f *serverFixture) {
-		c, other := f.dialRawClient(), f.joinSwarm(0, "bob")
-		c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour))))))
-		c.expectStatus(http.StatusSwitchingProtocols)
-		c.expectTypes(wire.TypeWelcome)
+		c, other := f.logInRawClient(), f.joinSwarm(0, "bob")
 		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}))
 		for segment := range slices.Chunk(c.encryptRecords(request, request), 4) {
 			c.sendSegment(segment)
@@ -133,12 +153,27 @@ func TestConnectionThatWaitedTooLongIsClosedWithoutAHandshake(t *testing.T) {
 	listener := newLimitListener(listenOnLoopback(t), 1, newMetrics(prometheus.NewRegistry()))
 	client := testutil.Must(net.Dial("tcp", listener.Addr().String()))
 	defer client.Close()
-	pending := make(chan pendingConn, 1)
-	pending <- pendingConn{testutil.Must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)}
-	close(pending)
+	pending := new(pendingStack)
+	pending.push(pendingConn{testutil.Must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)})
 	(&Server{metrics: listener.metrics}).startHandshakes(pending)
 	if data := testutil.Must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
 		t.Errorf("client received %d bytes and %d connections are open, expected 0 and 0", len(data), listener.openCount.Load())
+	}
+}
+
+func TestPendingStackYieldsExpiredConnectionsAndThenTheNewest(t *testing.T) {
+	var pending pendingStack
+	now, sockets := time.Now(), make([]acceptedConn, 4)
+	for index, age := range []time.Duration{maxHandshakeWait + 1, maxHandshakeWait, time.Second, 0} {
+		testutil.RequireEqual(t, "mustDrain", pending.push(pendingConn{&sockets[index], now.Add(-age)}), index == 0)
+	}
+	for _, index := range []int{0, 3, 2, 1} {
+		if socket, expired := pending.pop(now); socket != &sockets[index] || expired != (index == 0) {
+			t.Errorf("pop returned %p with expired = %t, expected connection %d at %p", socket, expired, index, &sockets[index])
+		}
+	}
+	if socket, _ := pending.pop(now); socket != nil || !pending.push(pendingConn{&sockets[0], now}) {
+		t.Error("the empty stack is still draining")
 	}
 }
 

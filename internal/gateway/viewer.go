@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -16,6 +17,8 @@ type link interface {
 	sendFrame(frame []byte) bool
 	// countQueuedBytes returns the size of the data that the socket has not accepted.
 	countQueuedBytes() int
+	// prefetchWrite requests the memory that sendFrame will read.
+	prefetchWrite()
 	// close ends the connection after a bounded attempt to write its queue.
 	close()
 }
@@ -115,6 +118,12 @@ func (t *viewerTable) findViewer(id wire.PeerID) *viewer {
 		return t.slots[slot]
 	}
 	return nil
+}
+
+func (t *viewerTable) prefetchViewer(id wire.PeerID) {
+	if slot := int(id & slotMask); slot < len(t.slots) {
+		prefetch.Value(t.slots[slot])
+	}
 }
 
 func (t *viewerTable) countViewers() int { return len(t.slots) - len(t.freeSlots) }

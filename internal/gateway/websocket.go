@@ -21,8 +21,9 @@ type stream interface {
 	// the queue would exceed maxQueuedBytes.
 	write(data []byte) bool
 	countQueuedBytes() int
-	// close ends the connection after a bounded attempt to write its queue.
-	close()
+	prefetchWrite()
+	// close ends the connection after a bounded attempt to write its queue and lastData.
+	close(lastData []byte)
 }
 
 // webSocketScratch is the working memory that all the WebSockets of a hub share,
@@ -40,7 +41,8 @@ type webSocket struct {
 	stream
 	hub     *hub
 	scratch *webSocketScratch
-	viewer  *viewer
+	// viewer is a value, so that a connection is one range of memory to prefetch.
+	viewer viewer
 	// partial is the start of a WebSocket frame whose end has not arrived.
 	partial []byte
 	// fragments is the start of a fragmented message, if fragmented is true.
@@ -51,7 +53,7 @@ type webSocket struct {
 // attach makes w the link of a new viewer of h.
 func (w *webSocket) attach(h *hub, scratch *webSocketScratch, connection stream) {
 	w.stream, w.hub, w.scratch = connection, h, scratch
-	w.viewer = h.addViewer(w)
+	h.addViewer(&w.viewer, w)
 }
 
 // receiveBytes handles the next bytes of the stream. It modifies data and does not retain it.
@@ -63,7 +65,7 @@ func (w *webSocket) receiveBytes(data []byte) {
 	for len(data) > 0 && !w.viewer.closed {
 		size, refusal := w.consumeFrame(data)
 		if refusal != nil {
-			w.hub.rejectViewer(w.viewer, 0, refusal)
+			w.hub.rejectViewer(&w.viewer, 0, refusal)
 		}
 		if size == 0 {
 			break
@@ -117,13 +119,13 @@ func (w *webSocket) consumeFrame(data []byte) (int, *wire.Error) {
 func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 	switch {
 	case header.OpCode == ws.OpClose:
-		w.hub.removeViewer(w.viewer, causeDisconnected)
+		w.hub.removeViewer(&w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
 		// Each ping costs a write, and no rate limit of an account covers it.
 		if w.viewer.exceedsUnmeteredLimit() {
-			w.hub.rejectViewer(w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
+			w.hub.rejectViewer(&w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
 		} else if !w.writeMessage(ws.OpPong, payload) {
-			w.hub.removeViewer(w.viewer, causeWriteFailed)
+			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:
 	case !header.Fin:
@@ -133,7 +135,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 			payload = append(w.fragments, payload...)
 			w.fragments, w.fragmented = nil, false
 		}
-		w.hub.receiveFrame(w.viewer, payload)
+		w.hub.receiveFrame(&w.viewer, payload)
 	}
 }
 
@@ -151,9 +153,6 @@ func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 
 func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBinary, frame) }
 
-var normalClosure = ws.NewCloseFrameBody(ws.StatusNormalClosure, "")
+var closeFrame = ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
 
-func (w *webSocket) close() {
-	w.writeMessage(ws.OpClose, normalClosure)
-	w.stream.close()
-}
+func (w *webSocket) close() { w.stream.close(closeFrame) }

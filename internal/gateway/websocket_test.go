@@ -19,7 +19,8 @@ type fakeStream struct {
 
 func (s *fakeStream) write(data []byte) bool { s.Write(data); return true }
 func (s *fakeStream) countQueuedBytes() int  { return 0 }
-func (s *fakeStream) close()                 { s.closed = true }
+func (s *fakeStream) prefetchWrite()         {}
+func (s *fakeStream) close(lastData []byte)  { s.Write(lastData); s.closed = true }
 
 func (s *fakeStream) readFrame(t *testing.T) (ws.OpCode, []byte) {
 	header, err := ws.ReadHeader(s)
