@@ -50,6 +50,7 @@ type Client struct {
 	stats Stats
 
 	connectionState
+	congestionState
 	requestState
 	swarmState
 	payingState

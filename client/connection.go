@@ -11,11 +11,8 @@ import (
 )
 
 const (
-	// connectTimeout limits each of the directory fetch, the login and one dial.
+	// connectTimeout limits each of the directory fetch, the login and a first dial.
 	connectTimeout = 8 * time.Second
-	// replyTimeout ends a connection that leaves a request unanswered. A gateway
-	// answers sooner even when the ledger does not, so silence means a failure.
-	replyTimeout = 10 * time.Second
 	// fallbacksPerRound limits the gateways that one round tries after the first.
 	fallbacksPerRound = 3
 	// stableConnectionAge is the age at which a connection resets the back-off.
@@ -58,6 +55,8 @@ type link struct {
 	openedAt  time.Time
 	// receivedAt is the time of the last frame from the gateway.
 	receivedAt time.Time
+	// minReplyTime is the shortest time from a request to its reply, and starts as replyTimeout.
+	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.
 	helloID                     uint32
 	helloDue, pongDue, loggedIn bool
@@ -147,7 +146,7 @@ func (c *Client) sleep(duration time.Duration) {
 func (c *Client) connect(failureCount int) *link {
 	attempt := dialRound{
 		config: &c.config, title: c.title, seed: c.gatewaySeed,
-		avoidedAddress: c.avoidedAddress, failureCount: failureCount, loginToken: c.loginToken,
+		avoidedAddress: c.avoidedAddress, failureCount: failureCount, loginToken: c.loginToken, pacer: c.dialPacer,
 	}
 	c.mutex.Unlock()
 	// A handshake needs a deep stack, which the long-lived reader should not keep.
@@ -157,7 +156,7 @@ func (c *Client) connect(failureCount int) *link {
 	c.mutex.Lock()
 
 	now := time.Now()
-	c.loginToken, c.avoidedAddress = attempt.loginToken, ""
+	c.loginToken, c.avoidedAddress, c.dialPacer = attempt.loginToken, "", attempt.pacer
 	if err != nil {
 		c.connectionErr = err
 		return nil
@@ -196,6 +195,7 @@ type dialRound struct {
 	title, avoidedAddress string
 	seed                  uint64
 	failureCount          int
+	pacer                 dialPacer
 	// loginToken is fetched if it is empty.
 	loginToken string
 	link       *link
@@ -215,9 +215,8 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 	err = errors.New("client: the directory lists no gateway")
 	for _, address := range r.selectAddresses(directory) {
 		var conn Conn
-		conn, err = callWithTimeout(ctx, func(ctx context.Context) (Conn, error) { return r.config.Dialer.Dial(ctx, address) })
-		if err == nil {
-			r.link = &link{conn: conn, address: address, directory: directory}
+		if conn, err = r.pacer.dialGateway(ctx, r.config.Dialer, address); err == nil {
+			r.link = &link{conn: conn, address: address, directory: directory, minReplyTime: replyTimeout}
 			return nil
 		}
 		err = fmt.Errorf("client: gateway %s: %w", address, err)
@@ -293,7 +292,20 @@ func (c *Client) findLinkDeadline() time.Time {
 	if !c.link.loggedIn {
 		return c.link.openedAt.Add(replyTimeout)
 	}
-	return findEarliest(c.link.receivedAt.Add(wire.IdleTimeout), c.findReplyDeadline())
+	deadline := c.link.receivedAt.Add(wire.IdleTimeout)
+	if sentAt := c.findOldestAttempt(); !sentAt.IsZero() {
+		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
+	}
+	return deadline
+}
+
+// dropSilentLink ends the link if its deadline has passed.
+func (c *Client) dropSilentLink(now time.Time) {
+	if isDue(c.findLinkDeadline(), now) {
+		c.dialPacer.recordTimeout()
+		c.avoidedAddress = c.link.address
+		c.dropLink(fmt.Errorf("client: gateway %s timed out", c.link.address))
+	}
 }
 
 // checkLedgerReply notes the outcome of a ledger request, and returns an error

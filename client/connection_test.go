@@ -205,7 +205,7 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 				uploader := f.startClient("uploader")
 				f.interceptNext(1, wire.TypeOpen, testCase.refusal, testCase.dropReply)
 				downloader.NewPayer(f.buildCandidate(uploader), nil)
-				advanceTime(20 * time.Second)
+				advanceTime(2 * replyTimeout)
 
 				var bodies [][]byte
 				for _, frame := range f.takeFrames("downloader") {

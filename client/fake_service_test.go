@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -35,6 +36,9 @@ type fakeService struct {
 	frames        []sentFrame
 	dials         []dialRecord
 
+	// dialDelays holds the duration of a dial to each address, and replyDelay that of a request.
+	dialDelays map[string]time.Duration
+	replyDelay time.Duration
 	// refuseDial, if set, reports whether a gateway is down.
 	refuseDial func(address string) bool
 	// intercept, if set, may replace the reply to a request by a refusal, in which
@@ -102,10 +106,17 @@ func (s *fakeService) findBalance(account payword.AccountID) *Balance {
 	return s.balances[account]
 }
 
-func (s *fakeService) Dial(_ context.Context, address string) (Conn, error) {
+func (s *fakeService) Dial(ctx context.Context, address string) (Conn, error) {
+	var delay time.Duration
+	s.update(func() {
+		s.dials = append(s.dials, dialRecord{address, time.Now()})
+		delay = s.dialDelays[address]
+	})
+	if err := sleep.For(ctx, delay); err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.dials = append(s.dials, dialRecord{address, time.Now()})
 	if s.refuseDial != nil && s.refuseDial(address) {
 		return nil, errors.New("connection refused")
 	}
@@ -155,7 +166,9 @@ func (c *fakeConn) WriteFrame(frame []byte) error {
 	}
 	record.account = c.account
 	s.frames = append(s.frames, record)
-	if output != nil {
+	if output != nil && s.replyDelay > 0 {
+		time.AfterFunc(s.replyDelay, func() { c.output <- output })
+	} else if output != nil {
 		c.output <- output
 	}
 	// The heartbeat follows the silence of the quieter direction.

@@ -132,14 +132,14 @@ func (c *Client) findRequestDeadline() (deadline time.Time) {
 	return deadline
 }
 
-// findReplyDeadline returns when the oldest attempt in flight times out, or zero.
-func (c *Client) findReplyDeadline() (deadline time.Time) {
+// findOldestAttempt returns when the oldest attempt in flight left, or zero.
+func (c *Client) findOldestAttempt() (sentAt time.Time) {
 	for _, pending := range c.requests {
 		if pending.id != 0 {
-			deadline = findEarliest(deadline, pending.attemptAt.Add(replyTimeout))
+			sentAt = findEarliest(sentAt, pending.attemptAt)
 		}
 	}
-	return deadline
+	return sentAt
 }
 
 func (c *Client) appendRequests(frame []byte, now time.Time) []byte {
@@ -160,6 +160,7 @@ func (c *Client) appendRequests(frame []byte, now time.Time) []byte {
 // handleReply completes pending or arranges its next attempt, and returns the
 // gateway's refusal, if the reply is one.
 func (c *Client) handleReply(pending *request, message wire.RawMessage, now time.Time) *Error {
+	c.recordReplyTime(now.Sub(pending.attemptAt), now)
 	refusal := message.Decode(pending.reply)
 	if refusal != nil && message.Type() != wire.TypeError {
 		c.completeRequest(pending, now, wire.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))

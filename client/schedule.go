@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -71,10 +70,7 @@ func (c *Client) runTimer() {
 	c.rotateHandles(now)
 	c.startDueSave(now)
 	c.startDueProbe(now)
-	if isDue(c.findLinkDeadline(), now) {
-		c.avoidedAddress = c.link.address
-		c.dropLink(fmt.Errorf("client: gateway %s timed out", c.link.address))
-	}
+	c.dropSilentLink(now)
 	c.sendDueFrame(now)
 	c.dispatch()
 }

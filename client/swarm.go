@@ -116,25 +116,32 @@ func (c *Client) findPeers(count int, now time.Time) {
 	}
 	c.findingPeers = true
 	reply := new(wire.Peers)
-	c.startRequest(now, &wire.FindPeers{Count: uint8(min(count, wire.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
+	search := c.startRequest(now, &wire.FindPeers{Count: uint8(min(count, wire.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
 		c.findingPeers = false
 		if refusal != nil {
 			reply.Candidates = nil
 		}
 		queueCallback(c, c.config.Handlers.Peers, reply.Candidates)
 	})
+	if c.pairingNotBefore.After(now) {
+		search.attemptAt = c.pairingNotBefore
+	}
 }
 
 // Offer starts a pair with one frame, which holds a SignalOffer with payload, the
 // request for the first chain, and FindPeers(nextCandidateCount) unless that is
-// 0. See NewPayer for notify. Close the Payer if the candidate declines.
+// 0. See NewPayer for notify. Close the Payer if the candidate declines. While
+// the gateway's replies are slow, Offer fails with CodeOverloaded and a retry time.
 func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount int, notify func()) (*Payer, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	now := time.Now()
+	if refusal := c.checkPairing(now); refusal != nil {
+		return nil, refusal
+	}
 	if err := c.queueSignal(candidate.Peer, SignalOffer, payload); err != nil {
 		return nil, err
 	}
-	now := time.Now()
 	payer := c.newPayer(candidate, notify, now)
 	c.findPeers(nextCandidateCount, now)
 	c.schedule(now)

@@ -56,7 +56,7 @@ func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time
 		downloader.post(p.passCommitments)
 	})
 	if err != nil {
-		return // The connection has just ended; the slot is filled after the next login.
+		return // The connection has ended or is congested; a later tick fills the slot.
 	}
 	d.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
 	target.answerDeadline = now.Add(answerTimeout)

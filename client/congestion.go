@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+// A gateway cannot refuse the load of a saturated network in front of it, so each
+// client sheds its own. It gives up new pairs first, since the origin serves in
+// their absence, and avoids new connections, each of which costs as much as dozens
+// of requests. journal/congestion.md has the measurements behind the values.
+const (
+	// congestedReplyDelay is the excess over a link's fastest reply that indicates congestion.
+	congestedReplyDelay = 250 * time.Millisecond
+	// pairingPauseFactor converts that excess to a pause, of at most maxPairingPause.
+	pairingPauseFactor = 16
+	maxPairingPause    = 30 * time.Second
+	// replyTimeout ends a connection that leaves a request unanswered. A gateway
+	// answers within 2 s, but TCP needs this long to deliver through heavy loss.
+	replyTimeout = 30 * time.Second
+	// maxDialTimeout limits the doubling of connectTimeout after timeouts.
+	maxDialTimeout = 32 * time.Second
+)
+
+// timeoutBackoff is the delay before the dial that follows a timeout.
+var timeoutBackoff = backoff{initial: 4 * time.Second, limit: time.Minute}
+
+type congestionState struct {
+	dialPacer dialPacer
+	// pairingNotBefore delays FindPeers and refuses offers.
+	pairingNotBefore time.Time
+}
+
+// dialPacer makes dials rarer and longer after timeouts. A dial that fails at once
+// costs the network little, and does not count.
+type dialPacer struct {
+	// timeoutCount is the number of dials and links that have timed out since the
+	// last timely reply on a stable link.
+	timeoutCount int
+	// timedOut is set from a timeout until the next dial.
+	timedOut bool
+}
+
+func (p *dialPacer) recordTimeout() {
+	p.timeoutCount++
+	p.timedOut = true
+}
+
+// dialGateway makes one attempt, after a back-off if the previous one timed out.
+func (p *dialPacer) dialGateway(ctx context.Context, dialer Dialer, address string) (Conn, error) {
+	if p.timedOut {
+		p.timedOut = false
+		if err := sleep.For(ctx, timeoutBackoff.drawDelay(p.timeoutCount, 0)); err != nil {
+			return nil, err
+		}
+	}
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, min(connectTimeout<<min(p.timeoutCount, 16), maxDialTimeout))
+	defer cancel()
+	conn, err := dialer.Dial(ctx, address)
+	// An overloaded gateway closes a waiting connection before the dial's timeout.
+	if err != nil && time.Since(start) >= connectTimeout/2 {
+		p.recordTimeout()
+	}
+	return conn, err
+}
+
+// recordReplyTime notes that the gateway answered a request after replyTime.
+func (c *Client) recordReplyTime(replyTime time.Duration, now time.Time) {
+	link := c.link
+	link.minReplyTime = min(link.minReplyTime, replyTime)
+	if !c.detectCongestion(replyTime, now) && now.Sub(link.openedAt) >= stableConnectionAge {
+		c.dialPacer = dialPacer{}
+	}
+}
+
+// detectCongestion reports whether a wait for a reply is too long for the link, and
+// then pauses new pairs, unless the viewer has yet to get its first commitment.
+func (c *Client) detectCongestion(wait time.Duration, now time.Time) bool {
+	delay := wait - c.link.minReplyTime
+	if delay <= congestedReplyDelay {
+		return false
+	}
+	if until := now.Add(min(delay*pairingPauseFactor, maxPairingPause)); c.hasCommitment && until.After(c.pairingNotBefore) {
+		c.pairingNotBefore = until
+	}
+	return true
+}
+
+// checkPairing returns a refusal while new pairs would add to congestion.
+func (c *Client) checkPairing(now time.Time) *Error {
+	if sentAt := c.findOldestAttempt(); !sentAt.IsZero() {
+		c.detectCongestion(now.Sub(sentAt), now)
+	}
+	pause := c.pairingNotBefore.Sub(now)
+	if pause <= 0 {
+		return nil
+	}
+	return &Error{
+		Reason: wire.CodeOverloaded, RetryAfterMillis: uint32(pause.Milliseconds() + 1),
+		Message: "new pairs are paused because the gateway's replies are slow",
+	}
+}

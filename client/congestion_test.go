@@ -1,0 +1,112 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func (f *fixture) setReplyDelay(delay time.Duration) { f.update(func() { f.replyDelay = delay }) }
+
+func requireBalanceRead(t *testing.T, client *Client) {
+	t.Helper()
+	_, err := client.GetBalance(t.Context())
+	testutil.RequireNoError(t, err)
+}
+
+func TestSlowReplyPausesNewPairs(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		var searchCount atomic.Int32
+		downloader := f.startClient("downloader", func(config *Config) { config.Handlers.Peers = func([]Candidate) { searchCount.Add(1) } })
+		uploader := f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		f.setReplyDelay(time.Second)
+		requireBalanceRead(t, downloader)
+		f.setReplyDelay(0)
+
+		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
+		requireCode(t, err, wire.CodeOverloaded)
+		refusal, _ := errors.AsType[*Error](err)
+		downloader.FindPeers(1)
+		// The pause must not delay the next chain of an existing pair.
+		pair.transferChunks(250)
+		completeExchange()
+		pair.transferChunks(50)
+		advanceTime(refusal.RetryAfter() - time.Second)
+		testutil.RequireEqual(t, "searches during the pause", searchCount.Load(), 0)
+
+		advanceTime(time.Second)
+		testutil.RequireEqual(t, "searches after the pause", searchCount.Load(), 1)
+		_, err = downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
+		testutil.RequireNoError(t, err)
+	})
+}
+
+func TestOverdueRequestPausesNewPairs(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		f.startPair(downloader, uploader)
+		f.interceptNext(1, wire.TypeOpen, nil, true)
+		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
+		testutil.RequireNoError(t, err)
+		advanceTime(2 * congestedReplyDelay)
+		_, err = downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
+		requireCode(t, err, wire.CodeOverloaded)
+	})
+}
+
+func TestLongRoundTripAndFirstPairAreNotPaused(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		candidate, joiner := f.buildCandidate(f.startClient("uploader")), f.startClient("joiner")
+		f.setReplyDelay(time.Second)
+		distant := f.startClient("distant")
+		advanceTime(2 * time.Second)
+		distant.NewPayer(candidate, nil)
+		for _, client := range []*Client{distant, joiner} {
+			requireBalanceRead(t, client)
+			_, err := client.Offer(candidate, nil, 0, nil)
+			testutil.RequireNoError(t, err)
+		}
+	})
+}
+
+func TestDialsBecomeRareWhileTheyTimeOut(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.dialDelays = map[string]time.Duration{"a:1": time.Hour, "b:1": time.Hour}
+		client := f.startClient("alice")
+		advanceTime(time.Hour)
+		// Back-to-back dials of connectTimeout would number 450.
+		if dialCount := f.countDials(); dialCount > 80 {
+			t.Errorf("%d dials in an hour, expected at most 80", dialCount)
+		}
+		f.update(func() { f.dialDelays = nil })
+		advanceTime(maxDialTimeout + reconnectBackoff.limit + timeoutBackoff.limit)
+		testutil.RequireEqual(t, "Connected", client.Connected(), true)
+	})
+}
+
+func TestClientConnectsThroughALongQueue(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.dialDelays = map[string]time.Duration{"a:1": 3 * connectTimeout, "b:1": 3 * connectTimeout}
+		client := f.startClient("alice")
+		advanceTime(2 * time.Minute)
+		testutil.RequireEqual(t, "Connected", client.Connected(), true)
+	})
+}
+
+func TestSilentGatewaysDoNotHideALiveOne(t *testing.T) {
+	for liveIndex := range 3 {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			f.dialDelays = map[string]time.Duration{"gateway:0": time.Hour, "gateway:1": time.Hour, "gateway:2": time.Hour}
+			delete(f.dialDelays, fmt.Sprint("gateway:", liveIndex))
+			client := f.startClient("alice", func(config *Config) { config.Directory = StaticGateways("gateway:0", "gateway:1", "gateway:2") })
+			advanceTime(40 * time.Second)
+			testutil.RequireEqual(t, fmt.Sprint("Connected with live gateway ", liveIndex), client.Connected(), true)
+		})
+	}
+}

@@ -1,0 +1,54 @@
+# Congestion in front of the gateways
+
+## Problem
+
+At full size, `redemption-burst.json` saturated the network and never recovered ([the run](full-size-runs.md)). Brokers and gateways refuse
+what they cannot carry, but they never see a packet that a router drops. Only the clients can shed that load.
+
+## Method
+
+`scripts/measure-congestion.sh` puts a router with a packet limit between the viewers and the service. All runs are `--scale 0.004` at 4,000
+packets a second, which carries the steady load with little to spare, on virtual machines of 2 cores. **Each cell is one run.** "Pending" is
+what wallets still held 90 s after the end.
+
+The rig was wrong twice. With the limit on the sender's own interface, TCP learns of each drop and retries without backing off, which made
+the collapse worse than a network would. And `tbf` limits its queue in bytes, so a queue "of 8 s" held minutes of small packets; in that
+one, only the longer reply timeout helped. The figures below are from a router with a queue counted in packets.
+
+## Four loops, and what each fix gained
+
+1. An unanswered offer is replaced by another, so a viewer's load rises from one offer in 20 s to six in 5 s. **Pause:** a late reply
+   suspends new pairs.
+2. After 10 s without a reply, a client replaced a connection that TCP would have recovered, at about ten packets instead of one.
+   **Reply timeout:** 30 s.
+3. A dial that timed out was followed at once by the next. **Dial back-off:** up to a minute.
+4. Behind a long queue, three round trips never fit in 8 s, so no dial could succeed. **Dial timeout:** doubles up to 32 s.
+
+With a queue of 4 s:
+
+| Client | Burst: redemption p99 | Pending | Packets sent to the service | Reconnect: p50 | Pending | Packets |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | collapsed | 56,952 | 1,621,000 | none returned | 54,646 | 1,828,000 |
+| All four | 34 s | 0 | 252,000 | 48 s | 0 | 546,000 |
+| Without the longer dial timeout | 30 s | 0 | 246,000 | 82 s | 0 | 615,000 |
+| Without that and the dial back-off | 31 s | 0 | 250,000 | 11 of 4,000 returned | 41,086 | 1,184,000 |
+| Without that and the pause | 121 s | 742 | 679,000 | 124 s | 27,762 | 988,000 |
+| Without that, and a reply timeout of 20 s | 45 s | 0 | 290,000 | not run | | |
+| Without that, and one that doubles from 10 s | 88 s | 0 | 487,000 | 115 s | 3,239 | 774,000 |
+
+With a queue of 100 ms, the old client did recover from `reconnect.json`, with a p99 of 64 s against 52 s for the first three fixes.
+Latency stays high in every run because the link is full: the burst needs about 380,000 packets when nothing limits it, and sheds two thirds of
+its pairs here.
+
+## Rejected
+
+- A pause factor of 8 gave a median redemption of 1.4 s, and 32 gave 0.6 s (an earlier rig). 16 is a compromise, since a viewer on lossy
+  Wi-Fi pays the same pause. A threshold of 150 ms gained nothing over 250 ms.
+- Extending the reply timeout only after a slow reply, or only while other frames arrive, kept the quick detection of a dead gateway, but left 46,000
+  and 41,000 redemptions pending in the unbounded queue, against none with a flat 30 s. A viewer has too few samples to see congestion coming.
+- A back-off limit of 4 minutes changed nothing in the same queue.
+
+## Cost
+
+A gateway that falls silent without a reset is left after 30 s instead of 10. Pairs outlast that on their reserve of 60 s. After a long
+outage in which dials time out, a client may stay away for up to a minute and a half.
