@@ -148,7 +148,9 @@ func (a *Account) checkEarningChains() {
 // or still holds as cash, less its paid deposit and the cash that accounts
 // outside the ring paid it.
 func (a *Account) computeRingGain(balance wire.Balance) int64 {
-	gain := a.spent + a.spentUnknown + balance.Cash - (a.deposited - a.promoDeposited)
+	// A spend whose reply was lost counts only as far as the balance shows its effect.
+	outflow, expectedOutflow := a.computeOutflow(balance, a.computeExpectation())
+	gain := a.spent + min(max(outflow-expectedOutflow.low, 0), a.spentUnknown) + balance.Cash - (a.deposited - a.promoDeposited)
 	for _, earning := range a.payeeChains {
 		isMember := earning.payer != nil && earning.payer.behavior == workload.Ring && earning.payer.ring == a.ring
 		if !isMember && earning.class != payword.Promo {

@@ -159,6 +159,18 @@ func TestRingGainCountsPromoThatBecameCash(t *testing.T) {
 	}
 }
 
+func TestRingGainCountsAnUnansweredSpendOnlyIfItTookEffect(t *testing.T) {
+	for _, spentAmount := range []int64{0, 2 * credit} {
+		f := newFixture(workload.Ring)
+		f.closeChain()
+		f.payee.RecordSpend(deposit, false)
+		f.payeeBalance.Cash -= spentAmount
+		if gain := f.finish().MaxRingGain; gain == nil || *gain != 5*credit-deposit {
+			t.Errorf("with %d spent, ring gain is %v, expected %d", spentAmount, gain, 5*credit-deposit)
+		}
+	}
+}
+
 func TestUnredeemedAgeCountsEachTokenOfConnectedUploadersOnce(t *testing.T) {
 	for outage, expected := range map[time.Duration]int64{-time.Hour: 5, time.Hour: 0} {
 		f := newFixture(workload.Honest)
