@@ -38,6 +38,8 @@ type payingState struct {
 	// Invariant: a session has at most one Open in flight.
 	openInFlight  bool
 	hasCommitment bool
+	// refusedOpenCount is the number of consecutive Opens with a refused chain.
+	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
 	abandonedPayees []payword.AccountID
 }
@@ -82,20 +84,32 @@ func (c *Client) startOpen(now time.Time) bool {
 	c.sequence++
 	open := &wire.Open{Session: c.session, Sequence: c.sequence, UseCash: c.config.UseCash, Urgent: !c.hasCommitment}
 	var orders []chainOrder
-	for _, payer := range c.payers {
-		if !isDue(payer.openDueAt, now) || len(orders) == wire.MaxChainsPerOpen {
-			continue
-		}
+	for _, payer := range c.selectPayers(now) {
 		length, idealLength := c.chooseChainLength(payer, now)
 		tokens := payword.NewChain(payword.DeriveSalt(c.session, c.sequence, uint8(len(orders))), uint16(length))
 		open.Chains = append(open.Chains, wire.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
-		orders = append(orders, chainOrder{payer, payer.openDueAt, payer.payee, tokens, idealLength})
+		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
 		payer.opening, payer.openDueAt = true, time.Time{}
 	}
 	c.openInFlight = true
 	reply := new(wire.Opened)
 	c.startRequest(now, open, reply, func(timing Timing, refusal *Error) { c.completeOpen(orders, reply, timing, refusal) })
 	return true
+}
+
+// selectPayers returns the payers of an Open. Those whose chain was refused fill the
+// room that the due ones leave, so that they rarely need a frame of their own.
+func (c *Client) selectPayers(now time.Time) []*Payer {
+	var due, refused []*Payer
+	for _, payer := range c.payers {
+		if isDue(payer.openDueAt, now) {
+			due = append(due, payer)
+		} else if payer.refusal != nil {
+			refused = append(refused, payer)
+		}
+	}
+	due = append(due, refused...)
+	return due[:min(len(due), wire.MaxChainsPerOpen)]
 }
 
 func (c *Client) startSession(now time.Time) {
@@ -150,6 +164,7 @@ func (c *Client) completeOpen(orders []chainOrder, reply *wire.Opened, timing Ti
 		}
 		return
 	}
+	defer c.planRefusedOrders(orders, timing.DoneAt)
 	if refusal != nil {
 		for _, order := range orders {
 			c.completeOrder(order, nil, timing, refusal)
@@ -163,6 +178,20 @@ func (c *Client) completeOpen(orders []chainOrder, reply *wire.Opened, timing Ti
 		c.completeOrder(order, &result.Commitment, timing, order.checkResult(&result))
 	}
 	c.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
+}
+
+// planRefusedOrders makes the refused chains of an Open due again, all at one time.
+func (c *Client) planRefusedOrders(orders []chainOrder, now time.Time) {
+	refused := slices.DeleteFunc(orders, func(order chainOrder) bool { return order.payer.refusal == nil })
+	if len(refused) == 0 {
+		c.refusedOpenCount = 0
+		return
+	}
+	c.refusedOpenCount++
+	retryAt := now.Add(drawRefusalDelay(refused[0].payer.refusal.Reason, c.refusedOpenCount))
+	for _, order := range refused {
+		order.payer.openDueAt = retryAt
+	}
 }
 
 func isSessionRefusal(code Code) bool {
@@ -189,23 +218,21 @@ func (c *Client) completeOrder(order chainOrder, commitment *payword.Commitment,
 	if refusal != nil {
 		event.Code = refusal.Reason
 		queueCallback(c, c.config.Observer.Open, event)
-		payer.refusalCount++
-		payer.openDueAt = now.Add(drawRefusalDelay(refusal.Reason, payer.refusalCount))
 		payer.setRefusal(refusal)
 		return
 	}
 	event.Terms, event.First, c.hasCommitment = commitment.Terms, !c.hasCommitment, true
 	queueCallback(c, c.config.Observer.Open, event)
+	payer.setRefusal(nil)
 	if payer.closed {
 		c.releaseCommitment(payer.peer, commitment, now)
 		return
 	}
 	payer.chains = append(payer.chains, &payerChain{tokens: order.tokens, commitment: commitment})
-	payer.refusalCount, payer.shortLength = 0, 0
+	payer.shortLength = 0
 	if length := int(commitment.Terms.Length); length < order.idealLength {
 		payer.shortLength = length
 	}
-	payer.setRefusal(nil)
 }
 
 // drawRefusalDelay returns the delay before a new request replaces a refused one.

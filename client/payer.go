@@ -74,10 +74,9 @@ type Payer struct {
 	openDueAt time.Time
 	opening   bool
 	// shortLength is the length of the last chain if a limit shortened it, else 0.
-	shortLength  int
-	refusal      *Error
-	refusalCount int
-	closed       bool
+	shortLength int
+	refusal     *Error
+	closed      bool
 }
 
 // NewPayer starts the paying side of a pair and requests its first chain. The

@@ -98,6 +98,36 @@ func TestRefusedOpenIsRequestedAgain(t *testing.T) {
 	})
 }
 
+func TestRefusedChainsShareTheirRetries(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.balances[deriveAccount("downloader")] = new(Balance)
+		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
+		for range 6 {
+			downloader.NewPayer(candidate, nil)
+			advanceTime(time.Second)
+		}
+		advanceTime(5 * time.Minute)
+		f.takeFrames("downloader")
+		advanceTime(time.Hour)
+		// One chain alone is retried about 96 times an hour.
+		if frameCount := len(f.takeFrames("downloader")); frameCount < 60 || frameCount > 140 {
+			t.Errorf("%d frames in an hour, expected 60 to 140", frameCount)
+		}
+	})
+}
+
+func TestRefusedChainsDoNotDisplaceADueOne(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.balances[deriveAccount("downloader")] = new(Balance)
+		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
+		for range wire.MaxChainsPerOpen + 1 {
+			payer := downloader.NewPayer(candidate, nil)
+			completeExchange()
+			requireCode(t, payer.Err(), CodeInsufficientFunds)
+		}
+	})
+}
+
 func TestExpiredSessionIsReplaced(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
