@@ -24,3 +24,19 @@ help on separate hosts.
   does so whenever the range begins in used pages, which happens even before the first collection. In chunks of 16 MiB, the slowest of 120
   starts took 0.27 s.
 - A restore after a broker replacement formatted the founders, one of which no longer existed. It now formats the listed brokers.
+
+## A statement without a follower
+
+It took 0.6 to 1.6 s, and had no upper bound: it verified and fetched all 16 shards, replayed one, and rewrote a summary of 115 MB.
+
+| Option | Drawback |
+| --- | --- |
+| Only read the summaries | A new user who has run no backup sees one unexplained sum |
+| Abandon the update at a deadline | Never completes at full size, and an abandoned snapshot download marks the archive incomplete |
+| Let `up` run a follower | It would hold the lock that `backup` and `restore` need |
+| Replay only the account's entries | A settlement names a chain, and only the whole shard's opens say whose it is |
+| **Replay one shard in memory, write nothing, and stop at 700 ms** | A long backlog is shown as a sum |
+
+With one broker on 4 cores and 20 million accounts, it took 0.59 to 0.71 s and itemized everything, so there is little margin before it
+falls back to the sum. With no archive at all, it stopped at the deadline, after 0.73 to 0.77 s. The restore took 23 s in that run. It now
+also claims 20 million references again, on one thread; that part was not timed by itself.

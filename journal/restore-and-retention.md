@@ -16,6 +16,55 @@ that the flag had hidden: a payee's shard replayed the acknowledgement of settle
 ended before their delivery. The payer would have been refunded in full at the seal. The replay now ignores acknowledgements past the cut.
 Delivering the items earlier was rejected: an earlier refund changes the length of the payer's later chains, so the replay would diverge.
 
+## Reconciling the shards
+
+Applying everything had more costs than its table row says. Reading the code against a kill test showed four:
+
+- The flag that turns differences into losses was set by any unmatched entry, and for good. After one ordinary restore, the audit never
+  again checked anything between two shards.
+- A chain that the payer had settled was open again at the payee, so refunded tokens could still be credited.
+- A redemption without its open counted as paid, so every later period report understated the liability.
+- A deposit could survive without the claim of its reference, which another account could then use.
+
+| Option | Drawback |
+| --- | --- |
+| Define the archive to end at the cut, and stop there | Exact and simple. But if one shard is lost an hour before the others, the cut is an hour old |
+| Stop at the cut, then execute the later operations again, without opens | Loses every chain opened after the cut, so it has the same problem |
+| Skip only the unmatched operations | The payer's later opens then get other lengths and sequences than their signed commitments |
+| Name the payer in each redemption entry | 16 more bytes on the hot path, and a format change, for an event that happens once in years |
+| Fund the lost opens with a synthetic deposit | `deposited` would no longer equal what billing sent |
+| **Apply everything, then repair the state** | The platform pays for redemptions whose open is lost, from its fees |
+
+The repair needs no new format: the restored state is written as a snapshot, and only existing counters change. A settlement without its
+redemption is undone by a refund rather than by reopening the chain, because the payer may have escrowed the first refund again. The result
+equals that of any other unarchived redemption. The first version recorded every event after the cut, an estimated 2 GB a minute at the
+peak if one shard's archive ends early. It now forces one blocked entry for each shard, advances to the next cut, and records only
+events that lack their cause at that moment.
+
+The size of the remainder turned out to be the archive's own doing. Each shard had a ticker that was reset after its fetch, so the
+shards drifted apart. They now fetch at multiples of a second, still independently. A dependency takes at least one batch window to
+form, which is longer than a round's spread. `bench ledger --accounts 50000 --rate 20000`, with SIGKILL for the brokers and the backup
+after 12 to 15 s, alternating builds on 4 cores:
+
+| Runs | Fetches | With unfunded credit | Its range, in micro-credits |
+| --- | --- | --- | --- |
+| 12 | Drifting | 10 | 64,000 to 4.4 million |
+| 12 | Aligned | 0 | |
+| 8, beside a compiler | Drifting | 8 | 6,400 to 476,800 |
+| 8, beside a compiler | Aligned | 2 | 3.3 and 6.3 million |
+
+The two large values are presumably kills in the middle of a slow round, which leave some shards a whole second ahead. Alignment alone
+changes how often there is a difference; the repair alone changes none of these sums, but makes the audit exact and stops them growing.
+
+## What the archive keeps
+
+At 57 bytes for each operation, entries grow by 82 GB an hour at the peak, so `--retain` deletes them up to an old snapshot. It is off by
+default, because it deletes the only record of single payments. Summaries take about 0.5 GB a day.
+Folding old ones into an opening balance would save about 130 GB a year, and was not built: it needs an atomic change of two files.
+
+Deposit references were left without expiry, at about 2 GB of memory a month. Expiry would turn a late repeat of an import into a second
+credit unless references carry a date, which changes the billing contract, and deleting rows needs a new snapshot format.
+
 ## Bill credits
 
 Each account held two bills, by the parity of the period, so a mistaken second close destroyed a month's export.

@@ -37,7 +37,7 @@ func (a *ClassAmounts) Add(other ClassAmounts) {
 	a.Cash += other.Cash
 }
 
-// Totals are the cumulative movements of a shard. No counter ever decreases.
+// Totals are the cumulative movements of a shard. Only a [Reconciler] lowers a counter.
 type Totals struct {
 	Deposited ClassAmounts `json:"deposited"`
 	// ChargedBack is what chargebacks took from balances. The rest of each

@@ -57,8 +57,11 @@ func (c *httpCaller) send(request *http.Request, output any) error {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s %s: status %d, body %s, error %v", request.Method, request.URL, response.StatusCode, body, err)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s %s: status %d: %s", request.Method, request.URL, response.StatusCode, body)
 	}
 	return json.Unmarshal(body, output)
 }
