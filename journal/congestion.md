@@ -36,9 +36,15 @@ With a queue of 4 s:
 | Without that, and a reply timeout of 20 s | 45 s | 0 | 290,000 | not run | | |
 | Without that, and one that doubles from 10 s | 88 s | 0 | 487,000 | 115 s | 3,239 | 774,000 |
 
-With a queue of 100 ms, the old client did recover from `reconnect.json`, with a p99 of 64 s against 52 s for the first three fixes.
-Latency stays high in every run because the link is full: the burst needs about 380,000 packets when nothing limits it, and sheds two thirds of
-its pairs here.
+With a queue of 100 ms, the old client recovered too, but slowly:
+
+| Workload | Redemption p50 and p99, before | After | Packets dropped on the way to the service, before | After |
+| --- | --- | --- | --- | --- |
+| `redemption-burst.json` | 2.5 s, 53 s | 0.24 s, 34 s | 288,000 | 36,000 |
+| `finale.json` | 56 ms, 81 s | 56 ms, 35 s | 478,000 | 23,000 |
+
+The tail stays long because the link is full: the burst needs about 380,000 packets when nothing limits it, and here forms only 27 to 42% of its
+pairs. A p99 of 34 s is the reply timeout and one reconnection.
 
 ## Rejected
 

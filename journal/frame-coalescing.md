@@ -50,6 +50,13 @@ its hashes, whose total does not depend on the policy.
   row needs 38 extra frames an hour, against 40 for that guess and 127 with no sharing. The optimum is flat, and rows within 5% of each other
   are within the noise of one run.
 
+## Viewers without funds
+
+A census at the gateway found that 6 to 9% of frames held nothing but an open, and 7.5% of the finale's chains were refused. The 2% of viewers
+with a low balance retried each pair on its own timer. Refused chains now share one retry time, and join any earlier open. On `finale.json` at
+scale 0.004, two runs each, packets to viewers fell from 701,000 and 712,000 to 686,000 and 696,000, or 2%: less than the census suggested. Refused chains
+rose by half, since they now accompany every offer, but one costs the ledger far less than a frame costs a gateway.
+
 ## The cost of one timer
 
 The first version recomputed the earliest deadline, over all chains, after every token. In a profile of `chunkpay bench` that was 30% of the
