@@ -20,9 +20,9 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 		for rest := batch.requests; len(rest) > 0; {
 			p.requests = append(p.requests, request{})
 			r := &p.requests[len(p.requests)-1]
-			var message wire.RawMessage
-			r.account, message, rest, _ = wire.SplitRequest(rest) // parse has checked the framing.
-			r.id, r.kind = message.RequestID(), message.Type()
+			account, message, following, _ := wire.SplitRequest(rest) // parse has checked the framing.
+			rest = following
+			r.account, r.id, r.kind = *account, message.RequestID(), message.Type()
 			var demand demand
 			if demand, r.failure = p.decodeRequest(r, message.Body(), trusted); r.failure != nil {
 				continue
@@ -30,7 +30,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 			if queueDelay > demand.priority.maxQueueDelay() {
 				r.failure = demand.priority.selectRefusal()
 			} else if !trusted {
-				r.cost = int32(demand.cost)
+				limits.prepareCharge(r, demand.cost)
 			}
 		}
 	}
@@ -76,7 +76,7 @@ func (p *proposal) finishDecoding(r *request, c *codec.Codec) *wire.Error {
 		return wire.ClassifyDecodeError(r.kind, err)
 	}
 	if home := r.account.Shard(p.shard.shardCount); home != p.shard.id {
-		return wire.Errorf(wire.CodeInvalidArgument, "account %v belongs to shard %d, not %d", *r.account, home, p.shard.id)
+		return wire.Errorf(wire.CodeInvalidArgument, "account %v belongs to shard %d, not %d", r.account, home, p.shard.id)
 	}
 	return nil
 }
@@ -128,6 +128,7 @@ func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *wire.Error
 		hashCount += redemption.CountHashes()
 	}
 	result.cost = 1 + hashCount/hashesPerRequest
+	r.fromPayee = r.account == payee
 	r.first, r.count = int32(len(p.redemptions)), int32(len(redeem.Redemptions))
 	p.redemptions = p.redemptions[:r.first+r.count]
 	p.redeemResults = append(p.redeemResults, make([]wire.RedeemResult, r.count)...)

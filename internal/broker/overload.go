@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -70,6 +71,12 @@ func newAccountLimits(settings config.BrokerSettings) *accountLimits {
 	}
 }
 
+// prepareCharge marks r for admitRequests, and prefetches the account's slot.
+func (l *accountLimits) prepareCharge(r *request, cost int) {
+	r.cost, r.limitKey = int32(cost), maphash.Comparable(l.seed, r.account)
+	prefetch.Value(&l.slots[r.limitKey%rateSlotCount])
+}
+
 // admitRequests charges the account of each request that has a cost, or sets its failure.
 func (l *accountLimits) admitRequests(requests []request, now time.Time) {
 	clock := now.Sub(l.start)
@@ -83,7 +90,7 @@ func (l *accountLimits) admitRequests(requests []request, now time.Time) {
 }
 
 func (l *accountLimits) admitLocked(r *request, clock time.Duration) *wire.Error {
-	key := maphash.Comparable(l.seed, *r.account)
+	key := r.limitKey
 	slot := &l.slots[key%rateSlotCount]
 	if r.kind == wire.TypeRedeem {
 		if delay := l.failures.measureDelay(&slot.failures, key, clock); delay > 0 {

@@ -91,7 +91,8 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	limits := newAccountLimits(config.BrokerSettings{AccountRequestRate: 10, AccountFailureRate: 1})
 	busy, now := &payword.AccountID{1}, time.Now()
 	admit := func(account *payword.AccountID, now time.Time) *wire.Error {
-		requests := []request{{account: account, kind: wire.TypeOpen, cost: 1}}
+		requests := []request{{account: *account, kind: wire.TypeOpen}}
+		limits.prepareCharge(&requests[0], 1)
 		limits.admitRequests(requests, now)
 		return requests[0].failure
 	}

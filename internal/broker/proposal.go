@@ -50,12 +50,13 @@ type proposal struct {
 
 // request is one decoded request.
 type request struct {
-	// account points into the packet of the request's batch.
-	account *payword.AccountID
+	account payword.AccountID
 	// failure refuses the request. It is set before the entry is built.
 	failure *wire.Error
 	id      uint32
 	kind    wire.Type
+	// fromPayee is true for a wire.Redeem whose sender is its payee.
+	fromPayee bool
 	// useCash, session and sequence are those of a wire.Open.
 	useCash  bool
 	session  payword.SessionID
@@ -66,13 +67,15 @@ type request struct {
 	operation int32
 	// cost is what the request counts towards its account's rate limit, or 0 if it is exempt or refused.
 	cost int32
+	// limitKey is the hash of account, if cost is not 0.
+	limitKey uint64
 }
 
 // read is a linearizable read, and its result.
 type read struct {
 	// kind is 0 for a wire.GetBalance.
 	kind    wire.CommandKind
-	account *payword.AccountID
+	account payword.AccountID
 	balance wire.Balance
 	// outcome.Number starts as the metadata stamp that the sender knows.
 	outcome wire.Outcome
@@ -123,9 +126,9 @@ func (p *proposal) buildEntry(now time.Time) {
 func (p *proposal) appendOperation(r *request) bool {
 	switch r.kind {
 	case wire.TypeStartSession:
-		p.batch.StartSession(*r.account)
+		p.batch.StartSession(r.account)
 	case wire.TypeOpen:
-		p.batch.Open(*r.account, &wire.Open{
+		p.batch.Open(r.account, &wire.Open{
 			Session: r.session, Sequence: r.sequence, UseCash: r.useCash, Chains: p.chains[r.first : r.first+r.count],
 		})
 	case wire.TypeRedeem:
@@ -135,9 +138,9 @@ func (p *proposal) appendOperation(r *request) bool {
 		}
 		p.batch.Redeem(verified[0].Terms.Payee.Account, verified)
 	case wire.TypeSpend:
-		p.batch.Spend(*r.account, &p.spends[r.first])
+		p.batch.Spend(r.account, &p.spends[r.first])
 	case wire.TypeCommand:
-		p.appendCommand(*r.account, &p.commands[r.first])
+		p.appendCommand(r.account, &p.commands[r.first])
 	default:
 		return false
 	}
@@ -234,12 +237,12 @@ func (r *read) execute(state *ledger.Shard) {
 			r.outcome = wire.Outcome{Number: stamp, Payload: record}
 		}
 	case wire.CommandGetAccount:
-		account := state.Account(*r.account)
+		account := state.Account(r.account)
 		r.outcome.Payload = codec.Append(nil, &wire.AccountState{
 			Exists: account.Exists, Balance: account.Balance, Frozen: account.Frozen,
 			BillAmount: account.BillAmount, BillSpent: account.BillSpent, QualityExpiresAt: account.QualityExpiresAt,
 		})
 	default:
-		r.balance = state.Balance(*r.account)
+		r.balance = state.Balance(r.account)
 	}
 }

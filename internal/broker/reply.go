@@ -62,7 +62,7 @@ func (w *worker) collectCommitments(p *proposal) {
 			commitment.Terms = payword.Terms{
 				Chain: grant.Chain, Salt: payword.DeriveSalt(r.session, r.sequence, uint8(position)),
 				Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
-				Payer: *r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
+				Payer: r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
 			}
 		}
 	}
@@ -107,7 +107,7 @@ func (w *worker) appendReply(p *proposal, r *request, counts *requestCounts) {
 	}
 	var entitlement payword.Entitlement
 	if r.failure == nil && r.kind == wire.TypeSpend && p.spends[r.first].Purpose == wire.PurposeQuality {
-		entitlement, r.failure = w.signEntitlement(r.account, result)
+		entitlement, r.failure = w.signEntitlement(&r.account, result)
 	}
 	if r.failure != nil {
 		counts.failures[r.failure.Reason]++
@@ -183,7 +183,7 @@ func encodeRedeemed(c *codec.Codec, p *proposal, r *request, result *ledger.Resu
 		counts.redemptions[redeemResult.Code]++
 		counts.tokens += int(redeemResult.CreditedCount)
 	}
-	if result != nil && *r.account == p.redemptions[r.first].Terms.Payee.Account {
+	if result != nil && r.fromPayee {
 		redeemed.HasBalance, redeemed.Balance = true, result.Balance
 	}
 	redeemed.Code(c)

@@ -62,7 +62,7 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index := range p.requests {
 			if r := &p.requests[index]; r.kind == wire.TypeRedeem && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
-					w.collectCheck(r.account, &p.redemptions[item], &p.redeemResults[item])
+					w.collectCheck(&r.account, &p.redemptions[item], &p.redeemResults[item])
 				}
 			}
 		}
