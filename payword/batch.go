@@ -98,6 +98,24 @@ func appendTagInput(output []byte, terms *Terms, index uint16, token *Token) []b
 	return c.Buffer()
 }
 
+// SaltSource holds the arguments of one call of [DeriveSalt].
+type SaltSource struct {
+	Session  SessionID
+	Sequence uint32
+	Position uint8
+}
+
+// DeriveSalts sets the salt of commitments[i] from sources[i].
+func (a *BatchAuthenticator) DeriveSalts(commitments []Commitment, sources []SaltSource) {
+	a.inputs.Reset(len(sources), saltInputSize)
+	for index, source := range sources {
+		appendSaltInput(a.inputs.Message(index)[:0], source.Session, source.Sequence, source.Position)
+	}
+	for index, digest := range a.inputs.Sum() {
+		commitments[index].Terms.Salt = Salt(digest[:])
+	}
+}
+
 // TagCommitments sets the tag of each commitment's anchor.
 func (a *BatchAuthenticator) TagCommitments(commitments []Commitment) {
 	a.inputs.Reset(len(commitments), tagInputSize)

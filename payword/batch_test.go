@@ -90,3 +90,16 @@ func BenchmarkTagAndSignCommitments(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(commitments)), "ns/commitment")
 }
+
+func TestDeriveSaltsMatchesSingleSalts(t *testing.T) {
+	commitments, sources := make([]Commitment, 35), make([]SaltSource, 35)
+	for index := range sources {
+		sources[index] = SaltSource{SessionID{Shard: 1, Generation: 2, Number: uint64(index)}, uint32(3 * index), uint8(index % 8)}
+	}
+	NewBatchAuthenticator(batchTestKey).DeriveSalts(commitments, sources)
+	for index, source := range sources {
+		if salt, expected := commitments[index].Terms.Salt, DeriveSalt(source.Session, source.Sequence, source.Position); salt != expected {
+			t.Errorf("commitment %d has salt %x, expected %x", index, salt, expected)
+		}
+	}
+}

@@ -46,14 +46,20 @@ func (s *Salt) UnmarshalText(text []byte) error { return decodeHex("salt", s[:],
 // with the given sequence. The ledger accepts each sequence of a session once,
 // so no two committed chains share a salt.
 func DeriveSalt(session SessionID, sequence uint32, position uint8) Salt {
-	var buffer [32]byte
-	input := append(buffer[:0], "chunkpay salt 1"...)
+	var buffer [saltInputSize]byte
+	digest := sha256.Sum256(appendSaltInput(buffer[:0], session, sequence, position))
+	return Salt(digest[:])
+}
+
+const saltInputSize = 32
+
+func appendSaltInput(output []byte, session SessionID, sequence uint32, position uint8) []byte {
+	input := append(output, "chunkpay salt 1"...)
 	input = binary.LittleEndian.AppendUint16(input, session.Shard)
 	input = binary.LittleEndian.AppendUint16(input, session.Generation)
 	input = binary.LittleEndian.AppendUint64(input, session.Number)
 	input = binary.LittleEndian.AppendUint32(input, sequence)
-	digest := sha256.Sum256(append(input, position))
-	return Salt(digest[:])
+	return append(input, position)
 }
 
 // HashToken returns the token at targetIndex, given the token at index. It

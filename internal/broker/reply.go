@@ -19,6 +19,7 @@ func (w *worker) sendReplies(proposals []*proposal) {
 		}
 	}
 	for _, work := range w.keyWork {
+		work.authenticator.DeriveSalts(work.commitments, work.saltSources)
 		work.authenticator.TagCommitments(work.commitments)
 		payword.SignCommitments(work.key.SigningKey, work.commitments)
 	}
@@ -27,7 +28,7 @@ func (w *worker) sendReplies(proposals []*proposal) {
 		w.queueReplies(p, &counts)
 	}
 	for _, work := range w.keyWork {
-		work.commitments, work.sentCount = work.commitments[:0], 0
+		work.commitments, work.saltSources, work.sentCount = work.commitments[:0], work.saltSources[:0], 0
 	}
 	for _, recipient := range w.recipients {
 		recipient.wakeWriter()
@@ -58,10 +59,10 @@ func (w *worker) collectCommitments(p *proposal) {
 			// Extending the slice, unlike append, keeps the capacity of Proof.
 			work.commitments = slices.Grow(work.commitments, 1)[:len(work.commitments)+1]
 			commitment := &work.commitments[len(work.commitments)-1]
+			work.saltSources = append(work.saltSources, payword.SaltSource{Session: r.session, Sequence: r.sequence, Position: uint8(position)})
 			commitment.Anchor = payword.Anchor{Token: chain.Root}
 			commitment.Terms = payword.Terms{
-				Chain: grant.Chain, Salt: payword.DeriveSalt(r.session, r.sequence, uint8(position)),
-				Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
+				Chain: grant.Chain, Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
 				Payer: r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
 			}
 		}

@@ -28,6 +28,8 @@ type keyWork struct {
 	origins []checkOrigin
 
 	commitments []payword.Commitment
+	// saltSources[i] belongs to commitments[i].
+	saltSources []payword.SaltSource
 	// sentCount counts the commitments that replies have used.
 	sentCount int
 }

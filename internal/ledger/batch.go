@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/multisha"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -44,7 +45,23 @@ type Batch struct {
 	buffer  []byte
 	scratch []byte
 	items   itemArena
+	// pendingDigests lists the opens of one chain, which Finish hashes together.
+	pendingDigests []pendingDigest
+	digestInputs   multisha.Batch
 }
+
+// pendingDigest is the request whose digest belongs at offset in the entry.
+type pendingDigest struct {
+	offset  int
+	request [singleOpenRequestSize]byte
+}
+
+const (
+	// singleOpenRequestSize is the size of the hashed fields of an open of one chain.
+	singleOpenRequestSize = 60
+	// digestOffset follows the kind, account, session and sequence of an open.
+	digestOffset = 33
+)
 
 // NewBatch returns an empty batch for a cluster of shardCount shards.
 func NewBatch(shardCount uint16) *Batch {
@@ -52,7 +69,9 @@ func NewBatch(shardCount uint16) *Batch {
 }
 
 // Reset empties the batch and keeps its memory.
-func (b *Batch) Reset() { b.operationCount, b.buffer = 0, b.buffer[:headerSize] }
+func (b *Batch) Reset() {
+	b.operationCount, b.buffer, b.pendingDigests = 0, b.buffer[:headerSize], b.pendingDigests[:0]
+}
 
 // Len returns the number of operations.
 func (b *Batch) Len() int { return b.operationCount }
@@ -67,6 +86,13 @@ func (b *Batch) Finish(now time.Time, tariff Tariff) []byte {
 	header := entryHeader{version: entryVersion, wallMillis: now.UnixMilli(), tariff: tariff}
 	c := codec.NewEncoder(b.buffer[:0])
 	header.code(&c)
+	b.digestInputs.Reset(len(b.pendingDigests), singleOpenRequestSize)
+	for index := range b.pendingDigests {
+		copy(b.digestInputs.Message(index), b.pendingDigests[index].request[:])
+	}
+	for index, digest := range b.digestInputs.Sum() {
+		*(*[16]byte)(b.buffer[b.pendingDigests[index].offset:]) = [16]byte(digest[:])
+	}
 	return b.buffer
 }
 
@@ -108,10 +134,17 @@ func (b *Batch) Open(payer payword.AccountID, request *wire.Open) {
 			length:      chain.Length,
 		})
 	}
-	b.appendOperation(&operation{
+	op := operation{
 		kind: kindOpen, account: payer, session: request.Session, sequence: request.Sequence,
-		flag: request.UseCash, digest: b.hashRequest(&c), itemCount: len(request.Chains),
-	})
+		flag: request.UseCash, itemCount: len(request.Chains),
+	}
+	if len(request.Chains) == 1 {
+		b.scratch = c.Buffer()
+		b.pendingDigests = append(b.pendingDigests, pendingDigest{len(b.buffer) + digestOffset, [singleOpenRequestSize]byte(b.scratch)})
+	} else {
+		op.digest = b.hashRequest(&c)
+	}
+	b.appendOperation(&op)
 }
 
 // Redeem credits payee. It sets Result.Credits, one for each redemption, and

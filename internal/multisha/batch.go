@@ -18,6 +18,9 @@ import (
 // LaneCount is the number of inputs that are hashed at once.
 const LaneCount = 16
 
+// minLaneInputCount is the count below which hashing one input at a time is faster.
+const minLaneInputCount = 3
+
 // minPaddingSize is the 0x80 byte and the 64-bit length that end every input.
 const minPaddingSize = 9
 
@@ -65,7 +68,7 @@ func (b *Batch) Message(index int) []byte {
 
 // Sum returns the digest of each message. The result is valid until the next Sum or SumMAC.
 func (b *Batch) Sum() []Digest {
-	if Accelerated {
+	if Accelerated && b.count >= minLaneInputCount {
 		b.sumLanes(&initialState, 0)
 		return b.digests
 	}
