@@ -105,9 +105,8 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 	peer := &s.peers[request.payeeShard]
 	issued := peer.currentIssued()
 	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
-	slot, block := issued.chains.editChain(&s.versions, issued.next)
+	slot, _ := issued.chains.editChain(&s.versions, issued.next)
 	*slot = record
-	chainLocation[escrowRecord]{block, min(issued.next%sequencesPerBlock+prefetchedTailLength, sequencesPerBlock-1)}.prefetchChain()
 	issued.next++
 	peer.openChainCount++
 	peer.flows.Escrowed += record.value()

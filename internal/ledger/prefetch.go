@@ -14,6 +14,8 @@ const (
 	maxPrefetchedClaims = 4 * prefetchWindow
 	// prefetchedTailLength is the number of elements that are requested at the end of a list.
 	prefetchedTailLength = 8
+	// prefetchedChainLead is the number of escrow records in a cache line, rounded up.
+	prefetchedChainLead = 6
 )
 
 // prefetchDirectory requests the numbers of the most recent blocks.
@@ -27,47 +29,54 @@ type chainLocation[Value comparable] struct {
 	offset uint64
 }
 
-func (t *chainTable[Value]) prefetchBlock(sequence uint64) chainLocation[Value] {
+func (t *chainTable[Value]) locateChain(sequence uint64) chainLocation[Value] {
 	position, found := t.findBlock(sequence / sequencesPerBlock)
 	if !found {
 		return chainLocation[Value]{}
 	}
-	prefetch.Value(t.blocks[position].block)
 	return chainLocation[Value]{t.blocks[position].block, sequence % sequencesPerBlock}
 }
 
+func (t *chainTable[Value]) prefetchBlock(list *prefetch.List, sequence uint64) chainLocation[Value] {
+	location := t.locateChain(sequence)
+	if location.block != nil {
+		prefetch.Add(list, location.block)
+	}
+	return location
+}
+
 // prefetchChain returns the value at l, or nil.
-func (l chainLocation[Value]) prefetchChain() *Value {
+func (l chainLocation[Value]) prefetchChain(list *prefetch.List) *Value {
 	if l.block != nil {
 		if index := l.block.findValue(l.offset); index >= 0 {
-			prefetch.Value(&l.block.values[index])
+			prefetch.Add(list, &l.block.values[index])
 			return &l.block.values[index]
 		}
 	}
 	return nil
 }
 
-func (t *keyedTable[Value]) prefetchSlot(key *[16]byte) (hash uint32) {
+func (t *keyedTable[Value]) prefetchSlot(list *prefetch.List, key *[16]byte) (hash uint32) {
 	hash = hashKey(key)
 	if len(t.slots) > 0 {
-		prefetch.Value(&t.slots[findHomeSlot(hash, len(t.slots))])
+		prefetch.Add(list, &t.slots[findHomeSlot(hash, len(t.slots))])
 	}
 	return hash
 }
 
 // prefetchMatch requests the first row whose key has hash.
-func (t *keyedTable[Value]) prefetchMatch(hash uint32) {
+func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) {
 	for position := findHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
 		if uint32(t.slots[position]>>32) == hash {
-			t.prefetchRow(uint32(t.slots[position]) - 1)
+			t.prefetchRow(list, uint32(t.slots[position]) - 1)
 			return
 		}
 	}
 }
 
-func (t *table[Row]) prefetchRow(index uint32) {
+func (t *table[Row]) prefetchRow(list *prefetch.List, index uint32) {
 	if index < t.rowCount {
-		prefetch.Value(t.readRow(index))
+		prefetch.Add(list, t.readRow(index))
 	}
 }
 
@@ -92,68 +101,77 @@ func (s *Shard) prefetchPeers(operationCount int) {
 			peer.received[len(peer.received)-1].marks.prefetchDirectory()
 		}
 	}
+	list := &s.prefetchList
 	for index := range s.peers {
 		issued := s.peers[index].currentIssued()
-		issued.chains.prefetchBlock(issued.next)
+		issued.chains.prefetchBlock(list, issued.next)
 	}
-	for index := range s.peers {
-		issued := s.peers[index].currentIssued()
-		issued.chains.prefetchBlock(issued.next).prefetchChain()
-	}
+	list.Flush()
 }
 
 func (s *Shard) prefetchOperations(operations []operation) {
+	list := &s.prefetchList
 	var hashes [prefetchWindow]uint32
 	marks := make([]chainLocation[uint16], 0, maxPrefetchedClaims)
 	for index := range operations {
 		switch op := &operations[index]; op.kind {
 		case kindOpen:
-			s.sessions.prefetchRow(uint32(op.session.Number))
+			s.sessions.prefetchRow(list, uint32(op.session.Number))
 		case kindClaimReference:
-			s.claims.prefetchSlot(&op.digest)
+			s.claims.prefetchSlot(list, &op.digest)
 		case kindDeposit:
-			s.deposits.prefetchSlot(&op.digest)
-			hashes[index] = s.accounts.prefetchSlot((*[16]byte)(&op.account))
+			s.deposits.prefetchSlot(list, &op.digest)
+			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(&op.account))
 		case kindRedeem:
 			for _, claim := range s.entry.items.claims[op.itemOffset:][:min(op.itemCount, cap(marks)-len(marks))] {
 				if claim.payerShard < s.shardCount {
 					if received := s.peers[claim.payerShard].received; len(received) > 0 {
-						marks = append(marks, received[len(received)-1].marks.prefetchBlock(claim.sequence))
+						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.sequence))
 					}
 				}
 			}
 			fallthrough
 		case kindStartSession:
-			hashes[index] = s.accounts.prefetchSlot((*[16]byte)(&op.account))
+			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(&op.account))
 		default:
 		}
 	}
+	list.Flush()
 	for index := range operations {
 		if op := &operations[index]; op.kind == kindOpen && uint32(op.session.Number) < s.sessions.rowCount {
-			s.accounts.prefetchRow(s.sessions.readRow(uint32(op.session.Number)).accountIndex)
+			s.accounts.prefetchRow(list, s.sessions.readRow(uint32(op.session.Number)).accountIndex)
+			if op.itemCount > 0 && s.entry.items.chains[op.itemOffset].payeeShard < s.shardCount {
+				issued := s.peers[s.entry.items.chains[op.itemOffset].payeeShard].currentIssued()
+				issued.chains.locateChain(issued.next + prefetchedChainLead).prefetchChain(list)
+			}
 		} else if hashes[index] != 0 {
-			s.accounts.prefetchMatch(hashes[index])
+			s.accounts.prefetchMatch(list, hashes[index])
 		}
 	}
 	for _, mark := range marks {
-		mark.prefetchChain()
+		mark.prefetchChain(list)
 	}
+	list.Flush()
 }
 
 // prefetchItems requests the chains that items from source close, and their payers.
 func (s *Shard) prefetchItems(source uint16, items []settlementItem) {
+	list := &s.prefetchList
 	var locations [prefetchWindow]chainLocation[escrowRecord]
 	var records [prefetchWindow]*escrowRecord
 	chains := &s.peers[source].currentIssued().chains
 	for index := range items {
-		locations[index] = chains.prefetchBlock(items[index].sequence)
+		locations[index] = chains.prefetchBlock(list, items[index].sequence)
 	}
+	list.Flush()
 	for index := range items {
-		records[index] = locations[index].prefetchChain()
+		records[index] = locations[index].prefetchChain(list)
 	}
+	list.Flush()
 	for _, record := range records[:len(items)] {
 		if record != nil {
-			s.accounts.prefetchRow(record.payerIndex)
+			s.accounts.prefetchRow(list, record.payerIndex)
 		}
 	}
+	list.Flush()
 }

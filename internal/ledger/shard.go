@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -42,6 +43,7 @@ type scratch struct {
 	message          settlementMessage
 	discardedResults Results
 	event            Event
+	prefetchList     prefetch.List
 }
 
 // scratchPool lets the shards of a process take turns with memory that is cached.

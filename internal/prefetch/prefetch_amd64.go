@@ -7,3 +7,6 @@ import "unsafe"
 //
 //go:noescape
 func Memory(address unsafe.Pointer, size uintptr)
+
+//go:noescape
+func requestLines(addresses []uintptr)

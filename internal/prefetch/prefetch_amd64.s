@@ -13,3 +13,19 @@ loop:
 	CMPQ       AX, BX
 	JB         loop
 	RET
+
+// func requestLines(addresses []uintptr)
+TEXT ·requestLines(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), CX
+	JMP  test
+
+loop:
+	MOVQ       (AX), BX
+	PREFETCHT0 (BX)
+	ADDQ       $8, AX
+
+test:
+	SUBQ $1, CX
+	JGE  loop
+	RET

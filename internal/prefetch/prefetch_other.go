@@ -6,3 +6,5 @@ import "unsafe"
 
 // Memory does nothing on this architecture.
 func Memory(unsafe.Pointer, uintptr) {}
+
+func requestLines([]uintptr) {}
