@@ -110,10 +110,7 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 	}
 	settings := n.tls.Get().Clone()
 	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}
-	if n.Identity.Role == RoleBroker {
-		raw = coalesce.Wrap(raw)
-	}
-	connection := tls.Client(raw, settings)
+	connection := tls.Client(coalesce.Wrap(raw), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
 	}

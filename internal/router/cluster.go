@@ -25,7 +25,7 @@ func Connect(cluster *config.Cluster, network *config.Network, options Options) 
 		id, _ := brokerIDs.Load(address)
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
-	return start(options, func(r *Router, brokers []wire.BrokerAddress) {
+	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
 		var addresses []string
 		for _, broker := range brokers {
 			node := ResolveBroker(cluster, broker)
@@ -35,7 +35,8 @@ func Connect(cluster *config.Cluster, network *config.Network, options Options) 
 		if len(addresses) > 0 {
 			r.SetAddresses(addresses)
 		}
-	})
+	}
+	return New(options)
 }
 
 // ResolveBroker returns the node to dial for broker. The configuration file

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -137,7 +138,7 @@ func (l *link) writePackets(ctx context.Context, connection net.Conn) {
 		if connection.SetWriteDeadline(time.Now().Add(silenceTimeout)) != nil || ctx.Err() != nil {
 			return
 		}
-		if _, err := connection.Write(packets); err != nil {
+		if coalesce.Write(connection, packets) != nil {
 			return
 		}
 	}

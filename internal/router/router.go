@@ -56,6 +56,9 @@ type Options struct {
 	// MaxQueuedBytes limits the size of all unanswered requests.
 	MaxQueuedBytes int
 	Logger         *slog.Logger
+
+	// followBrokers, if set, receives the broker list of each new metadata.
+	followBrokers func(*Router, []wire.BrokerAddress)
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has
@@ -77,8 +80,6 @@ type Router struct {
 	// flushTimer ends Options.FlushDelay, and sendTimer the wait for the window.
 	flushTimer, sendTimer *time.Timer
 	batchPool             sync.Pool
-	// followBrokers, if set, receives the broker list of each new metadata.
-	followBrokers func(*Router, []wire.BrokerAddress)
 
 	// metadataMutex orders the calls of OnMetadata. It is locked before mutex.
 	metadataMutex sync.Mutex
@@ -110,14 +111,12 @@ type shardState struct {
 }
 
 // New starts a Router. It connects in the background.
-func New(options Options) *Router { return start(options, nil) }
-
-func start(options Options, followBrokers func(*Router, []wire.BrokerAddress)) *Router {
+func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r := &Router{
-		options: options, followBrokers: followBrokers, pacer: pacing.NewRouterPacer(options.Window),
+		options: options, pacer: pacing.NewRouterPacer(options.Window),
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
@@ -297,8 +296,8 @@ func (r *Router) updateMetadata(metadata *wire.Metadata) {
 		return
 	}
 	r.metadata.Store(metadata)
-	if r.followBrokers != nil {
-		r.followBrokers(r, metadata.Brokers)
+	if r.options.followBrokers != nil {
+		r.options.followBrokers(r, metadata.Brokers)
 	}
 	if r.options.OnMetadata != nil {
 		r.options.OnMetadata(metadata)
