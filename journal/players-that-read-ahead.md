@@ -47,6 +47,24 @@ window for a page with a short lead. Simulated viewers report no playhead, so no
 A seek drops all sources, and a dropped source got no offer for 20 to 40 s. With neighbours as sources, a page that sought into an interval held by its
 only neighbour played that interval from the origin, which failed a browser test. A pair that a seek ends in order no longer excludes its account.
 
-## Not done
+## A new pair's first segment
 
-Alternate audio always comes from the origin, about 3% of this title's bytes. Sharing it needs a second window in the scheduler.
+Once the module started after the first frame ([browser-startup.md](browser-startup.md)), a page's first pair opened about 0.7 s into
+playback, 0.3 s before its third segment became urgent. A source was asked only if its delay, assumed to be 0.3 s at first, fitted that
+slack, although the request's timeout is 0.5 s longer. Comparing with the timeout took the share of played bytes from 75.0% back to 77.1%.
+Simulated viewers did not notice: 93.0% against 92.7% on `sparse-finale.json`, and 47.7% against 47.8% on `sparse-thin.json`, one run each.
+
+## Alternate audio
+
+**Problem.** p2p-media-loader's share of downloaded bytes stayed 2 points above ours. Part of that is its read-ahead, but the CDN's log
+showed a real weakness too: audio was 6 of the 39 MB that it sent to our pages, and 2 of 64 MB to the others. The sample has 64 kbit/s of
+audio beside 2 Mbit/s; at 256 kbit/s, the share could never have reached 90%.
+
+| option | verdict |
+| --- | --- |
+| A second window, with its own announcement and pairs | Not built: twice the pairs and chains at the service, for a few percent of the bytes |
+| New messages for a second subscription on the pair | Not built: an older peer bans the sender of an unknown message, so it needs a negotiation |
+| **Ask the video's sources with no subscription, by an index beyond every track** | Chosen. An older uploader answers `NotHeld`, and a wrong guess costs one round trip |
+
+By itself it took the CDN's audio from 6 MB to 1 MB, the share of played bytes from 77.1% to 79.3%, and that of downloaded bytes from 79.9%
+to 82.1% (pages 5 s apart, one run each). Tokens are owed on a pair's total bytes, so small chunks cost no more per byte.

@@ -206,6 +206,7 @@ export class Chunkpay {
     if (!this.#session && slackMs > 0) {
       await Promise.race([this.#startInBackground(), new Promise((resolve) => setTimeout(resolve, slackMs))]);
     }
+    this.#checkOpen();
     return this.#session !== undefined;
   }
 
