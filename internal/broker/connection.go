@@ -17,6 +17,8 @@ import (
 
 const (
 	readBufferSize = 64 << 10
+	// fullOutputSize is the size at which replies do not wait for the rest of their round.
+	fullOutputSize = 64 << 10
 	// maxOutputSize limits the replies that wait for a slow router, in bytes.
 	maxOutputSize = 64 << 20
 	// writeTimeout ends a connection whose router does not read.
@@ -137,14 +139,20 @@ func (c *connection) writePackets(ctx context.Context) {
 	c.closed, c.output = true, nil
 }
 
-// queue appends packets to the output without waking the writer. If the output
-// is full, the connection ends, and the router reports its batches as unknown.
-func (c *connection) queue(packets []byte) {
+// queue appends packets to the output, and wakes the writer only if that is large.
+// It reports whether the output was empty; the caller must then call wakeWriter.
+func (c *connection) queue(packets []byte) (wasEmpty bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queueLocked(packets)
+	wasEmpty = len(c.output) == 0
+	if c.queueLocked(packets); len(c.output) >= fullOutputSize {
+		c.wakeWriter()
+	}
+	return wasEmpty
 }
 
+// queueLocked ends the connection if the output is full. The router then reports
+// its batches as unknown.
 func (c *connection) queueLocked(packets []byte) {
 	c.closed = c.closed || len(c.output)+len(packets) > maxOutputSize
 	if !c.closed {

@@ -29,6 +29,8 @@ const (
 	// replyDelay is how long committed proposals wait for the others of their
 	// round, with which they share signatures and writes.
 	replyDelay = 8 * time.Millisecond
+	// writeDelay is how long queued replies wait for the others of their round.
+	writeDelay = 6 * time.Millisecond
 	// drainTimeout limits the wait for the last replies when the broker stops.
 	drainTimeout = time.Second
 )
@@ -44,6 +46,7 @@ type pipeline struct {
 	limits        *accountLimits
 	roundTimer    *time.Timer
 	replyTimer    *time.Timer
+	writeTimer    *time.Timer
 	proposalPool  freeList[proposal]
 	workerPool    freeList[worker]
 
@@ -58,6 +61,8 @@ type pipeline struct {
 	// committed holds the proposals that have an outcome and wait for replyTimer.
 	committed     []*proposal
 	committedSize int
+	// recipients holds the connections that have replies and wait for writeTimer.
+	recipients []*connection
 
 	roundScheduled bool
 	pacer          pacing.Pacer
@@ -87,6 +92,7 @@ func newPipeline(b *broker) *pipeline {
 	p.workerPool.create = func() *worker { return newWorker(b) }
 	p.roundTimer = pacing.NewStoppedTimer(p.runRound)
 	p.replyTimer = pacing.NewStoppedTimer(p.answerCommitted)
+	p.writeTimer = pacing.NewStoppedTimer(p.wakeWriters)
 	return p
 }
 
@@ -259,21 +265,51 @@ func (p *pipeline) answerCommitted() {
 // answer sends the replies of proposals, and then cuts the queues that waited for them.
 func (p *pipeline) answer(proposals []*proposal) {
 	w := p.workerPool.take()
-	w.sendReplies(proposals)
-	p.workerPool.release(w)
+	w.buildReplies(proposals)
 
 	p.mutex.Lock()
 	for _, answered := range proposals {
 		p.queues[answered.shard.id].activeCount--
 		p.activeSize -= answered.size
 	}
+	p.addRecipientsLocked(w.recipients)
 	next := p.cutDueLocked()
 	p.mutex.Unlock()
+	clear(w.recipients)
+	w.recipients = w.recipients[:0]
+	p.workerPool.release(w)
 	for _, answered := range proposals {
 		answered.reset()
 		p.proposalPool.release(answered)
 	}
 	runInUnits(next, p.prepare)
+}
+
+// addRecipientsLocked schedules the writes to recipients. Each router has batches
+// in most proposals, so the writes wait until the whole round is answered.
+func (p *pipeline) addRecipientsLocked(recipients []*connection) {
+	wasEmpty := len(p.recipients) == 0
+	p.recipients = append(p.recipients, recipients...)
+	if p.activeSize == 0 {
+		p.writeTimer.Stop()
+		p.wakeWritersLocked()
+	} else if wasEmpty && len(recipients) > 0 {
+		p.writeTimer.Reset(writeDelay)
+	}
+}
+
+func (p *pipeline) wakeWriters() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wakeWritersLocked()
+}
+
+func (p *pipeline) wakeWritersLocked() {
+	for _, recipient := range p.recipients {
+		recipient.wakeWriter()
+	}
+	clear(p.recipients)
+	p.recipients = p.recipients[:0]
 }
 
 // measureBacklog returns the bytes of requests that are queued or active.

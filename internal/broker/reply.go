@@ -10,9 +10,9 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// sendReplies signs the commitments of proposals together, and answers all their
-// batches with one write per connection.
-func (w *worker) sendReplies(proposals []*proposal) {
+// buildReplies signs the commitments of proposals together, and queues the replies
+// to all their batches. The caller must wake the writers of w.recipients.
+func (w *worker) buildReplies(proposals []*proposal) {
 	for _, p := range proposals {
 		if p.code == wire.CodeOK {
 			w.collectCommitments(p)
@@ -30,11 +30,6 @@ func (w *worker) sendReplies(proposals []*proposal) {
 	for _, work := range w.keyWork {
 		work.commitments, work.saltSources, work.sentCount = work.commitments[:0], work.saltSources[:0], 0
 	}
-	for _, recipient := range w.recipients {
-		recipient.wakeWriter()
-	}
-	clear(w.recipients)
-	w.recipients = w.recipients[:0]
 	w.broker.metrics.addCounts(&counts)
 }
 
@@ -87,8 +82,7 @@ func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
 			w.appendReply(p, &requests[index], counts)
 		}
 		requests = requests[batch.requestCount:]
-		batch.connection.queue(wire.FinishPacket(w.output, 0))
-		if !slices.Contains(w.recipients, batch.connection) {
+		if batch.connection.queue(wire.FinishPacket(w.output, 0)) {
 			w.recipients = append(w.recipients, batch.connection)
 		}
 	}

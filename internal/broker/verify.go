@@ -13,7 +13,7 @@ type worker struct {
 	broker  *broker
 	keyWork []*keyWork
 	output  []byte
-	// recipients lists the connections whose writers are woken after a reply round.
+	// recipients lists the connections whose output this worker has made non-empty.
 	recipients []*connection
 	opened     wire.Opened
 }
