@@ -148,7 +148,7 @@ func FuzzBatch(f *testing.F) {
 				t.Fatalf("the broker built an entry that stops every replica: %v", err)
 			}
 		}
-		w.sendReplies([]*proposal{p})
+		w.buildReplies([]*proposal{p})
 		replyCount := 0
 		for rest := c.output[wire.PacketHeaderSize+wire.RepliesHeaderSize:]; len(rest) > 0; replyCount++ {
 			var failure *wire.Error

@@ -117,7 +117,7 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 	queue.size += len(batch.requests)
 	p.queuedSize += len(batch.requests)
 	if queue.size >= fullProposalSize && p.canCutLocked(queue) {
-		go p.prepare([]*proposal{p.cutLocked(batch.shard)})
+		go p.propose([]*proposal{p.cutLocked(batch.shard)})
 	}
 	if !queue.isEmpty() {
 		p.scheduleRoundLocked()
@@ -166,7 +166,7 @@ func (p *pipeline) runRound() {
 	}
 	proposals := p.cutDueLocked()
 	p.mutex.Unlock()
-	runInUnits(proposals, p.prepare)
+	p.propose(proposals)
 }
 
 func (p *pipeline) canCutLocked(queue *shardQueue) bool {
@@ -203,18 +203,23 @@ func (p *pipeline) cutLocked(shard uint16) *proposal {
 	return next
 }
 
-// runInUnits calls process for groups of about workUnitSize, in parallel. The
-// last group runs on the calling goroutine.
-func runInUnits(proposals []*proposal, process func([]*proposal)) {
+// propose prepares proposals in parallel, in groups of about workUnitSize. It then
+// submits them together, so that they share one sync and one frame per follower.
+func (p *pipeline) propose(proposals []*proposal) {
+	var units sync.WaitGroup
 	start, size := 0, 0
 	for index, next := range proposals {
 		size += next.size
-		if index == len(proposals)-1 {
-			process(proposals[start:])
+		if unit := proposals[start : index+1]; index == len(proposals)-1 {
+			p.prepare(unit)
 		} else if size >= workUnitSize {
-			go process(proposals[start : index+1 : index+1])
+			units.Go(func() { p.prepare(unit) })
 			start, size = index+1, 0
 		}
+	}
+	units.Wait()
+	for _, next := range proposals {
+		next.submit()
 	}
 }
 
@@ -228,9 +233,6 @@ func (p *pipeline) prepare(proposals []*proposal) {
 	w.verifyRedemptions(proposals, p.limits, now)
 	for _, next := range proposals {
 		next.buildEntry(now)
-	}
-	for _, next := range proposals {
-		next.submit()
 	}
 }
 
@@ -282,7 +284,7 @@ func (p *pipeline) answer(proposals []*proposal) {
 		answered.reset()
 		p.proposalPool.release(answered)
 	}
-	runInUnits(next, p.prepare)
+	p.propose(next)
 }
 
 // addRecipientsLocked schedules the writes to recipients. Each router has batches
