@@ -2,7 +2,7 @@
 //
 // One hash of a short input is bound by the latency of its 64 dependent rounds.
 // With AVX-512, this package runs 16 inputs in the lanes of each instruction
-// instead. With only the SHA extensions, it interleaves two hash chains. Otherwise,
+// instead. With only the SHA extensions, it interleaves two inputs. Otherwise,
 // and with the build tag purego, it uses crypto/sha256.
 // journal/multi-buffer-sha256.md has the measurements.
 package multisha
@@ -18,8 +18,8 @@ import (
 // LaneCount is the number of inputs that are hashed at once.
 const LaneCount = 16
 
-// minLaneInputCount is the count below which hashing one input at a time is faster.
-const minLaneInputCount = 3
+// minLaneInputCount is the count below which hashing two inputs at a time is faster.
+const minLaneInputCount = 5
 
 // minPaddingSize is the 0x80 byte and the 64-bit length that end every input.
 const minPaddingSize = 9
@@ -68,8 +68,8 @@ func (b *Batch) Message(index int) []byte {
 
 // Sum returns the digest of each message. The result is valid until the next Sum or SumMAC.
 func (b *Batch) Sum() []Digest {
-	if Accelerated && b.count >= minLaneInputCount {
-		b.sumLanes(&initialState, 0)
+	if hasKernel() {
+		b.sumFrom(&initialState, 0)
 		return b.digests
 	}
 	for index := range b.digests {
@@ -78,22 +78,36 @@ func (b *Batch) Sum() []Digest {
 	return b.digests
 }
 
-// sumLanes continues a hash that has absorbed prefixSize bytes with each message.
-func (b *Batch) sumLanes(prefix *state, prefixSize int) {
+// hasKernel reports whether sumFrom may be called.
+func hasKernel() bool { return Accelerated || hasSHAExtensions }
+
+// sumFrom continues a hash that has absorbed prefixSize bytes with each message.
+func (b *Batch) sumFrom(prefix *state, prefixSize int) {
+	for index := range b.count {
+		padding := b.blocks[index*b.stride:][b.size:b.stride]
+		clear(padding)
+		padding[0] = 0x80
+		binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(prefixSize+b.size)*8)
+	}
+	b.compressBlocks(prefix)
+}
+
+// compressBlocks sets each digest to the state that follows prefix and the message's blocks.
+func (b *Batch) compressBlocks(prefix *state) {
+	first, blockCount := 0, b.stride/sha256.BlockSize
 	var states laneStates
-	for first := 0; first < b.count; first += LaneCount {
-		digests := b.digests[first:min(first+LaneCount, b.count)]
-		for lane := range digests {
-			padding := b.blocks[(first+lane)*b.stride:][b.size:b.stride]
-			clear(padding)
-			padding[0] = 0x80
-			binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(prefixSize+b.size)*8)
-		}
+	for ; Accelerated && first < b.count && (b.count-first >= minLaneInputCount || !hasSHAExtensions); first += LaneCount {
 		blocks := b.blocks[first*b.stride : (first+LaneCount)*b.stride]
-		compressLanes(&states, prefix, &blocks[0], b.stride, b.stride/sha256.BlockSize)
-		for lane := range digests {
-			states.readDigest(lane, &digests[lane])
+		compressLanes(&states, prefix, &blocks[0], b.stride, blockCount)
+		for lane := range min(LaneCount, b.count-first) {
+			states.readDigest(lane, &b.digests[first+lane])
 		}
+	}
+	var pair [2]Digest
+	for ; first < b.count; first += len(pair) {
+		blocks := b.blocks[first*b.stride : (first+len(pair))*b.stride]
+		compressPair(&pair, prefix, &blocks[0], b.stride, blockCount)
+		copy(b.digests[first:], pair[:])
 	}
 }
 
@@ -111,29 +125,30 @@ func NewMACKey(key []byte) *MACKey {
 		digest := sha256.Sum256(key)
 		key = digest[:]
 	}
-	if Accelerated {
+	if hasKernel() {
 		k.inner, k.outer = absorbKey(key, 0x36), absorbKey(key, 0x5c)
 	}
 	return k
 }
 
 func absorbKey(key []byte, pad byte) (result state) {
-	var block [sha256.BlockSize]byte
-	copy(block[:], key)
+	var batch Batch
+	batch.Reset(1, 0) // one block
+	block := batch.blocks[:sha256.BlockSize]
+	copy(block, key)
 	for index := range block {
 		block[index] ^= pad
 	}
-	var states laneStates
-	compressLanes(&states, &initialState, &block[0], 0, 1)
+	batch.compressBlocks(&initialState)
 	for word := range result {
-		result[word] = states[word][0]
+		result[word] = binary.BigEndian.Uint32(batch.digests[0][4*word:])
 	}
 	return result
 }
 
 // SumMAC is like Sum, but computes HMAC-SHA-256. It overwrites the messages.
 func (b *Batch) SumMAC(key *MACKey) []Digest {
-	if !Accelerated {
+	if !hasKernel() {
 		for index := range b.digests {
 			key.portable.Reset()
 			key.portable.Write(b.Message(index))
@@ -141,11 +156,11 @@ func (b *Batch) SumMAC(key *MACKey) []Digest {
 		}
 		return b.digests
 	}
-	b.sumLanes(&key.inner, sha256.BlockSize)
+	b.sumFrom(&key.inner, sha256.BlockSize)
 	b.Reset(b.count, sha256.Size)
 	for index := range b.digests {
 		*(*Digest)(b.Message(index)) = b.digests[index]
 	}
-	b.sumLanes(&key.outer, sha256.BlockSize)
+	b.sumFrom(&key.outer, sha256.BlockSize)
 	return b.digests
 }

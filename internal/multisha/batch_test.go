@@ -9,17 +9,19 @@ import (
 	"testing"
 )
 
-// runOnEachPath runs test without AVX-512 and, if the processor has it, with it.
+// runOnEachPath runs test with each subset of the processor's AVX-512 and SHA extensions.
 func runOnEachPath(t *testing.T, test func(t *testing.T)) {
-	supported := Accelerated
-	defer func() { Accelerated = supported }()
+	supportsLanes, supportsPairs := Accelerated, hasSHAExtensions
+	defer func() { Accelerated, hasSHAExtensions = supportsLanes, supportsPairs }()
 	for _, Accelerated = range []bool{false, true} {
-		t.Run(fmt.Sprintf("accelerated=%t", Accelerated), func(t *testing.T) {
-			if Accelerated && !supported {
-				t.Skip("the processor has no AVX-512")
-			}
-			test(t)
-		})
+		for _, hasSHAExtensions = range []bool{false, true} {
+			t.Run(fmt.Sprintf("avx512=%t,sha=%t", Accelerated, hasSHAExtensions), func(t *testing.T) {
+				if Accelerated && !supportsLanes || hasSHAExtensions && !supportsPairs {
+					t.Skip("the processor lacks the instructions")
+				}
+				test(t)
+			})
+		}
 	}
 }
 

@@ -21,10 +21,15 @@ func compressLanes(states *laneStates, initial *state, blocks *byte, stride, blo
 //go:noescape
 func advanceChains(chains *ChainLanes, initial *state, stepCount int)
 
-// hasSHAExtensions reports whether advanceChainPair may be called.
+// hasSHAExtensions reports whether advanceChainPair and compressPair may be called.
 var hasSHAExtensions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
 
 // advanceChainPair performs stepCount steps, at least 1.
 //
 //go:noescape
 func advanceChainPair(chains *[2]singleChain, constants *[3][4]uint32, stepCount int)
+
+// compressPair is compressLanes for two lanes, and yields their states as digests.
+//
+//go:noescape
+func compressPair(digests *[2]Digest, initial *state, blocks *byte, stride, blockCount int)

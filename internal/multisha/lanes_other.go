@@ -14,3 +14,5 @@ var hasSHAExtensions = false
 func advanceChainPair(*[2]singleChain, *[3][4]uint32, int) {
 	panic("multisha: hasSHAExtensions is false")
 }
+
+func compressPair(*[2]Digest, *state, *byte, int, int) { panic("multisha: hasSHAExtensions is false") }

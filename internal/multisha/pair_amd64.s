@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// Two hash chains with the SHA extensions. One chain leaves the unit idle half
+// Two hashes at once with the SHA extensions. One hash leaves the unit idle half
 // the time, waiting for the result of its previous rounds.
 //
 //	X0       the message words plus constants, an implicit operand
@@ -26,17 +26,21 @@
 	PADDL X0, X13; \
 	MOVOU X13, (base+16)(SI)
 
+// ORDER_WORDS leaves the words A to D in abef, and E to H in X13.
+#define ORDER_WORDS(abef, cdgh) \
+	PSHUFD $0x1b, abef, abef; \
+	PSHUFD $0x1b, cdgh, cdgh; \
+	MOVO abef, X13; \
+	PUNPCKLQDQ cdgh, abef; \
+	PUNPCKHQDQ cdgh, X13
+
 // STORE_CHAIN makes the digest the value of the singleChain at base(SI).
 #define STORE_CHAIN(base, abef, cdgh) \
 	MOVOU 0(BX), X13; \
 	PADDL X13, abef; \
 	MOVOU 16(BX), X13; \
 	PADDL X13, cdgh; \
-	PSHUFD $0x1b, abef, abef; \
-	PSHUFD $0x1b, cdgh, cdgh; \
-	MOVO abef, X13; \
-	PUNPCKLQDQ cdgh, abef; \
-	PUNPCKHQDQ cdgh, X13; \
+	ORDER_WORDS(abef, cdgh); \
 	MOVOU abef, (base+32)(SI); \
 	MOVOU X13, (base+48)(SI)
 
@@ -68,6 +72,13 @@
 	ROUNDS_4(48, X7, X8, X12); NEXT_WORDS(X12, X9, X10, X11); \
 	ADDQ $64, R8
 
+#define ROUNDS_64 \
+	LEAQ ·roundConstants(SB), R8; \
+	ROUNDS_16(SCHEDULE); \
+	ROUNDS_16(SCHEDULE); \
+	ROUNDS_16(SCHEDULE); \
+	ROUNDS_16(NO_SCHEDULE)
+
 // func advanceChainPair(chains *[2]singleChain, constants *[3][4]uint32, stepCount int)
 TEXT ·advanceChainPair(SB), NOSPLIT, $0-24
 	MOVQ chains+0(FP), SI
@@ -77,13 +88,68 @@ TEXT ·advanceChainPair(SB), NOSPLIT, $0-24
 nextStep:
 	LOAD_CHAIN(0, X1, X2, X3, X4, X5, X6)
 	LOAD_CHAIN(64, X7, X8, X9, X10, X11, X12)
-	LEAQ ·roundConstants(SB), R8
-	ROUNDS_16(SCHEDULE)
-	ROUNDS_16(SCHEDULE)
-	ROUNDS_16(SCHEDULE)
-	ROUNDS_16(NO_SCHEDULE)
+	ROUNDS_64
 	STORE_CHAIN(0, X1, X2)
 	STORE_CHAIN(64, X7, X8)
 	DECQ CX
 	JNZ nextStep
+	RET
+
+DATA wordByteOrder<>+0(SB)/8, $0x0405060700010203
+DATA wordByteOrder<>+8(SB)/8, $0x0c0d0e0f08090a0b
+GLOBL wordByteOrder<>(SB), RODATA|NOPTR, $16
+
+// LOAD_BLOCK saves the state at saved(SP), and loads the block at address. X14 holds wordByteOrder.
+#define LOAD_BLOCK(address, saved, abef, cdgh, w0, w4, w8, w12) \
+	MOVOU abef, (saved+0)(SP); \
+	MOVOU cdgh, (saved+16)(SP); \
+	MOVOU 0(address), w0; PSHUFB X14, w0; \
+	MOVOU 16(address), w4; PSHUFB X14, w4; \
+	MOVOU 32(address), w8; PSHUFB X14, w8; \
+	MOVOU 48(address), w12; PSHUFB X14, w12; \
+	ADDQ $64, address
+
+#define ADD_SAVED(saved, abef, cdgh) \
+	MOVOU (saved+0)(SP), X13; \
+	PADDL X13, abef; \
+	MOVOU (saved+16)(SP), X13; \
+	PADDL X13, cdgh
+
+#define STORE_DIGEST(base, abef, cdgh) \
+	ORDER_WORDS(abef, cdgh); \
+	PSHUFB X14, abef; \
+	PSHUFB X14, X13; \
+	MOVOU abef, (base+0)(BX); \
+	MOVOU X13, (base+16)(BX)
+
+// func compressPair(digests *[2]Digest, initial *state, blocks *byte, stride, blockCount int)
+TEXT ·compressPair(SB), NOSPLIT, $64-40
+	MOVQ initial+8(FP), BX
+	MOVQ blocks+16(FP), SI
+	MOVQ stride+24(FP), DI
+	MOVQ blockCount+32(FP), CX
+	ADDQ SI, DI
+	MOVOU wordByteOrder<>(SB), X14
+	MOVOU 0(BX), X13
+	MOVOU 16(BX), X1
+	MOVO X1, X2
+	PUNPCKLQDQ X13, X1
+	PUNPCKHQDQ X13, X2
+	PSHUFD $0xb1, X1, X1
+	PSHUFD $0xb1, X2, X2
+	MOVO X1, X7
+	MOVO X2, X8
+
+nextBlock:
+	LOAD_BLOCK(SI, 0, X1, X2, X3, X4, X5, X6)
+	LOAD_BLOCK(DI, 32, X7, X8, X9, X10, X11, X12)
+	ROUNDS_64
+	ADD_SAVED(0, X1, X2)
+	ADD_SAVED(32, X7, X8)
+	DECQ CX
+	JNZ nextBlock
+
+	MOVQ digests+0(FP), BX
+	STORE_DIGEST(0, X1, X2)
+	STORE_DIGEST(32, X7, X8)
 	RET
