@@ -1,0 +1,25 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/wire"
+)
+
+func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
+	for _, otherActiveSize := range []int{0, 1} {
+		b := newOfflineBroker()
+		c := &connection{broker: b, writeSignal: make(chan struct{}, 1)}
+		// An empty open is refused during decoding, so its reply needs no replica.
+		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&wire.Open{}))), 0)
+		p.buildEntry(time.Now())
+		b.pipeline.activeSize = otherActiveSize
+		b.pipeline.answer([]*proposal{p})
+		if otherActiveSize == 0 && len(c.writeSignal) == 0 {
+			t.Error("the last answer of a round did not wake the writer")
+		}
+		testutil.WaitUntil(t, time.Minute, "the writer is woken", func() bool { return len(c.writeSignal) == 1 })
+	}
+}
