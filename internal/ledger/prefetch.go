@@ -68,7 +68,7 @@ func (t *keyedTable[Value]) prefetchSlot(list *prefetch.List, key *[16]byte) (ha
 func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) {
 	for position := findHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
 		if uint32(t.slots[position]>>32) == hash {
-			t.prefetchRow(list, uint32(t.slots[position]) - 1)
+			t.prefetchRow(list, uint32(t.slots[position])-1)
 			return
 		}
 	}
