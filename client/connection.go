@@ -13,6 +13,9 @@ import (
 const (
 	// connectTimeout limits each of the directory fetch, the login and a first dial.
 	connectTimeout = 8 * time.Second
+	// keepAliveInterval spaces the frames of a client that waits for a reply. The
+	// reset from a crashed gateway is sent once; if it is lost, such a frame draws another.
+	keepAliveInterval = 3 * time.Second
 	// fallbacksPerRound limits the gateways that one round tries after the first.
 	fallbacksPerRound = 3
 	// stableConnectionAge is the age at which a connection resets the back-off.
@@ -53,8 +56,8 @@ type link struct {
 	address   string
 	directory *Directory
 	openedAt  time.Time
-	// receivedAt is the time of the last frame from the gateway.
-	receivedAt time.Time
+	// receivedAt and sentAt are the times of the last frame in each direction.
+	receivedAt, sentAt time.Time
 	// minReplyTime is the shortest time from a request to its reply, and starts as replyTimeout.
 	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.
@@ -297,6 +300,14 @@ func (c *Client) findLinkDeadline() time.Time {
 		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
 	}
 	return deadline
+}
+
+// findKeepAliveDeadline returns when an unanswered request forces a frame, or zero.
+func (c *Client) findKeepAliveDeadline() time.Time {
+	if c.findOldestAttempt().IsZero() {
+		return time.Time{}
+	}
+	return c.link.sentAt.Add(keepAliveInterval)
 }
 
 // dropSilentLink ends the link if its deadline has passed.

@@ -226,6 +226,17 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 	}
 }
 
+func TestUnansweredRequestKeepsTheConnectionActive(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		f.takeFrames("alice")
+		f.setReplyDelay(5 * keepAliveInterval / 2)
+		requireBalanceRead(t, client)
+		advanceTime(10 * keepAliveInterval)
+		f.requireFrames("alice", []wire.Type{wire.TypeGetBalance}, []wire.Type{wire.TypePong}, []wire.Type{wire.TypePong})
+	})
+}
+
 func TestCallOutcomes(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")

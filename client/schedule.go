@@ -84,7 +84,7 @@ func (c *Client) findFrameDeadline(now time.Time) time.Time {
 	if link.helloDue || link.pongDue || link.leaving || len(link.signals) > 0 {
 		return now
 	}
-	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), c.findRedeemDeadline())
+	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), c.findRedeemDeadline(), c.findKeepAliveDeadline())
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -97,7 +97,7 @@ func (c *Client) sendDueFrame(now time.Time) {
 	var err error
 	if frame := c.buildFrame(now); len(frame) > 0 {
 		c.stats.FramesSent++
-		link.writing = true
+		link.writing, link.sentAt = true, now
 		c.schedule(now)
 		c.mutex.Unlock()
 		err = link.conn.WriteFrame(frame)
@@ -128,7 +128,7 @@ func (c *Client) buildFrame(now time.Time) []byte {
 	opening := c.startOpen(now)
 	c.startRedemptions(now, opening)
 	frame = c.appendRequests(frame, now)
-	if link.pongDue && len(frame) == 0 {
+	if len(frame) == 0 && (link.pongDue || isDue(c.findKeepAliveDeadline(), now)) {
 		frame = wire.AppendMessage(frame, 0, &wire.Pong{})
 	}
 	link.pongDue = false

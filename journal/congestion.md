@@ -54,6 +54,13 @@ pairs. A p99 of 34 s is the reply timeout and one reconnection.
   and 41,000 redemptions pending in the unbounded queue, against none with a flat 30 s. A viewer has too few samples to see congestion coming.
 - A back-off limit of 4 minutes changed nothing in the same queue.
 
+## A lost reset
+
+With the longer timeout, killing a gateway on real machines stalled a few requests for 34 s. A killed process resets the sockets that have
+unread input. A reset is not retransmitted, and some of the 15,000 packets sent at once were probably dropped; a client whose request TCP had
+already acknowledged then had nothing to send. It now sends an empty message every 3 s while it waits. Behind the 4 s queue, on another machine,
+the burst then took 288,000 packets and had a p99 of 43 s, and the reconnection 565,000 and a p50 of 53 s, with nothing pending.
+
 ## Cost
 
 A gateway that falls silent without a reset is left after 30 s instead of 10. Pairs outlast that on their reserve of 60 s. After a long
