@@ -79,15 +79,18 @@ func (s *Server) acceptConnections() {
 // released their permits.
 func (s *Server) startHandshakes(pending *pendingStack) {
 	for {
+		releaseLease := s.listener.acquireLease()
 		socket, expired := pending.pop(time.Now())
 		switch {
 		case socket == nil:
+			releaseLease()
 			return
 		case expired:
+			releaseLease()
 			s.metrics.refusedConnections.Inc()
 			socket.Close()
 		default:
-			go s.serveConnection(socket)
+			go s.serveConnection(socket, releaseLease)
 			s.listener.acquirePermit()
 			s.listener.releasePermit()
 		}

@@ -3,15 +3,24 @@ package gateway
 import (
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/filelimit"
 )
 
-// reservedFileCount is the part of the open-file limit that is kept for brokers,
-// the admin address and key files.
-const reservedFileCount = 256
+const (
+	// reservedFileCount is the part of the open-file limit that is kept for brokers,
+	// the admin address and key files.
+	reservedFileCount = 256
+	// handshakeLeaseCount limits the handshakes that wait for their clients, at about
+	// 50 KB each. It keeps one core busy while a login takes up to a third of a second.
+	handshakeLeaseCount = 768
+	// handshakeLeaseTime ends a lease, so that stalled clients cannot block all others.
+	handshakeLeaseTime = time.Second
+)
 
 // findConnectionLimit returns the number of viewer connections that this process accepts.
 func findConnectionLimit(settings *config.GatewaySettings) (int, error) {
@@ -33,12 +42,15 @@ type limitListener struct {
 	// a burst of handshakes fills the scheduler's queue, and the goroutines that
 	// serve established connections wait behind them for seconds.
 	handshakePermits chan struct{}
+	// handshakeLeases has one element for each lease of a handshake.
+	handshakeLeases chan struct{}
 }
 
 func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics) *limitListener {
 	return &limitListener{
 		TCPListener: listener, metrics: metrics, limit: int64(limit),
 		handshakePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		handshakeLeases:  make(chan struct{}, handshakeLeaseCount*runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -62,6 +74,18 @@ func (l *limitListener) acceptWithinLimit() (*acceptedConn, error) {
 }
 
 func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }
+
+// acquireLease waits until another handshake may start. The lease ends with release,
+// or after handshakeLeaseTime.
+func (l *limitListener) acquireLease() (release func()) {
+	l.handshakeLeases <- struct{}{}
+	end := sync.OnceFunc(func() { <-l.handshakeLeases })
+	timer := time.AfterFunc(handshakeLeaseTime, end)
+	return func() {
+		timer.Stop()
+		end()
+	}
+}
 
 func (l *limitListener) acquirePermit() {
 	l.handshakePermits <- struct{}{}

@@ -44,7 +44,6 @@ func (h *hub) handleHello(v *viewer, message wire.RawMessage) *wire.Error {
 // completeHello verifies token, answers the Hello, and then handles the messages
 // that followed it. It takes the mutex.
 func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
-	growStack()
 	verified, refusal := h.verifyLogin(token)
 	h.update(func() {
 		if v.closed {

@@ -45,5 +45,8 @@ func TuneRuntime(settings *config.GatewaySettings) error {
 	if err := hugepages.AdviseHeap(); err != nil {
 		slog.Info("the heap uses small pages", "error", err)
 	}
+	if err := hugepages.CollapseProgram(); err != nil {
+		slog.Debug("the program's code uses small pages", "error", err)
+	}
 	return nil
 }

@@ -17,22 +17,33 @@ var (
 	endOfHeader        = []byte("\r\n\r\n")
 )
 
-// serveConnection performs the TLS handshake. If the first request is a WebSocket
-// upgrade, it answers it directly; all other connections go to net/http.
-func (s *Server) serveConnection(socket *acceptedConn) {
-	growStack()
+// serveConnection performs the TLS handshake, and calls releaseLease once the
+// connection has been passed on or closed.
+func (s *Server) serveConnection(socket *acceptedConn, releaseLease func()) {
 	var connection *tlsrecord.Conn
-	var input []byte
 	err := socket.SetDeadline(time.Now().Add(wire.LoginTimeout))
 	if err == nil {
 		connection, err = tlsrecord.Accept(socket, s.credentials.tls)
 	}
 	socket.releasePermit()
-	if err == nil {
-		input, err = connection.Peek()
-	}
 	if err != nil {
 		socket.Close()
+		releaseLease()
+		return
+	}
+	// A new goroutine waits for the client, which frees the handshake's deep stack.
+	go func() {
+		defer releaseLease()
+		s.serveFirstRequest(connection)
+	}()
+}
+
+// serveFirstRequest answers a WebSocket upgrade directly, and passes all other
+// connections to net/http.
+func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
+	input, err := connection.Peek()
+	if err != nil {
+		connection.Conn.Close()
 		return
 	}
 	headerSize := bytes.Index(input, endOfHeader) + len(endOfHeader)
@@ -45,7 +56,7 @@ func (s *Server) serveConnection(socket *acceptedConn) {
 		io.Reader
 		io.Writer
 	}{io.LimitReader(connection, int64(headerSize)), connection}); err != nil {
-		socket.Close()
+		connection.Conn.Close()
 		return
 	}
 	s.attachConnection(connection, nil)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -155,7 +156,7 @@ func TestConnectionThatWaitedTooLongIsClosedWithoutAHandshake(t *testing.T) {
 	defer client.Close()
 	pending := new(pendingStack)
 	pending.push(pendingConn{testutil.Must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)})
-	(&Server{metrics: listener.metrics}).startHandshakes(pending)
+	(&Server{metrics: listener.metrics, listener: listener}).startHandshakes(pending)
 	if data := testutil.Must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
 		t.Errorf("client received %d bytes and %d connections are open, expected 0 and 0", len(data), listener.openCount.Load())
 	}
@@ -177,6 +178,24 @@ func TestPendingStackYieldsExpiredConnectionsAndThenTheNewest(t *testing.T) {
 	}
 }
 
+func TestStalledHandshakesDelayOthersOnlyUntilTheirLeasesEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, start := newLimitListener(nil, 1, nil), time.Now()
+		var releases []func()
+		for range cap(listener.handshakeLeases) {
+			releases = append(releases, listener.acquireLease())
+		}
+		releases[0]()
+		listener.acquireLease()
+		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)
+		listener.acquireLease()
+		testutil.RequireEqual(t, "wait for a stalled lease", time.Since(start), handshakeLeaseTime)
+		synctest.Wait()
+		releases[1]()
+		testutil.RequireEqual(t, "leases after a late release", len(listener.handshakeLeases), 1)
+	})
+}
+
 func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		plain := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
@@ -189,6 +208,8 @@ func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 		c.sendSegment(c.encryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
 		c.expectStatus(http.StatusBadRequest)
 		listener := f.servers[0].listener
-		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool { return listener.openCount.Load() == 0 && len(listener.handshakePermits) == 0 })
+		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool {
+			return listener.openCount.Load() == 0 && len(listener.handshakePermits)+len(listener.handshakeLeases) == 0
+		})
 	})
 }

@@ -1,2 +1,2 @@
-// Package hugepages asks the kernel to back the Go heap with huge pages.
+// Package hugepages asks the kernel to back the Go heap and the program with huge pages.
 package hugepages
