@@ -1,5 +1,7 @@
 # The gateway's I/O layer
 
+Later work, and the current roofline, are in [gateway-cache-misses.md](gateway-cache-misses.md).
+
 ## Problem
 
 The first gateway had a goroutine per connection, on net/http. With 16,000 viewers it used 0.58 cores, or 36 per

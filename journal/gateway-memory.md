@@ -1,5 +1,7 @@
 # Memory per viewer
 
+Option 2 has since replaced option 3: see [gateway-record-layer.md](gateway-record-layer.md).
+
 ## Problem
 
 The target is 16 KB per viewer. A goroutine per connection needed 38 KB. The event loop was expected to reach about 10 KB,

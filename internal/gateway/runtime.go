@@ -26,7 +26,7 @@ const (
 // TuneRuntime configures the Go runtime for a process that is one gateway. A host
 // runs many gateways, and each thread that a process may use adds wake-ups, so it
 // lowers GOMAXPROCS unless that variable is set. It may restart the program; see
-// [timerslack.Raise] and journal/gateway-io.md.
+// [timerslack.Raise], journal/gateway-io.md and journal/gateway-cache-misses.md.
 func TuneRuntime(settings *config.GatewaySettings) error {
 	limit, err := findConnectionLimit(settings)
 	if err != nil {
