@@ -21,9 +21,9 @@ pair. Two copies of one version differed by 2.5%. Figures are the gateway's CPU 
 | The same with 50 ms of slack | 6.64 → 6.30, 6.42 → 6.10 | 5% | yes |
 | Timer slack of 50 ms and an exact tick (330 sleeps a second → 133) | 9.09 → 8.42, 8.80 → 8.22 | 7% | yes |
 | Huge pages for the heap | 6.93 → 6.46, 8.42 → 7.61 | 8% | yes |
-| One allocation for a connection, and prefetching, in the tracker too | 7.22 → 6.80, PREFETCH2 | PREFETCHGAIN | yes |
+| One allocation for a connection, and prefetching, in the tracker too | 7.22 → 6.80, 7.58 → 7.19 | 5% | yes |
 | Huge pages for the program's code; the first two pairs are under `perf` | 8.50 → 8.16, 7.78 → 7.59, 7.08 → 6.90, 6.93 → 6.72, 7.61 → 7.49 | 3% | yes |
-| Edge-triggered epoll; polling fell from 4.8% of a profile to 2.9% | 6.53 → 6.49 | within the noise | yes |
+| Edge-triggered epoll; polling fell from 4.8% of a profile to 2.9% | 6.53 → 6.49, 6.45 → 6.35 | 1% | yes |
 | One system call for a window's requests to a broker | not measured | | yes |
 | Growing a handshake's stack in one step, built together with the newest-first order | 7.02 → 7.14, 7.00 → 7.06 | none | no |
 | Starting handshakes once per batch window | 6.56 → 6.41, 6.66 → 6.49 | 2% | no |
@@ -81,7 +81,19 @@ the receiver, none of which a ring removes. Many container runtimes also forbid 
 At full size, a first-in, first-out queue stayed near its limit of 6 s, so each handshake finished just after its client had given up.
 Pending handshakes now start newest first.
 
-STORM
+On real machines with slow clients, a storm then raised memory to 18 KB a viewer. The permit limits the handshakes that compute,
+but not those that wait for their client, each with a 32 KB stack. A plain limit on those would let a few stalled clients block all
+others, and evicting the oldest would waste finished key exchanges on a lossy path. So a handshake takes one of 768 leases, which
+ends after a second at the latest, and a new goroutine takes over once TLS is established. The two were not measured apart.
+
+With 7,000 of 14,000 viewers returning at once, side by side:
+
+| | Peak RSS | Reconnect p99 | Redemption p99 |
+| --- | --- | --- | --- |
+| Without | 265, 281 MiB | 10.9, 11.0 s | 102, 393 ms |
+| With leases | 145, 151 MiB | 10.5, 12.2 s | 96, 1,049 ms |
+
+A compiler shared the cores during the second pair, whose generator with leases lagged by 3.2 s.
 
 ## Roofline
 

@@ -31,7 +31,8 @@ A requested key update is answered before the next data, which RFC 8446 allows, 
 driver use the same layer through a `net.Conn`. That removed a pool of `bufio.Reader`s and a wrapper that replayed their contents.
 
 Tests give the same keys to a `Session` and to a crypto/tls server. Output must be equal byte for byte, with all three
-cipher suites, and on valid, invalid and fuzzed input both must deliver the same data.
+cipher suites, and on valid, invalid and fuzzed input both must deliver the same data. `openssl s_client` was also run
+against a gateway with each suite, padding and both kinds of key update.
 
 ## Measurements
 

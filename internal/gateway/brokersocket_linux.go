@@ -82,8 +82,10 @@ func (b *brokerSocket) Read(buffer []byte) (int, error) {
 }
 
 func (b *brokerSocket) Write(data []byte) (sentSize int, err error) {
-	for size := 0; sentSize < len(data) && err == nil; sentSize += size {
+	for sentSize < len(data) && err == nil {
+		var size int
 		size, err = b.transferBytes(sendToSocket, data[sentSize:], &b.writer)
+		sentSize += size
 	}
 	return sentSize, err
 }

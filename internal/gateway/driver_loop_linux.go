@@ -32,12 +32,14 @@ const (
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
-// connections from an epoll instance that the Go runtime does not watch.
+// connections, and reports the readiness of those to brokers, from an epoll instance
+// that the Go runtime does not watch.
 //
 // While there is traffic, it polls once per tick instead of waiting for events.
 // Waking an idle core costs several times more than handling a frame, so this way
 // one wake-up, and one batch per shard, serve all the frames of a tick. With no
-// traffic it waits for an event and reacts at once. See journal/gateway-io.md.
+// traffic it waits for an event and reacts at once. See journal/gateway-io.md and
+// journal/gateway-cache-misses.md.
 type loopDriver struct {
 	hub     *hub
 	tick    time.Duration
@@ -129,7 +131,7 @@ func (d *loopDriver) runLoop() {
 
 		d.hub.lock()
 		idle, closed := len(events) == 0 && !unanswered && len(d.hub.dirtyViewers) == 0, d.hub.closed
-		d.blocked = idle
+		d.blocked = idle && !closed
 		d.hub.flushOutput()
 		d.hub.unlock()
 
