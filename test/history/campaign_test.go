@@ -21,6 +21,8 @@ var (
 	brokersFlag  = flag.Int("brokers", 0, "brokers in TestCampaign; more than -replicas adds membership changes")
 	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
 	slowDiskFlag = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
+	directFlag   = flag.Bool("direct", false, "in TestCampaign, connect services without a proxy, and omit partitions")
+	releaseFlag  = flag.String("other-release", "", "chunkpay `binary` that rolling restarts mix into TestCampaign")
 	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
 )
 
@@ -31,6 +33,9 @@ func TestCampaign(t *testing.T) {
 	}
 	options := Options{Seed: *seedFlag, Duration: *durationFlag, DeviceCount: *devicesFlag, Faults: strings.Split(*faultsFlag, ",")}
 	clusterOptions := NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag))
+	if options.OtherRelease = *releaseFlag; *directFlag {
+		clusterOptions.Partitionable, options.Faults = false, RemovePartitionFaults(options.Faults)
+	}
 	if !*slowDiskFlag {
 		requireValidRun(t, clustertest.Start(t, clusterOptions), options)
 		return
@@ -56,8 +61,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			running := clustertest.Start(t, NewClusterOptions(testCase.replicaCount, testCase.replicaCount))
-			requireValidRun(t, running, Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
+			options := NewClusterOptions(testCase.replicaCount, testCase.replicaCount)
+			// A gateway's event loop drives only those connections to brokers that have no proxy.
+			options.Partitionable = len(RemovePartitionFaults(testCase.faults)) < len(testCase.faults)
+			requireValidRun(t, clustertest.Start(t, options), Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
 		})
 	}
 }

@@ -20,6 +20,7 @@ const (
 	RuleOverdraft    Rule = "P3: no balance is negative"
 	RuleSettlement   Rule = "P3, P8: escrow pays only for the credited tokens of closed chains, and the rest is refunded once"
 	RuleOutcome      Rule = "P5: every request gets an explicit outcome"
+	RuleRestart      Rule = "P5: a rolling restart fails no HTTP or admin request"
 	RuleInvalid      Rule = "P7: invalid requests are refused"
 	RuleConservation Rule = "P7: credit is conserved"
 	RuleCommitment   Rule = "P8: a commitment is signed and matches its request"
@@ -96,6 +97,9 @@ func (c *checker) checkOutcome(o *Operation) {
 	for _, attempt := range o.Attempts {
 		if attempt.Unanswered {
 			c.report(RuleOutcome, "%v received no reply from %s within %v", o, attempt.Endpoint, replyTimeout)
+		}
+		if attempt.Delivered && !attempt.isDefinite() && slices.ContainsFunc(c.RollingRestarts, attempt.isWithin) {
+			c.report(RuleRestart, "%v failed at %s with %v: %s", o, attempt.Endpoint, attempt.Code, attempt.Message)
 		}
 		if b := attempt.Balance; b != nil && min(b.Cash, b.Allowance, b.Promo, b.Escrow, b.Debt, b.Earned) < 0 {
 			c.report(RuleOverdraft, "%v returned %+v", o, *b)

@@ -134,6 +134,9 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"escrow remains", RuleSettlement, func(e *example) { e.FinalBalances[payer].Escrow = 100 }},
 		{"no reply", RuleOutcome, func(e *example) { e.final.Attempts[0].Unanswered = true }},
 		{"outcome stays unknown", RuleOutcome, func(e *example) { e.refused.Attempts[0].Code = wire.CodeUnknown }},
+		{"rolling restart fails a request", RuleRestart, func(e *example) {
+			e.RollingRestarts, e.final.Attempts[0].Delivered = []Interval{{End: e.now}}, true
+		}},
 		{"forged token is acknowledged", RuleInvalid, func(e *example) { e.forged.Attempts[0].Redeemed[0].Code = wire.CodeOK }},
 		{"credit is minted", RuleConservation, func(e *example) { e.FinalBalances[payer].Cash++ }},
 		{"audit is unbalanced", RuleConservation, func(e *example) { e.Audit.Balanced = false }},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -130,32 +131,33 @@ func (e *httpEndpoint) call(ctx context.Context, sender *login, method, path str
 // adminEndpoint is the admin API of one broker.
 type adminEndpoint struct {
 	node   config.Node
-	client *admin.Client
+	client atomic.Pointer[admin.Client]
 }
 
-// newAdminEndpoint returns an endpoint whose client knows only node and never
-// retries, so that each call is one attempt.
-func newAdminEndpoint(settings config.Cluster, node config.Node) (*adminEndpoint, error) {
-	settings.Brokers = []config.Node{node}
+// replaceClient installs a client that knows only e.node and never retries, so
+// that each call is one attempt.
+func (e *adminEndpoint) replaceClient(settings config.Cluster) error {
+	settings.Brokers = []config.Node{e.node}
 	client, err := admin.NewClient(&settings, "")
-	if err != nil {
-		return nil, err
+	if err == nil {
+		client.RetryTimeout = 0
+		e.client.Store(client)
 	}
-	client.RetryTimeout = 0
-	return &adminEndpoint{node, client}, nil
+	return err
 }
 
 func (e *adminEndpoint) String() string { return fmt.Sprintf("broker-%d/admin", e.node.ID) }
 
 func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) (err error) {
+	client := e.client.Load()
 	var results []admin.Result
 	switch o.Kind {
 	case KindDeposit:
-		results, err = e.client.Deposit(ctx, []admin.Deposit{*o.Deposit})
+		results, err = client.Deposit(ctx, []admin.Deposit{*o.Deposit})
 	case KindChargeback:
-		results, err = e.client.ChargeBack(ctx, []admin.Chargeback{{Account: o.Deposit.Account, Reference: o.Deposit.Reference}})
+		results, err = client.ChargeBack(ctx, []admin.Chargeback{{Account: o.Deposit.Account, Reference: o.Deposit.Reference}})
 	default:
-		account, err := e.client.GetAccount(ctx, sender.subject)
+		account, err := client.GetAccount(ctx, sender.subject)
 		if err == nil {
 			attempt.Balance = &account.Balance
 		}

@@ -26,6 +26,8 @@ type injector struct {
 	random  *rand.Rand
 	cluster *cluster.Cluster
 	admin   *admin.Client
+	// otherRelease is Options.OtherRelease.
+	otherRelease string
 	// shuffled holds all brokers, in a new order for each fault.
 	shuffled nodes
 	// err is the first failure. Once it is set, apply does nothing.
@@ -61,12 +63,23 @@ var faults = map[string]func(*injector){
 	"rotate-key":    (*injector).rotateKey,
 	"rollback":      (*injector).rollBackDisks,
 
+	"rolling-restart":  (*injector).restartAllInTurn,
+	"rotate-authority": (*injector).rotateAuthority,
+
 	"old-quorum":        func(n *injector) { n.formOldQuorum(n.cluster.Kill) },
 	"old-quorum-reboot": func(n *injector) { n.formOldQuorum(n.powerOff) },
 }
 
+// partitionFaults need cluster.Options.Partitionable.
+var partitionFaults = []string{"isolate", "isolate-all", "one-way", "split", "split-kill", "stale-leader", "old-quorum", "old-quorum-reboot"}
+
 // ListFaults returns the name of every fault.
 func ListFaults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// RemovePartitionFaults returns the names that a cluster without a proxy supports.
+func RemovePartitionFaults(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(partitionFaults, name) })
+}
 
 func (n *injector) apply(targets nodes, actions ...func(config.Identity) error) {
 	for _, action := range actions {

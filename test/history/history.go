@@ -44,6 +44,8 @@ type History struct {
 	Faults []Interval
 	// Outages lists, in order, the intervals in which no broker was running.
 	Outages []Interval
+	// RollingRestarts lists the intervals in which the only fault was a rolling restart.
+	RollingRestarts []Interval
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
 	FinalBalances []wire.Balance
 	Audit         *admin.Audit
@@ -87,11 +89,18 @@ type Attempt struct {
 	// Unanswered marks an attempt that received neither a reply nor a connection
 	// error within replyTimeout.
 	Unanswered bool `json:",omitempty"`
+	// Delivered marks an HTTP attempt that a rolling restart must not fail: it was
+	// sent on a new or recently used connection, and its sender did not time out.
+	Delivered bool `json:",omitempty"`
 
 	Balance  *wire.Balance       `json:",omitempty"`
 	Session  payword.SessionID   `json:",omitzero"`
 	Opened   []wire.OpenResult   `json:",omitempty"`
 	Redeemed []wire.RedeemResult `json:",omitempty"`
+}
+
+func (a *Attempt) isWithin(interval Interval) bool {
+	return interval.Start <= a.Call && a.Return <= interval.End
 }
 
 // isUnknown reports whether the attempt may have had an unreported effect.

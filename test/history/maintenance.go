@@ -3,11 +3,14 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -56,4 +59,48 @@ func (n *injector) rotateKey() {
 		}
 		return err
 	})
+}
+
+func (n *injector) waitUntilReady(target config.Identity) error {
+	return n.cluster.WaitUntilReady(n.ctx, target)
+}
+
+// restartAllInTurn is the rolling restart of docs/operations.md. Another release
+// may fail requests meanwhile, but not break any other rule.
+func (n *injector) restartAllInTurn() {
+	targets := slices.Concat(n.shuffled, n.cluster.ListRole(config.RoleGateway))
+	n.apply(targets, n.waitUntilReady)
+	start := n.readClock()
+	for _, target := range targets {
+		n.apply(nodes{target}, n.cluster.Terminate, n.restartEitherRelease, n.waitUntilReady)
+	}
+	if n.otherRelease == "" {
+		n.history.RollingRestarts = append(n.history.RollingRestarts, Interval{Start: start, End: n.readClock()})
+	}
+}
+
+func (n *injector) restartEitherRelease(target config.Identity) error {
+	if n.otherRelease != "" && drawPercent(n.random, 50) {
+		return n.cluster.RestartWith(target, n.otherRelease)
+	}
+	return n.cluster.Restart(target)
+}
+
+// rotateAuthority replaces the certificate authority, and kills a broker after each step.
+func (n *injector) rotateAuthority() {
+	settings := n.cluster.Config
+	for step := config.AuthorityStep(0); step != config.AuthorityRetired && n.err == nil; {
+		n.waitUntil("the authority's rotation takes a step", func(ctx context.Context) (err error) {
+			if step, err = settings.RotateAuthority(ctx, false); err == nil {
+				n.admin, err = admin.NewClient(settings, "")
+				err = errors.Join(err, n.loadAuthorities(n.ctx, settings))
+			}
+			return err
+		})
+		if step == config.CertificatesReissued {
+			// A gateway reads the viewers' certificate only once a minute.
+			n.apply(n.cluster.ListRole(config.RoleGateway), n.cluster.Terminate, n.cluster.Restart)
+		}
+		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
+	}
 }

@@ -69,6 +69,10 @@ var plantedBugs = []struct {
 		Name: "pause counts towards expiry", File: "broker/settlement.go",
 		Original: "min(now.Sub(s.lastTick), maxTickElapsed)", Replacement: "now.Sub(s.lastTick)",
 	}, []string{"pause-all"}},
+	{planted.Bug{
+		Name: "stopping server does not drain", File: "httpserver/drain.go",
+		Original: "time.Sleep(drainDelay)", Replacement: "d.server.Close()",
+	}, []string{"rolling-restart"}},
 }
 
 // TestPlantedBugsAreCaught shows that the workload and the faults expose real

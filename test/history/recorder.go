@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
@@ -21,6 +23,8 @@ const (
 	// replyTimeout is far longer than any pause, so it ends only dropped requests.
 	replyTimeout  = 30 * time.Second
 	retryInterval = 50 * time.Millisecond
+	// maxIdleTime is just below the 300 ms after which a stopping server closes idle connections.
+	maxIdleTime = 250 * time.Millisecond
 )
 
 // recorder sends operations and records their attempts.
@@ -28,6 +32,7 @@ type recorder struct {
 	startTime         time.Time
 	logins            []*login
 	gateways, brokers []endpoint
+	transport         replaceableTransport
 
 	// mutex guards history. Until the run ends, the attempts of an operation
 	// belong to the goroutine that sends it.
@@ -43,22 +48,16 @@ func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := settings.LoadViewerTLS()
-	if err != nil {
-		return nil, err
-	}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64}}
-	context.AfterFunc(ctx, client.CloseIdleConnections)
+	client := &http.Client{Transport: &r.transport}
 	for _, node := range settings.Gateways {
 		r.gateways = append(r.gateways, &httpEndpoint{node, client},
 			&socketEndpoint{node: node, client: client, lifetime: ctx, sockets: map[*login]*socket{}})
 	}
 	for _, node := range settings.Brokers {
-		broker, err := newAdminEndpoint(*settings, node)
-		if err != nil {
-			return nil, err
-		}
-		r.brokers = append(r.brokers, broker)
+		r.brokers = append(r.brokers, &adminEndpoint{node: node})
+	}
+	if err := r.loadAuthorities(ctx, settings); err != nil {
+		return nil, err
 	}
 	for index := range accountCount {
 		account := &login{subject: fmt.Sprintf("account-%d", index)}
@@ -78,6 +77,27 @@ func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int
 	return r, nil
 }
 
+// loadAuthorities makes new connections trust what ca.crt holds now.
+func (r *recorder) loadAuthorities(ctx context.Context, settings *config.Cluster) error {
+	tlsConfig, err := settings.LoadViewerTLS()
+	if err != nil {
+		return err
+	}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64}
+	context.AfterFunc(ctx, transport.CloseIdleConnections)
+	r.transport.Store(transport)
+	for _, broker := range r.brokers {
+		err = errors.Join(err, broker.(*adminEndpoint).replaceClient(*settings))
+	}
+	return err
+}
+
+type replaceableTransport struct{ atomic.Pointer[http.Transport] }
+
+func (t *replaceableTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t.Load().RoundTrip(request)
+}
+
 func (r *recorder) readClock() time.Duration { return time.Since(r.startTime) }
 
 // addOperation assigns o its ID.
@@ -94,16 +114,31 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 	attemptContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	attempt := Attempt{Call: r.readClock()}
-	if err := target.send(attemptContext, r.logins[o.Sender], o, &attempt); err != nil {
+	var sent atomic.Bool
+	if err := target.send(traceRequest(attemptContext, &sent), r.logins[o.Sender], o, &attempt); err != nil {
 		attempt = Attempt{Call: attempt.Call, Code: wire.CodeUnknown, Message: err.Error()}
 		if refusal, ok := errors.AsType[*wire.Error](err); ok {
 			attempt.Code = refusal.Reason
 		}
 		attempt.Unanswered = timeout == replyTimeout && attemptContext.Err() != nil && ctx.Err() == nil
 	}
+	deadline, _ := attemptContext.Deadline()
+	attempt.Delivered = sent.Load() && attemptContext.Err() == nil && time.Now().Before(deadline)
 	attempt.Endpoint, attempt.Return = target.String(), r.readClock()
 	o.Attempts = append(o.Attempts, attempt)
 	return &o.Attempts[len(o.Attempts)-1]
+}
+
+// traceRequest sets sent once an HTTP request is written, unless its connection
+// was idle for so long that a stopping server may be closing it.
+func traceRequest(ctx context.Context, sent *atomic.Bool) context.Context {
+	var recentlyUsed atomic.Bool
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		// The transport repeats a read on another connection by itself.
+		GetConn:      func(string) { sent.Store(false) },
+		GotConn:      func(info httptrace.GotConnInfo) { recentlyUsed.Store(info.IdleTime < maxIdleTime) },
+		WroteHeaders: func() { sent.Store(recentlyUsed.Load()) },
+	})
 }
 
 // sendUntilDefinite repeats o at random endpoints until an attempt is definite,

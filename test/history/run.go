@@ -32,6 +32,9 @@ type Options struct {
 	Duration time.Duration
 	// DeviceCount is the number of concurrent writers of each account.
 	DeviceCount int
+	// OtherRelease, if set, is a chunkpay binary with which a rolling restart
+	// starts about half of the processes.
+	OtherRelease string
 	// Logf receives one line for each fault and phase.
 	Logf func(format string, arguments ...any)
 }
@@ -63,34 +66,38 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r, err := newRecorder(ctx, running.Config, accountCount)
+	n, err := newInjector(ctx, running, options)
 	if err != nil {
 		return nil, err
 	}
-	client, err := admin.NewClient(running.Config, "")
-	if err != nil {
-		return nil, err
-	}
-	n := &injector{
-		recorder: r, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		cluster: running, admin: client, shuffled: running.ListRole(config.RoleBroker),
-	}
-	stopLoad := r.startLoad(ctx, options)
+	stopLoad := n.startLoad(ctx, options)
 	n.injectFaults(options)
 	if n.err != nil {
 		cancel()
 	}
 	stopLoad()
-	options.Logf("%7.3f s: the load has ended", r.readClock().Seconds())
+	options.Logf("%7.3f s: the load has ended", n.readClock().Seconds())
 	n.waitUntilSettled()
-	options.Logf("%7.3f s: restarting all brokers", r.readClock().Seconds())
+	options.Logf("%7.3f s: restarting all brokers", n.readClock().Seconds())
 	// The second reading shows that the settled state survives a restart.
 	n.apply(n.shuffled, running.Kill, running.Restart)
 	n.waitUntilRepaired()
 	n.waitUntilSettled()
 	n.recordAudit()
-	options.Logf("%7.3f s: the history is complete", r.readClock().Seconds())
-	return &r.history, errors.Join(n.err, running.Err())
+	options.Logf("%7.3f s: the history is complete", n.readClock().Seconds())
+	return &n.history, errors.Join(n.err, running.Err())
+}
+
+func newInjector(ctx context.Context, running *cluster.Cluster, options Options) (*injector, error) {
+	r, err := newRecorder(ctx, running.Config, accountCount)
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(running.Config, "")
+	return &injector{
+		recorder: r, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		cluster: running, admin: client, otherRelease: options.OtherRelease, shuffled: running.ListRole(config.RoleBroker),
+	}, err
 }
 
 // startLoad starts the clients. The returned function stops them, after they

@@ -1,0 +1,164 @@
+package history
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+var restoresFlag = flag.Uint64("restores", 0, "run TestRestoreOfUnevenArchives with this many seeds, from -seed on")
+
+// restoreRun is a cluster that is restored from an archive whose shards end at different times.
+type restoreRun struct {
+	*injector
+	t *testing.T
+	// backupTimes holds, by shard, the start of the last backup that the archive includes.
+	backupTimes [shardCount]time.Duration
+}
+
+// TestRestoreOfUnevenArchives repeats every deposit and redemption after a restore.
+// Nothing archived may be lost, nothing may be credited twice, and the only credit
+// without a payer is what the restore has reported.
+func TestRestoreOfUnevenArchives(t *testing.T) {
+	if *restoresFlag == 0 {
+		t.Skip("enable with -restores 10")
+	}
+	for seed := *seedFlag; seed < *seedFlag+*restoresFlag; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			options := Options{Seed: seed, DeviceCount: 3}
+			r := &restoreRun{t: t, injector: testutil.Must(newInjector(t.Context(), clustertest.Start(t, NewClusterOptions(3, 3)), options))}
+			archive := r.buildUnevenArchive(options)
+			r.apply(r.shuffled, r.cluster.Kill, r.cluster.WipeDisk)
+			var restored struct {
+				UnfundedCredit int64 `json:"unfunded_credit"`
+				RefundedCredit int64 `json:"refunded_credit"`
+			}
+			testutil.RequireNoError(t, json.Unmarshal(r.runCommand("restore", "--json", "--archive", archive), &restored))
+			t.Logf("%d operations, restored with %+v", len(r.history.Operations), restored)
+			r.apply(r.shuffled, r.cluster.Restart)
+			operations := slices.Clone(r.history.Operations)
+			earnedLimits := r.repeatRedemptions(operations)
+			paidIn := r.repeatDeposits(operations)
+			r.waitUntilSettled()
+			r.recordAudit()
+			testutil.RequireNoError(t, r.err)
+			r.checkSums(earnedLimits, paidIn, restored.UnfundedCredit)
+		})
+	}
+}
+
+func (r *restoreRun) runCommand(arguments ...string) []byte {
+	command := exec.CommandContext(r.ctx, clustertest.BuildExecutable(r.t), append(arguments, "--dir", r.cluster.Config.Directory)...)
+	command.Stderr = r.t.Output()
+	return testutil.Must(command.Output())
+}
+
+// buildUnevenArchive takes one backup for each shard under load, in random order,
+// and returns an archive that has each shard from its own backup.
+func (r *restoreRun) buildUnevenArchive(options Options) string {
+	defer r.startLoad(r.ctx, options)()
+	complete, uneven := r.t.TempDir(), r.t.TempDir()
+	for _, shard := range r.random.Perm(shardCount) {
+		r.hold()
+		r.backupTimes[shard] = r.readClock()
+		r.runCommand("backup", "--archive", complete)
+		name := fmt.Sprintf("shard-%04d", shard)
+		testutil.RequireNoError(r.t, os.CopyFS(filepath.Join(uneven, name), os.DirFS(filepath.Join(complete, name))))
+	}
+	manifest := testutil.Must(os.ReadFile(filepath.Join(complete, "archive.json")))
+	testutil.RequireNoError(r.t, os.WriteFile(filepath.Join(uneven, "archive.json"), manifest, 0o600))
+	return uneven
+}
+
+// repeatOperation sends the request of o again, and returns the definite reply.
+func (r *restoreRun) repeatOperation(o Operation) *Attempt {
+	o.Attempts = nil
+	return r.sendUntilDefinite(r.ctx, r.random, &o, 0)
+}
+
+// repeatRedemptions repeats all valid redemptions, the latest first, since chains
+// expire meanwhile. It returns the least and the most tokens that each account has earned.
+func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [accountCount]struct{ low, high int64 }) {
+	// credited is a lower bound on each high-water mark, and revealed an upper bound.
+	credited, revealed := map[payword.ChainID]uint16{}, map[payword.ChainID]uint16{}
+	raiseMark := func(marks map[payword.ChainID]uint16, redemption *payword.Redemption) (rise uint16) {
+		mark := marks[redemption.Terms.Chain]
+		marks[redemption.Terms.Chain] = max(mark, redemption.Index)
+		return max(mark, redemption.Index) - mark
+	}
+	archivedChains := map[payword.ChainID]bool{}
+	(&checker{History: &r.history}).visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code wire.Code) {
+		limits[o.Account].high += int64(raiseMark(revealed, redemption))
+		if code == wire.CodeOK && attempt.Return < r.backupTimes[o.Redeem.Shard] {
+			limits[o.Account].low += int64(raiseMark(credited, redemption))
+		}
+		if chain := redemption.Terms.Chain; attempt.Call < r.backupTimes[chain.PayerShard] {
+			archivedChains[chain] = true
+		}
+	})
+	for _, o := range slices.Backward(operations) {
+		if o.Kind != KindRedeem || o.Invalid != "" {
+			continue
+		}
+		for index, result := range r.repeatOperation(*o).Redeemed {
+			redemption := &o.Redeem.Redemptions[index]
+			var uncreditedCount uint16
+			if result.Code == wire.CodeOK {
+				uncreditedCount = raiseMark(credited, redemption)
+			}
+			if result.CreditedCount > uncreditedCount {
+				r.t.Errorf("the repeat of %v credited %d tokens, expected at most %d", o, result.CreditedCount, uncreditedCount)
+			}
+			if result.Code == wire.CodeChainLost && archivedChains[redemption.Terms.Chain] {
+				r.t.Errorf("chain %v is lost, although it was opened before the backup of its payer's shard", redemption.Terms.Chain)
+			}
+			limits[o.Account].low += int64(result.CreditedCount)
+		}
+	}
+	return limits
+}
+
+// repeatDeposits repeats the acknowledged deposits and chargebacks, and returns
+// the sum of those that are acknowledged again.
+func (r *restoreRun) repeatDeposits(operations []*Operation) (paidIn int64) {
+	for _, o := range operations {
+		if o.Deposit == nil || !o.isAcknowledged() || r.repeatOperation(*o).Code != wire.CodeOK {
+			continue
+		}
+		if o.Kind == KindDeposit {
+			paidIn += o.Deposit.Amount
+		} else {
+			paidIn -= o.Deposit.Amount
+		}
+	}
+	return paidIn
+}
+
+func (r *restoreRun) checkSums(earnedLimits [accountCount]struct{ low, high int64 }, paidIn, unfundedCredit int64) {
+	price, fee := int64(r.history.Parameters.Price), int64(r.history.Parameters.Fee)
+	held, fees := int64(0), -unfundedCredit
+	for account, balance := range r.history.FinalBalances {
+		tokenCount, limit := balance.Earned/(price-fee), earnedLimits[account]
+		if tokenCount < limit.low || tokenCount > limit.high {
+			r.t.Errorf("account %d has earned %d tokens, expected %d to %d", account, tokenCount, limit.low, limit.high)
+		}
+		held, fees = held+measureFunds(balance).sum(), fees+tokenCount*fee
+	}
+	// A spend cannot be repeated, because the restore has ended its session.
+	audit := r.history.Audit
+	if !audit.Balanced || audit.Totals.Fees != fees || paidIn != held+audit.Totals.SpentQuality+fees {
+		r.t.Errorf("%d was paid in, the accounts hold %d and the fees are %d, but the audit reports %+v", paidIn, held, fees, *audit)
+	}
+}
