@@ -55,10 +55,12 @@ func (v *viewer) play(ctx context.Context, position uint32, requestedAt time.Tim
 		recorder.AddSample(requestedAt, measure.StartupTime, dueAt.Sub(requestedAt))
 	}
 	for len(decoded) > 0 && ctx.Err() == nil {
-		recorder.AddCount(measure.PlayedBytes, manifest.ChunkSize)
+		// Both terms of the peer share must fall in the same second.
+		playedAt := time.Now()
+		recorder.AddCountAt(playedAt, measure.PlayedBytes, manifest.ChunkSize)
 		recorder.AddCount(measure.WatchMillis, synthetic.ChunkDuration.Milliseconds())
 		if decoded[0] == peer.SourcePeer {
-			recorder.AddCount(measure.PeerBytes, manifest.ChunkSize)
+			recorder.AddCountAt(playedAt, measure.PeerBytes, manifest.ChunkSize)
 		}
 		decoded, position = append(decoded[:0], decoded[1:]...), position+1
 		dueAt = dueAt.Add(synthetic.ChunkDuration)
