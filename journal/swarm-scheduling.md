@@ -32,8 +32,20 @@ I expected pipelining, the short queue and dropping idle pairs to be worth point
 none is distinguishable from noise: three uploaders already form a pipeline, and deadlines already bound the queue. Only the urgent window
 matters, since every start and seek takes it from the origin. I kept the others for cases that these runs lack (long round trips, a single
 uploader, sessions long enough for pairs to go stale), and that is a judgement, not a measurement. The same goes for 13 s of read-ahead:
-6 s wastes less here, and I did not run it at full size. Matching by position and deadline order have no switch, and were not measured
-alone. The two policies that gain 27 points together are in [swarm-flash-crowd.md](swarm-flash-crowd.md).
+6 s wastes less here, and I did not run it at full size. The two policies that gain 27 points together are in
+[swarm-flash-crowd.md](swarm-flash-crowd.md).
+
+Other policies have no switch, so I removed each in a temporary build. One run each, on four reserved cores:
+
+| Removed | `sparse-finale.json`: share, pair lifetime | `sparse-thin.json`: share, pair lifetime |
+| --- | --- | --- |
+| nothing | 93.0%, 106 s | 47.7%, 59 s |
+| matching by position: the tracker takes every uploader for a holder | 86.1%, 14 s | 45.8%, 8 s |
+| ranking by spare upload: every holder scores the same | 92.8%, 95 s | 48.1%, 55 s |
+| deadline order: the link serves requests as they arrived | 92.5%, 111 s | 47.6%, 63 s |
+
+Matching by position is worth 7 points, and is the only one of these outside the noise. I expected a collapse without it. Instead, peers
+find holders by trial, dropping each useless uploader after 4 s, so the larger cost falls on the service: 7 times as many pairs and chains.
 
 ## Adding uploaders too eagerly
 
