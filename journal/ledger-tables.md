@@ -41,6 +41,21 @@ Each row adds to the one above. Times are in ns for each operation, at batch siz
 - Huge pages gain 23%, or about 0.12 cores for a million viewers. The broker did not ask for them at first, because the first touch of one took
   6.6 ms on this host, inside Apply. It does now: see [batch-windows.md](batch-windows.md).
 
+## Page walks
+
+Half of Apply was still inside the prefetch instruction. The guess was that 32 operations at once overfill the miss queue. `BenchmarkApply`
+at batch size 1,024, with all variants running at the same time:
+
+| Variant | ns for each operation | Kept |
+| --- | --- | --- |
+| 32 operations at a time, one call for each request | 978 to 1,090 | |
+| Each level 8 operations ahead, between the operations | 1,406, 1,512 | No |
+| 32 at a time, addresses collected first and requested in one tight loop | 732 to 815 | Yes |
+| The same with 64 | 748 to 868 | No |
+
+The guess was the wrong way round. The results fit a prefetch that cannot retire until its page walk ends, so that walks overlap
+only between requests that are a few instructions apart. This host has no performance counters to confirm it.
+
 ## Chains
 
 | Layout | Bytes for an abandoned chain, with 3% abandoned |

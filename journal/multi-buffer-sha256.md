@@ -36,5 +36,5 @@ core-second on the benchmark host, and 144,000 with AVX-512 switched off. That h
 
 ## Not done
 
-The salt of a chain and the digest of an open are still hashed one at a time, about 3% of a loaded broker. Without
-AVX-512, so are tags and Merkle nodes. There is no ARM kernel.
+There is no ARM kernel. Salts, request digests, and the tags and Merkle nodes of processors without AVX-512 were hashed one at a
+time at first; [broker-throughput.md](broker-throughput.md#against-tigerbeetle) has the gain of batching them.
