@@ -35,9 +35,10 @@ func NewRouterPacer(window time.Duration) Pacer {
 }
 
 // NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
-// routers' writes closely. Batches that miss it get one half a window later.
+// routers' writes by enough to include those of a busy gateway. Batches that miss
+// it cause another round, half a window later. See journal/broker-rounds.md.
 func NewBrokerPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window / 2, Offset: window / 16}
+	return Pacer{Interval: window / 2, Offset: window / 7}
 }
 
 // RecordRequests counts the requests of an action towards the load.
