@@ -73,7 +73,8 @@ and no socket option lengthens the delayed-ACK timer.
 | epoll, and a system call for each frame | 6.4 to 7.2 | 23.0 to 25.1 | 31.3 to 34.3 |
 | io_uring: registered files, multishot receive, one call for all sends | 8.4 to 8.9 | 21.1 to 23.7 | 31.3 to 34.6 |
 
-Entering the kernel is about 1% of a gateway's time. The cost is TCP itself and, on loopback, the receiver's side of it and waking
+These ran on a busy host, against a client that sleeps between frames and must be woken for each, and are twice the
+roofline's figures below. Entering the kernel is about 1% of a gateway's time. The cost is TCP itself and, on loopback, the receiver's side of it and waking
 the receiver, none of which a ring removes. Many container runtimes also forbid io_uring, so epoll would have had to stay.
 
 ## Handshake storms
@@ -90,14 +91,17 @@ With 7,000 of 14,000 viewers returning at once, side by side:
 
 | | Peak RSS | Reconnect p99 | Redemption p99 |
 | --- | --- | --- | --- |
-| Without | 265, 281 MiB | 10.9, 11.0 s | 102, 393 ms |
-| With leases | 145, 151 MiB | 10.5, 12.2 s | 96, 1,049 ms |
+| Without | 265, 281, 261 MiB | 10.9, 11.0, 10.7 s | 102, 393, 118 ms |
+| With leases | 145, 151, 152 MiB | 10.5, 12.2, 10.6 s | 96, 1,049, 97 ms |
 
-A compiler shared the cores during the second pair, whose generator with leases lagged by 3.2 s.
+A compiler shared the cores during the second pair, whose generator with leases lagged by 3.2 s. In the other pairs the generators
+lagged by about 0.5 s, and the p99 of opens, which includes those of returning viewers, was 0.8 to 1.0 s with leases and 1.0 to 1.5 s without.
+With the client's earlier, shorter back-off, reconnect p99 was 7.1 s before all the changes of this page, and 6.6 s with all but the leases
+and the code's huge pages.
 
 ## Roofline
 
-The profile with 14,000 viewers, scaled to the median of 6.6 cores per million above. A million viewers cause 170,000 exchanges and
+The profile with 14,000 viewers, scaled to the median of 6.6 cores per million above. A million viewers cause about 170,000 exchanges and
 1,600 joins a second.
 
 | Part | Share | Per event | Cores per million |
