@@ -78,6 +78,11 @@ func TestRunWithOwnClusterAndFault(t *testing.T) {
 			t.Errorf("no %s cheater made an attempt", behavior)
 		}
 	}
+	for _, distribution := range []measure.Distribution{measure.ReconnectLatency, measure.UndisturbedLatency} {
+		if result.LatencyMillis[distribution].Count == 0 {
+			t.Errorf("latency_ms.%s has no sample", distribution)
+		}
+	}
 	if *result.Accounts.Count != 3000 || secondCount.Load() == 0 || len(result.Faults) != 1 {
 		t.Errorf("%d accounts, %d progress calls and %d faults, expected 3000, some and 1", *result.Accounts.Count, secondCount.Load(), len(result.Faults))
 	}

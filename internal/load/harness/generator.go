@@ -45,6 +45,8 @@ type generator struct {
 	// its viewer is not watching.
 	accounts []*account
 	sessions []atomic.Pointer[session]
+	// reconnectAt is the end of the last disconnect event, or nil.
+	reconnectAt atomic.Pointer[time.Time]
 	// exits counts the sessions that are redeeming their last tokens.
 	exits sync.WaitGroup
 }

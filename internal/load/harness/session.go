@@ -22,6 +22,8 @@ const (
 	// balanceReadInterval is the mean number of acknowledged redemptions for each
 	// balance read. The read follows an acknowledgement at once, to expose a stale one.
 	balanceReadInterval = 128
+	// returnPeriod is the time after a disconnect event that UndisturbedLatency covers.
+	returnPeriod = 15 * time.Second
 )
 
 // session is one running Session. It observes the session's client.
@@ -107,6 +109,7 @@ func (s *session) abort() {
 // measures how long its next login takes from then.
 func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
 	s.reconnectAt.Store(&reconnectAt)
+	s.generator.reconnectAt.Store(&reconnectAt)
 	s.account.record.RecordOutage(reconnectAt)
 	s.viewer.Client().Disconnect(time.Until(reconnectAt))
 	time.AfterFunc(time.Until(reconnectAt), func() {
@@ -121,6 +124,17 @@ func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt
 		distribution, dueAt = measure.DeferredLatency, *reconnectAt
 	}
 	s.generator.Recorder.AddSample(dueAt, distribution, doneAt.Sub(dueAt))
+	if s.isUndisturbed(dueAt) {
+		s.generator.Recorder.AddSample(dueAt, measure.UndisturbedLatency, doneAt.Sub(dueAt))
+	}
+}
+
+// isUndisturbed reports whether, at dueAt, other viewers are returning from a
+// disconnect event that spared this session.
+func (s *session) isUndisturbed(dueAt time.Time) bool {
+	reconnectAt := s.generator.reconnectAt.Load()
+	return reconnectAt != nil && s.reconnectAt.Load() == nil && s.dueAt.Before(*reconnectAt) &&
+		dueAt.After(*reconnectAt) && dueAt.Sub(*reconnectAt) < returnPeriod
 }
 
 func (s *session) observeOpen(event client.OpenEvent) {

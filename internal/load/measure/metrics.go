@@ -97,10 +97,15 @@ const (
 	// DeferredLatency is that of requests that a disconnect event held back,
 	// from the end of the event.
 	DeferredLatency Distribution = "deferred"
-	UnredeemedAge   Distribution = "unredeemed_age"
-	GeneratorLag    Distribution = "generator_lag"
-	StartupTime     Distribution = "startup"
+	// UndisturbedLatency repeats the samples of the viewers that a disconnect event
+	// left connected, while the others return.
+	UndisturbedLatency Distribution = "undisturbed"
+	UnredeemedAge      Distribution = "unredeemed_age"
+	GeneratorLag       Distribution = "generator_lag"
+	StartupTime        Distribution = "startup"
 )
 
 // Latencies lists the distributions of request latency.
-var Latencies = []Distribution{FirstCommitmentLatency, OpenLatency, RedeemLatency, BalanceLatency, ReconnectLatency, DeferredLatency}
+var Latencies = []Distribution{
+	FirstCommitmentLatency, OpenLatency, RedeemLatency, BalanceLatency, ReconnectLatency, DeferredLatency, UndisturbedLatency,
+}
