@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
-const snapshotTransferTimeout = 2 * time.Second
+const (
+	snapshotTransferTimeout = 2 * time.Second
+	// maxWriteHold is the longest that a broker delays a sync, with the default batch window.
+	maxWriteHold = 50 * time.Millisecond / 12
+)
 
 var errTransferTimeout = errors.New("snapshot transfer timed out")
 
@@ -77,8 +82,18 @@ func (p *process) submit(request func()) {
 		p.step(request)
 		return
 	}
+	p.holdWritesAtRandom()
 	request()
 	p.stepAfter(p.drawLatency(200*time.Microsecond), func() {})
+}
+
+// holdWritesAtRandom replaces a broker's prediction that more entries are about to arrive.
+func (p *process) holdWritesAtRandom() {
+	if p.drawBool(0.2) {
+		p.count("writes held")
+		p.core.HoldWrites(true)
+		p.stepAfter(p.drawDuration(0, maxWriteHold), func() { p.core.HoldWrites(false) })
+	}
 }
 
 func (p *process) stepAfter(delay time.Duration, input func()) {
@@ -127,6 +142,9 @@ func (p *process) Send(to core.NodeID, messages []core.Message) {
 		decoded, err := core.DecodeMessages(frame)
 		if err != nil {
 			p.failf("frame from node %d is undecodable: %v", p.id, err)
+		}
+		if slices.ContainsFunc(decoded, core.HasEntries) {
+			receiver.holdWritesAtRandom()
 		}
 		receiver.core.Receive(p.id, decoded)
 	})
