@@ -11,7 +11,6 @@ import (
 func init() {
 	registerCommand(newRenewCertificateCommand)
 	registerCommand(newRotateAuthorityCommand)
-	registerCommand(newRotateAdminKeyCommand)
 }
 
 func newRenewCertificateCommand() *cobra.Command {
@@ -70,34 +69,6 @@ func newRotateAuthorityCommand() *cobra.Command {
 		step, err := settings.RotateAuthority(command.Context(), *force)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), authorityInstructions[step])
-		}
-		return err
-	}
-	return command
-}
-
-func newRotateAdminKeyCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "rotate-admin-key",
-		GroupID: groupCluster,
-		Short:   "Sign admin tokens with a new key, or invalidate those of earlier keys",
-		Long: "Replace keys/admin.key, and add the new key to keys/admin.jwks. Earlier tokens stay valid until\n" +
-			"--retire-others. Running brokers use keys/admin.jwks once it is copied there.",
-		Example: "  chunkpay rotate-admin-key\n  chunkpay rotate-admin-key --retire-others",
-		Args:    cobra.NoArgs,
-	}
-	retire := command.Flags().Bool("retire-others", false, "create no key, and remove all but the current one from keys/admin.jwks")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		settings, err := loadCluster(command)
-		if err != nil {
-			return err
-		}
-		change, result := settings.RotateAdminKey, "keys/admin.key is new, and earlier tokens are still valid."
-		if *retire {
-			change, result = settings.RetireAdminKeys, "Only tokens of the current keys/admin.key are valid."
-		}
-		if err = change(); err == nil {
-			fmt.Fprintln(command.OutOrStdout(), result, "Copy keys/admin.jwks to every broker.")
 		}
 		return err
 	}
