@@ -16,7 +16,7 @@ runs means little.
 One broker spends 12 s of CPU time on a million deposits, and the other two 3.6 s each, because it decodes all the JSON. Rotating the
 requests through the brokers looked like the fix. In three alternating rounds it took 7.2 to 8.2 s, or 6.9 to 8.1 s with 12 requests in flight
 instead of 6, against 7.3 to 9.5 s unchanged. All brokers shared the same cores, so that is within the noise, and it was not kept. It may
-help on separate hosts.
+help on separate hosts. At a load average over 100, an earlier build took up to 11.8 s for the same import.
 
 ## What the runs found
 
