@@ -9,8 +9,8 @@ import (
 )
 
 // A gateway cannot refuse the load of a saturated network in front of it, so each
-// client sheds its own. It gives up new pairs first, since the origin serves in
-// their absence, and avoids new connections, each of which costs as much as dozens
+// client sheds its own. It pauses new pairs first, since the origin can replace
+// them, and avoids new connections, each of which costs as much as dozens
 // of requests. journal/congestion.md has the measurements behind the values.
 const (
 	// congestedReplyDelay is the excess over a link's fastest reply that indicates congestion.
@@ -34,8 +34,8 @@ type congestionState struct {
 	pairingNotBefore time.Time
 }
 
-// dialPacer makes dials rarer and longer after timeouts. A dial that fails at once
-// costs the network little, and does not count.
+// dialPacer raises the delay before a dial, and the dial's timeout, after each timeout.
+// A dial that fails at once costs the network little, and does not count.
 type dialPacer struct {
 	// timeoutCount is the number of dials and links that have timed out since the
 	// last timely reply on a stable link.

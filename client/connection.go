@@ -13,8 +13,8 @@ import (
 const (
 	// connectTimeout limits each of the directory fetch, the login and a first dial.
 	connectTimeout = 8 * time.Second
-	// keepAliveInterval spaces the frames of a client that waits for a reply. The
-	// reset from a crashed gateway is sent once; if it is lost, such a frame draws another.
+	// keepAliveInterval is the longest time between the frames of a client that waits for a
+	// reply. If the TCP reset of a crashed gateway is lost, such a frame triggers another.
 	keepAliveInterval = 3 * time.Second
 	// fallbacksPerRound limits the gateways that one round tries after the first.
 	fallbacksPerRound = 3

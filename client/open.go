@@ -97,8 +97,8 @@ func (c *Client) startOpen(now time.Time) bool {
 	return true
 }
 
-// selectPayers returns the payers of an Open. Those whose chain was refused fill the
-// room that the due ones leave, so that they rarely need a frame of their own.
+// selectPayers returns the payers of an Open. Those whose chain was refused follow
+// the due ones, up to wire.MaxChainsPerOpen, so that they rarely need a frame of their own.
 func (c *Client) selectPayers(now time.Time) []*Payer {
 	var due, refused []*Payer
 	for _, payer := range c.payers {

@@ -132,7 +132,7 @@ func (c *Client) findRequestDeadline() (deadline time.Time) {
 	return deadline
 }
 
-// findOldestAttempt returns when the oldest attempt in flight left, or zero.
+// findOldestAttempt returns when the oldest attempt in flight was sent, or zero.
 func (c *Client) findOldestAttempt() (sentAt time.Time) {
 	for _, pending := range c.requests {
 		if pending.id != 0 {

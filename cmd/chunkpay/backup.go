@@ -19,7 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpserver"
 )
 
-// minRetention keeps a deletion away from the entries that a reader is replaying.
+// minRetention prevents the deletion of entries that a reader is still replaying.
 const minRetention = time.Hour
 
 func init() { registerCommand(newBackupCommand) }

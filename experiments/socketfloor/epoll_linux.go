@@ -16,7 +16,7 @@ type epollMethod struct {
 func newEpollMethod(sockets []int) *epollMethod {
 	m := &epollMethod{epollFD: must(unix.EpollCreate1(0))}
 	for _, socket := range sockets {
-		check(unix.EpollCtl(m.epollFD, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(socket)}))
+		exitOnError(unix.EpollCtl(m.epollFD, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(socket)}))
 	}
 	return m
 }
@@ -24,7 +24,7 @@ func newEpollMethod(sockets []int) *epollMethod {
 func transferBytes(call uintptr, socket int, data []byte) {
 	_, _, errno := unix.RawSyscall6(call, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 && errno != unix.EAGAIN {
-		check(errno)
+		exitOnError(errno)
 	}
 }
 

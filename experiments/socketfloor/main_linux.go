@@ -42,14 +42,14 @@ type method interface {
 	sendFrames(sockets []int, frame []byte)
 }
 
-func check(err error) {
+func exitOnError(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
 func must[Value any](value Value, err error) Value {
-	check(err)
+	exitOnError(err)
 	return value
 }
 
@@ -69,7 +69,7 @@ func newLoopbackAddress(port int) *unix.SockaddrInet4 {
 
 func newSocket() int {
 	socket := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
-	check(unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+	exitOnError(unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
 	return socket
 }
 
@@ -86,7 +86,7 @@ func runClient() {
 	sockets := make([]int, *connectionCount)
 	for index := range sockets {
 		sockets[index] = newSocket()
-		check(unix.Connect(sockets[index], newLoopbackAddress(*clientPort)))
+		exitOnError(unix.Connect(sockets[index], newLoopbackAddress(*clientPort)))
 	}
 	poller := newEpollMethod(sockets)
 	poller.timeoutMillis = -1
@@ -103,7 +103,7 @@ func runClient() {
 
 func readThreadTime() time.Duration {
 	var now unix.Timespec
-	check(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	exitOnError(unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
 	return time.Duration(now.Nano())
 }
 
@@ -116,12 +116,12 @@ func runServer() {
 		log.Fatalf("method is %q, expected epoll or io_uring", *methodName)
 	}
 	listener := newSocket()
-	check(unix.Bind(listener, newLoopbackAddress(0)))
-	check(unix.Listen(listener, unix.SOMAXCONN))
+	exitOnError(unix.Bind(listener, newLoopbackAddress(0)))
+	exitOnError(unix.Listen(listener, unix.SOMAXCONN))
 	port := must(unix.Getsockname(listener)).(*unix.SockaddrInet4).Port
 	client := exec.Command(must(os.Executable()), append(os.Args[1:], fmt.Sprint("-client-of=", port))...)
 	client.Stderr, client.SysProcAttr = os.Stderr, &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
-	check(client.Start())
+	exitOnError(client.Start())
 	sockets := make([]int, *connectionCount)
 	for index := range sockets {
 		socket, _, err := unix.Accept(listener)
@@ -143,5 +143,5 @@ func runServer() {
 	count := time.Duration(frameCount)
 	fmt.Printf("%s: %d exchanges; each took %v, of which %v to receive and %v to send\n",
 		*methodName, frameCount, (readThreadTime()-firstTime)/count, receiveTime/count, sendTime/count)
-	check(client.Process.Kill())
+	exitOnError(client.Process.Kill())
 }

@@ -65,7 +65,7 @@ type ringMethod struct {
 func newRingMethod(sockets []int) *ringMethod {
 	parameters := ringParameters{flags: setupSingleIssuer | setupDeferTaskRun | setupNoSubmissionArray}
 	ringFD, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, ringSize, uintptr(unsafe.Pointer(&parameters)), 0)
-	checkErrno("io_uring_setup", errno)
+	exitOnErrno("io_uring_setup", errno)
 	mapRing := func(offset int64, size uintptr) unsafe.Pointer {
 		return must(unix.MmapPtr(int(ringFD), offset, nil, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
 	}
@@ -87,48 +87,48 @@ func newRingMethod(sockets []int) *ringMethod {
 		files[socket] = int32(socket)
 	}
 	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_REGISTER, ringFD, registerFiles, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), 0, 0)
-	checkErrno("io_uring_register", errno)
+	exitOnErrno("io_uring_register", errno)
 	for index := range uint32(bufferCount) {
 		m.provideBuffer(index)
 	}
 	for _, socket := range sockets {
-		m.push(submission{opcode: opReceive, flags: flagFixedFile | flagSelectBuffer, priority: receiveMultishot, file: int32(socket)})
+		m.queueSubmission(submission{opcode: opReceive, flags: flagFixedFile | flagSelectBuffer, priority: receiveMultishot, file: int32(socket)})
 	}
-	m.enter()
+	m.enterRing()
 	return m
 }
 
-func checkErrno(call string, errno unix.Errno) {
+func exitOnErrno(call string, errno unix.Errno) {
 	if errno != 0 {
 		log.Fatalf("%s: %v", call, errno)
 	}
 }
 
-func (m *ringMethod) push(next submission) {
+func (m *ringMethod) queueSubmission(next submission) {
 	if m.unsubmittedCount == ringSize {
-		m.enter()
+		m.enterRing()
 	}
 	m.submissions[m.submissionTail.Load()%ringSize] = next
 	m.submissionTail.Add(1)
 	m.unsubmittedCount++
 }
 
-func (m *ringMethod) enter() {
+func (m *ringMethod) enterRing() {
 	_, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, m.ringFD, m.unsubmittedCount, 0, enterGetEvents, 0, 0)
-	checkErrno("io_uring_enter", errno)
+	exitOnErrno("io_uring_enter", errno)
 	m.unsubmittedCount = 0
 }
 
 func (m *ringMethod) provideBuffer(index uint32) {
 	address := uint64(uintptr(unsafe.Pointer(&m.buffers[index])))
-	m.push(submission{opcode: opProvideBuffers, flags: flagSkipSuccess, file: 1, address: address, length: bufferSize, offset: uint64(index)})
+	m.queueSubmission(submission{opcode: opProvideBuffers, flags: flagSkipSuccess, file: 1, address: address, length: bufferSize, offset: uint64(index)})
 }
 
 func (m *ringMethod) receiveFrames() (count int) {
 	// One call runs only a part of the deferred receives.
 	for previousCount := -1; count > previousCount; {
 		previousCount = count
-		m.enter()
+		m.enterRing()
 		for ; m.completionHead.Load() != m.completionTail.Load(); m.completionHead.Add(1) {
 			done := m.completions[int(m.completionHead.Load())%len(m.completions)]
 			if done.result <= 0 || done.flags&completionHasMore == 0 {
@@ -144,7 +144,7 @@ func (m *ringMethod) receiveFrames() (count int) {
 func (m *ringMethod) sendFrames(sockets []int, frame []byte) {
 	address := uint64(uintptr(unsafe.Pointer(&frame[0])))
 	for _, socket := range sockets {
-		m.push(submission{opcode: opSend, flags: flagFixedFile | flagSkipSuccess, file: int32(socket), address: address, length: uint32(len(frame))})
+		m.queueSubmission(submission{opcode: opSend, flags: flagFixedFile | flagSkipSuccess, file: int32(socket), address: address, length: uint32(len(frame))})
 	}
-	m.enter()
+	m.enterRing()
 }

@@ -17,8 +17,8 @@ const (
 )
 
 // retryUntilFinal repeats the idempotent attempt while its failure is retryable,
-// so that a change of leader fails no request. A retryable failure that it
-// returns is wire.CodeUnknown if that of any attempt was.
+// so that a change of leader fails no request. If it times out after any attempt
+// has ended as wire.CodeUnknown, the failure has that code.
 func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *wire.Error)) (Result, *wire.Error) {
 	deadline, outcomeUnknown := time.Now().Add(ledgerRetryTimeout), false
 	for {

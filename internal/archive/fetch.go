@@ -117,6 +117,7 @@ func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger
 	return current, errors.Join(timeline.log.Append(records), timeline.log.Sync())
 }
 
+// readVerifiedEntries is source.ReadEntries, but fails unless all records continue the hash chain from after.
 func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
 	records, current, err := source.ReadEntries(ctx, shard, after)
 	if size, _ := feed.MeasureRun(records, after); err == nil && size != len(records) {

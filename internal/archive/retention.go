@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// deleteHistoryBefore deletes all that precedes the last summarized snapshot that
-// was written before limit. Summaries stay, and so do statements.
-func (s *shardArchive) deleteHistoryBefore(limit time.Time) error {
+// deleteFilesBefore deletes the entries and snapshots that precede the last summarized
+// snapshot written before limit. It keeps the summaries, on which statements depend.
+func (s *shardArchive) deleteFilesBefore(limit time.Time) error {
 	snapshots := s.listSnapshots()
 	for index, oldestKept := range slices.Backward(snapshots) {
 		if oldestKept.getCursor().isAfter(s.indexer.cursor) || !oldestKept.isWrittenBefore(limit) {

@@ -56,7 +56,7 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 			}
 		}
 		if w.Retention > 0 {
-			if err := shard.deleteHistoryBefore(time.Now().Add(-w.Retention)); err != nil {
+			if err := shard.deleteFilesBefore(time.Now().Add(-w.Retention)); err != nil {
 				return err
 			}
 		}

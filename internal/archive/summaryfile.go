@@ -136,7 +136,7 @@ func readSummaryCursor(path string) (cursor Cursor, err error) {
 	return cursor, err
 }
 
-// findMovements returns the movements of account in the summary at path.
+// findMovements returns the movements of account in the summary at path, with the summary's cursor.
 func findMovements(path string, account payword.AccountID) (day summarizedDay, err error) {
 	err = readSummary(path, func(cursor Cursor, rows *io.SectionReader) (err error) {
 		day.cursor = cursor

@@ -17,7 +17,7 @@ const (
 	flushSize = 128 << 10
 )
 
-// bufferPool spares a broker one buffer for each of its connections.
+// bufferPool avoids one buffer for each of a broker's connections.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // transport is the connection below TLS.

@@ -13,7 +13,7 @@ import (
 
 // nodeProbe is what TLS handshakes reveal of the files of a running node.
 type nodeProbe struct {
-	// certificates maps a file name to the certificate that the node shows.
+	// certificates maps a file name to the certificate that the node presents.
 	certificates    map[string]*x509.Certificate
 	trustedSubjects [][]byte
 }
@@ -34,6 +34,7 @@ func (p *nodeProbe) checkIssuerIsNot(old *x509.Certificate) error {
 	return nil
 }
 
+// checkNodes probes every node and returns the joined errors of check, unless skip is set.
 func (c *Cluster) checkNodes(ctx context.Context, skip bool, check func(*nodeProbe) error) error {
 	if skip {
 		return nil

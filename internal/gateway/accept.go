@@ -10,7 +10,7 @@ import (
 const (
 	// acceptRetryDelay is the pause after accept fails, for example for lack of files.
 	acceptRetryDelay = 100 * time.Millisecond
-	// maxHandshakeWait is the wait after which a client is likely to give up before
+	// maxHandshakeWait is the wait after which a client is likely to time out before
 	// its login completes.
 	maxHandshakeWait = 6 * time.Second
 )
@@ -25,7 +25,7 @@ type pendingConn struct {
 // backlog, whose overflow costs a client seconds, or goroutines, which cost 20 KB each.
 //
 // The newest is served first. In a lasting overload, a queue would serve each client
-// just as it gives up, so that no handshake would be of use.
+// just as it times out, so that every handshake would be wasted.
 type pendingStack struct {
 	mutex sync.Mutex
 	// connections is ordered by acceptedAt, and bounded by the listener's limit.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -130,7 +131,7 @@ type readinessWaiter struct {
 	deadline atomic.Pointer[time.Time]
 }
 
-const noDeadline = time.Duration(1<<63 - 1)
+const noDeadline = time.Duration(math.MaxInt64)
 
 func (w *readinessWaiter) findRemainingTime() time.Duration {
 	if deadline := w.deadline.Load(); deadline != nil && !deadline.IsZero() {

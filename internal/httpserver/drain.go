@@ -12,7 +12,7 @@ import (
 const drainDelay = 300 * time.Millisecond
 
 // Drainer stops a server without failing a request. [http.Server.Shutdown] alone
-// drops a request that is on its way over an idle or a new connection, and its
+// drops a request that is in transit on an idle or a new connection, and its
 // sender cannot know whether it had an effect.
 type Drainer struct {
 	server   *http.Server

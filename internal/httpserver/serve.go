@@ -1,5 +1,5 @@
 // Package httpserver holds what chunkpay's HTTP servers share: serving until
-// cancellation, the monitoring routes and the loopback restriction.
+// cancellation, draining, the monitoring routes and the loopback restriction.
 package httpserver
 
 import (

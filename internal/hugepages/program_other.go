@@ -2,5 +2,5 @@
 
 package hugepages
 
-// CollapseProgram does nothing here.
+// CollapseProgram does nothing outside Linux.
 func CollapseProgram() error { return nil }

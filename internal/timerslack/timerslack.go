@@ -1,4 +1,5 @@
 // Package timerslack lets the kernel delay and merge the timers of a process.
+// On Linux, a Sleeper is exempt from that delay.
 //
 // After each system call that follows an idle period, the Go runtime's monitor
 // thread polls every 20 µs for as long as the process is busy. For a service that

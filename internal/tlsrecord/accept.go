@@ -45,7 +45,8 @@ func Accept(socket net.Conn, config *tls.Config) (*Conn, error) {
 // FindSocket returns the socket of the call of Accept that has received hello.
 func FindSocket(hello *tls.ClientHelloInfo) net.Conn { return hello.Conn.(*handshakeTap).Conn }
 
-// handshakeTap is the transport of crypto/tls.
+// handshakeTap is the transport of crypto/tls during the handshake. It records the
+// output and the secrets from which Accept builds the Session.
 type handshakeTap struct {
 	net.Conn
 	result *Conn

@@ -80,8 +80,8 @@ func deriveTrafficKey(suite *cipherSuite, secret []byte) (trafficKey, error) {
 	return trafficKey{aead: aead, iv: [nonceSize]byte(iv), suite: suite, secret: secret}, err
 }
 
-// update replaces k with the next generation (RFC 8446, section 7.2).
-func (k *trafficKey) update() {
+// advanceGeneration replaces k with the next generation (RFC 8446, section 7.2).
+func (k *trafficKey) advanceGeneration() {
 	secret, err := k.suite.expandLabel(k.secret, "traffic upd", len(k.secret))
 	if err == nil {
 		*k, err = deriveTrafficKey(k.suite, secret)

@@ -173,7 +173,7 @@ func (s *Session) handleKeyUpdate(fragment []byte) error {
 			s.updateRequested.Store(true)
 		}
 		s.keyUpdateOffset = 0
-		s.readKey.update()
+		s.readKey.advanceGeneration()
 	}
 	return nil
 }
@@ -185,7 +185,7 @@ func (s *Session) AppendRecords(output, data []byte) []byte {
 		if s.updateRequested.Load() || s.writeKey.sequence >= maxRecordsPerKey {
 			s.updateRequested.Store(false)
 			output = s.writeKey.appendRecord(output, typeHandshake, []byte(keyUpdateHeader+"\x00"))
-			s.writeKey.update()
+			s.writeKey.advanceGeneration()
 		}
 		size := min(len(data), maxContentSize)
 		output, data = s.writeKey.appendRecord(output, typeApplicationData, data[:size]), data[size:]

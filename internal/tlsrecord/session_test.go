@@ -24,7 +24,7 @@ const (
 func (p *referencePair) encryptScript(script []string) (input []byte) {
 	for _, inner := range script {
 		if inner == nextKey {
-			p.clientKey.update()
+			p.clientKey.advanceGeneration()
 		} else {
 			input = append(input, p.encryptRecord(inner)...)
 		}
