@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,7 +137,17 @@ func testSettingsChange(f *fixture) {
 	_, err = f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { s.Revision += 5 })
 	f.expectCode("wrong revision", err, wire.CodeConflict)
 
-	require(f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { s.Price, s.Fee = 200, 50 }))(f)
+	// A retry can overlap its first attempt, and neither is a conflict.
+	changed := require(f.admin.GetSettings(f.Context()))(f)
+	changed.Price, changed.Fee = 200, 50
+	var attempts sync.WaitGroup
+	for range 8 {
+		attempts.Go(func() {
+			_, err := f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { *s = *changed })
+			f.expectCode("one of several equal changes", err, wire.CodeOK)
+		})
+	}
+	attempts.Wait()
 	keyID := require(f.admin.RotateKey(f.Context(), f.cluster.Config, 0))(f)
 	newChain := f.open(payer, payee)
 	if terms := newChain.commitment.Terms; terms.Price != 200 || terms.Fee != 50 || terms.KeyID != keyID || keyID == oldChain.commitment.Terms.KeyID {

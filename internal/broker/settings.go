@@ -214,10 +214,15 @@ func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (
 	if failure := b.checkKeyChange(ctx, current, &settings); failure != nil {
 		return nil, failure
 	}
-	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome)); failure != nil {
-		return nil, failure
+	refusal := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome))
+	if refusal != nil && refusal.Reason != wire.CodeConflict {
+		return nil, refusal
 	}
-	return b.GetSettings(ctx)
+	// A conflict may be with an earlier attempt that was committed after the first read.
+	if current, failure = b.GetSettings(ctx); failure == nil && refusal != nil && !bytes.Equal(encodeSettings(current), command.Payload) {
+		return nil, refusal
+	}
+	return current, failure
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
