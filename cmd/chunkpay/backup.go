@@ -74,6 +74,9 @@ func newBackupCommand() *cobra.Command {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
 		}
+		if *metricsAddress != "" && !*follow {
+			return errors.New("--metrics requires --follow")
+		}
 		ctx, source := command.Context(), client.NewFeedClient()
 		return updateArchive(command, func(writer *archive.Writer) error {
 			writer.Retention = *retention
