@@ -68,3 +68,6 @@ audio beside 2 Mbit/s; at 256 kbit/s, the share could never have reached 90%.
 
 By itself it took the CDN's audio from 6 MB to 1 MB, the share of played bytes from 77.1% to 79.3%, and that of downloaded bytes from 79.9%
 to 82.1% (pages 5 s apart, one run each). Tokens are owed on a pair's total bytes, so small chunks cost no more per byte.
+
+The rest of the difference is the denominator. When every page plays the whole title, both engines download 373 MB, and the shares are
+84.9% against 82.9% (one run each).
