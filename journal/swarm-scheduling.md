@@ -43,8 +43,11 @@ Other policies have no switch, so I removed each in a temporary build. One run e
 | matching by position: the tracker takes every uploader for a holder | 86.1%, 14 s | 45.8%, 8 s |
 | ranking by spare upload: every holder scores the same | 92.8%, 95 s | 48.1%, 55 s |
 | deadline order: the link serves requests as they arrived | 92.5%, 111 s | 47.6%, 63 s |
+| `Busy`: every request waits, even past its deadline | 90.4%, 67 s | not run |
+| refetching a late chunk from the origin | 92.8%, 103 s | not run |
 
-Matching by position is worth 7 points, and is the only one of these outside the noise. I expected a collapse without it. Instead, peers
+`Busy` is worth 2.6 points, and halves the waste (1.5% against 3.1%). With it almost no chunk is late, so refetching shows no gain among
+honest uploaders. Matching by position is worth 7 points. I expected a collapse without it. Instead, peers
 find holders by trial, dropping each useless uploader after 4 s, so the larger cost falls on the service: 7 times as many pairs and chains.
 
 ## Adding uploaders too eagerly
