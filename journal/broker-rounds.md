@@ -43,6 +43,11 @@ Each row adds to the one above. The change is in the brokers' CPU time, for each
 - **One write.** A round of more than 64 KiB is answered in parallel parts, and each part woke all 100 writers. Only large rounds
   show this, and the benchmark's 8 routers hid it.
 
+All changes together, alternating with the code before them on a 32-core host: the light load took 0.275, 0.277 and 0.235 cores before, and 0.277, 0.203
+and 0.200 after. The CPUs waited for other tenants in the first two runs before and the first after, so only the last pair, -15%, is clean.
+In `finale.json` at scale 0.02, both at once, the brokers' CPU time fell from 75.8 to 59.4 s. That pair includes changes to the gateway,
+and its generators lagged by a minute, so it is no valid key number.
+
 ## No gain
 
 | Attempt | Load | Change in CPU time |
