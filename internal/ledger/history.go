@@ -55,10 +55,15 @@ func (s *Shard) Frontier() Frontier {
 	return frontier
 }
 
-// hasIssued reports whether the payer's shard, at f, has issued chain or
-// superseded its generation.
+// hasIssued is isIssuedBefore for the payer's shard at f.
 func (f *Frontier) hasIssued(chain payword.ChainID) bool {
-	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{f.generation, f.peers[chain.PayeeShard].nextSequence})
+	return isIssuedBefore(chain, f.generation, f.peers[chain.PayeeShard].nextSequence)
+}
+
+// isIssuedBefore reports whether a payer's shard in generation, whose next chain to the
+// same payee's shard has nextSequence, has issued chain or superseded its generation.
+func isIssuedBefore(chain payword.ChainID, generation uint16, nextSequence uint64) bool {
+	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{generation, nextSequence})
 }
 
 // HasDependencies reports whether the shards, at frontiers, have done everything

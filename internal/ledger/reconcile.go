@@ -46,10 +46,10 @@ func (r *Reconciler) recordEvent(event *Event) {
 	}
 }
 
-// isIssued reports whether the payer's shard has issued chain or superseded its generation.
+// isIssued is isIssuedBefore for the current state of the payer's shard.
 func (r *Reconciler) isIssued(chain payword.ChainID) bool {
 	payer := r.shards[chain.PayerShard]
-	return Cursor{chain.Generation, chain.Sequence}.isBefore(Cursor{payer.generation, payer.peers[chain.PayeeShard].currentIssued().next})
+	return isIssuedBefore(chain, payer.generation, payer.peers[chain.PayeeShard].currentIssued().next)
 }
 
 // Reconcile repairs each movement whose cause another shard lacks. Afterwards,
