@@ -38,9 +38,12 @@ type Terms struct {
 	KeyID uint16 `json:"key_id"`
 }
 
+// termsSize is the size of the encoding: Chain, the 45 bytes of the plain fields, and Payee.
+const termsSize = chainIDSize + 45 + handleSize
+
 // Code implements the binary encoding, which begins with Chain.
 func (t *Terms) Code(c *codec.Codec) {
-	f := t.Chain.codeFields(c.Fields(chainIDSize + 45 + handleSize))
+	f := t.Chain.codeFields(c.Fields(termsSize))
 	f = f.Array16((*[16]byte)(&t.Salt)).Uint16(&t.Length).Uint32(&t.Price).Uint32(&t.Fee).Uint8((*uint8)(&t.Class))
 	t.Payee.codeFields(f.Array16((*[16]byte)(&t.Payer))).Uint16(&t.KeyID).End()
 }

@@ -41,7 +41,7 @@ const (
 const acceptRetryDelay = 100 * time.Millisecond
 
 // redirectDelay is how long a broker that has handed its shards over still answers
-// not_leader. A batch that was on its way would otherwise end as unknown.
+// not_leader. A batch in transit would otherwise end as unknown.
 const redirectDelay = 200 * time.Millisecond
 
 // Options configures Run.

@@ -20,7 +20,8 @@ const (
 	// controlDialTimeout is how long a paused or partitioned broker delays an admin request.
 	controlDialTimeout = 700 * time.Millisecond
 	controlTimeout     = 10 * time.Second
-	// checkpointApplyTimeout is how long a replica may lag and still be audited.
+	// checkpointApplyTimeout is how long a replica may lag and still be audited. It
+	// includes the interval at which a follower applies.
 	checkpointApplyTimeout = 700 * time.Millisecond
 )
 

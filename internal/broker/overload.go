@@ -57,8 +57,8 @@ type accountLimits struct {
 	start              time.Time
 	requests, failures rateLimit
 
-	// mutex is taken once for a whole proposal. Atomic stores in its place would
-	// wait for one cache miss after the other.
+	// mutex is taken once for a whole proposal. Atomic stores instead would
+	// serialize the cache misses.
 	mutex sync.Mutex
 	slots [rateSlotCount]struct{ requests, failures rateSlot }
 }

@@ -101,9 +101,9 @@ type AuditResult struct {
 	Available      ClassAmounts `json:"available"`
 	Escrow         ClassAmounts `json:"escrow"`
 	Debt           int64        `json:"debt"`
-	// UnfundedCredit is credit whose escrow a restored payer's shard lost, and
-	// LostCredit is settled escrow whose credit a restored payee's shard lost.
-	// Both are final once the epochs from before the restore are sealed.
+	// UnfundedCredit is credit whose escrow a payer's shard lost, and LostCredit is
+	// settled escrow whose credit a payee's shard lost, in an override or an unreconciled
+	// restore. Both are final once the epochs from before that are sealed.
 	UnfundedCredit int64 `json:"unfunded_credit"`
 	LostCredit     int64 `json:"lost_credit"`
 }

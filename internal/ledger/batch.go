@@ -261,7 +261,7 @@ func (b *Batch) StartGeneration(generation uint16) {
 }
 
 // StartConsistentGeneration is StartGeneration for the shards of a cluster that
-// is restored as a whole to a consistent cut; see [Shard.HasDependencies]. Unlike
+// is restored as a whole, to a consistent cut or by a [Reconciler]. Unlike
 // StartGeneration, it does not relax the checks of [Audit] between shards.
 func (b *Batch) StartConsistentGeneration(generation uint16) {
 	b.appendOperation(&operation{kind: kindStartGeneration, generation: generation, flag: true})

@@ -46,7 +46,7 @@ type scratch struct {
 	prefetchList     prefetch.List
 }
 
-// scratchPool lets the shards of a process take turns with memory that is cached.
+// scratchPool is shared by the shards of a process, so that a scratch is likely to be cached.
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
 // lockWithScratch locks the shard and sets s.scratch, until unlockWithScratch.

@@ -11,7 +11,7 @@ const (
 	// a replica offers to take over as leader.
 	maxCurrentBacklogSize = 4 << 20
 	// No request waits for a follower's state machine, and the first of several
-	// entries pays the cache misses of all. So a follower applies once in
+	// entries incurs the cache misses of all. So a follower applies once in
 	// followerApplyTicks, or as soon as followerApplySize bytes are ready.
 	followerApplyTicks = 4
 	followerApplySize  = 512 << 10

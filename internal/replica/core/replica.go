@@ -108,7 +108,7 @@ func (r *replica) stopRaft() {
 func (r *replica) tick() {
 	r.tickRecovery()
 	r.applier.tick()
-	// The groups take turns, so that no round is delayed by all of them.
+	// The groups apply in different ticks, so that no round is delayed by all of them.
 	r.applier.due = (r.core.tickCount+int(r.group.id))%followerApplyTicks == 0
 	if r.leadership != nil {
 		r.leadership.tick()
