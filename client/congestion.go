@@ -78,16 +78,22 @@ func (c *Client) recordReplyTime(replyTime time.Duration, now time.Time) {
 }
 
 // detectCongestion reports whether a wait for a reply is too long for the link, and
-// then pauses new pairs, unless the viewer has yet to get its first commitment.
+// then pauses new pairs.
 func (c *Client) detectCongestion(wait time.Duration, now time.Time) bool {
 	delay := wait - c.link.minReplyTime
 	if delay <= congestedReplyDelay {
 		return false
 	}
+	c.pausePairing(delay, now)
+	return true
+}
+
+// pausePairing suspends new pairs because overload has delayed a request by delay,
+// unless the viewer has yet to get its first commitment.
+func (c *Client) pausePairing(delay time.Duration, now time.Time) {
 	if until := now.Add(min(delay*pairingPauseFactor, maxPairingPause)); c.hasCommitment && until.After(c.pairingNotBefore) {
 		c.pairingNotBefore = until
 	}
-	return true
 }
 
 // checkPairing returns a refusal while new pairs would add to congestion.
@@ -101,6 +107,6 @@ func (c *Client) checkPairing(now time.Time) *Error {
 	}
 	return &Error{
 		Reason: wire.CodeOverloaded, RetryAfterMillis: uint32(pause.Milliseconds() + 1),
-		Message: "new pairs are paused because the gateway's replies are slow",
+		Message: "new pairs are paused because the service is overloaded",
 	}
 }

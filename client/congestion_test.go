@@ -60,6 +60,17 @@ func TestOverdueRequestPausesNewPairs(t *testing.T) {
 	})
 }
 
+func TestOverloadedReplyPausesNewPairs(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		f.startPair(downloader, uploader)
+		f.interceptNext(1, wire.TypeGetBalance, &Error{Reason: wire.CodeOverloaded, RetryAfterMillis: 250}, false)
+		requireBalanceRead(t, downloader)
+		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
+		requireCode(t, err, wire.CodeOverloaded)
+	})
+}
+
 func TestLongRoundTripAndFirstPairAreNotPaused(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		candidate, joiner := f.buildCandidate(f.startClient("uploader")), f.startClient("joiner")

@@ -173,6 +173,9 @@ func (c *Client) handleReply(pending *request, message wire.RawMessage, now time
 		c.completeRequest(pending, now, refusal)
 		return refusal
 	}
+	if refusal.Reason == wire.CodeOverloaded {
+		c.pausePairing(refusal.RetryAfter(), now)
+	}
 	pending.id = 0
 	pending.attemptAt = now.Add(requestBackoff.drawDelay(pending.AttemptCount, refusal.RetryAfter()))
 	return refusal

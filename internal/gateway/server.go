@@ -124,7 +124,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
-		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: flushDelay, Logger: logger,
+		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: flushDelay, ShedLoad: true, Logger: logger,
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()

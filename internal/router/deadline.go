@@ -63,7 +63,11 @@ func (r *Router) sweep(now time.Time) bool {
 		anySuspected = anySuspected || l.suspected
 		unresponsive := l.suspected && now.Sub(l.suspectedAt) >= supersededDelay
 		unanswered = l.removeInFlightLocked(unanswered, func(b *batch) bool {
-			return now.After(b.deadline) || unresponsive && r.findLeaderLocked(b.shard) != nil
+			if now.After(b.deadline) {
+				r.shards[b.shard].admission.recordOutcome(b, true, now)
+				return true
+			}
+			return unresponsive && r.findLeaderLocked(b.shard) != nil
 		})
 	}
 	for shard := range r.options.ShardCount {
@@ -84,7 +88,7 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 		if !matches(b) {
 			return false
 		}
-		r.queuedBytes -= b.requestBytes()
+		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
 		removed = append(removed, b)
 		return true
 	}

@@ -176,7 +176,7 @@ func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool)
 	for id, b := range l.inFlight {
 		if matches(b) {
 			delete(l.inFlight, id)
-			l.router.queuedBytes -= b.requestBytes()
+			l.router.addQueuedBytesLocked(b.shard, -b.requestBytes())
 			removed = append(removed, b)
 		}
 	}
@@ -263,7 +263,8 @@ func (l *link) handleReplies(payload []byte) error {
 		b = nil
 	}
 	if b != nil {
-		r.queuedBytes -= b.requestBytes()
+		r.shards[b.shard].admission.recordOutcome(b, code == wire.CodeOverloaded, l.silentSince)
+		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
 	}
 	r.mutex.Unlock()
 

@@ -55,7 +55,10 @@ type Options struct {
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
 	MaxQueuedBytes int
-	Logger         *slog.Logger
+	// ShedLoad refuses requests for a shard whose replies are slow. It suits a caller
+	// that cannot limit its own concurrency.
+	ShedLoad bool
+	Logger   *slog.Logger
 
 	// followBrokers, if set, receives the broker list of each new metadata.
 	followBrokers func(*Router, []wire.BrokerAddress)
@@ -102,12 +105,13 @@ type Router struct {
 	sweeping bool
 }
 
-// shardState holds the batches of one shard that no broker has.
+// shardState holds the batches of one shard that no broker has, and the shard's limit.
 type shardState struct {
 	// open accepts further requests, or is nil.
 	open *batch
 	// held batches are complete and wait for a leader, oldest first.
-	held []*batch
+	held      []*batch
+	admission admissionLimit
 }
 
 // New starts a Router. It connects in the background.
@@ -194,10 +198,10 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.R
 	if r.closed {
 		return newFailure(wire.CodeUnavailable)
 	}
-	if r.queuedBytes+size > r.options.MaxQueuedBytes {
+	state := &r.shards[shard]
+	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && state.admission.isReached() {
 		return newFailure(wire.CodeOverloaded)
 	}
-	state := &r.shards[shard]
 	if state.open != nil && !state.open.hasCapacity(size) {
 		r.dispatchLocked(shard)
 	}
@@ -210,9 +214,14 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.R
 		}
 	}
 	state.open.add(account, message, to)
-	r.queuedBytes += size
+	r.addQueuedBytesLocked(shard, size)
 	r.openBytes += size
 	return nil
+}
+
+func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
+	r.queuedBytes += size
+	r.shards[shard].admission.queuedBytes += size
 }
 
 // Flush sends all submitted requests, with one write per broker. It never blocks.

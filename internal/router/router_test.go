@@ -28,6 +28,8 @@ type fakeBroker struct {
 	code     wire.Code
 	// paused brokers read packets but send none.
 	paused, down bool
+	// dropsBatches answers only pings.
+	dropsBatches bool
 	batchCount   int
 }
 
@@ -85,7 +87,7 @@ func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
 	if kind == wire.PacketPing {
 		f.sendLeadershipLocked()
 	}
-	if kind != wire.PacketRequests {
+	if kind != wire.PacketRequests || f.dropsBatches {
 		return
 	}
 	f.batchCount++
