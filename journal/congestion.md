@@ -1,4 +1,4 @@
-# Congestion in front of the gateways
+# Congested networks
 
 ## Problem
 
@@ -60,6 +60,31 @@ With the longer timeout, killing a gateway on real machines stalled a few reques
 unread input. A reset is not retransmitted, and some of the 15,000 packets sent at once were probably dropped; a client whose request TCP had
 already acknowledged then had nothing to send. It now sends an empty message every 3 s while it waits. Behind the 4 s queue, on another machine,
 the burst then took 288,000 packets and had a p99 of 43 s, and the reconnection 565,000 and a p50 of 53 s, with nothing pending.
+
+## The brokers' links
+
+All of the above was real, and was not what stopped the full-size burst: with those fixes it collapsed again, with 14.7 million redemptions
+pending. This time the machines were inspected while it lasted. Viewers' connections were healthy, with 0.2% of segments retransmitted. Each
+broker received about 200 MB/s, all that its tunnel carried, and sent almost nothing. Gateways had megabytes unsent to the brokers, at round
+trips of 0.5 to 1.4 s, and most of their answers were `unknown`.
+
+A broker refuses a request only after the network has carried it. Nearly two million leavers each repeated a request of about 2 KB, the Raft
+traffic shared those links, leaders changed, and nothing committed in time. The earlier overload test had limited the brokers' CPU, never
+their network, and the run at a tenth of the size had passed because its brokers had the same links for a tenth of the load.
+
+Each gateway now limits a shard's unanswered bytes (`internal/router/admission.go`): halved by a slow reply or a timeout, raised by an eighth of
+each timely batch. The limit is for each shard, so that one failing leader does not slow the others, and it starts unlimited, so that a
+single failover does not reach it. `overloaded` also pauses a viewer's new pairs. The two were not measured apart.
+
+`redemption-burst.json --scale 0.1` on 29 machines, with each broker's link capped. One run each:
+
+| Cap | Gateways | Result |
+| --- | --- | --- |
+| 64 Mbit/s | Without the limit | No redemption from second 40 to 70, on the one generator host that was read; stopped there |
+| 64 Mbit/s | With it | About 48,000 redemptions a second throughout; p99 52 s; nothing pending |
+| 120 Mbit/s, from second 24 | With it | Not overloaded: p99 0.29 s on the one host that was read |
+
+The full-size burst was not run again. A limit that refuses by priority, as the brokers do, would protect first commitments; it was not built.
 
 ## Cost
 

@@ -21,19 +21,25 @@ batched less. That was not measured; nearly doubling the gateways' cores removed
 A departure is dear. Each one ends about 12 pairs, half of which form again at once, so the leave phase opens 320,000 chains a
 second against 137,000 before it.
 
-## The collapse, which is not fixed
+## The collapse
 
 `redemption-burst.json`, in which everyone leaves within 30 s, collapsed on the larger cluster too. From second 50 almost no viewer
 was connected, yet the services still used more than 33 cores, and 11.8 million redemptions were pending when the run gave up.
 
-The probable loop: a saturated network delays replies past 10 s, so clients reconnect. A dial that times out after 8 s goes
-straight to the next gateway, so 1.5 million waiting clients offer about 170,000 handshakes a second. Set-up, unhindered, completed
-about 100,000. Handshakes that finish after their client has left are wasted, so the overload feeds itself.
+The first diagnosis, from the reports alone, was a storm of reconnections. One fix for it was written and withdrawn: end a round after two
+timeouts, then wait 32 s. With a short directory, two silent gateways would then hide a live third for ever. That storm could be reproduced
+and was fixed, but the next full-size run collapsed just the same, on the brokers' links. [congestion.md](congestion.md) has both.
 
-One fix was written and withdrawn: end a round after two timeouts, then wait 32 s. With a short directory, two silent gateways would
-then hide a live third for ever. Waiting after the whole round avoids that, but delays every client by a minute after an ordinary
-network outage, and it has not been run at full size. Other candidates are to grow the reply timeout while replies are slow, and to delay the
-replacement of a pair while the gateway is slow.
+## With the faster gateway and broker
+
+At e5b69e0, on 146 gateway machines of 2 cores and 107 generator machines, the finale fell from 12.4 to 9.6 cores per million viewers (gateways from
+10.4 to 7.7, brokers from 2.0 to 1.9). Its p99 latencies did not move: 672, 352 and 328 ms, against 688, 340 and 303. They seem to follow the
+machines and the tunnels rather than the service's CPU time. First commitments in `flash-failover.json` got worse, from a p99 of 2.3 s to 3.2 s, with 13% fewer
+gateways. At a tenth of the size, the generator hosts with the most lag had the slowest joiners (3.3 s, against 0.3 s on the best), so
+generators are part of it. Four generator processes on each host, in place of two, did not cure it.
+
+At e2b1a25, `reconnect.json` at full size brought 99% of 981,000 viewers back within 10.7 s. The p99 of all opens reached 23 s, and was normal
+after 31 s. That run was not repeated.
 
 ## Faults on real machines
 
