@@ -113,6 +113,87 @@ In seed 14, a restarted broker found its port in use. The launcher reserves port
 runs had their own `TMPDIR`, so other clusters on the host could not see the reservation. The abort left operations unknown, which
 the checker reported. The same seed was repeated with the shared directory.
 
+## The check of 0.2.0
+
+Release 0.2.0 added promises and replaced code below the old ones. Reading the changes found no wrong answer, but these had no
+check from outside:
+
+| Gap | New check | Evidence that it can fail |
+| --- | --- | --- |
+| Every cluster reached its brokers through the partitioning proxy. A gateway's event loop drives only plain TCP sockets, so the shipped path had never run under this checker | `-direct`, and one cluster in CI | |
+| A rolling restart fails no request | `rolling-restart` and its rule | A server that closes without draining is caught at seed 1, with 56 violations |
+| Old and new processes interoperate | `-other-release` | |
+| The certificate authority rotates under faults | `rotate-authority` | |
+| A restore reconciles shards | `TestRestoreOfUnevenArchives` | A restore that drops the entries after the cut is caught at the first seed, by lost chains and tokens credited again |
+
+A restore is no fault of the campaigns, because it may lose acknowledged writes and ends all sessions. Its test takes each shard from
+another backup under load, repeats every redemption and deposit, and checks bounds on each account's earnings and the exact sum. All 20
+seeds passed (200 to 209 on e5b69e0, and 300 to 309 on 40e474f). Each of the first ten had both unfunded and refunded credit.
+
+| Commit | Seed | Replicas | Options | Load | Faults | Operations | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 65ca1ae | 102 | 3 | `-direct`, race detector | 161 s | 19 | 50,907 | 0 |
+| f8abca4 | 103 | 3 | 4 brokers | 240 s | 63 | 132,003 | 0 |
+| f8abca4 | 104 | 5 | `-direct`; restarts, kills and rotations only | 180 s | 46 | 128,979 | 0 |
+| e5b69e0 | 201 | 3 | | 360 s | 68 | 124,093 | 0 |
+| e5b69e0 | 202 | 5 | | 360 s | 63 | 146,099 | 0 |
+| e5b69e0 | 203 | 3 | `-direct` | 360 s | 67 | 141,178 | 0 |
+| e5b69e0 | 204 | 3 | `-slow-disk`; old disks only | 300 s | 33 | 56,710 | 0 |
+| e5b69e0 | 205 | 5 | `-direct`, 6 brokers | 300 s | 66 | 195,314 | 0 |
+| e5b69e0 | 206 | 5 | Old disks only | 300 s | 52 | 112,962 | 0 |
+| e5b69e0 | 207 | 3 | `-direct -slow-disk` | 300 s | 58 | 93,011 | 0 |
+| e5b69e0 | 208 | 3 | Mixed with 006aebe; 6 kinds of fault | 300 s | 51 | 158,656 | 0 |
+| 40e474f | 301 | 3 | | 240 s | 63 | 121,002 | 0 |
+| 40e474f | 302 | 5 | | 240 s | 62 | 148,438 | 0 |
+| 40e474f | 303 | 3 | `-direct` | 240 s | 68 | 130,239 | 0 |
+| 40e474f | 304 | 5 | `-direct` | 240 s | 62 | 158,655 | 0 |
+
+On e5b69e0, all 10 planted bugs were caught: the unknown outcome that is reported as refused at seed 2, and the others at seed 1.
+
+**Stored data.** A build of 006aebe wrote 3 million accounts, with snapshots and later log entries. Its audit and that of e5b69e0 on
+a copy were identical, over 48 replicas. A fixture of `TestStoredClustersOpenWhole` that 006aebe wrote, archive included, passed too.
+
+**The record layer** was checked against a second implementation, `openssl s_client` 3.0, over HTTP and WebSocket. Each of the three
+cipher suites ran with a full handshake, a resumed one, a HelloRetryRequest, padded records and 512-byte records, and with both kinds of
+KeyUpdate on each connection. All 30 connections got every reply.
+
+### Fault workloads
+
+`chunkpay bench --scale 0.005` on e5b69e0, with each seed on its own 4 cores. None of the nine runs had a violation, a pending
+redemption, or a viewer refused because of its own escrow. The times are the highest latency.
+
+| Workload | Event | Seed 21 | Seed 22 | Seed 23 |
+| --- | --- | --- | --- | --- |
+| `faults.json` | Leader killed | 0.23 s | 0.35 s | 0.50 s |
+| | Leader paused | 0.82 s | 0.80 s | 0.91 s |
+| | Leader isolated | 0.75 s | 0.77 s | 0.98 s |
+| | Leader restored from an old disk | 0.24 s | 0.24 s | **6.27 s** |
+| | Follower wiped (p99) | 89 ms | 76 ms | **352 ms** |
+| | All brokers killed for 5 s | 6.7 s | 6.4 s | 8.8 s |
+| | Generator lag p99 | 6 ms | 5 ms | 4,325 ms |
+| `flash-failover.json` | Leader killed | 0.28 s | 0.30 s | 0.47 s |
+| | Gateway killed | 4.0 s | 5.0 s | 11.2 s |
+| | Generator lag p99 | 10 ms | 7 ms | 786 ms |
+| `reconnect.json` | Last login | 3.5 s | 4.5 s | 5.2 s |
+| | Generator lag p99 | 1,606 ms | 737 ms | 418 ms |
+
+Seed 23 of `faults.json` missed two limits, 1.5 s and 250 ms, and was not repeated. That run was short of processor time from the start,
+for a reason that was not found: its set-up took 62 s against 18 s, and requests took 2.9 s at second 95, between faults. The 6.27 s is
+10 of the 1,811 chains redeemed in second 126, all in one histogram bucket, so probably one request. The kill was at second 120 and stalled requests for
+0.38 s. The likely cause is one `overloaded` refusal: an interim redemption that has waited 200 ms is told to retry in 2 to 4 s, and the
+client adds up to half. The run kept no logs, so this is not traced. If it is right, any 200 ms backlog can delay such a redemption by 6 s.
+
+### Changes to tests
+
+| Change | Judgement |
+| --- | --- |
+| `TestOpenIsRepeatedUnchanged` waits 60 s of simulated time instead of 20 | Looser. It follows the client's reply timeout, which rose from 10 to 30 s |
+| `TestApplyDoesNotAllocate` is skipped under the race detector | Looser there only, since a `sync.Pool` then drops items |
+| A ring's unanswered spend counts as gain only as far as its balance shows | Looser, and correct: the old sum counted the same credit as spent and as held |
+| The raw downloader takes `NotHeld` as a refusal | As strict: its older callers also assert that a chunk is served |
+| The pacer's expected offset is a seventh of the window | It follows the constant, and is still exact |
+| `TestTLSBufferFieldsExist` is deleted; the restore tests moved | Its code is gone; they assert more |
+
 ## What the documentation got wrong
 
 "A refusal has no effect" is false in one case: a deposit that is refused, for example with `dispute_limit`, keeps its reference, and

@@ -18,6 +18,9 @@ reach a few hundred faults an hour, and a failure there cannot be replayed.
 - **The fault budget follows the cluster's own status.** A broker counts as damaged until all its shards have their voters
   back, and then another may be damaged. That is stricter than waiting a fixed time, and it is how seed 9861 failed.
 
+Brokers later began to delay a sync so that it covers a whole round. That decision is outside the core, so no seed reached it. A simulated
+process now holds its writes for up to 4 ms after a fifth of its proposals and received entries.
+
 ## Planted bugs
 
 `go test ./test/simulation -run Planted -planted 2000 -v`. Seeds run in parallel, so the seed is one of the first to fail.
@@ -36,6 +39,8 @@ reach a few hundred faults an hour, and a failure there cannot be replayed.
 | Heartbeat commits an unconfirmed log | 1 | an assertion in the Raft library |
 | Wiped node recreates its replica | 5 | replicas diverge |
 
+All 11 were caught again on e5b69e0, with delayed syncs and followers that apply in batches.
+
 Four safeguards against very narrow interleavings were not planted, and have direct tests in `internal/replica/core`: vote
 requests after the sync, no gossiped membership on a leader, no proposal during a membership change, and lowering a floor.
 
@@ -53,6 +58,7 @@ A seed takes about 0.18 CPU-seconds. No run found a safety violation; every fail
 | 4cb5917 | 31 machines; 4 had not finished when the logs were fetched | 91,800 | 8110364 |
 | acab27a, with all fixes | one machine | 25,000 | none |
 | a94b438, with all fixes | 30 machines | 102,000 | none |
+| e5b69e0, seeds from 20000001 | one machine, 450 s on 12 cores | 26,000 | none |
 
 Failures came about once in 100,000 seeds at the end, so the last rows are too small to show that none remain. A fix also
 changes what its seed does, so a seed that now passes proves little. The fixes for 44228 and 6031598 have direct tests;
