@@ -147,6 +147,9 @@ seeds passed (200 to 209 on e5b69e0, and 300 to 309 on 40e474f). Each of the fir
 | 40e474f | 302 | 5 | | 240 s | 62 | 148,438 | 0 |
 | 40e474f | 303 | 3 | `-direct` | 240 s | 68 | 130,239 | 0 |
 | 40e474f | 304 | 5 | `-direct` | 240 s | 62 | 158,655 | 0 |
+| 2538069 | 401 | 3 | | 180 s | 41 | 69,196 | 0 |
+| 2538069 | 402 | 5 | | 180 s | 37 | 91,272 | 0 |
+| 2538069 | 403 | 3 | `-direct` | 180 s | 41 | 80,895 | 0 |
 
 On e5b69e0, all 10 planted bugs were caught: the unknown outcome that is reported as refused at seed 2, and the others at seed 1.
 
@@ -177,11 +180,25 @@ redemption, or a viewer refused because of its own escrow. The times are the hig
 | `reconnect.json` | Last login | 3.5 s | 4.5 s | 5.2 s |
 | | Generator lag p99 | 1,606 ms | 737 ms | 418 ms |
 
-Seed 23 of `faults.json` missed two limits, 1.5 s and 250 ms, and was not repeated. That run was short of processor time from the start,
+Seed 23 of `faults.json` missed two limits, 1.5 s and 250 ms, and was not repeated on that commit. That run was short of processor time from the start,
 for a reason that was not found: its set-up took 62 s against 18 s, and requests took 2.9 s at second 95, between faults. The 6.27 s is
 10 of the 1,811 chains redeemed in second 126, all in one histogram bucket, so probably one request. The kill was at second 120 and stalled requests for
 0.38 s. The likely cause is one `overloaded` refusal: an interim redemption that has waited 200 ms is told to retry in 2 to 4 s, and the
 client adds up to half. The run kept no logs, so this is not traced. If it is right, any 200 ms backlog can delay such a redemption by 6 s.
+
+Gateways then began to shed load for each shard (2538069), so the check was repeated. That change does not address the miss. Again no run had
+a violation, a pending redemption or an escrow refusal, and generator lag p99 in `faults.json` was at most 5 ms.
+
+| Workload | Event | Seed 21 | Seed 22 | Seed 23 |
+| --- | --- | --- | --- | --- |
+| `faults.json` | Leader killed | 0.32 s | 0.30 s | 0.25 s |
+| | Leader paused | 0.77 s | 0.72 s | 0.76 s |
+| | Leader isolated | 0.75 s | 0.75 s | 0.76 s |
+| | Leader restored from an old disk | 0.25 s | 0.26 s | 0.25 s |
+| | Follower wiped (p99) | 168 ms | 89 ms | 83 ms |
+| | All brokers killed for 5 s | 5.7 s | 6.4 s | 5.6 s |
+| `flash-failover.json` | Leader killed | | | 0.30 s |
+| | Gateway killed | | | 4.1 s |
 
 ### Changes to tests
 
