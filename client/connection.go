@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -138,10 +139,7 @@ func (c *Client) maintainConnection() {
 func (c *Client) sleep(duration time.Duration) {
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	select {
-	case <-time.After(duration):
-	case <-c.lifetime.Done():
-	}
+	_ = sleep.For(c.lifetime, duration) // The caller checks isStopped.
 }
 
 // connect makes one round of attempts with mutex released. It returns the new

@@ -37,10 +37,10 @@ func (c *Client) startDueProbe(now time.Time) {
 	}
 	link := c.link
 	link.probeAt = time.Time{}
-	if c.servesTitle(link) {
+	address := c.findTitleGateway(link)
+	if address == link.address {
 		return // The title has changed.
 	}
-	address := c.findTitleGateway(link)
 	go func() {
 		conn, err := callWithTimeout(c.lifetime, func(ctx context.Context) (Conn, error) { return c.config.Dialer.Dial(ctx, address) })
 		if err == nil {

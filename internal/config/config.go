@@ -6,7 +6,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -15,8 +14,6 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
-
-	"github.com/novellastream/chunkpay/internal/durable"
 )
 
 const (
@@ -150,11 +147,7 @@ func (c *Cluster) Save() error {
 		return err
 	}
 	path := c.ResolvePath(FileName)
-	err = durable.ReplaceFile(path, func(output io.Writer) error {
-		_, err := output.Write(data)
-		return err
-	})
-	if err != nil {
+	if err := replaceFile(path, data); err != nil {
 		return err
 	}
 	// The file holds no secret, and the services may run as another user.

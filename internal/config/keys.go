@@ -122,9 +122,13 @@ func (c *Cluster) writeKeyFile(fileName string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(c.ResolvePath(keyDirectory)))
 }
 
-// replaceKeyFile replaces a file atomically.
 func (c *Cluster) replaceKeyFile(fileName string, data []byte) error {
-	return durable.ReplaceFile(c.resolveKeyPath(fileName), func(output io.Writer) error {
+	return replaceFile(c.resolveKeyPath(fileName), data)
+}
+
+// replaceFile replaces the file at path atomically.
+func replaceFile(path string, data []byte) error {
+	return durable.ReplaceFile(path, func(output io.Writer) error {
 		_, err := output.Write(data)
 		return err
 	})
