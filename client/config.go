@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Config configures a Client. Directory and Login are required.
@@ -138,8 +138,8 @@ func (c *Config) applyDefaults() error {
 var discardLogger = slog.New(slog.DiscardHandler)
 
 func checkTitle(title string) error {
-	if len(title) > wire.MaxTitleLength {
-		return wire.Errorf(wire.CodeTooLarge, "title has %d bytes, maximum %d", len(title), wire.MaxTitleLength)
+	if len(title) > protocol.MaxTitleLength {
+		return protocol.Errorf(protocol.CodeTooLarge, "title has %d bytes, maximum %d", len(title), protocol.MaxTitleLength)
 	}
 	return nil
 }

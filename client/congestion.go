@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // A gateway cannot refuse the load of a saturated network in front of it, so each
@@ -106,7 +106,7 @@ func (c *Client) checkPairing(now time.Time) *Error {
 		return nil
 	}
 	return &Error{
-		Reason: wire.CodeOverloaded, RetryAfterMillis: uint32(pause.Milliseconds() + 1),
+		Reason: protocol.CodeOverloaded, RetryAfterMillis: uint32(pause.Milliseconds() + 1),
 		Message: "new pairs are paused because the service is overloaded",
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func (f *fixture) setReplyDelay(delay time.Duration) { f.update(func() { f.replyDelay = delay }) }
@@ -30,7 +30,7 @@ func TestSlowReplyPausesNewPairs(t *testing.T) {
 		f.setReplyDelay(0)
 
 		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
-		requireCode(t, err, wire.CodeOverloaded)
+		requireCode(t, err, protocol.CodeOverloaded)
 		refusal, _ := errors.AsType[*Error](err)
 		downloader.FindPeers(1)
 		// The pause must not delay the next chain of an existing pair.
@@ -51,12 +51,12 @@ func TestOverdueRequestPausesNewPairs(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
 		f.startPair(downloader, uploader)
-		f.interceptNext(1, wire.TypeOpen, nil, true)
+		f.interceptNext(1, protocol.TypeOpen, nil, true)
 		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
 		testutil.RequireNoError(t, err)
 		advanceTime(2 * congestedReplyDelay)
 		_, err = downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
-		requireCode(t, err, wire.CodeOverloaded)
+		requireCode(t, err, protocol.CodeOverloaded)
 	})
 }
 
@@ -64,10 +64,10 @@ func TestOverloadedReplyPausesNewPairs(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
 		f.startPair(downloader, uploader)
-		f.interceptNext(1, wire.TypeGetBalance, &Error{Reason: wire.CodeOverloaded, RetryAfterMillis: 250}, false)
+		f.interceptNext(1, protocol.TypeGetBalance, &Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 250}, false)
 		requireBalanceRead(t, downloader)
 		_, err := downloader.Offer(f.buildCandidate(uploader), nil, 0, nil)
-		requireCode(t, err, wire.CodeOverloaded)
+		requireCode(t, err, protocol.CodeOverloaded)
 	})
 }
 

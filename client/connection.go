@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -255,8 +255,8 @@ func fetchLoginToken(ctx context.Context, config *Config) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("client: login: %w", err)
 	}
-	if len(token) > wire.MaxLoginTokenSize {
-		return "", wire.Errorf(wire.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), wire.MaxLoginTokenSize)
+	if len(token) > protocol.MaxLoginTokenSize {
+		return "", protocol.Errorf(protocol.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
 	}
 	return token, nil
 }
@@ -293,7 +293,7 @@ func (c *Client) findLinkDeadline() time.Time {
 	if !c.link.loggedIn {
 		return c.link.openedAt.Add(replyTimeout)
 	}
-	deadline := c.link.receivedAt.Add(wire.IdleTimeout)
+	deadline := c.link.receivedAt.Add(protocol.IdleTimeout)
 	if sentAt := c.findOldestAttempt(); !sentAt.IsZero() {
 		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
 	}
@@ -322,7 +322,7 @@ func (c *Client) dropSilentLink(now time.Time) {
 func (c *Client) checkLedgerReply(refusal *Error, now time.Time) error {
 	link := c.link
 	switch {
-	case refusal == nil || refusal.Reason != wire.CodeUnavailable && refusal.Reason != CodeUnknown:
+	case refusal == nil || refusal.Reason != protocol.CodeUnavailable && refusal.Reason != CodeUnknown:
 		link.outageDeadline, c.outageCount = time.Time{}, 0
 	case link.outageDeadline.IsZero():
 		link.outageDeadline = now.Add(outageBackoff.drawDelay(c.outageCount+1, 0))

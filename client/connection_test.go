@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestNewRefusesInvalidConfig(t *testing.T) {
@@ -52,8 +52,8 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 		close(released)
 		completeExchange()
 		f.requireFrames("joiner",
-			[]wire.Type{wire.TypeHello, wire.TypeAnnounce, wire.TypeFindPeers, wire.TypeStartSession},
-			[]wire.Type{wire.TypeSignal, wire.TypeSignal, wire.TypeOpen})
+			[]protocol.Type{protocol.TypeHello, protocol.TypeAnnounce, protocol.TypeFindPeers, protocol.TypeStartSession},
+			[]protocol.Type{protocol.TypeSignal, protocol.TypeSignal, protocol.TypeOpen})
 		if len(opens) != 2 || !opens[0].First || opens[1].First {
 			t.Errorf("open events are %+v, expected two, of which one is First", opens)
 		}
@@ -64,8 +64,8 @@ func TestIdleClientOnlyAnswersPings(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
 		f.takeFrames("alice")
-		advanceTime(3*wire.HeartbeatInterval + time.Second)
-		pong := []wire.Type{wire.TypePong}
+		advanceTime(3*protocol.HeartbeatInterval + time.Second)
+		pong := []protocol.Type{protocol.TypePong}
 		f.requireFrames("alice", pong, pong, pong)
 		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
 	})
@@ -88,7 +88,7 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 		announce.Position = 5000
 		testutil.RequireNoError(t, client.Announce(announce))
 		advanceTime(announceDelay)
-		f.requireFrames("alice", []wire.Type{wire.TypeAnnounce, wire.TypeReport})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce, protocol.TypeReport})
 		published := f.findConn(client).announce
 		testutil.RequireEqual(t, "extrapolated position", published.Position, 5080)
 		testutil.RequireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
@@ -99,7 +99,7 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 			client.FlushAnnounce()
 			completeExchange()
 		}
-		f.requireFrames("alice", []wire.Type{wire.TypeAnnounce})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce})
 	})
 }
 
@@ -159,7 +159,7 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 
 func TestReconnectHonoursTheRetryTime(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.interceptNext(1, wire.TypeHello, &Error{Reason: wire.CodeGatewayFull, RetryAfterMillis: 20_000}, false)
+		f.interceptNext(1, protocol.TypeHello, &Error{Reason: protocol.CodeGatewayFull, RetryAfterMillis: 20_000}, false)
 		client := f.startClient("alice")
 		testutil.RequireNoError(t, client.WaitConnected(t.Context()))
 		if delay := f.dials[1].at.Sub(f.dials[0].at); delay < 20*time.Second || f.dials[1].address == f.dials[0].address {
@@ -181,9 +181,9 @@ func TestExpiredLoginIsRefreshedOnTheSameConnection(t *testing.T) {
 			config.Login = func(context.Context) (string, error) { loginCount++; return fmt.Sprint("alice/", loginCount), nil }
 		})
 		f.takeFrames("alice")
-		f.findConn(client).push(wire.NewError(wire.CodeLoginExpired))
+		f.findConn(client).push(protocol.NewError(protocol.CodeLoginExpired))
 		completeExchange()
-		testutil.RequireEqual(t, "token", decodeMessage[wire.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
+		testutil.RequireEqual(t, "token", decodeMessage[protocol.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
 		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
 	})
 }
@@ -195,7 +195,7 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 		expectedDelay       time.Duration
 		expectedConnections int64
 	}{
-		"retry time": {&Error{Reason: wire.CodeOverloaded, RetryAfterMillis: 3000}, false, 3 * time.Second, 1},
+		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 3 * time.Second, 1},
 		"lost reply": {nil, true, replyTimeout, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -203,13 +203,13 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 				var event OpenEvent
 				downloader := f.startClient("downloader", func(config *Config) { config.Observer.Open = func(e OpenEvent) { event = e } })
 				uploader := f.startClient("uploader")
-				f.interceptNext(1, wire.TypeOpen, testCase.refusal, testCase.dropReply)
+				f.interceptNext(1, protocol.TypeOpen, testCase.refusal, testCase.dropReply)
 				downloader.NewPayer(f.buildCandidate(uploader), nil)
 				advanceTime(2 * replyTimeout)
 
 				var bodies [][]byte
 				for _, frame := range f.takeFrames("downloader") {
-					if index := slices.Index(frame.listTypes(), wire.TypeOpen); index >= 0 {
+					if index := slices.Index(frame.listTypes(), protocol.TypeOpen); index >= 0 {
 						bodies = append(bodies, frame.messages[index].Body())
 					}
 				}
@@ -233,19 +233,19 @@ func TestUnansweredRequestKeepsTheConnectionActive(t *testing.T) {
 		f.setReplyDelay(5 * keepAliveInterval / 2)
 		requireBalanceRead(t, client)
 		advanceTime(10 * keepAliveInterval)
-		f.requireFrames("alice", []wire.Type{wire.TypeGetBalance}, []wire.Type{wire.TypePong}, []wire.Type{wire.TypePong})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeGetBalance}, []protocol.Type{protocol.TypePong}, []protocol.Type{protocol.TypePong})
 	})
 }
 
 func TestCallOutcomes(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
-		f.interceptNext(1, wire.TypeGetBalance, wire.NewError(wire.CodeUnavailable), false)
-		requireCode(t, client.CallOnce(t.Context(), &wire.GetBalance{}, new(Balance)), wire.CodeUnavailable)
-		f.interceptNext(1, wire.TypeGetBalance, nil, true)
-		requireCode(t, client.CallOnce(t.Context(), &wire.GetBalance{}, new(Balance)), CodeUnknown)
-		requireCode(t, client.Call(t.Context(), &wire.GetBalance{}, new(Spent)), CodeUnknown)
-		requireCode(t, client.Call(t.Context(), &Signal{Payload: make([]byte, wire.MaxFrameSize)}, nil), wire.CodeTooLarge)
+		f.interceptNext(1, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
+		requireCode(t, client.CallOnce(t.Context(), &protocol.GetBalance{}, new(Balance)), protocol.CodeUnavailable)
+		f.interceptNext(1, protocol.TypeGetBalance, nil, true)
+		requireCode(t, client.CallOnce(t.Context(), &protocol.GetBalance{}, new(Balance)), CodeUnknown)
+		requireCode(t, client.Call(t.Context(), &protocol.GetBalance{}, new(Spent)), CodeUnknown)
+		requireCode(t, client.Call(t.Context(), &Signal{Payload: make([]byte, protocol.MaxFrameSize)}, nil), protocol.CodeTooLarge)
 
 		client.Disconnect(time.Minute)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -269,9 +269,9 @@ func TestSignalsAreSplitAtTheFrameLimit(t *testing.T) {
 		})
 		sender, peer := f.startClient("sender"), f.findConn(receiver).id
 		for index := range byte(maxQueuedSignals) {
-			testutil.RequireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, wire.MaxSignalSize)))
+			testutil.RequireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, protocol.MaxSignalSize)))
 		}
-		requireCode(t, sender.SendSignal(peer, SignalAnswer, nil), wire.CodeOverloaded)
+		requireCode(t, sender.SendSignal(peer, SignalAnswer, nil), protocol.CodeOverloaded)
 		advanceTime(time.Second)
 		if len(received) != maxQueuedSignals || !slices.IsSorted(received) {
 			t.Errorf("received %v, expected %d signals in order", received, maxQueuedSignals)
@@ -304,17 +304,17 @@ func TestCacheDirectoryKeepsTheLastResult(t *testing.T) {
 // except a login to another account.
 func FuzzGatewayFrame(fuzzer *testing.F) {
 	for _, message := range []Message{
-		&Signal{Kind: wire.SignalRelease, Payload: []byte{1}}, wire.NewError(wire.CodeLoginExpired), &wire.Ping{},
-		&wire.Opened{Results: make([]wire.OpenResult, 1)}, &wire.Opened{}, &Welcome{Account: deriveAccount("alice")},
+		&Signal{Kind: protocol.SignalRelease, Payload: []byte{1}}, protocol.NewError(protocol.CodeLoginExpired), &protocol.Ping{},
+		&protocol.Opened{Results: make([]protocol.OpenResult, 1)}, &protocol.Opened{}, &Welcome{Account: deriveAccount("alice")},
 	} {
 		// Request 3 is the pending Open.
-		fuzzer.Add(wire.AppendMessage(nil, 3, message))
-		fuzzer.Add(wire.AppendMessage(nil, 0, message)[1:])
+		fuzzer.Add(protocol.AppendMessage(nil, 3, message))
+		fuzzer.Add(protocol.AppendMessage(nil, 0, message)[1:])
 	}
 	fuzzer.Fuzz(func(t *testing.T, frame []byte) {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
-			f.interceptNext(1, wire.TypeOpen, nil, true)
+			f.interceptNext(1, protocol.TypeOpen, nil, true)
 			client.NewPayer(f.buildCandidate(client), nil)
 			completeExchange()
 			f.findConn(client).output <- frame
@@ -327,13 +327,13 @@ func FuzzGatewayFrame(fuzzer *testing.F) {
 }
 
 func TestClientLeavesGatewayThatCannotReachTheLedger(t *testing.T) {
-	for _, code := range []Code{wire.CodeUnavailable, CodeUnknown} {
+	for _, code := range []Code{protocol.CodeUnavailable, CodeUnknown} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
 			f.update(func() {
-				f.intercept = func(message wire.RawMessage) (*Error, bool) {
-					if message.Type() == wire.TypeGetBalance && f.dials[len(f.dials)-1].address == f.dials[0].address {
-						return wire.NewError(code), false
+				f.intercept = func(message protocol.RawMessage) (*Error, bool) {
+					if message.Type() == protocol.TypeGetBalance && f.dials[len(f.dials)-1].address == f.dials[0].address {
+						return protocol.NewError(code), false
 					}
 					return nil, false
 				}
@@ -353,7 +353,7 @@ func TestLedgerOutageCausesFewReconnections(t *testing.T) {
 	for outage, maxDialCount := range map[time.Duration]int{8 * time.Second: 1, time.Hour: 30} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
-			f.interceptNext(math.MaxInt, wire.TypeGetBalance, wire.NewError(wire.CodeUnavailable), false)
+			f.interceptNext(math.MaxInt, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
 			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
 			_, err := client.GetBalance(t.Context())
 			testutil.RequireNoError(t, err)

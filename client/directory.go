@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // DirectorySource returns the current directory, which callers do not modify.
@@ -19,7 +19,7 @@ func StaticDirectory(directory *Directory) DirectorySource {
 
 // StaticGateways returns a source that lists the given host:port addresses.
 func StaticGateways(addresses ...string) DirectorySource {
-	return StaticDirectory(&Directory{Version: wire.Version, Gateways: addresses})
+	return StaticDirectory(&Directory{Version: protocol.Version, Gateways: addresses})
 }
 
 // CacheDirectory returns a source that calls source at most once in maxAge after

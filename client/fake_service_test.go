@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -43,7 +43,7 @@ type fakeService struct {
 	refuseDial func(address string) bool
 	// intercept, if set, may replace the reply to a request by a refusal, in which
 	// case the request has no effect, or drop the reply after its effect.
-	intercept func(message wire.RawMessage) (refusal *Error, dropReply bool)
+	intercept func(message protocol.RawMessage) (refusal *Error, dropReply bool)
 }
 
 type fakeSession struct {
@@ -61,7 +61,7 @@ type fakeChain struct {
 type sentFrame struct {
 	account  payword.AccountID
 	at       time.Time
-	messages []wire.RawMessage
+	messages []protocol.RawMessage
 }
 
 type dialRecord struct {
@@ -121,15 +121,15 @@ func (s *fakeService) Dial(ctx context.Context, address string) (Conn, error) {
 		return nil, errors.New("connection refused")
 	}
 	conn := &fakeConn{service: s, id: PeerID(len(s.conns)), output: make(chan []byte, 1024), closed: make(chan struct{})}
-	conn.heartbeat = time.AfterFunc(wire.HeartbeatInterval, func() {
+	conn.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, func() {
 		conn.pinged.Store(true)
-		conn.push(&wire.Ping{})
+		conn.push(&protocol.Ping{})
 	})
 	s.conns = append(s.conns, conn)
 	return conn, nil
 }
 
-func (c *fakeConn) push(message Message) { c.output <- wire.AppendMessage(nil, 0, message) }
+func (c *fakeConn) push(message Message) { c.output <- protocol.AppendMessage(nil, 0, message) }
 
 func (c *fakeConn) ReadFrame() ([]byte, error) {
 	select {
@@ -149,19 +149,19 @@ func (c *fakeConn) WriteFrame(frame []byte) error {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(frame) > wire.MaxFrameSize {
+	if len(frame) > protocol.MaxFrameSize {
 		panic("the frame exceeds MaxFrameSize")
 	}
 	record := sentFrame{at: time.Now()}
 	var output []byte
 	for len(frame) > 0 {
-		message, rest, err := wire.SplitMessage(frame)
+		message, rest, err := protocol.SplitMessage(frame)
 		if err != nil {
 			panic(err)
 		}
 		frame, record.messages = rest, append(record.messages, message)
 		if reply := c.handleMessage(message); reply != nil {
-			output = wire.AppendMessage(output, message.RequestID(), reply)
+			output = protocol.AppendMessage(output, message.RequestID(), reply)
 		}
 	}
 	record.account = c.account
@@ -173,12 +173,12 @@ func (c *fakeConn) WriteFrame(frame []byte) error {
 	}
 	// The heartbeat follows the silence of the quieter direction.
 	if output != nil || c.pinged.Swap(false) {
-		c.heartbeat.Reset(wire.HeartbeatInterval)
+		c.heartbeat.Reset(protocol.HeartbeatInterval)
 	}
 	return nil
 }
 
-func (c *fakeConn) handleMessage(message wire.RawMessage) Message {
+func (c *fakeConn) handleMessage(message protocol.RawMessage) Message {
 	if c.service.intercept == nil {
 		return c.applyMessage(message)
 	}
@@ -195,7 +195,7 @@ func (c *fakeConn) handleMessage(message wire.RawMessage) Message {
 func decodeMessage[Body any, Pointer interface {
 	*Body
 	Message
-}](message wire.RawMessage) Pointer {
+}](message protocol.RawMessage) Pointer {
 	body := Pointer(new(Body))
 	if err := message.Decode(body); err != nil {
 		panic(err)
@@ -203,45 +203,45 @@ func decodeMessage[Body any, Pointer interface {
 	return body
 }
 
-func (c *fakeConn) applyMessage(message wire.RawMessage) Message {
+func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 	s := c.service
-	if message.Type() == wire.TypeHello {
-		return c.applyLogin(decodeMessage[wire.Hello](message).LoginToken)
+	if message.Type() == protocol.TypeHello {
+		return c.applyLogin(decodeMessage[protocol.Hello](message).LoginToken)
 	}
 	if c.account == (payword.AccountID{}) {
-		return wire.NewError(CodeUnauthenticated)
+		return protocol.NewError(CodeUnauthenticated)
 	}
 	balance := s.findBalance(c.account)
 	switch message.Type() {
-	case wire.TypeAnnounce:
+	case protocol.TypeAnnounce:
 		c.announce = *decodeMessage[Announce](message)
-	case wire.TypeFindPeers:
-		return &wire.Peers{Candidates: []Candidate{{Peer: 1}}}
-	case wire.TypeSignal:
+	case protocol.TypeFindPeers:
+		return &protocol.Peers{Candidates: []Candidate{{Peer: 1}}}
+	case protocol.TypeSignal:
 		signal := decodeMessage[Signal](message)
 		s.conns[signal.Peer].push(&Signal{Peer: c.id, Account: c.account, Kind: signal.Kind, Payload: signal.Payload})
-	case wire.TypeGetBalance:
+	case protocol.TypeGetBalance:
 		return balance
-	case wire.TypeStartSession:
+	case protocol.TypeStartSession:
 		s.sessionCount++
 		id := payword.SessionID{Number: s.sessionCount}
 		s.sessions[id] = new(fakeSession)
-		return &wire.SessionStarted{Session: id, Balance: *balance}
-	case wire.TypeOpen:
-		open := decodeMessage[wire.Open](message)
+		return &protocol.SessionStarted{Session: id, Balance: *balance}
+	case protocol.TypeOpen:
+		open := decodeMessage[protocol.Open](message)
 		return s.applyOnce(open.Session, open.Sequence, message, func() Message { return s.applyOpen(c.account, open) })
-	case wire.TypeSpend:
-		spend := decodeMessage[wire.Spend](message)
+	case protocol.TypeSpend:
+		spend := decodeMessage[protocol.Spend](message)
 		return s.applyOnce(spend.Session, spend.Sequence, message, func() Message {
 			if spend.Amount > balance.Cash {
-				return wire.NewError(CodeInsufficientFunds)
+				return protocol.NewError(CodeInsufficientFunds)
 			}
 			balance.Cash -= spend.Amount
 			return &Spent{Balance: *balance}
 		})
-	case wire.TypeRedeem:
-		reply := new(wire.Redeemed)
-		for _, redemption := range decodeMessage[wire.Redeem](message).Redemptions {
+	case protocol.TypeRedeem:
+		reply := new(protocol.Redeemed)
+		for _, redemption := range decodeMessage[protocol.Redeem](message).Redemptions {
 			reply.HasBalance = redemption.Terms.Payee.Account == c.account
 			reply.Results = append(reply.Results, s.applyRedemption(&redemption, reply.HasBalance))
 		}
@@ -255,21 +255,21 @@ func (c *fakeConn) applyMessage(message wire.RawMessage) Message {
 // applyLogin accepts "name" and "name/suffix" as tokens of the account name.
 func (c *fakeConn) applyLogin(token string) Message {
 	if token == "invalid" {
-		return wire.NewError(CodeUnauthenticated)
+		return protocol.NewError(CodeUnauthenticated)
 	}
 	name, _, _ := strings.Cut(token, "/")
 	c.account = deriveAccount(name)
 	return &Welcome{Account: c.account, PeersEnabled: true, Parameters: Parameters{
 		ShardCount: 1, Price: testPrice, Fee: testFee, SpendWindowSeconds: 3600,
-		PublicKeys: []wire.PublicKey{{ID: 1, Key: c.service.signingKey.Public().(ed25519.PublicKey)}},
+		PublicKeys: []protocol.PublicKey{{ID: 1, Key: c.service.signingKey.Public().(ed25519.PublicKey)}},
 	}}
 }
 
-func (s *fakeService) applyOnce(id payword.SessionID, sequence uint32, message wire.RawMessage, apply func() Message) Message {
+func (s *fakeService) applyOnce(id payword.SessionID, sequence uint32, message protocol.RawMessage, apply func() Message) Message {
 	session := s.sessions[id]
 	switch {
 	case session == nil:
-		return wire.NewError(wire.CodeUnknownSession)
+		return protocol.NewError(protocol.CodeUnknownSession)
 	case sequence > session.sequence:
 		*session = fakeSession{sequence, message.Body(), apply()}
 	case sequence < session.sequence || !bytes.Equal(message.Body(), session.request):
@@ -278,12 +278,12 @@ func (s *fakeService) applyOnce(id payword.SessionID, sequence uint32, message w
 	return session.reply
 }
 
-func (s *fakeService) applyOpen(payer payword.AccountID, open *wire.Open) Message {
-	balance, reply := s.findBalance(payer), new(wire.Opened)
+func (s *fakeService) applyOpen(payer payword.AccountID, open *protocol.Open) Message {
+	balance, reply := s.findBalance(payer), new(protocol.Opened)
 	for position, request := range open.Chains {
 		length := min(int64(request.Length), balance.Allowance/testPrice)
 		if length == 0 {
-			reply.Results = append(reply.Results, wire.OpenResult{Code: CodeInsufficientFunds})
+			reply.Results = append(reply.Results, protocol.OpenResult{Code: CodeInsufficientFunds})
 			continue
 		}
 		balance.Allowance -= length * testPrice
@@ -295,22 +295,22 @@ func (s *fakeService) applyOpen(payer payword.AccountID, open *wire.Open) Messag
 		s.chains = append(s.chains, &fakeChain{terms: terms})
 		commitments := []payword.Commitment{{Terms: terms, Anchor: s.authenticator.IssueAnchor(&terms, 0, request.Root)}}
 		payword.SignCommitments(s.signingKey, commitments)
-		reply.Results = append(reply.Results, wire.OpenResult{Commitment: commitments[0]})
+		reply.Results = append(reply.Results, protocol.OpenResult{Commitment: commitments[0]})
 	}
 	reply.Balance = *balance
 	return reply
 }
 
-func (s *fakeService) applyRedemption(redemption *payword.Redemption, fromPayee bool) wire.RedeemResult {
+func (s *fakeService) applyRedemption(redemption *payword.Redemption, fromPayee bool) protocol.RedeemResult {
 	terms := &redemption.Terms
 	if !s.authenticator.VerifyAnchor(terms, &redemption.Anchor) || redemption.VerifyToken() != nil || redemption.Final && !fromPayee {
 		panic("the client submitted an invalid redemption")
 	}
 	chain := s.chains[terms.Chain.Sequence]
 	if chain.closed {
-		return wire.RedeemResult{Code: CodeAlreadyFinal}
+		return protocol.RedeemResult{Code: CodeAlreadyFinal}
 	}
-	result := wire.RedeemResult{CreditedCount: max(redemption.Index, chain.redeemedIndex) - chain.redeemedIndex}
+	result := protocol.RedeemResult{CreditedCount: max(redemption.Index, chain.redeemedIndex) - chain.redeemedIndex}
 	chain.redeemedIndex += result.CreditedCount
 	payee := s.findBalance(terms.Payee.Account)
 	payee.Cash += int64(result.CreditedCount) * (testPrice - testFee)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const chunkSize = payword.ChunkSize
@@ -108,9 +108,9 @@ func (f *fixture) takeFrames(name string) (frames []sentFrame) {
 	return frames
 }
 
-func (f *fixture) requireFrames(name string, expected ...[]wire.Type) {
+func (f *fixture) requireFrames(name string, expected ...[]protocol.Type) {
 	f.t.Helper()
-	var actual [][]wire.Type
+	var actual [][]protocol.Type
 	for _, frame := range f.takeFrames(name) {
 		actual = append(actual, frame.listTypes())
 	}
@@ -119,7 +119,7 @@ func (f *fixture) requireFrames(name string, expected ...[]wire.Type) {
 	}
 }
 
-func (s sentFrame) listTypes() (types []wire.Type) {
+func (s sentFrame) listTypes() (types []protocol.Type) {
 	for _, message := range s.messages {
 		types = append(types, message.Type())
 	}
@@ -127,9 +127,9 @@ func (s sentFrame) listTypes() (types []wire.Type) {
 }
 
 // interceptNext applies refusal or dropReply to the next count messages of a type.
-func (f *fixture) interceptNext(count int, messageType wire.Type, refusal *Error, dropReply bool) {
+func (f *fixture) interceptNext(count int, messageType protocol.Type, refusal *Error, dropReply bool) {
 	f.update(func() {
-		f.intercept = func(message wire.RawMessage) (*Error, bool) {
+		f.intercept = func(message protocol.RawMessage) (*Error, bool) {
 			if message.Type() != messageType || count == 0 {
 				return nil, false
 			}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -82,23 +82,23 @@ func (c *Client) startOpen(now time.Time) bool {
 		return false
 	}
 	c.sequence++
-	open := &wire.Open{Session: c.session, Sequence: c.sequence, UseCash: c.config.UseCash, Urgent: !c.hasCommitment}
+	open := &protocol.Open{Session: c.session, Sequence: c.sequence, UseCash: c.config.UseCash, Urgent: !c.hasCommitment}
 	var orders []chainOrder
 	for _, payer := range c.selectPayers(now) {
 		length, idealLength := c.chooseChainLength(payer, now)
 		tokens := payword.NewChain(payword.DeriveSalt(c.session, c.sequence, uint8(len(orders))), uint16(length))
-		open.Chains = append(open.Chains, wire.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
+		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
 		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
 		payer.opening, payer.openDueAt = true, time.Time{}
 	}
 	c.openInFlight = true
-	reply := new(wire.Opened)
+	reply := new(protocol.Opened)
 	c.startRequest(now, open, reply, func(timing Timing, refusal *Error) { c.completeOpen(orders, reply, timing, refusal) })
 	return true
 }
 
 // selectPayers returns the payers of an Open. Those whose chain was refused follow
-// the due ones, up to wire.MaxChainsPerOpen, so that they rarely need a frame of their own.
+// the due ones, up to protocol.MaxChainsPerOpen, so that they rarely need a frame of their own.
 func (c *Client) selectPayers(now time.Time) []*Payer {
 	var due, refused []*Payer
 	for _, payer := range c.payers {
@@ -109,7 +109,7 @@ func (c *Client) selectPayers(now time.Time) []*Payer {
 		}
 	}
 	due = append(due, refused...)
-	return due[:min(len(due), wire.MaxChainsPerOpen)]
+	return due[:min(len(due), protocol.MaxChainsPerOpen)]
 }
 
 func (c *Client) startSession(now time.Time) {
@@ -117,8 +117,8 @@ func (c *Client) startSession(now time.Time) {
 		return
 	}
 	c.startingSession = true
-	reply := new(wire.SessionStarted)
-	c.startRequest(now, &wire.StartSession{}, reply, func(timing Timing, refusal *Error) {
+	reply := new(protocol.SessionStarted)
+	c.startRequest(now, &protocol.StartSession{}, reply, func(timing Timing, refusal *Error) {
 		c.startingSession = false
 		if refusal == nil {
 			c.session, c.sequence, c.sessionRefusalCount = reply.Session, 0, 0
@@ -151,10 +151,10 @@ func (c *Client) chooseChainLength(payer *Payer, now time.Time) (length, idealLe
 	return max(length, min(minChainLength, idealLength)), idealLength
 }
 
-func (c *Client) completeOpen(orders []chainOrder, reply *wire.Opened, timing Timing, refusal *Error) {
+func (c *Client) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
 	c.openInFlight = false
 	if refusal == nil && len(reply.Results) != len(orders) {
-		refusal = wire.Errorf(CodeUnknown, "the reply has %d results for %d chains", len(reply.Results), len(orders))
+		refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d chains", len(reply.Results), len(orders))
 	}
 	if refusal != nil && isSessionRefusal(refusal.Reason) {
 		// The session expired, or other devices displaced it. The chains remain due.
@@ -195,17 +195,17 @@ func (c *Client) planRefusedOrders(orders []chainOrder, now time.Time) {
 }
 
 func isSessionRefusal(code Code) bool {
-	return code == wire.CodeUnknownSession || code == wire.CodeStaleSequence || code == wire.CodeConflict
+	return code == protocol.CodeUnknownSession || code == protocol.CodeStaleSequence || code == protocol.CodeConflict
 }
 
 // checkResult returns nil if result holds a commitment on the ordered chain.
-func (o *chainOrder) checkResult(result *wire.OpenResult) *Error {
+func (o *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 	if result.Code != CodeOK {
-		return wire.NewError(result.Code)
+		return protocol.NewError(result.Code)
 	}
 	terms := &result.Commitment.Terms
 	if result.Commitment.Anchor.Token != o.tokens.Root() || terms.Payee != o.payee || terms.Length == 0 || terms.Length > o.tokens.Length() {
-		return wire.Errorf(CodeUnknown, "the commitment on chain %v does not match the request", terms.Chain)
+		return protocol.Errorf(CodeUnknown, "the commitment on chain %v does not match the request", terms.Chain)
 	}
 	return nil
 }
@@ -258,8 +258,8 @@ func (c *Client) releaseCommitment(peer PeerID, commitment *payword.Commitment, 
 		c.releaseDeadline = now.Add(releaseDelay)
 	}
 	if len(c.releases) < maxQueuedSignals {
-		signal := Signal{Peer: peer, Kind: wire.SignalRelease, Payload: codec.Append(nil, commitment)}
-		c.releases = append(c.releases, wire.AppendMessage(nil, 0, &signal))
+		signal := Signal{Peer: peer, Kind: protocol.SignalRelease, Payload: codec.Append(nil, commitment)}
+		c.releases = append(c.releases, protocol.AppendMessage(nil, 0, &signal))
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestPayRoundsThePairTotalUp(t *testing.T) {
@@ -120,7 +120,7 @@ func TestRefusedChainsDoNotDisplaceADueOne(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.balances[deriveAccount("downloader")] = new(Balance)
 		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
-		for range wire.MaxChainsPerOpen + 1 {
+		for range protocol.MaxChainsPerOpen + 1 {
 			payer := downloader.NewPayer(candidate, nil)
 			completeExchange()
 			requireCode(t, payer.Err(), CodeInsufficientFunds)
@@ -140,12 +140,12 @@ func TestManyPairsOpenInConsecutiveRequests(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
 		f.takeFrames("downloader")
-		for range wire.MaxChainsPerOpen + 1 {
+		for range protocol.MaxChainsPerOpen + 1 {
 			downloader.NewPayer(candidate, nil)
 		}
 		completeExchange()
-		f.requireFrames("downloader", []wire.Type{wire.TypeOpen}, []wire.Type{wire.TypeOpen})
-		testutil.RequireEqual(t, "chain count", len(f.chains), wire.MaxChainsPerOpen+1)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeOpen}, []protocol.Type{protocol.TypeOpen})
+		testutil.RequireEqual(t, "chain count", len(f.chains), protocol.MaxChainsPerOpen+1)
 	})
 }
 
@@ -168,7 +168,7 @@ func TestUnusedCommitmentIsReleased(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
-				f.interceptNext(1, wire.TypeOpen, wire.NewError(wire.CodeUnavailable), false)
+				f.interceptNext(1, protocol.TypeOpen, protocol.NewError(protocol.CodeUnavailable), false)
 				payer := downloader.NewPayer(f.buildCandidate(uploader), nil)
 				completeExchange()
 				endPair(t, downloader, payer)

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // readFrames handles the frames of link until it is dropped. It releases mutex
@@ -34,7 +34,7 @@ func (c *Client) handleFrame(frame []byte, now time.Time) error {
 	c.link.receivedAt = now
 	c.stats.FramesReceived++
 	for len(frame) > 0 {
-		message, rest, err := wire.SplitMessage(frame)
+		message, rest, err := protocol.SplitMessage(frame)
 		if err != nil {
 			return err
 		}
@@ -46,22 +46,22 @@ func (c *Client) handleFrame(frame []byte, now time.Time) error {
 	return nil
 }
 
-func (c *Client) handleMessage(message wire.RawMessage, now time.Time) error {
+func (c *Client) handleMessage(message protocol.RawMessage, now time.Time) error {
 	if request := c.findRequest(message.RequestID()); request != nil {
 		refusal := c.handleReply(request, message, now)
-		if wire.RawMessage(request.encoded).Type() < wire.TypeStartSession {
+		if protocol.RawMessage(request.encoded).Type() < protocol.TypeStartSession {
 			return nil
 		}
 		return c.checkLedgerReply(refusal, now)
 	}
 	switch message.Type() {
-	case wire.TypeWelcome:
+	case protocol.TypeWelcome:
 		return c.handleWelcome(message, now)
-	case wire.TypeSignal:
+	case protocol.TypeSignal:
 		return c.handleSignal(message, now)
-	case wire.TypeError:
+	case protocol.TypeError:
 		return c.handleRefusal(message, now)
-	case wire.TypePing:
+	case protocol.TypePing:
 		c.link.pongDue = true
 	default:
 		// This is the reply to a cancelled call, or a type of a later gateway.
@@ -69,7 +69,7 @@ func (c *Client) handleMessage(message wire.RawMessage, now time.Time) error {
 	return nil
 }
 
-func (c *Client) handleWelcome(message wire.RawMessage, now time.Time) error {
+func (c *Client) handleWelcome(message protocol.RawMessage, now time.Time) error {
 	var welcome Welcome
 	if err := message.Decode(&welcome); err != nil {
 		return err
@@ -91,14 +91,14 @@ func (c *Client) handleWelcome(message wire.RawMessage, now time.Time) error {
 }
 
 // handleRefusal handles an Error that answers no pending request.
-func (c *Client) handleRefusal(message wire.RawMessage, now time.Time) error {
+func (c *Client) handleRefusal(message protocol.RawMessage, now time.Time) error {
 	refusal := new(Error)
 	if err := message.Decode(refusal); err != nil {
 		return err
 	}
 	switch id := message.RequestID(); {
 	case id == c.link.helloID || id == 0 && !c.link.loggedIn:
-		if refusal.Reason == wire.CodeLoginExpired || refusal.Reason == wire.CodeUnauthenticated {
+		if refusal.Reason == protocol.CodeLoginExpired || refusal.Reason == protocol.CodeUnauthenticated {
 			c.loginToken = ""
 		} else {
 			c.avoidedAddress = c.link.address
@@ -106,7 +106,7 @@ func (c *Client) handleRefusal(message wire.RawMessage, now time.Time) error {
 		return refusal
 	case id != 0:
 		// The call was cancelled.
-	case refusal.Reason == wire.CodeLoginExpired:
+	case refusal.Reason == protocol.CodeLoginExpired:
 		c.refreshLogin()
 	default:
 		// A gateway that is about to close the connection states when to return.

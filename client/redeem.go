@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -151,7 +151,7 @@ func (c *Client) startRedemptions(now time.Time, withOpen bool) {
 		}
 	}
 	for earnedDue && len(earned) > 0 {
-		count := min(len(earned), wire.MaxRedemptionsPerRedeem)
+		count := min(len(earned), protocol.MaxRedemptionsPerRedeem)
 		c.submitClaims(earned[:count], now)
 		earned = earned[count:]
 	}
@@ -159,21 +159,21 @@ func (c *Client) startRedemptions(now time.Time, withOpen bool) {
 
 // submitClaims queues one request for claims, which all have the same payee.
 func (c *Client) submitClaims(claims []*claim, now time.Time) {
-	redeem := &wire.Redeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
+	redeem := &protocol.Redeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
 	submissions := make([]submission, len(claims))
 	for index, claim := range claims {
 		redeem.Redemptions[index] = claim.redemption
 		submissions[index] = submission{claim, claim.redemption, findEarliest(c.findClaimDeadline(claim), now), claim.newestTokenAt}
 		claim.inFlightSince, claim.unsentSince, claim.retryAt = claim.unsentSince, time.Time{}, time.Time{}
 	}
-	reply := new(wire.Redeemed)
+	reply := new(protocol.Redeemed)
 	c.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
 		if refusal == nil && len(reply.Results) != len(submissions) {
-			refusal = wire.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
+			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
 		for index := range submissions {
 			if refusal != nil {
-				c.completeSubmission(&submissions[index], wire.RedeemResult{Code: refusal.Reason}, timing)
+				c.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, timing)
 			} else {
 				c.completeSubmission(&submissions[index], reply.Results[index], timing)
 			}
@@ -188,14 +188,14 @@ func (c *Client) submitClaims(claims []*claim, now time.Time) {
 // Any other refusal, even an unknown one, leaves an earned token in the wallet.
 func isTokenRefusal(code Code) bool {
 	switch code {
-	case wire.CodeAlreadyFinal, wire.CodeExpired, wire.CodeChainLost, wire.CodeBadTag, wire.CodeBadToken:
+	case protocol.CodeAlreadyFinal, protocol.CodeExpired, protocol.CodeChainLost, protocol.CodeBadTag, protocol.CodeBadToken:
 		return true
 	default:
 		return false
 	}
 }
 
-func (c *Client) completeSubmission(sent *submission, result wire.RedeemResult, timing Timing) {
+func (c *Client) completeSubmission(sent *submission, result protocol.RedeemResult, timing Timing) {
 	claim, now := sent.claim, timing.DoneAt
 	timing.DueAt = sent.dueAt
 	event := RedeemEvent{

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestRedemptionsShareOtherFrames(t *testing.T) {
@@ -27,7 +27,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 			testutil.RequireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
 			completeExchange()
 		}
-		f.requireFrames("uploader", []wire.Type{wire.TypeSignal}, []wire.Type{wire.TypeSignal, wire.TypeRedeem})
+		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypeRedeem})
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
 		testutil.RequireEqual(t, "second chain is closed", f.chains[1].closed, true)
 	})
@@ -71,10 +71,10 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 		var periodicCount, withOpenCount, withAnswerCount float64
 		for _, frame := range f.takeFrames("uploader") {
 			switch types := frame.listTypes(); {
-			case !slices.Contains(types, wire.TypeRedeem):
-			case slices.Contains(types, wire.TypeOpen):
+			case !slices.Contains(types, protocol.TypeRedeem):
+			case slices.Contains(types, protocol.TypeOpen):
 				withOpenCount++
-			case slices.Contains(types, wire.TypeSignal):
+			case slices.Contains(types, protocol.TypeSignal):
 				withAnswerCount++
 			default:
 				periodicCount++
@@ -101,7 +101,7 @@ func TestReceiptBecomesTheNextAnchor(t *testing.T) {
 			f.takeFrames("uploader")
 			pair.transferChunks(5)
 			testutil.RequireNoError(t, uploader.Flush(t.Context()))
-			redeem := decodeMessage[wire.Redeem](f.takeFrames("uploader")[0].messages[0])
+			redeem := decodeMessage[protocol.Redeem](f.takeFrames("uploader")[0].messages[0])
 			testutil.RequireEqual(t, "anchor index", redeem.Redemptions[0].Anchor.Index, expectedAnchorIndex)
 		}
 	})
@@ -112,7 +112,7 @@ func TestLostReplyToAFinalRedemptionIsAcknowledged(t *testing.T) {
 		var events []RedeemEvent
 		uploader := f.startClient("uploader", withRedeemLog(&events))
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
-		f.interceptNext(1, wire.TypeRedeem, nil, true)
+		f.interceptNext(1, protocol.TypeRedeem, nil, true)
 		testutil.RequireNoError(t, uploader.Close(t.Context()))
 		if len(events) != 1 || !events[0].Acknowledged || events[0].Code != CodeAlreadyFinal || events[0].TokenCount != 5 {
 			t.Errorf("events are %+v, expected one that acknowledges 5 tokens by already_final", events)
@@ -126,7 +126,7 @@ func TestTokensAcceptedDuringARedemptionAreKept(t *testing.T) {
 		uploader := f.startClient("uploader")
 		pair := f.startPair(f.startClient("downloader"), uploader)
 		pair.transferChunks(5)
-		f.interceptNext(1, wire.TypeRedeem, nil, true)
+		f.interceptNext(1, protocol.TypeRedeem, nil, true)
 		advanceTime(time.Minute)
 		pair.transferChunks(2)
 		testutil.RequireNoError(t, uploader.Close(t.Context()))
@@ -136,13 +136,13 @@ func TestTokensAcceptedDuringARedemptionAreKept(t *testing.T) {
 
 func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 	for code, expectedCount := range map[Code]int{
-		wire.CodeUnknownKey: 5, wire.CodeForbidden: 5, wire.CodeOverflow: 5, Code(200): 5, CodeExpired: 0,
+		protocol.CodeUnknownKey: 5, protocol.CodeForbidden: 5, protocol.CodeOverflow: 5, Code(200): 5, CodeExpired: 0,
 	} {
 		t.Run(code.String(), func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				uploader := f.startClient("uploader")
 				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
-				f.interceptNext(3, wire.TypeRedeem, wire.NewError(code), false)
+				f.interceptNext(3, protocol.TypeRedeem, protocol.NewError(code), false)
 				testutil.RequireNoError(t, uploader.Flush(t.Context()))
 				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
 				testutil.RequireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
@@ -154,7 +154,7 @@ func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 
 func TestCloseRedeemsMoreChainsThanOneFrameHolds(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		const pairCount = 4 * wire.MaxRedemptionsPerRedeem
+		const pairCount = 4 * protocol.MaxRedemptionsPerRedeem
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
 		for range pairCount {
 			f.startPair(downloader, uploader).transferChunks(1)
@@ -190,12 +190,12 @@ func TestRandomFaultsLoseNoAcceptedToken(t *testing.T) {
 				uploader := f.startClient("uploader", withWallet(wallet))
 				pair, paidCount := f.startPair(downloader, uploader), 0
 				for range 400 {
-					messageType := []wire.Type{wire.TypeOpen, wire.TypeRedeem}[random.IntN(2)]
+					messageType := []protocol.Type{protocol.TypeOpen, protocol.TypeRedeem}[random.IntN(2)]
 					switch random.IntN(30) {
 					case 0:
 						f.interceptNext(2, messageType, nil, true)
 					case 1:
-						f.interceptNext(5, messageType, wire.NewError(wire.CodeUnavailable), false)
+						f.interceptNext(5, messageType, protocol.NewError(protocol.CodeUnavailable), false)
 					case 2:
 						[]*Client{downloader, uploader}[random.IntN(2)].Disconnect(20 * time.Second)
 					case 3:

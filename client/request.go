@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var requestBackoff = backoff{initial: 100 * time.Millisecond, limit: 4 * time.Second}
@@ -51,7 +51,7 @@ func (c *Client) CallOnce(ctx context.Context, request, reply Message) error {
 // GetBalance returns a balance that includes every acknowledged write.
 func (c *Client) GetBalance(ctx context.Context) (Balance, error) {
 	var balance Balance
-	timing, err := c.call(ctx, &wire.GetBalance{}, &balance, false)
+	timing, err := c.call(ctx, &protocol.GetBalance{}, &balance, false)
 	if err != nil {
 		return Balance{}, err
 	}
@@ -75,13 +75,13 @@ func (c *Client) call(ctx context.Context, message, reply Message, once bool) (T
 	now, done := time.Now(), false
 	pending := c.startRequest(now, message, reply, func(_ Timing, result *Error) { refusal, done = result, true })
 	defer c.removeRequest(pending)
-	if size := len(pending.encoded); size > wire.MaxFrameSize {
-		return Timing{}, wire.Errorf(wire.CodeTooLarge, "request has %d bytes, maximum %d", size, wire.MaxFrameSize)
+	if size := len(pending.encoded); size > protocol.MaxFrameSize {
+		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
 	}
 	pending.once = once
 	c.schedule(now)
 	if err := c.waitUntil(ctx, func() bool { return done }); err != nil {
-		return Timing{}, fmt.Errorf("%w: %w", wire.NewError(CodeUnknown), err)
+		return Timing{}, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
 	}
 	if refusal != nil {
 		return pending.Timing, refusal
@@ -93,7 +93,7 @@ func (c *Client) call(ctx context.Context, message, reply Message, once bool) (T
 func (c *Client) startRequest(dueAt time.Time, message, reply Message, complete func(Timing, *Error)) *request {
 	pending := &request{
 		Timing: Timing{DueAt: dueAt}, attemptAt: dueAt,
-		encoded: wire.AppendMessage(nil, 0, message), reply: reply, complete: complete,
+		encoded: protocol.AppendMessage(nil, 0, message), reply: reply, complete: complete,
 	}
 	c.requests = append(c.requests, pending)
 	return pending
@@ -144,7 +144,7 @@ func (c *Client) findOldestAttempt() (sentAt time.Time) {
 
 func (c *Client) appendRequests(frame []byte, now time.Time) []byte {
 	for _, pending := range c.requests {
-		if pending.id != 0 || pending.attemptAt.After(now) || len(frame)+len(pending.encoded) > wire.MaxFrameSize {
+		if pending.id != 0 || pending.attemptAt.After(now) || len(frame)+len(pending.encoded) > protocol.MaxFrameSize {
 			continue
 		}
 		if pending.AttemptCount++; pending.AttemptCount == 1 {
@@ -159,21 +159,21 @@ func (c *Client) appendRequests(frame []byte, now time.Time) []byte {
 
 // handleReply completes pending or arranges its next attempt, and returns the
 // gateway's refusal, if the reply is one.
-func (c *Client) handleReply(pending *request, message wire.RawMessage, now time.Time) *Error {
+func (c *Client) handleReply(pending *request, message protocol.RawMessage, now time.Time) *Error {
 	c.recordReplyTime(now.Sub(pending.attemptAt), now)
 	refusal := message.Decode(pending.reply)
-	if refusal != nil && message.Type() != wire.TypeError {
-		c.completeRequest(pending, now, wire.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
+	if refusal != nil && message.Type() != protocol.TypeError {
+		c.completeRequest(pending, now, protocol.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
 		return nil
 	}
-	if refusal != nil && refusal.Reason == wire.CodeLoginExpired && c.link.loggedIn {
+	if refusal != nil && refusal.Reason == protocol.CodeLoginExpired && c.link.loggedIn {
 		c.refreshLogin()
 	}
 	if refusal == nil || !refusal.Reason.Retryable() && c.link.loggedIn || pending.once {
 		c.completeRequest(pending, now, refusal)
 		return refusal
 	}
-	if refusal.Reason == wire.CodeOverloaded {
+	if refusal.Reason == protocol.CodeOverloaded {
 		c.pausePairing(refusal.RetryAfter(), now)
 	}
 	pending.id = 0
@@ -191,7 +191,7 @@ func (c *Client) completeRequest(pending *request, now time.Time, refusal *Error
 func (c *Client) requeueRequests(now time.Time) {
 	for _, pending := range slices.Clone(c.requests) {
 		if pending.id != 0 && pending.once {
-			c.completeRequest(pending, now, wire.Errorf(CodeUnknown, "the connection ended before the reply: %v", c.connectionErr))
+			c.completeRequest(pending, now, protocol.Errorf(CodeUnknown, "the connection ended before the reply: %v", c.connectionErr))
 		}
 		pending.id = 0
 	}

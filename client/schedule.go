@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // coalesceDelay lets consecutive calls of the application share one frame.
@@ -119,7 +119,7 @@ func (c *Client) buildFrame(now time.Time) []byte {
 	frame := make([]byte, 0, 2048)
 	if link.helloDue {
 		link.helloDue, link.helloID = false, c.allocateRequestID()
-		frame = wire.AppendMessage(frame, link.helloID, &wire.Hello{Version: wire.Version, LoginToken: c.loginToken})
+		frame = protocol.AppendMessage(frame, link.helloID, &protocol.Hello{Version: protocol.Version, LoginToken: c.loginToken})
 	}
 	if link.leaving {
 		return c.appendSignals(frame, &c.releases)
@@ -129,7 +129,7 @@ func (c *Client) buildFrame(now time.Time) []byte {
 	c.startRedemptions(now, opening)
 	frame = c.appendRequests(frame, now)
 	if len(frame) == 0 && (link.pongDue || isDue(c.findKeepAliveDeadline(), now)) {
-		frame = wire.AppendMessage(frame, 0, &wire.Pong{})
+		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
 	}
 	link.pongDue = false
 	return frame

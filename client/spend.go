@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Errors of Spend and ResumeSpend.
@@ -23,11 +23,11 @@ func (c *Client) Spend(ctx context.Context, purpose Purpose, amount int64) (Spen
 	}
 	defer c.unlockSpend()
 	// In a session of its own, no later open overwrites the stored result.
-	var started wire.SessionStarted
-	if err := c.Call(ctx, &wire.StartSession{}, &started); err != nil {
+	var started protocol.SessionStarted
+	if err := c.Call(ctx, &protocol.StartSession{}, &started); err != nil {
 		return Spent{}, err
 	}
-	spend := &wire.Spend{Session: started.Session, Sequence: 1, Purpose: purpose, Amount: amount}
+	spend := &protocol.Spend{Session: started.Session, Sequence: 1, Purpose: purpose, Amount: amount}
 	if err := c.savePendingSpend(spend); err != nil {
 		return Spent{}, errors.Join(err, c.savePendingSpend(nil))
 	}
@@ -46,7 +46,7 @@ func (c *Client) ResumeSpend(ctx context.Context) (Spent, error) {
 }
 
 // lockSpend excludes other spends and returns the pending one. It acquires mutex.
-func (c *Client) lockSpend(expectPending bool) (*wire.Spend, error) {
+func (c *Client) lockSpend(expectPending bool) (*protocol.Spend, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -67,7 +67,7 @@ func (c *Client) unlockSpend() {
 }
 
 // savePendingSpend durably records spend, which may be nil. It acquires mutex.
-func (c *Client) savePendingSpend(spend *wire.Spend) error {
+func (c *Client) savePendingSpend(spend *protocol.Spend) error {
 	c.mutex.Lock()
 	c.pendingSpend = spend
 	c.mutex.Unlock()
@@ -75,7 +75,7 @@ func (c *Client) savePendingSpend(spend *wire.Spend) error {
 }
 
 // completeSpend sends spend until its outcome is known. It acquires mutex.
-func (c *Client) completeSpend(ctx context.Context, spend *wire.Spend, resumed bool) (Spent, error) {
+func (c *Client) completeSpend(ctx context.Context, spend *protocol.Spend, resumed bool) (Spent, error) {
 	var spent Spent
 	timing, err := c.call(ctx, spend, &spent, false)
 	refusal, refused := errors.AsType[*Error](err)
@@ -87,7 +87,7 @@ func (c *Client) completeSpend(ctx context.Context, spend *wire.Spend, resumed b
 		c.config.Logger.Warn("saving the wallet failed", "error", saveErr)
 	}
 	if refused && isSessionRefusal(refusal.Reason) && (resumed || timing.AttemptCount > 1) {
-		return Spent{}, wire.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
+		return Spent{}, protocol.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
 	}
 	if refused {
 		return Spent{}, refusal

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -115,8 +115,8 @@ func (c *Client) findPeers(count int, now time.Time) {
 		return
 	}
 	c.findingPeers = true
-	reply := new(wire.Peers)
-	search := c.startRequest(now, &wire.FindPeers{Count: uint8(min(count, wire.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
+	reply := new(protocol.Peers)
+	search := c.startRequest(now, &protocol.FindPeers{Count: uint8(min(count, protocol.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
 		c.findingPeers = false
 		if refusal != nil {
 			reply.Candidates = nil
@@ -163,12 +163,12 @@ func (c *Client) queueSignal(peer PeerID, kind SignalKind, payload []byte) error
 		return ErrClosed
 	case !c.isLoggedIn() || c.link.leaving:
 		return ErrDisconnected
-	case len(payload) > wire.MaxSignalSize:
-		return wire.Errorf(wire.CodeTooLarge, "signal payload has %d bytes, maximum %d", len(payload), wire.MaxSignalSize)
+	case len(payload) > protocol.MaxSignalSize:
+		return protocol.Errorf(protocol.CodeTooLarge, "signal payload has %d bytes, maximum %d", len(payload), protocol.MaxSignalSize)
 	case len(c.link.signals) == maxQueuedSignals:
-		return wire.Errorf(wire.CodeOverloaded, "%d signals are waiting to be sent", maxQueuedSignals)
+		return protocol.Errorf(protocol.CodeOverloaded, "%d signals are waiting to be sent", maxQueuedSignals)
 	}
-	c.link.signals = append(c.link.signals, wire.AppendMessage(nil, 0, &Signal{Peer: peer, Kind: kind, Payload: payload}))
+	c.link.signals = append(c.link.signals, protocol.AppendMessage(nil, 0, &Signal{Peer: peer, Kind: kind, Payload: payload}))
 	return nil
 }
 
@@ -191,10 +191,10 @@ func (c *Client) appendSwarmMessages(frame []byte, now time.Time) []byte {
 		c.published.Position = c.announce.extrapolatePosition(now)
 		c.published.Nonce = c.findCurrentHandle().nonce
 		c.announceChanged, c.announceDeadline = false, time.Time{}
-		frame = wire.AppendMessage(frame, 0, &c.published.Announce)
+		frame = protocol.AppendMessage(frame, 0, &c.published.Announce)
 	}
 	if c.report != (Report{}) {
-		frame = wire.AppendMessage(frame, 0, &c.report)
+		frame = protocol.AppendMessage(frame, 0, &c.report)
 		c.report = Report{}
 	}
 	return c.appendSignals(c.appendSignals(frame, &c.link.signals), &c.releases)
@@ -203,7 +203,7 @@ func (c *Client) appendSwarmMessages(frame []byte, now time.Time) []byte {
 // appendSignals moves from queue to frame as many signals as fit.
 func (c *Client) appendSignals(frame []byte, queue *[][]byte) []byte {
 	count := 0
-	for ; count < len(*queue) && len(frame)+len((*queue)[count]) <= wire.MaxFrameSize; count++ {
+	for ; count < len(*queue) && len(frame)+len((*queue)[count]) <= protocol.MaxFrameSize; count++ {
 		frame = append(frame, (*queue)[count]...)
 	}
 	c.stats.SignalsSent += int64(count)
@@ -211,13 +211,13 @@ func (c *Client) appendSignals(frame []byte, queue *[][]byte) []byte {
 	return frame
 }
 
-func (c *Client) handleSignal(message wire.RawMessage, now time.Time) error {
+func (c *Client) handleSignal(message protocol.RawMessage, now time.Time) error {
 	var signal Signal
 	if err := message.Decode(&signal); err != nil {
 		return err
 	}
 	c.stats.SignalsReceived++
-	if signal.Kind == wire.SignalRelease {
+	if signal.Kind == protocol.SignalRelease {
 		c.handleRelease(&signal, now)
 	} else {
 		queueCallback(c, c.config.Handlers.Signal, signal)

@@ -8,7 +8,7 @@ import (
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/internal/jsbridge"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxQueuedFrames limits the received frames that wait for ReadFrame. A browser
@@ -39,7 +39,7 @@ var socketHandlerNames = []string{"onopen", "onmessage", "onclose"}
 
 // Dial implements Dialer.
 func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
-	url := "wss://" + address + wire.ConnectPath
+	url := "wss://" + address + protocol.ConnectPath
 	if d.FormatURL != nil {
 		url = d.FormatURL(address)
 	}
@@ -74,8 +74,8 @@ func (s *browserSocket) handleEvent(event js.Value) {
 		s.closeWithError(fmt.Errorf("the WebSocket closed with status %d", event.Get("code").Int()))
 	case "message":
 		data := event.Get("data")
-		if data.Type() != js.TypeObject || data.Get("byteLength").Int() > wire.MaxFrameSize {
-			s.closeWithError(fmt.Errorf("WebSocket message is text, or exceeds %d bytes", wire.MaxFrameSize))
+		if data.Type() != js.TypeObject || data.Get("byteLength").Int() > protocol.MaxFrameSize {
+			s.closeWithError(fmt.Errorf("WebSocket message is text, or exceeds %d bytes", protocol.MaxFrameSize))
 			return
 		}
 		select {

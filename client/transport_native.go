@@ -15,7 +15,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -94,7 +94,7 @@ type webSocket struct {
 }
 
 func (w *webSocket) upgrade(address string) error {
-	buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: address, Path: wire.ConnectPath})
+	buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: address, Path: protocol.ConnectPath})
 	w.reader = w.stream
 	if buffered != nil {
 		early, _ := buffered.Peek(buffered.Buffered()) // Buffered bytes cannot fail.
@@ -111,8 +111,8 @@ func (w *webSocket) ReadFrame() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if header.Masked || header.Length < 0 || header.Length > int64(wire.MaxFrameSize-len(frame)) {
-			return nil, fmt.Errorf("WebSocket frame is masked, or its %d bytes exceed the limit of %d", header.Length, wire.MaxFrameSize)
+		if header.Masked || header.Length < 0 || header.Length > int64(protocol.MaxFrameSize-len(frame)) {
+			return nil, fmt.Errorf("WebSocket frame is masked, or its %d bytes exceed the limit of %d", header.Length, protocol.MaxFrameSize)
 		}
 		payload := make([]byte, header.Length)
 		if _, err := io.ReadFull(w.reader, payload); err != nil {
@@ -156,7 +156,7 @@ func (w *webSocket) Close() error { return w.socket.Close() }
 // as "https://gateway.example.com". tlsConfig may be nil. See CacheDirectory.
 func FetchDirectory(baseURL string, tlsConfig *tls.Config) DirectorySource {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	directoryURL := baseURL + wire.BinaryDirectoryPath
+	directoryURL := baseURL + protocol.BinaryDirectoryPath
 	return func(ctx context.Context) (*Directory, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, directoryURL, nil)
 		if err != nil {

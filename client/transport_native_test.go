@@ -17,7 +17,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func startTLSServer(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *tls.Config) {
@@ -43,7 +43,7 @@ func exchangeTestFrames(conn net.Conn, received chan<- wsutil.Message) error {
 		}
 		received <- messages[0]
 	}
-	return ws.WriteHeader(conn, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: wire.MaxFrameSize + 1})
+	return ws.WriteHeader(conn, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: protocol.MaxFrameSize + 1})
 }
 
 func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
@@ -91,11 +91,11 @@ func TestTLSDialerStopsAStalledHandshake(t *testing.T) {
 
 func TestFetchDirectory(t *testing.T) {
 	server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.RequestURI != wire.BinaryDirectoryPath {
+		if request.RequestURI != protocol.BinaryDirectoryPath {
 			http.NotFound(writer, request)
 			return
 		}
-		if _, err := writer.Write(codec.Append(nil, &Directory{Version: wire.Version, Gateways: []string{"a:1"}})); err != nil {
+		if _, err := writer.Write(codec.Append(nil, &Directory{Version: protocol.Version, Gateways: []string{"a:1"}})); err != nil {
 			t.Error(err)
 		}
 	})

@@ -1,68 +1,68 @@
 package client
 
-import "github.com/novellastream/chunkpay/internal/wire"
+import "github.com/novellastream/chunkpay/protocol"
 
 // Types of the viewer protocol.
 type (
 	// Announce tells the tracker what a viewer plays and what it can upload.
-	Announce = wire.Announce
+	Announce = protocol.Announce
 	// Balance is the state of an account, in micro-credits.
-	Balance = wire.Balance
+	Balance = protocol.Balance
 	// Candidate is an uploader that the tracker introduces.
-	Candidate = wire.Candidate
+	Candidate = protocol.Candidate
 	// Code is the stable outcome of a request.
-	Code = wire.Code
+	Code = protocol.Code
 	// Directory maps titles to gateways.
-	Directory = wire.Directory
+	Directory = protocol.Directory
 	// Error is a refusal or, with CodeUnknown, an unknown outcome.
-	Error = wire.Error
+	Error = protocol.Error
 	// Message is the body of a request or a reply.
-	Message = wire.Message
+	Message = protocol.Message
 	// Parameters are the cluster's price, fee, spend window and public keys.
-	Parameters = wire.Parameters
+	Parameters = protocol.Parameters
 	// PeerID addresses one viewer of one gateway.
-	PeerID = wire.PeerID
+	PeerID = protocol.PeerID
 	// Purpose is what a spend buys.
-	Purpose = wire.Purpose
+	Purpose = protocol.Purpose
 	// Report holds a player's statistics for a period.
-	Report = wire.Report
+	Report = protocol.Report
 	// Signal is a message that a gateway relays between two viewers.
-	Signal = wire.Signal
+	Signal = protocol.Signal
 	// SignalKind tells the receiver of a Signal how to read its payload.
-	SignalKind = wire.SignalKind
+	SignalKind = protocol.SignalKind
 	// Spent is the result of a spend.
-	Spent = wire.Spent
+	Spent = protocol.Spent
 	// Welcome is the gateway's reply to a login.
-	Welcome = wire.Welcome
+	Welcome = protocol.Welcome
 )
 
 // The kinds of Signal that an application sends or receives.
 const (
-	SignalOffer   = wire.SignalOffer
-	SignalAnswer  = wire.SignalAnswer
-	SignalDecline = wire.SignalDecline
-	SignalGone    = wire.SignalGone
+	SignalOffer   = protocol.SignalOffer
+	SignalAnswer  = protocol.SignalAnswer
+	SignalDecline = protocol.SignalDecline
+	SignalGone    = protocol.SignalGone
 )
 
 // The purposes of a spend.
 const (
-	PurposeQuality = wire.PurposeQuality
-	PurposeBill    = wire.PurposeBill
+	PurposeQuality = protocol.PurposeQuality
+	PurposeBill    = protocol.PurposeBill
 )
 
 // The codes on which an application is likely to act. Code.String returns the
 // stable name of every code.
 const (
-	CodeOK                = wire.CodeOK
-	CodeUnknown           = wire.CodeUnknown
-	CodeUnauthenticated   = wire.CodeUnauthenticated
-	CodeInsufficientFunds = wire.CodeInsufficientFunds
-	CodeEscrowLimit       = wire.CodeEscrowLimit
-	CodeAlreadyFinal      = wire.CodeAlreadyFinal
-	CodeExpired           = wire.CodeExpired
-	CodeBillLimit         = wire.CodeBillLimit
-	CodeFrozen            = wire.CodeFrozen
-	CodeInDebt            = wire.CodeInDebt
-	CodeNotEntitled       = wire.CodeNotEntitled
-	CodeDisabled          = wire.CodeDisabled
+	CodeOK                = protocol.CodeOK
+	CodeUnknown           = protocol.CodeUnknown
+	CodeUnauthenticated   = protocol.CodeUnauthenticated
+	CodeInsufficientFunds = protocol.CodeInsufficientFunds
+	CodeEscrowLimit       = protocol.CodeEscrowLimit
+	CodeAlreadyFinal      = protocol.CodeAlreadyFinal
+	CodeExpired           = protocol.CodeExpired
+	CodeBillLimit         = protocol.CodeBillLimit
+	CodeFrozen            = protocol.CodeFrozen
+	CodeInDebt            = protocol.CodeInDebt
+	CodeNotEntitled       = protocol.CodeNotEntitled
+	CodeDisabled          = protocol.CodeDisabled
 )

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 type walletState struct {
 	// pendingSpend is a request whose outcome is unknown, or nil.
-	pendingSpend *wire.Spend
+	pendingSpend *protocol.Spend
 	// spending is set during Spend and ResumeSpend.
 	spending bool
 	// saveDueAt is when the next background save starts, or zero if nothing changed.

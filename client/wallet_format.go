@@ -8,8 +8,8 @@ import (
 	"hash/crc32"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Errors of a stored wallet. The client never overwrites a wallet that it refuses.
@@ -37,7 +37,7 @@ const (
 // so an old copy of a wallet can do no harm.
 type walletContents struct {
 	account      payword.AccountID
-	pendingSpend *wire.Spend
+	pendingSpend *protocol.Spend
 	// redemptions are stored without Final.
 	redemptions []payword.Redemption
 }
@@ -48,7 +48,7 @@ func (w *walletContents) Code(c *codec.Codec) {
 	hasSpend := w.pendingSpend != nil
 	if c.Bool(&hasSpend); hasSpend {
 		if c.Decoding() {
-			w.pendingSpend = new(wire.Spend)
+			w.pendingSpend = new(protocol.Spend)
 		}
 		w.pendingSpend.Code(c)
 	}

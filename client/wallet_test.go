@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestCrashLosesAtMostOneSaveInterval(t *testing.T) {
@@ -86,7 +86,7 @@ func TestWalletOfAnotherAccountIsLeftIntact(t *testing.T) {
 		completeExchange()
 		uploader.Abort()
 
-		f.interceptNext(1, wire.TypeRedeem, wire.NewError(wire.CodeBadTag), false)
+		f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(protocol.CodeBadTag), false)
 		otherClient := f.startClient("other", withWallet(wallet))
 		requireError(t, otherClient.WaitConnected(t.Context()), ErrWalletAccount)
 		requireError(t, otherClient.Close(t.Context()), ErrWalletAccount)
@@ -138,7 +138,7 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 		_, err := client.Spend(t.Context(), PurposeBill, 101)
 		requireCode(t, err, CodeInsufficientFunds)
 
-		f.interceptNext(1, wire.TypeSpend, nil, true)
+		f.interceptNext(1, protocol.TypeSpend, nil, true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err = client.Spend(ctx, PurposeBill, 30)
@@ -171,7 +171,7 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 // fixtureContents is what testdata/wallet-v1.bin holds.
 var fixtureContents = walletContents{
 	account:      payword.AccountID{1},
-	pendingSpend: &wire.Spend{Session: payword.SessionID{Shard: 2, Generation: 3, Number: 4}, Sequence: 1, Purpose: PurposeBill, Amount: 5},
+	pendingSpend: &protocol.Spend{Session: payword.SessionID{Shard: 2, Generation: 3, Number: 4}, Sequence: 1, Purpose: PurposeBill, Amount: 5},
 	redemptions: []payword.Redemption{{
 		Terms: payword.Terms{
 			Chain: payword.ChainID{PayerShard: 6, Generation: 7, PayeeShard: 8, Sequence: 9}, Salt: payword.Salt{10},

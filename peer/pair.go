@@ -8,8 +8,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -61,12 +61,12 @@ var (
 )
 
 // sendLocked queues message for the writer.
-func (r *pair) sendLocked(message wire.Message) {
+func (r *pair) sendLocked(message protocol.Message) {
 	if len(r.outbox) > maxOutboxSize {
 		r.cancel(fmt.Errorf("more than %d bytes of messages are unsent", maxOutboxSize))
 		return
 	}
-	r.outbox = wire.AppendMessage(r.outbox, 0, message)
+	r.outbox = protocol.AppendMessage(r.outbox, 0, message)
 	r.notifyWriter()
 }
 

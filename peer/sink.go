@@ -10,9 +10,9 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -161,7 +161,7 @@ func (s *sink) readMessages(conn Conn) error {
 	}
 }
 
-func (s *sink) handleMessage(message wire.Message) (err error) {
+func (s *sink) handleMessage(message protocol.Message) (err error) {
 	// The signature check and the hashing run without the lock.
 	var newTokenCount int
 	switch message := message.(type) {

@@ -9,14 +9,14 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestCheckEntitlement(t *testing.T) {
 	key, now, account := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Unix(1000, 0), payword.AccountID{1}
-	parameters := client.Parameters{PublicKeys: []wire.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}}
+	parameters := client.Parameters{PublicKeys: []protocol.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}}
 	sign := func(entitlement payword.Entitlement) *payword.Entitlement {
 		entitlement.Sign(key)
 		return &entitlement
@@ -72,8 +72,8 @@ func TestUplinkOrdersAndRefusesRequests(t *testing.T) {
 		t.Errorf("queue = %v with queuedCount %d, expected %v", order, s.queuedCount, expected)
 	}
 	var expected []byte
-	for _, refusal := range []wire.Message{&peerwire.NotHeld{Index: 99}, &peerwire.Busy{Index: 2, DelayMillis: 1000}, &peerwire.Busy{Index: 0, DelayMillis: 2000}} {
-		expected = wire.AppendMessage(expected, 0, refusal)
+	for _, refusal := range []protocol.Message{&peerwire.NotHeld{Index: 99}, &peerwire.Busy{Index: 2, DelayMillis: 1000}, &peerwire.Busy{Index: 0, DelayMillis: 2000}} {
+		expected = protocol.AppendMessage(expected, 0, refusal)
 	}
 	if !slices.Equal(s.outbox, expected) {
 		t.Errorf("outbox = %x, expected %x", s.outbox, expected)

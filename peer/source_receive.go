@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // assembly is a chunk whose pieces are arriving.
@@ -52,7 +52,7 @@ func (s *source) classifyReadError(err error) error {
 	return err
 }
 
-func (s *source) handleMessage(message wire.Message, current *assembly) error {
+func (s *source) handleMessage(message protocol.Message, current *assembly) error {
 	p := s.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

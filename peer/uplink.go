@@ -10,9 +10,9 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -228,7 +228,7 @@ func (s *sink) writeMessages(conn Conn) error {
 		last := s.state == pairDraining && current == nil
 		s.peer.mutex.Unlock()
 		if last {
-			_, err := conn.Write(wire.AppendMessage(messages, 0, &peerwire.Goodbye{}))
+			_, err := conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Goodbye{}))
 			return err
 		}
 		if len(messages) > 0 {
@@ -262,7 +262,7 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 		case <-timer.C:
 		}
 		// The header overwrites bytes that have been sent, so the piece needs no copy.
-		header := wire.AppendMessage(buffer[offset:offset], 0, &peerwire.Piece{Index: current.index, Offset: uint32(offset), Size: uint32(size)})
+		header := protocol.AppendMessage(buffer[offset:offset], 0, &peerwire.Piece{Index: current.index, Offset: uint32(offset), Size: uint32(size)})
 		if _, err := conn.Write(header[:len(header)+size]); err != nil {
 			return err
 		}

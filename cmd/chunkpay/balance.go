@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func init() { registerCommand(newBalanceCommand) }
@@ -37,7 +37,7 @@ func newBalanceCommand() *cobra.Command {
 	})
 }
 
-func printBalance(output io.Writer, balance wire.Balance) {
+func printBalance(output io.Writer, balance protocol.Balance) {
 	fmt.Fprintf(output, "cash       %14d\nallowance  %14d\npromo      %14d\nescrow     %14d\n",
 		balance.Cash, balance.Allowance, balance.Promo, balance.Escrow)
 	if balance.Debt != 0 {

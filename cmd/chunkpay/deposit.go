@@ -11,8 +11,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/depositcsv"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func init() { registerCommand(newDepositCommand) }
@@ -75,8 +75,8 @@ type importSummary struct {
 }
 
 type refusedRow struct {
-	Line int       `json:"line"`
-	Code wire.Code `json:"code"`
+	Line int           `json:"line"`
+	Code protocol.Code `json:"code"`
 }
 
 func importDeposits(command *cobra.Command, client *admin.Client, path string, disputable bool) error {
@@ -96,7 +96,7 @@ func importDeposits(command *cobra.Command, client *admin.Client, path string, d
 	summary := importSummary{Refused: []refusedRow{}}
 	for index, result := range results {
 		switch {
-		case result.Code != wire.CodeOK:
+		case result.Code != protocol.CodeOK:
 			summary.Refused = append(summary.Refused, refusedRow{file.Lines[index], result.Code})
 		case result.Duplicate:
 			summary.DuplicateCount++
@@ -106,7 +106,7 @@ func importDeposits(command *cobra.Command, client *admin.Client, path string, d
 	}
 	err = printResult(command, summary, func(output io.Writer) {
 		for _, row := range summary.Refused {
-			fmt.Fprintf(output, "line %d: %v\n", row.Line, wire.NewError(row.Code))
+			fmt.Fprintf(output, "line %d: %v\n", row.Line, protocol.NewError(row.Code))
 		}
 		fmt.Fprintf(output, "Applied %d deposits; %d were deposited before.\n", summary.AppliedCount, summary.DuplicateCount)
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxLoggedItems is the largest write whose items are logged one by one.
@@ -84,29 +85,29 @@ func (f Freeze) buildCommand() (string, wire.Command) {
 }
 
 // readItems reads a bulk request. One invalid item refuses all of them.
-func readItems[Item any](request *http.Request, validate func(Item) error) ([]Item, *wire.Error) {
+func readItems[Item any](request *http.Request, validate func(Item) error) ([]Item, *protocol.Error) {
 	var list itemList[Item]
 	if failure := httpjson.ReadBody(request, maxBodySize, &list); failure != nil {
 		return nil, failure
 	}
 	if len(list.Items) > MaxItemsPerRequest {
-		return nil, wire.Errorf(wire.CodeTooLarge, "request has %d items, maximum %d", len(list.Items), MaxItemsPerRequest)
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "request has %d items, maximum %d", len(list.Items), MaxItemsPerRequest)
 	}
 	for index, item := range list.Items {
 		if err := validate(item); err != nil {
-			return nil, wire.Errorf(wire.CodeInvalidArgument, "item %d: %v", index, err)
+			return nil, protocol.Errorf(protocol.CodeInvalidArgument, "item %d: %v", index, err)
 		}
 	}
 	return list.Items, nil
 }
 
-func (s *Server) buildRequest(subject string, message wire.Message) router.Request {
+func (s *Server) buildRequest(subject string, message protocol.Message) router.Request {
 	account := payword.DeriveAccountID(s.accountKey, subject)
 	return router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: message}
 }
 
 func newWriteHandler[Item write](s *Server) handler {
-	return func(request *http.Request, log *writeLog) (any, *wire.Error) {
+	return func(request *http.Request, log *writeLog) (any, *protocol.Error) {
 		items, failure := readItems(request, Item.Validate)
 		if failure != nil {
 			return nil, failure
@@ -139,7 +140,7 @@ func hashRequests(requests []router.Request) string {
 }
 
 // executeWrites returns a final result for every request, or a retryable failure.
-func (s *Server) executeWrites(ctx context.Context, requests []router.Request) ([]Result, *wire.Error) {
+func (s *Server) executeWrites(ctx context.Context, requests []router.Request) ([]Result, *protocol.Error) {
 	results := make([]Result, len(requests))
 	if failure := s.claimReferences(ctx, requests, results); failure != nil {
 		return nil, failure
@@ -147,13 +148,13 @@ func (s *Server) executeWrites(ctx context.Context, requests []router.Request) (
 	var accepted []router.Request
 	var positions []int
 	for index, request := range requests {
-		if results[index].Code == wire.CodeOK {
+		if results[index].Code == protocol.CodeOK {
 			accepted, positions = append(accepted, request), append(positions, index)
 		}
 	}
 	replies, failure := s.callUntilFinal(ctx, accepted)
 	if failure != nil {
-		return nil, wire.Errorf(wire.CodeUnknown, "some items may have been applied; repeat the request: %s", failure.Message)
+		return nil, protocol.Errorf(protocol.CodeUnknown, "some items may have been applied; repeat the request: %s", failure.Message)
 	}
 	for index, reply := range replies {
 		var outcome wire.Outcome
@@ -169,7 +170,7 @@ func (s *Server) executeWrites(ctx context.Context, requests []router.Request) (
 // claimReferences binds the reference of each deposit to its account, on the
 // reference's own shard, so that no reference credits two accounts. It sets the
 // code of the deposits whose claim is refused.
-func (s *Server) claimReferences(ctx context.Context, requests []router.Request, results []Result) *wire.Error {
+func (s *Server) claimReferences(ctx context.Context, requests []router.Request, results []Result) *protocol.Error {
 	var claims []router.Request
 	var positions []int
 	for index, request := range requests {
@@ -189,27 +190,27 @@ func (s *Server) claimReferences(ctx context.Context, requests []router.Request,
 	return failure
 }
 
-func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	subjects, failure := readItems(request, auth.ValidateSubject)
 	if failure != nil {
 		return nil, failure
 	}
 	requests := make([]router.Request, len(subjects))
 	for index, subject := range subjects {
-		requests[index] = s.buildRequest(subject, &wire.GetBalance{})
+		requests[index] = s.buildRequest(subject, &protocol.GetBalance{})
 	}
 	replies, failure := s.callUntilFinal(request.Context(), requests)
-	balances := make([]wire.Balance, len(replies))
+	balances := make([]protocol.Balance, len(replies))
 	for index := 0; failure == nil && index < len(replies); index++ {
 		failure = replies[index].Decode(&balances[index])
 	}
-	return resultList[wire.Balance]{balances}, failure
+	return resultList[protocol.Balance]{balances}, failure
 }
 
-func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	subject := request.PathValue("account")
 	if err := auth.ValidateSubject(subject); err != nil {
-		return nil, wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	read := s.buildRequest(subject, &wire.Command{Kind: wire.CommandGetAccount})
 	replies, failure := s.callUntilFinal(request.Context(), []router.Request{read})
@@ -221,5 +222,5 @@ func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *wire.E
 		return nil, failure
 	}
 	account := Account{Account: subject, ID: read.Account, Shard: read.Shard}
-	return account, wire.ClassifyDecodeError(wire.TypeOutcome, codec.Decode(outcome.Payload, &account.AccountState))
+	return account, protocol.ClassifyDecodeError(wire.TypeOutcome, codec.Decode(outcome.Payload, &account.AccountState))
 }

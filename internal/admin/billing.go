@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -26,9 +27,9 @@ const (
 
 // BillingBackend makes linearizable reads of a shard, on whichever broker leads it.
 type BillingBackend interface {
-	ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *wire.Error)
-	ReadBillCredits(ctx context.Context, query BillCreditQuery) (*BillCreditPage, *wire.Error)
-	ReadEscrow(ctx context.Context, account payword.AccountID) (*Escrow, *wire.Error)
+	ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *protocol.Error)
+	ReadBillCredits(ctx context.Context, query BillCreditQuery) (*BillCreditPage, *protocol.Error)
+	ReadEscrow(ctx context.Context, account payword.AccountID) (*Escrow, *protocol.Error)
 }
 
 // PeriodReport describes a closed billing period. A liability is what accounts
@@ -58,7 +59,7 @@ type BillCreditPage struct {
 // Escrow is an account's balance with the chains that make up its escrow.
 type Escrow struct {
 	ID      payword.AccountID  `json:"id"`
-	Balance wire.Balance       `json:"balance"`
+	Balance protocol.Balance   `json:"balance"`
 	Chains  []ledger.OpenChain `json:"chains"`
 }
 
@@ -106,15 +107,15 @@ func (c *Client) GetEscrow(ctx context.Context, subject string) (*Escrow, error)
 	return Call[Escrow](ctx, c, http.MethodGet, buildAccountPath(subject)+"/escrow", nil)
 }
 
-func parseNumber(name, text string, minimum uint32) (uint32, *wire.Error) {
+func parseNumber(name, text string, minimum uint32) (uint32, *protocol.Error) {
 	number, err := strconv.ParseUint(text, 10, 32)
 	if err != nil || uint32(number) < minimum {
-		return 0, wire.Errorf(wire.CodeInvalidArgument, "%s %q is not an integer of at least %d", name, text, minimum)
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "%s %q is not an integer of at least %d", name, text, minimum)
 	}
 	return uint32(number), nil
 }
 
-func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	period, failure := parseNumber("period", request.PathValue("period"), 1)
 	if failure != nil {
 		return nil, failure
@@ -124,7 +125,7 @@ func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *wire
 
 // handleClosePeriod may leave only some shards closed if it fails. No report
 // exists until a repeat has closed the rest, and the next period cannot close.
-func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *wire.Error) {
+func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
 	period, failure := parseNumber("period", request.PathValue("period"), 1)
 	if failure == nil && period > 1 {
@@ -139,23 +140,23 @@ func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *
 		requests[shard] = router.Request{Shard: uint16(shard), Message: &wire.Command{Kind: wire.CommandClosePeriod, Number: uint64(period)}}
 	}
 	if _, failure := s.callUntilFinal(ctx, requests); failure != nil {
-		return nil, wire.Errorf(wire.CodeUnknown, "period %d may be closed on some shards; repeat the request: %s", period, failure.Message)
+		return nil, protocol.Errorf(protocol.CodeUnknown, "period %d may be closed on some shards; repeat the request: %s", period, failure.Message)
 	}
 	return s.buildPeriodReport(ctx, period)
 }
 
-func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*PeriodReport, *wire.Error) {
+func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*PeriodReport, *protocol.Error) {
 	var opening, closing ledger.Totals
 	var closedAtMillis int64
 	for shard := range s.options.Cluster.ShardCount {
-		periods, failure := retryUntilFinal(ctx, func() ([]ledger.ClosedPeriod, *wire.Error) {
+		periods, failure := retryUntilFinal(ctx, func() ([]ledger.ClosedPeriod, *protocol.Error) {
 			return s.options.Backend.ReadClosedPeriods(ctx, shard)
 		})
 		if failure != nil {
 			return nil, failure
 		}
 		if uint32(len(periods)) < period {
-			return nil, wire.Errorf(wire.CodeConflict, "period %d is not closed: the open period of shard %d is %d", period, shard, len(periods)+1)
+			return nil, protocol.Errorf(protocol.CodeConflict, "period %d is not closed: the open period of shard %d is %d", period, shard, len(periods)+1)
 		}
 		if period > 1 {
 			opening.Add(periods[period-2].Totals)
@@ -171,7 +172,7 @@ func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*PeriodR
 	return report, nil
 }
 
-func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	period, periodFailure := parseNumber("period", request.PathValue("period"), 1)
 	offset, offsetFailure := parseNumber("offset", cmp.Or(request.FormValue("offset"), "0"), 0)
 	shard, shardFailure := s.parseShard(request.FormValue("shard"))
@@ -179,14 +180,14 @@ func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *wi
 		return nil, failure
 	}
 	ctx, query := request.Context(), BillCreditQuery{Shard: shard, Period: period, Offset: offset}
-	return retryUntilFinal(ctx, func() (*BillCreditPage, *wire.Error) { return s.options.Backend.ReadBillCredits(ctx, query) })
+	return retryUntilFinal(ctx, func() (*BillCreditPage, *protocol.Error) { return s.options.Backend.ReadBillCredits(ctx, query) })
 }
 
-func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	subject := request.PathValue("account")
 	if err := auth.ValidateSubject(subject); err != nil {
-		return nil, wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	ctx, account := request.Context(), payword.DeriveAccountID(s.accountKey, subject)
-	return retryUntilFinal(ctx, func() (*Escrow, *wire.Error) { return s.options.Backend.ReadEscrow(ctx, account) })
+	return retryUntilFinal(ctx, func() (*Escrow, *protocol.Error) { return s.options.Backend.ReadEscrow(ctx, account) })
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -39,7 +39,7 @@ const (
 // Client calls the admin API. After a network error or a retryable code, it
 // repeats the request at the next broker. It is safe for concurrent use.
 //
-// Errors from a server are of type *wire.Error. The bulk methods accept any
+// Errors from a server are of type *protocol.Error. The bulk methods accept any
 // number of items, and return one result for each.
 type Client struct {
 	// RetryTimeout is the time after which no further attempt starts, once each
@@ -125,7 +125,7 @@ func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
 }
 
 // UpdateSettings applies change to the current settings and returns the result.
-// It fails with wire.CodeConflict if they are changed concurrently.
+// It fails with protocol.CodeConflict if they are changed concurrently.
 func (c *Client) UpdateSettings(ctx context.Context, change func(*Settings)) (*Settings, error) {
 	settings, err := c.GetSettings(ctx)
 	if err != nil {
@@ -150,8 +150,8 @@ func buildAccountPath(subject string) string {
 }
 
 // GetBalances reads the balance of each subject, linearizably.
-func (c *Client) GetBalances(ctx context.Context, subjects []string) ([]wire.Balance, error) {
-	return callInBulk[wire.Balance](ctx, c, pathBalances, subjects)
+func (c *Client) GetBalances(ctx context.Context, subjects []string) ([]protocol.Balance, error) {
+	return callInBulk[protocol.Balance](ctx, c, pathBalances, subjects)
 }
 
 // Deposit applies deposits, allowances included.
@@ -221,7 +221,7 @@ func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, i
 
 // Call sends request, unless it is nil, as JSON and decodes the response. If it
 // gives up after any attempt that may have had an effect, the code of its
-// error is wire.CodeUnknown.
+// error is protocol.CodeUnknown.
 func Call[Response any](ctx context.Context, c *Client, method, path string, request any) (*Response, error) {
 	var body []byte
 	if request != nil {
@@ -241,42 +241,42 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 			return response, nil
 		}
 		// A refused token ends the attempts, but says nothing about the earlier ones.
-		tokenRefused := failure.Reason == wire.CodeLoginExpired || failure.Reason == wire.CodeUnauthenticated
+		tokenRefused := failure.Reason == protocol.CodeLoginExpired || failure.Reason == protocol.CodeUnauthenticated
 		if !failure.Reason.Retryable() && !tokenRefused {
 			return nil, failure
 		}
-		outcomeUnknown = outcomeUnknown || failure.Reason == wire.CodeUnknown
+		outcomeUnknown = outcomeUnknown || failure.Reason == protocol.CodeUnknown
 		triedAll := (attempt+1)%len(c.addresses) == 0
 		if tokenRefused || ctx.Err() != nil || triedAll && (time.Now().After(deadline) || sleep.For(ctx, retryDelay+rand.N(retryDelay)) != nil) {
 			if outcomeUnknown {
-				failure.Reason = wire.CodeUnknown
+				failure.Reason = protocol.CodeUnknown
 			}
 			return nil, failure
 		}
 	}
 }
 
-func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *wire.Error {
+func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *protocol.Error {
 	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
-		return wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := c.http.Do(request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
-		return wire.Errorf(wire.CodeUnavailable, "%v", err)
+		return protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}
 	if err != nil {
-		return wire.Errorf(wire.CodeUnknown, "%v", err)
+		return protocol.Errorf(protocol.CodeUnknown, "%v", err)
 	}
 	defer response.Body.Close()
-	var failure *wire.Error
+	var failure *protocol.Error
 	if response.StatusCode != http.StatusOK {
-		failure = new(wire.Error)
+		failure = new(protocol.Error)
 		output = failure
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodySize)).Decode(output); err != nil {
-		return wire.Errorf(wire.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
+		return protocol.Errorf(protocol.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
 	}
 	return failure
 }

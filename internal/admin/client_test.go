@@ -9,25 +9,25 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestCallReportsAnUnknownOutcome(t *testing.T) {
 	for _, testCase := range []struct {
 		name         string
-		replies      []wire.Code
-		expectedCode wire.Code
+		replies      []protocol.Code
+		expectedCode protocol.Code
 	}{
-		{"token expires before any attempt", []wire.Code{wire.CodeLoginExpired}, wire.CodeLoginExpired},
-		{"token expires after a refusal", []wire.Code{wire.CodeUnavailable, wire.CodeLoginExpired}, wire.CodeLoginExpired},
-		{"token expires after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeLoginExpired}, wire.CodeUnknown},
-		{"key is removed after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeUnauthenticated}, wire.CodeUnknown},
-		{"ledger refuses after an unknown outcome", []wire.Code{wire.CodeUnknown, wire.CodeNotFound}, wire.CodeNotFound},
+		{"token expires before any attempt", []protocol.Code{protocol.CodeLoginExpired}, protocol.CodeLoginExpired},
+		{"token expires after a refusal", []protocol.Code{protocol.CodeUnavailable, protocol.CodeLoginExpired}, protocol.CodeLoginExpired},
+		{"token expires after an unknown outcome", []protocol.Code{protocol.CodeUnknown, protocol.CodeLoginExpired}, protocol.CodeUnknown},
+		{"key is removed after an unknown outcome", []protocol.Code{protocol.CodeUnknown, protocol.CodeUnauthenticated}, protocol.CodeUnknown},
+		{"ledger refuses after an unknown outcome", []protocol.Code{protocol.CodeUnknown, protocol.CodeNotFound}, protocol.CodeNotFound},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			var attemptCount atomic.Int64
 			server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				httpjson.WriteResponse(writer, nil, wire.NewError(testCase.replies[attemptCount.Add(1)-1]))
+				httpjson.WriteResponse(writer, nil, protocol.NewError(testCase.replies[attemptCount.Add(1)-1]))
 			}))
 			defer server.Close()
 			client := &Client{
@@ -35,7 +35,7 @@ func TestCallReportsAnUnknownOutcome(t *testing.T) {
 				getToken: func() (string, error) { return "token", nil },
 			}
 			_, err := Call[struct{}](t.Context(), client, http.MethodPost, pathDeposits, nil)
-			if failure, isFailure := errors.AsType[*wire.Error](err); !isFailure || failure.Reason != testCase.expectedCode {
+			if failure, isFailure := errors.AsType[*protocol.Error](err); !isFailure || failure.Reason != testCase.expectedCode {
 				t.Errorf("Call returned %v, expected code %v", err, testCase.expectedCode)
 			}
 			if count := int(attemptCount.Load()); count != len(testCase.replies) {

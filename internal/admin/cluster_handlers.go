@@ -5,42 +5,42 @@ import (
 	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	return s.options.Backend.GetStatus(request.Context()), nil
 }
 
-func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Audit, *wire.Error) { return s.options.Backend.RunAudit(ctx) })
+	return retryUntilFinal(ctx, func() (*Audit, *protocol.Error) { return s.options.Backend.RunAudit(ctx) })
 }
 
-func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *wire.Error) {
+func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Settings, *wire.Error) { return s.options.Backend.GetSettings(ctx) })
+	return retryUntilFinal(ctx, func() (*Settings, *protocol.Error) { return s.options.Backend.GetSettings(ctx) })
 }
 
-func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *wire.Error) {
+func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var settings Settings
 	if failure := httpjson.ReadBody(request, maxBodySize, &settings); failure != nil {
 		return nil, failure
 	}
 	log.recordStart("settings", settings)
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Settings, *wire.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
+	return retryUntilFinal(ctx, func() (*Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
 }
 
-func parseBrokerID(request *http.Request) (uint16, *wire.Error) {
+func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {
 	id, err := strconv.ParseUint(request.PathValue("id"), 10, 16)
 	if err != nil || id == 0 {
-		return 0, wire.Errorf(wire.CodeInvalidArgument, "broker ID %q is not between 1 and 65535", request.PathValue("id"))
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "broker ID %q is not between 1 and 65535", request.PathValue("id"))
 	}
 	return uint16(id), nil
 }
 
-func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *wire.Error) {
+func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var change BrokerChange
 	id, failure := parseBrokerID(request)
 	if failure == nil {
@@ -53,7 +53,7 @@ func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *wi
 	return struct{}{}, s.options.Backend.SetBroker(request.Context(), id, change)
 }
 
-func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *wire.Error) {
+func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	id, failure := parseBrokerID(request)
 	if failure != nil {
 		return nil, failure
@@ -62,16 +62,16 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 	return struct{}{}, s.options.Backend.RemoveBroker(request.Context(), id)
 }
 
-func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *wire.Error) {
+func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var override Override
 	if failure := httpjson.ReadBody(request, maxBodySize, &override); failure != nil {
 		return nil, failure
 	}
 	if shardCount := s.options.Cluster.ShardCount; override.Shard >= shardCount {
-		return nil, wire.Errorf(wire.CodeInvalidArgument, "shard %d is not below the shard count %d", override.Shard, shardCount)
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", override.Shard, shardCount)
 	}
 	if !override.AcceptDataLoss {
-		return nil, wire.Errorf(wire.CodeInvalidArgument,
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument,
 			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost for good", override.Shard, override.Broker)
 	}
 	log.recordStart("override", override)

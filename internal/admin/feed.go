@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Unlike the rest of the API, the feed is binary, and a broker answers only from
@@ -36,9 +36,9 @@ const (
 // FeedBackend gives access to the broker's own replicas.
 type FeedBackend interface {
 	// ReadPosition is a linearizable read. It fails unless the broker leads shard.
-	ReadPosition(shard uint16) (ledger.Position, *wire.Error)
+	ReadPosition(shard uint16) (ledger.Position, *protocol.Error)
 	// TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
-	TakeSnapshot(shard uint16) (*ledger.Snapshot, *wire.Error)
+	TakeSnapshot(shard uint16) (*ledger.Snapshot, *protocol.Error)
 	// ReadSpool returns the records that follow after, if the broker has any.
 	ReadSpool(shard uint16, after ledger.Position) ([]byte, error)
 }
@@ -55,7 +55,7 @@ func parsePosition(text string) (position ledger.Position, err error) {
 }
 
 func (s *Server) addFeed() {
-	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *wire.Error{
+	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
 		"entries": s.serveEntries, "snapshot": s.serveSnapshot,
 	} {
 		s.mux.HandleFunc("GET "+pathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
@@ -75,28 +75,28 @@ func (s *Server) addFeed() {
 	}
 }
 
-func (s *Server) parseShard(text string) (uint16, *wire.Error) {
+func (s *Server) parseShard(text string) (uint16, *protocol.Error) {
 	shard, err := strconv.ParseUint(text, 10, 16)
 	if count := s.options.Cluster.ShardCount; err != nil || uint16(shard) >= count {
-		return 0, wire.Errorf(wire.CodeInvalidArgument, "shard %q is not between 0 and %d", text, count-1)
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard %q is not between 0 and %d", text, count-1)
 	}
 	return uint16(shard), nil
 }
 
-func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request, shard uint16) *wire.Error {
+func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
 	after, err := parsePosition(request.FormValue("after"))
 	if err != nil {
-		return wire.Errorf(wire.CodeInvalidArgument, "after: %v", err)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "after: %v", err)
 	}
 	position, notLeading := s.options.Backend.ReadPosition(shard)
 	records, err := s.options.Backend.ReadSpool(shard, after)
 	switch {
 	case err != nil:
-		return wire.Errorf(wire.CodeUnavailable, "feed of shard %d: %v", shard, err)
+		return protocol.Errorf(protocol.CodeUnavailable, "feed of shard %d: %v", shard, err)
 	case len(records) == 0 && notLeading != nil:
 		return notLeading
 	case len(records) == 0 && after != position:
-		return wire.Errorf(wire.CodeNotFound, "shard %d is at %s, and its leader has no entry after %s", shard, formatPosition(position), formatPosition(after))
+		return protocol.Errorf(protocol.CodeNotFound, "shard %d is at %s, and its leader has no entry after %s", shard, formatPosition(position), formatPosition(after))
 	case notLeading == nil:
 		writer.Header().Set(headerPosition, formatPosition(position))
 	}
@@ -104,7 +104,7 @@ func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request,
 	return nil
 }
 
-func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *wire.Error {
+func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
 	snapshot, failure := s.options.Backend.TakeSnapshot(shard)
 	if failure != nil {
 		return failure
@@ -135,7 +135,7 @@ func (c *Client) NewFeedClient() *FeedClient {
 
 // ReadEntries returns encoded feed records that follow after. If the shard's
 // leader answered, current is the shard's position at that time, and otherwise
-// nil. It fails with wire.CodeNotFound if no reachable broker has the next
+// nil. It fails with protocol.CodeNotFound if no reachable broker has the next
 // record although the shard has moved on.
 func (f *FeedClient) ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error) {
 	err = f.requestResource(ctx, shard, "entries?after="+formatPosition(after), feedReadTimeout, func(body io.Reader, position *ledger.Position) (err error) {
@@ -162,7 +162,7 @@ type consumeBody func(body io.Reader, position *ledger.Position) error
 func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource string, timeout time.Duration, consume consumeBody) error {
 	stored, _ := f.preferred.LoadOrStore(shard, 0)
 	var failures []error
-	var refusal *wire.Error
+	var refusal *protocol.Error
 	for attempt := range f.client.addresses {
 		index := (stored.(int) + attempt) % len(f.client.addresses)
 		target := fmt.Sprintf("https://%s%s%d/%s", f.client.addresses[index], pathShards, shard, resource)
@@ -177,7 +177,7 @@ func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource
 		if err == nil {
 			return nil
 		}
-		if failure, isFailure := errors.AsType[*wire.Error](err); isFailure && (!failure.Reason.Retryable() || failure.Reason == wire.CodeLoginExpired) {
+		if failure, isFailure := errors.AsType[*protocol.Error](err); isFailure && (!failure.Reason.Retryable() || failure.Reason == protocol.CodeLoginExpired) {
 			refusal = failure
 		}
 		failures = append(failures, err)
@@ -185,7 +185,7 @@ func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource
 	if refusal != nil {
 		return refusal
 	}
-	return wire.Errorf(wire.CodeUnavailable, "no broker served shard %d: %v", shard, failures)
+	return protocol.Errorf(protocol.CodeUnavailable, "no broker served shard %d: %v", shard, failures)
 }
 
 func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeout time.Duration, consume consumeBody) error {
@@ -201,7 +201,7 @@ func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeo
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		failure := new(wire.Error)
+		failure := new(protocol.Error)
 		if err := json.NewDecoder(io.LimitReader(response.Body, maxBodySize)).Decode(failure); err != nil {
 			return fmt.Errorf("GET %s: decode the response with status %d: %w", target, response.StatusCode, err)
 		}

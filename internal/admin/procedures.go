@@ -10,7 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -19,7 +19,7 @@ const drainPollInterval = 250 * time.Millisecond
 func (s *Status) FindBroker(id uint16) (BrokerStatus, error) {
 	index := slices.IndexFunc(s.Brokers, func(broker BrokerStatus) bool { return broker.ID == id })
 	if index < 0 {
-		return BrokerStatus{}, wire.Errorf(wire.CodeNotFound, "broker %d is not a member of the cluster", id)
+		return BrokerStatus{}, protocol.Errorf(protocol.CodeNotFound, "broker %d is not a member of the cluster", id)
 	}
 	return s.Brokers[index], nil
 }
@@ -90,16 +90,16 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 }
 
 // prepareKey returns the newest local key, which it creates unless that is newer than activeID.
-func prepareKey(cluster *config.Cluster, activeID uint16) (wire.PublicKey, error) {
+func prepareKey(cluster *config.Cluster, activeID uint16) (protocol.PublicKey, error) {
 	keys, err := cluster.LoadLedgerKeys()
 	if err != nil {
-		return wire.PublicKey{}, err
+		return protocol.PublicKey{}, err
 	}
 	newest := slices.MaxFunc(keys, func(a, b config.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
 	if newest.ID > activeID {
-		return wire.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, nil
+		return protocol.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, nil
 	}
-	key := wire.PublicKey{ID: activeID + 1}
+	key := protocol.PublicKey{ID: activeID + 1}
 	if err = cluster.CreateLedgerKey(key.ID); err == nil {
 		key.Key, err = cluster.LoadLedgerPublicKey(key.ID)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -18,18 +19,18 @@ const (
 
 // retryUntilFinal repeats the idempotent attempt while its failure is retryable,
 // so that a change of leader fails no request. If it times out after any attempt
-// has ended as wire.CodeUnknown, the failure has that code.
-func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *wire.Error)) (Result, *wire.Error) {
+// has ended as protocol.CodeUnknown, the failure has that code.
+func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *protocol.Error)) (Result, *protocol.Error) {
 	deadline, outcomeUnknown := time.Now().Add(ledgerRetryTimeout), false
 	for {
 		result, failure := attempt()
 		if failure == nil || !failure.Reason.Retryable() {
 			return result, failure
 		}
-		outcomeUnknown = outcomeUnknown || failure.Reason == wire.CodeUnknown
+		outcomeUnknown = outcomeUnknown || failure.Reason == protocol.CodeUnknown
 		if time.Now().After(deadline) || sleep.For(ctx, max(ledgerRetryDelay, failure.RetryAfter())) != nil {
 			if outcomeUnknown {
-				failure = wire.Errorf(wire.CodeUnknown, "%s", failure.Message)
+				failure = protocol.Errorf(protocol.CodeUnknown, "%s", failure.Message)
 			}
 			return result, failure
 		}
@@ -38,16 +39,16 @@ func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *w
 
 // callUntilFinal repeats each of the idempotent requests until its reply is an
 // acknowledgement or a final refusal.
-func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) ([]wire.RawMessage, *wire.Error) {
-	replies, positions := make([]wire.RawMessage, len(requests)), make([]int, len(requests))
+func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) ([]protocol.RawMessage, *protocol.Error) {
+	replies, positions := make([]protocol.RawMessage, len(requests)), make([]int, len(requests))
 	for index := range positions {
 		positions[index] = index
 	}
-	return retryUntilFinal(ctx, func() (_ []wire.RawMessage, failure *wire.Error) {
+	return retryUntilFinal(ctx, func() (_ []protocol.RawMessage, failure *protocol.Error) {
 		var retries []router.Request
 		var retryPositions []int
 		for index, reply := range s.options.Router.CallAll(requests) {
-			if replies[positions[index]] = reply; reply.Type() != wire.TypeError {
+			if replies[positions[index]] = reply; reply.Type() != protocol.TypeError {
 				continue
 			}
 			if refusal := reply.Decode(new(wire.Outcome)); refusal.Reason.Retryable() {

@@ -18,7 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -36,13 +36,13 @@ type Backend interface {
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *Status
-	RunAudit(ctx context.Context) (*Audit, *wire.Error)
-	GetSettings(ctx context.Context) (*Settings, *wire.Error)
+	RunAudit(ctx context.Context) (*Audit, *protocol.Error)
+	GetSettings(ctx context.Context) (*Settings, *protocol.Error)
 	// ReplaceSettings stores settings if settings.Revision is the current revision.
-	ReplaceSettings(ctx context.Context, settings Settings) (*Settings, *wire.Error)
-	SetBroker(ctx context.Context, id uint16, change BrokerChange) *wire.Error
-	RemoveBroker(ctx context.Context, id uint16) *wire.Error
-	OverrideShard(ctx context.Context, override Override) (*OverrideResult, *wire.Error)
+	ReplaceSettings(ctx context.Context, settings Settings) (*Settings, *protocol.Error)
+	SetBroker(ctx context.Context, id uint16, change BrokerChange) *protocol.Error
+	RemoveBroker(ctx context.Context, id uint16) *protocol.Error
+	OverrideShard(ctx context.Context, override Override) (*OverrideResult, *protocol.Error)
 }
 
 // ServerOptions configures a Server.
@@ -68,7 +68,7 @@ type Server struct {
 
 // handler answers an authorized request. It passes the attributes of its write,
 // if it has one, to log.
-type handler func(request *http.Request, log *writeLog) (any, *wire.Error)
+type handler func(request *http.Request, log *writeLog) (any, *protocol.Error)
 
 // route is one operation of the API.
 type route struct {
@@ -121,7 +121,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 		})
 	}
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		httpjson.WriteResponse(writer, nil, wire.Errorf(wire.CodeNotFound, "%s %s is not an operation of the admin API", request.Method, request.URL.Path))
+		httpjson.WriteResponse(writer, nil, protocol.Errorf(protocol.CodeNotFound, "%s %s is not an operation of the admin API", request.Method, request.URL.Path))
 	})
 	s.addFeed()
 	s.addMonitoring()
@@ -158,19 +158,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	drainer.Drain(listener, drainTimeout)
 }
 
-func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Claims, *wire.Error) {
+func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Claims, *protocol.Error) {
 	token, failure := httpjson.ReadBearerToken(request)
 	if failure != nil {
 		return nil, failure
 	}
 	claims, failure := s.verifier.VerifyToken(token)
 	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
-		return nil, wire.Errorf(wire.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
+		return nil, protocol.Errorf(protocol.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
 	}
 	return claims, failure
 }
 
-func (s *Server) serveRoute(next route, request *http.Request) (any, *wire.Error) {
+func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.Error) {
 	claims, failure := s.authorize(request, next.roles)
 	if failure != nil {
 		return nil, failure
@@ -179,7 +179,7 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *wire.Error
 	case s.slots <- struct{}{}:
 		defer func() { <-s.slots }()
 	case <-request.Context().Done():
-		return nil, wire.NewError(wire.CodeOverloaded)
+		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
 	log := writeLog{logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
 	response, failure := next.handle(request, &log)
@@ -199,7 +199,7 @@ func (l *writeLog) recordStart(attributes ...any) {
 	l.logger.Info("admin write started", attributes...)
 }
 
-func (l *writeLog) recordOutcome(failure *wire.Error) {
+func (l *writeLog) recordOutcome(failure *protocol.Error) {
 	if l.started && failure != nil {
 		l.logger.Warn("admin write failed", "error", failure)
 	} else if l.started {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Settings are the replicated settings of the cluster. Until the first change,
@@ -22,13 +23,13 @@ type Settings struct {
 	// KeyID selects the key of new commitments, among PublicKeys.
 	KeyID uint16 `json:"key_id"`
 	// PublicKeys are the ledger keys that viewers accept.
-	PublicKeys []wire.PublicKey `json:"public_keys"`
+	PublicKeys []protocol.PublicKey `json:"public_keys"`
 	// RolloutPercent is the share of accounts that may use peers.
 	RolloutPercent uint8 `json:"rollout_percent"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
 	Gateways []string `json:"gateways"`
 	// TitleWidths spreads the audience of a title over several gateways.
-	TitleWidths []wire.TitleWidth `json:"title_widths"`
+	TitleWidths []protocol.TitleWidth `json:"title_widths"`
 	// Brokers tells running services where brokers are that their
 	// configuration files do not list.
 	Brokers []wire.BrokerAddress `json:"brokers"`
@@ -44,15 +45,15 @@ func (s *Settings) Validate() error {
 	}
 	requireAddress := func(name, address string) {
 		_, _, err := net.SplitHostPort(address)
-		require(err == nil && len(address) <= wire.MaxAddressLength, "%s %q is not host:port", name, address)
+		require(err == nil && len(address) <= protocol.MaxAddressLength, "%s %q is not host:port", name, address)
 	}
 	require(s.Fee < s.Price, "fee %d is not less than price %d", s.Fee, s.Price)
 	require(s.RolloutPercent <= 100, "rollout_percent %d exceeds 100", s.RolloutPercent)
-	require(len(s.PublicKeys) <= wire.MaxPublicKeys, "public_keys has %d keys, maximum %d", len(s.PublicKeys), wire.MaxPublicKeys)
-	require(slices.ContainsFunc(s.PublicKeys, func(key wire.PublicKey) bool { return key.ID == s.KeyID }),
+	require(len(s.PublicKeys) <= protocol.MaxPublicKeys, "public_keys has %d keys, maximum %d", len(s.PublicKeys), protocol.MaxPublicKeys)
+	require(slices.ContainsFunc(s.PublicKeys, func(key protocol.PublicKey) bool { return key.ID == s.KeyID }),
 		"key_id %d is not in public_keys", s.KeyID)
-	require(len(s.Gateways) <= wire.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), wire.MaxDirectoryGateways)
-	require(len(s.TitleWidths) <= wire.MaxDirectoryTitles, "title_widths has %d titles, maximum %d", len(s.TitleWidths), wire.MaxDirectoryTitles)
+	require(len(s.Gateways) <= protocol.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), protocol.MaxDirectoryGateways)
+	require(len(s.TitleWidths) <= protocol.MaxDirectoryTitles, "title_widths has %d titles, maximum %d", len(s.TitleWidths), protocol.MaxDirectoryTitles)
 	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
 	for _, address := range s.Gateways {
 		requireAddress("gateway", address)
@@ -62,7 +63,7 @@ func (s *Settings) Validate() error {
 		requireAddress("broker address", broker.Address)
 	}
 	for _, entry := range s.TitleWidths {
-		require(entry.Title != "" && len(entry.Title) <= wire.MaxTitleLength, "title %q does not have 1 to %d bytes", entry.Title, wire.MaxTitleLength)
+		require(entry.Title != "" && len(entry.Title) <= protocol.MaxTitleLength, "title %q does not have 1 to %d bytes", entry.Title, protocol.MaxTitleLength)
 		require(entry.Width > 0, "title %q has width 0", entry.Title)
 	}
 	return errors.Join(errs...)
@@ -71,7 +72,7 @@ func (s *Settings) Validate() error {
 // RemoveKey stops publishing a key. Brokers redeem its chains for as long as
 // its file is installed.
 func (s *Settings) RemoveKey(id uint16) {
-	s.PublicKeys = slices.DeleteFunc(s.PublicKeys, func(key wire.PublicKey) bool { return key.ID == id })
+	s.PublicKeys = slices.DeleteFunc(s.PublicKeys, func(key protocol.PublicKey) bool { return key.ID == id })
 }
 
 // SetGatewayListed adds the gateway at address to the directory, or removes it.
@@ -84,8 +85,8 @@ func (s *Settings) SetGatewayListed(address string, listed bool) {
 
 // SetTitleWidth spreads the audience of title over width gateways. A width of 1 is the default.
 func (s *Settings) SetTitleWidth(title string, width uint16) {
-	s.TitleWidths = slices.DeleteFunc(s.TitleWidths, func(entry wire.TitleWidth) bool { return entry.Title == title })
+	s.TitleWidths = slices.DeleteFunc(s.TitleWidths, func(entry protocol.TitleWidth) bool { return entry.Title == title })
 	if width != 1 {
-		s.TitleWidths = append(s.TitleWidths, wire.TitleWidth{Title: title, Width: width})
+		s.TitleWidths = append(s.TitleWidths, protocol.TitleWidth{Title: title, Width: width})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Limits of the API.
@@ -80,19 +81,19 @@ type Freeze struct {
 
 // Result is the outcome of one write.
 type Result struct {
-	Code wire.Code `json:"code"`
+	Code protocol.Code `json:"code"`
 	// Amount is what the deposit credited, or the chargeback reversed.
 	Amount int64 `json:"amount,omitempty"`
 	// Duplicate reports that an earlier attempt already had the effect.
 	Duplicate bool `json:"duplicate,omitempty"`
 }
 
-// Err returns nil if the write was acknowledged, and otherwise a *wire.Error.
+// Err returns nil if the write was acknowledged, and otherwise a *protocol.Error.
 func (r Result) Err() error {
-	if r.Code == wire.CodeOK {
+	if r.Code == protocol.CodeOK {
 		return nil
 	}
-	return wire.NewError(r.Code)
+	return protocol.NewError(r.Code)
 }
 
 // Account is the result of a linearizable read of one account.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func (c *testCluster) readHistory(directory string, account payword.AccountID) *History {
@@ -212,7 +212,7 @@ func TestEventsResumeAtACursor(t *testing.T) {
 
 func TestAuditDetectsEventsThatDoNotExplainABalance(t *testing.T) {
 	c := newTestCluster(t, 5)
-	auditor := &shardAuditor{balances: map[payword.AccountID]wire.Balance{}}
+	auditor := &shardAuditor{balances: map[payword.AccountID]protocol.Balance{}}
 	c.shards[0].SetObserver(func(event *ledger.Event) {
 		if event.Kind != ledger.EventSpentQuality {
 			auditor.applyEvent(event)
@@ -280,9 +280,11 @@ func (s scriptedSource) ReadEntries(_ context.Context, shard uint16, after ledge
 }
 
 func TestFollowEndsWhenItsTokenExpires(t *testing.T) {
-	source := scriptedSource{readEntries: func(uint16, ledger.Position) ([]byte, error) { return nil, wire.NewError(wire.CodeLoginExpired) }}
+	source := scriptedSource{readEntries: func(uint16, ledger.Position) ([]byte, error) {
+		return nil, protocol.NewError(protocol.CodeLoginExpired)
+	}}
 	newTestCluster(t, 9).updateArchive(t.TempDir(), func(writer *Writer) {
-		if err := writer.Follow(t.Context(), source, slog.New(slog.DiscardHandler)); !hasCode(err, wire.CodeLoginExpired) {
+		if err := writer.Follow(t.Context(), source, slog.New(slog.DiscardHandler)); !hasCode(err, protocol.CodeLoginExpired) {
 			t.Errorf("Follow returned %v, expected login_expired", err)
 		}
 	})
@@ -293,7 +295,7 @@ func TestFetchFailsIfOnlyFollowersAnswer(t *testing.T) {
 		c, lastTick := newTestCluster(t, 10), time.Now()
 		source := scriptedSource{readEntries: func(shard uint16, after ledger.Position) ([]byte, error) {
 			if time.Since(lastTick) < time.Second {
-				return nil, wire.NewError(wire.CodeUnavailable)
+				return nil, protocol.NewError(protocol.CodeUnavailable)
 			}
 			lastTick = time.Now()
 			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(time.Second) })
@@ -301,7 +303,7 @@ func TestFetchFailsIfOnlyFollowersAnswer(t *testing.T) {
 			return records, err
 		}}
 		c.updateArchive(t.TempDir(), func(writer *Writer) {
-			if err := writer.fetchShard(t.Context(), source, writer.shards[0]); !hasCode(err, wire.CodeUnavailable) {
+			if err := writer.fetchShard(t.Context(), source, writer.shards[0]); !hasCode(err, protocol.CodeUnavailable) {
 				t.Errorf("fetchShard returned %v, expected unavailable", err)
 			}
 		})

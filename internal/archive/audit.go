@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxListedMismatches bounds the violations about accounts, for each shard.
@@ -26,7 +26,7 @@ type Audit struct {
 // shardAuditor computes one shard's balances from its events alone.
 type shardAuditor struct {
 	id         uint16
-	balances   map[payword.AccountID]wire.Balance
+	balances   map[payword.AccountID]protocol.Balance
 	violations []string
 	eventCount int64
 	gapCount   int
@@ -42,7 +42,7 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	}
 	auditors := make([]*shardAuditor, len(replayers))
 	for id, r := range replayers {
-		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]wire.Balance{}}
+		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]protocol.Balance{}}
 		r.state.SetObserver(auditors[id].applyEvent)
 		r.onGap = auditors[id].crossGap
 	}
@@ -78,7 +78,7 @@ func auditShards(replayers []*replayer) ledger.AuditResult {
 	return ledger.Audit(reports, reports)
 }
 
-func selectClass(balance *wire.Balance, class payword.Class) *int64 {
+func selectClass(balance *protocol.Balance, class payword.Class) *int64 {
 	switch class {
 	case payword.Allowance:
 		return &balance.Allowance

@@ -17,7 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -81,12 +81,12 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 	deadline := start.Add(fetchRetryTimeout)
 	for {
 		current, err := shard.fetchEntries(ctx, source)
-		if hasCode(err, wire.CodeNotFound) {
+		if hasCode(err, protocol.CodeNotFound) {
 			current, err = w.startTimeline(ctx, source, shard)
 			target = nil
 		}
 		switch {
-		case hasCode(err, wire.CodeUnavailable) && ctx.Err() == nil && time.Now().Before(deadline):
+		case hasCode(err, protocol.CodeUnavailable) && ctx.Err() == nil && time.Now().Before(deadline):
 			time.Sleep(fetchRetryDelay)
 			continue
 		case err != nil:
@@ -102,8 +102,8 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 	}
 }
 
-func hasCode(err error, codes ...wire.Code) bool {
-	failure, isFailure := errors.AsType[*wire.Error](err)
+func hasCode(err error, codes ...protocol.Code) bool {
+	failure, isFailure := errors.AsType[*protocol.Error](err)
 	return isFailure && slices.Contains(codes, failure.Reason)
 }
 
@@ -156,7 +156,7 @@ func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger)
 			for delay := findDelay(0); sleep.For(ctx, delay) == nil; {
 				start := time.Now()
 				err := task()
-				if hasCode(err, wire.CodeLoginExpired, wire.CodeUnauthenticated, wire.CodeForbidden) {
+				if hasCode(err, protocol.CodeLoginExpired, protocol.CodeUnauthenticated, protocol.CodeForbidden) {
 					return err
 				}
 				if err != nil && ctx.Err() == nil {

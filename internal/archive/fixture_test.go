@@ -14,8 +14,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -68,11 +68,11 @@ func (c *testCluster) startSession(account payword.AccountID) payword.SessionID 
 
 func (c *testCluster) openChain(payer, payee payword.AccountID) (terms payword.Terms, granted bool) {
 	handle := payword.Handle{Account: payee}
-	request := &wire.Open{Session: c.startSession(payer), Sequence: 1, UseCash: true, Chains: []wire.ChainRequest{{Payee: handle, Length: 50}}}
+	request := &protocol.Open{Session: c.startSession(payer), Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{{Payee: handle, Length: 50}}}
 	result := c.applyBatch(payer.Shard(testShardCount), func(b *ledger.Batch) { b.Open(payer, request) })
 	grant := result.Grants[0]
 	terms = payword.Terms{Chain: grant.Chain, Length: grant.Length, Class: grant.Class, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Payee: handle}
-	return terms, grant.Code == wire.CodeOK
+	return terms, grant.Code == protocol.CodeOK
 }
 
 func (c *testCluster) redeemChain(terms payword.Terms, index uint16, final bool) ledger.Credit {
@@ -92,7 +92,7 @@ func (c *testCluster) runSteps(count int) {
 		case draw < 4:
 			c.applyBatch(shard, func(b *ledger.Batch) { b.ChargeBack(account, reference) })
 		case draw < 5:
-			request := &wire.Spend{Session: c.startSession(account), Sequence: 1, Purpose: wire.PurposeQuality, Amount: 9000}
+			request := &protocol.Spend{Session: c.startSession(account), Sequence: 1, Purpose: protocol.PurposeQuality, Amount: 9000}
 			c.applyBatch(shard, func(b *ledger.Batch) { b.Spend(account, request) })
 		case draw < 9:
 			if terms, granted := c.openChain(account, c.accounts[c.random.IntN(len(c.accounts))]); granted {
@@ -128,7 +128,7 @@ func (c *testCluster) ReadEntries(_ context.Context, shard uint16, after ledger.
 	}
 	current := c.shards[shard].Position()
 	if len(data) == 0 && after != current {
-		return nil, nil, wire.NewError(wire.CodeNotFound)
+		return nil, nil, protocol.NewError(protocol.CodeNotFound)
 	}
 	return data, &current, nil
 }
@@ -183,6 +183,6 @@ func (c *testCluster) restore(directory string, options RestoreOptions) (restore
 	return restored
 }
 
-func (c *testCluster) getBalance(account payword.AccountID) wire.Balance {
+func (c *testCluster) getBalance(account payword.AccountID) protocol.Balance {
 	return c.shards[account.Shard(testShardCount)].Balance(account)
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // testPayer is on shard 0, and testPayee on shard 1.
@@ -111,7 +111,7 @@ func TestRestoreWritesOffARedemptionWithoutItsOpen(t *testing.T) {
 	testutil.RequireEqual(t, "payee's cash", c.getBalance(testPayee).Cash, 630)
 	testutil.RequireEqual(t, "fees", restored.Audit.Totals.Fees, -630)
 	testutil.RequireEqual(t, "liability", restored.Audit.Totals.Liability().Cash, payerFunds+630)
-	testutil.RequireEqual(t, "code of the lost chain", c.redeemChain(terms, 8, false).Code, wire.CodeChainLost)
+	testutil.RequireEqual(t, "code of the lost chain", c.redeemChain(terms, 8, false).Code, protocol.CodeChainLost)
 	c.expectExactConservation()
 }
 
@@ -125,8 +125,8 @@ func TestRestoreRefundsASettlementWithoutItsRedemption(t *testing.T) {
 	c.fetchOneShard(directory, 0)
 
 	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{RefundedCredit: 400})
-	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), wire.Balance{Cash: payerFunds - 300})
-	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 8, false).Code, wire.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 300})
+	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 8, false).Code, protocol.CodeAlreadyFinal)
 	c.expectExactConservation()
 }
 
@@ -143,11 +143,11 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 			c.deliverAllSettlement()
 		}
 	}
-	testutil.RequireEqual(t, "payer's balance after the seal", c.getBalance(testPayer), wire.Balance{Cash: payerFunds})
+	testutil.RequireEqual(t, "payer's balance after the seal", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds})
 	c.fetchOneShard(directory, 0)
 
 	c.restore(directory, RestoreOptions{})
-	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 1, false).Code, wire.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 1, false).Code, protocol.CodeAlreadyFinal)
 	c.expectExactConservation()
 }
 
@@ -160,7 +160,7 @@ func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
 	c.fetchOneShard(directory, 1)
 
 	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{})
-	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), wire.Balance{Cash: payerFunds - 700})
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 700})
 }
 
 func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
@@ -172,7 +172,7 @@ func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
 	c.backUp(directory)
 	c.restore(directory, RestoreOptions{})
 	claim := c.applyBatch(reference.Shard(testShardCount), func(b *ledger.Batch) { b.ClaimReference(reference, c.accounts[0]) })
-	testutil.RequireEqual(t, "code of another account's claim", claim.Code, wire.CodeConflict)
+	testutil.RequireEqual(t, "code of another account's claim", claim.Code, protocol.CodeConflict)
 }
 
 func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {

@@ -2,7 +2,7 @@ package archive
 
 import (
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Movements sums the events of one account, in micro-credits.
@@ -61,7 +61,7 @@ func (m *Movements) sumChange() int64 {
 }
 
 // SumBalance returns an account's total: all classes plus escrow, less debt.
-func SumBalance(balance wire.Balance) int64 {
+func SumBalance(balance protocol.Balance) int64 {
 	return balance.Cash + balance.Allowance + balance.Promo + balance.Escrow - balance.Debt
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/novellastream/chunkpay/internal/reload"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Verifier checks tokens against a JSON Web Key Set. It accepts RS256, ES256
@@ -61,17 +61,17 @@ func newVerifier(findKey jwt.Keyfunc, issuer, audience string) *Verifier {
 }
 
 // VerifyToken returns the claims of token, or a refusal that names the cause.
-func (v *Verifier) VerifyToken(token string) (*Claims, *wire.Error) {
-	if len(token) > wire.MaxLoginTokenSize {
-		return nil, wire.Errorf(wire.CodeTooLarge, "token has %d bytes, maximum %d", len(token), wire.MaxLoginTokenSize)
+func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
+	if len(token) > protocol.MaxLoginTokenSize {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
 	}
 	claims := new(Claims)
 	_, err := v.parser.ParseWithClaims(token, claims, v.findKey)
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return nil, wire.Errorf(wire.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
+		return nil, protocol.Errorf(protocol.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
 	case err != nil:
-		return nil, wire.Errorf(wire.CodeUnauthenticated, "%v", err)
+		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "%v", err)
 	}
 	return claims, nil
 }

@@ -19,7 +19,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func createVerifier(t *testing.T, keySet []byte) *auth.Verifier {
@@ -54,22 +54,22 @@ func TestVerifyToken(t *testing.T) {
 	}
 	for _, testCase := range []struct {
 		name, token  string
-		expectedCode wire.Code
+		expectedCode protocol.Code
 	}{
-		{"EdDSA", signWithClaim("", nil), wire.CodeOK},
-		{"ES256", signToken(jwt.SigningMethodES256, "ec", ecKey, "", nil), wire.CodeOK},
-		{"RS256", signToken(jwt.SigningMethodRS256, "rsa", rsaKey, "", nil), wire.CodeOK},
-		{"expired", signWithClaim("exp", 1), wire.CodeLoginExpired},
-		{"no expiry", signWithClaim("exp", nil), wire.CodeUnauthenticated},
-		{"no subject", signWithClaim("sub", nil), wire.CodeUnauthenticated},
-		{"other issuer", signWithClaim("iss", "other"), wire.CodeUnauthenticated},
-		{"other audience", signWithClaim("aud", "other"), wire.CodeUnauthenticated},
-		{"other key", signToken(jwt.SigningMethodES256, "ec", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "", nil), wire.CodeUnauthenticated},
-		{"HMAC with the public key", signToken(jwt.SigningMethodHS256, "ed", []byte(edKey.Public().(ed25519.PublicKey)), "", nil), wire.CodeUnauthenticated},
-		{"unsigned", signToken(jwt.SigningMethodNone, "ed", jwt.UnsafeAllowNoneSignatureType, "", nil), wire.CodeUnauthenticated},
-		{"oversized", strings.Repeat("a", wire.MaxLoginTokenSize+1), wire.CodeTooLarge},
+		{"EdDSA", signWithClaim("", nil), protocol.CodeOK},
+		{"ES256", signToken(jwt.SigningMethodES256, "ec", ecKey, "", nil), protocol.CodeOK},
+		{"RS256", signToken(jwt.SigningMethodRS256, "rsa", rsaKey, "", nil), protocol.CodeOK},
+		{"expired", signWithClaim("exp", 1), protocol.CodeLoginExpired},
+		{"no expiry", signWithClaim("exp", nil), protocol.CodeUnauthenticated},
+		{"no subject", signWithClaim("sub", nil), protocol.CodeUnauthenticated},
+		{"other issuer", signWithClaim("iss", "other"), protocol.CodeUnauthenticated},
+		{"other audience", signWithClaim("aud", "other"), protocol.CodeUnauthenticated},
+		{"other key", signToken(jwt.SigningMethodES256, "ec", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "", nil), protocol.CodeUnauthenticated},
+		{"HMAC with the public key", signToken(jwt.SigningMethodHS256, "ed", []byte(edKey.Public().(ed25519.PublicKey)), "", nil), protocol.CodeUnauthenticated},
+		{"unsigned", signToken(jwt.SigningMethodNone, "ed", jwt.UnsafeAllowNoneSignatureType, "", nil), protocol.CodeUnauthenticated},
+		{"oversized", strings.Repeat("a", protocol.MaxLoginTokenSize+1), protocol.CodeTooLarge},
 	} {
-		code := wire.CodeOK
+		code := protocol.CodeOK
 		if _, refusal := verifier.VerifyToken(testCase.token); refusal != nil {
 			code = refusal.Reason
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestAdminAPI(t *testing.T) {
@@ -42,14 +43,14 @@ func testBulkDeposits(f *fixture) {
 	for index, result := range require(f.admin.Deposit(f.Context(), repeats))(f) {
 		expected := admin.Result{Amount: int64(index + 1), Duplicate: true}
 		if index < 10 {
-			expected = admin.Result{Code: wire.CodeConflict}
+			expected = admin.Result{Code: protocol.CodeConflict}
 		}
 		if result != expected {
 			f.Errorf("repeat of reference %d has result %+v, expected %+v", index, result, expected)
 		}
 	}
 	for index, balance := range require(f.admin.GetBalances(f.Context(), subjects))(f) {
-		if balance != (wire.Balance{Promo: int64(index + 1)}) {
+		if balance != (protocol.Balance{Promo: int64(index + 1)}) {
 			f.Fatalf("account %d has %+v, expected %d promo", index, balance, index+1)
 		}
 	}
@@ -59,12 +60,12 @@ func testInvalidItem(f *fixture) {
 	_, err := f.admin.Deposit(f.Context(), []admin.Deposit{
 		{Account: "valid", Amount: 5, Class: payword.Cash, Reference: "valid"}, {Account: "other", Amount: -5, Class: payword.Cash, Reference: "other"},
 	})
-	f.expectCode("deposit", err, wire.CodeInvalidArgument)
+	f.expectCode("deposit", err, protocol.CodeInvalidArgument)
 	if !strings.Contains(err.Error(), "item 1: amount -5") || require(f.admin.GetAccount(f.Context(), "valid"))(f).Exists {
 		f.Errorf("error is %q, expected it to name item 1 and no deposit to be applied", err)
 	}
 	_, err = admin.Call[struct{}](f.Context(), f.admin, http.MethodPost, "/v1/deposits", map[string]int{"deposit": 1})
-	f.expectCode("unknown field", err, wire.CodeMalformed)
+	f.expectCode("unknown field", err, protocol.CodeMalformed)
 }
 
 func testUnusualSubjects(f *fixture) {
@@ -78,10 +79,10 @@ func testUnusualSubjects(f *fixture) {
 
 func testRoles(f *fixture) {
 	issuer := require(f.cluster.Config.LoadAdminIssuer())(f)
-	for role, expected := range map[auth.Role][3]wire.Code{
-		auth.RoleSupport:  {wire.CodeOK, wire.CodeForbidden, wire.CodeForbidden},
-		auth.RoleBilling:  {wire.CodeOK, wire.CodeOK, wire.CodeForbidden},
-		auth.RoleOperator: {wire.CodeForbidden, wire.CodeForbidden, wire.CodeOK},
+	for role, expected := range map[auth.Role][3]protocol.Code{
+		auth.RoleSupport:  {protocol.CodeOK, protocol.CodeForbidden, protocol.CodeForbidden},
+		auth.RoleBilling:  {protocol.CodeOK, protocol.CodeOK, protocol.CodeForbidden},
+		auth.RoleOperator: {protocol.CodeForbidden, protocol.CodeForbidden, protocol.CodeOK},
 	} {
 		token := require(issuer.IssueToken("actor-"+string(role), time.Hour, auth.Claims{Roles: []auth.Role{role}}))(f)
 		client := require(admin.NewClient(f.cluster.Config, token))(f)
@@ -94,7 +95,7 @@ func testRoles(f *fixture) {
 	}
 	loginToken := require(require(f.cluster.Config.LoadLoginIssuer())(f).IssueToken("alice", time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleSupport}}))(f)
 	_, err := require(admin.NewClient(f.cluster.Config, loginToken))(f).GetStatus(f.Context())
-	f.expectCode("login token", err, wire.CodeUnauthenticated)
+	f.expectCode("login token", err, protocol.CodeUnauthenticated)
 	log := string(require(os.ReadFile(f.cluster.LogPath(cluster.Broker(1))))(f))
 	for _, expected := range []string{"actor-billing", "by-billing", "actor-operator"} {
 		if !strings.Contains(log, expected) {
@@ -109,17 +110,17 @@ func testAccountControls(f *fixture) {
 	for _, step := range []struct {
 		frozen   bool
 		amount   int64
-		expected wire.Code
-	}{{true, 100, wire.CodeFrozen}, {false, 301, wire.CodeBillLimit}, {false, 300, wire.CodeOK}} {
+		expected protocol.Code
+	}{{true, 100, protocol.CodeFrozen}, {false, 301, protocol.CodeBillLimit}, {false, 300, protocol.CodeOK}} {
 		require(f.admin.SetFrozen(f.Context(), []admin.Freeze{{Account: a.subject, Frozen: step.frozen}}))(f)
 		a.sequence++
-		request := &wire.Spend{Session: a.session, Sequence: a.sequence, Purpose: wire.PurposeBill, Amount: step.amount}
-		if code := f.call(a.shard, a.id, request, new(wire.Spent)); code != step.expected {
+		request := &protocol.Spend{Session: a.session, Sequence: a.sequence, Purpose: protocol.PurposeBill, Amount: step.amount}
+		if code := f.call(a.shard, a.id, request, new(protocol.Spent)); code != step.expected {
 			f.Errorf("spend of %d with frozen=%t has code %v, expected %v", step.amount, step.frozen, code, step.expected)
 		}
 	}
 	require(f.admin.ChargeBack(f.Context(), []admin.Chargeback{{Account: a.subject, Reference: a.subject}}))(f)
-	expected := wire.AccountState{Exists: true, Balance: wire.Balance{Debt: 300}, BillAmount: 300, BillSpent: 300}
+	expected := wire.AccountState{Exists: true, Balance: protocol.Balance{Debt: 300}, BillAmount: 300, BillSpent: 300}
 	if state := require(f.admin.GetAccount(f.Context(), a.subject))(f).AccountState; state != expected {
 		f.Errorf("account is %+v after the chargeback, expected %+v", state, expected)
 	}
@@ -129,13 +130,13 @@ func testSettingsChange(f *fixture) {
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	oldChain := f.open(payer, payee)
 	_, err := f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { s.Fee = s.Price })
-	f.expectCode("fee equal to the price", err, wire.CodeInvalidArgument)
+	f.expectCode("fee equal to the price", err, protocol.CodeInvalidArgument)
 	_, err = f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) {
-		s.PublicKeys = append(s.PublicKeys, wire.PublicKey{ID: 9, Key: s.PublicKeys[0].Key})
+		s.PublicKeys = append(s.PublicKeys, protocol.PublicKey{ID: 9, Key: s.PublicKeys[0].Key})
 	})
-	f.expectCode("key that no broker has", err, wire.CodeInvalidArgument)
+	f.expectCode("key that no broker has", err, protocol.CodeInvalidArgument)
 	_, err = f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { s.Revision += 5 })
-	f.expectCode("wrong revision", err, wire.CodeConflict)
+	f.expectCode("wrong revision", err, protocol.CodeConflict)
 
 	// A retry can overlap its first attempt, and neither is a conflict.
 	changed := require(f.admin.GetSettings(f.Context()))(f)
@@ -144,7 +145,7 @@ func testSettingsChange(f *fixture) {
 	for range 8 {
 		attempts.Go(func() {
 			_, err := f.admin.UpdateSettings(f.Context(), func(s *admin.Settings) { *s = *changed })
-			f.expectCode("one of several equal changes", err, wire.CodeOK)
+			f.expectCode("one of several equal changes", err, protocol.CodeOK)
 		})
 	}
 	attempts.Wait()

@@ -9,7 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // auditRound holds one checkpoint of every shard.
@@ -22,7 +22,7 @@ type auditRound struct {
 
 // RunAudit implements admin.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
-func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *wire.Error) {
+func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
 	first, failure := b.readPeerReports(ctx)
 	if failure != nil {
 		return nil, failure
@@ -38,8 +38,8 @@ func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *wire.Error) {
 }
 
 // readPeerReports is the first round, which needs neither hashes nor accounts.
-func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *wire.Error) {
-	reports, failures := make([]ledger.Report, len(b.shards)), make([]*wire.Error, len(b.shards))
+func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
+	reports, failures := make([]ledger.Report, len(b.shards)), make([]*protocol.Error, len(b.shards))
 	var reads sync.WaitGroup
 	for _, s := range b.shards {
 		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader[ledger.Report](ctx, b, s.id, "ReportPeers", s.id) })
@@ -50,14 +50,14 @@ func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *wire.Er
 
 // ReportPeers must be called on the leader of shard.
 func (c *Control) ReportPeers(shard uint16, answer *ShardAnswer[ledger.Report]) error {
-	answer.Failure = c.broker.readSnapshot(shard, func(snapshot *ledger.Snapshot) *wire.Error {
+	answer.Failure = c.broker.readSnapshot(shard, func(snapshot *ledger.Snapshot) *protocol.Error {
 		answer.Result = snapshot.ReportPeers()
 		return nil
 	})
 	return nil
 }
 
-func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *wire.Error) {
+func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
 	indexes := make([]uint64, len(b.shards))
 	var reachable []config.Node
 	for _, answer := range callBrokers[[]uint64](ctx, b, b.listMembers(), "CommitCheckpoints", struct{}{}) {
@@ -70,13 +70,13 @@ func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *wire.Error) {
 	}
 	for shard, index := range indexes {
 		if index == 0 {
-			return nil, wire.Errorf(wire.CodeUnavailable, "shard %d has no serving leader", shard)
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d has no serving leader", shard)
 		}
 	}
 	return compareCheckpoints(callBrokers[[]*Checkpoint](ctx, b, reachable, "ReadCheckpoints", indexes), len(indexes))
 }
 
-func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) (*auditRound, *wire.Error) {
+func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) (*auditRound, *protocol.Error) {
 	round := new(auditRound)
 	for shard := range shardCount {
 		var first *Checkpoint
@@ -97,7 +97,7 @@ func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) 
 			}
 		}
 		if report == nil {
-			return nil, wire.Errorf(wire.CodeUnavailable, "the leader of shard %d did not return its checkpoint", shard)
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "the leader of shard %d did not return its checkpoint", shard)
 		}
 		round.reports = append(round.reports, *report)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/ledgerbench"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // runCommand runs the command line on the fixture's cluster.
@@ -52,7 +53,7 @@ func (f *fixture) startLoad() (waitForLoad func()) {
 	})
 	return func() {
 		f.Helper()
-		if f.expectCode("load", load.Wait(), wire.CodeOK); len(result.Violations) > 0 || result.OperationCount == 0 {
+		if f.expectCode("load", load.Wait(), protocol.CodeOK); len(result.Violations) > 0 || result.OperationCount == 0 {
 			f.Fatalf("load had %d operations and violations %v", result.OperationCount, result.Violations)
 		}
 	}
@@ -71,9 +72,9 @@ func TestRollingRestartRenewsCertificatesUnderLoad(t *testing.T) {
 	for _, node := range f.cluster.Config.Brokers {
 		identity, previous := cluster.Broker(node.ID), readCertificate(node)
 		f.requireCommand("renew-certificate", identity.String())
-		f.expectCode("stop", f.cluster.Terminate(identity), wire.CodeOK)
-		f.expectCode("start", f.cluster.Restart(identity), wire.CodeOK)
-		f.expectCode("readiness", f.cluster.WaitUntilReady(f.Context(), identity), wire.CodeOK)
+		f.expectCode("stop", f.cluster.Terminate(identity), protocol.CodeOK)
+		f.expectCode("start", f.cluster.Restart(identity), protocol.CodeOK)
+		f.expectCode("readiness", f.cluster.WaitUntilReady(f.Context(), identity), protocol.CodeOK)
 		if readCertificate(node).Equal(previous) {
 			t.Errorf("%v still shows its previous certificate", identity)
 		}
@@ -92,16 +93,16 @@ func TestBrokerIsReplacedUnderLoad(t *testing.T) {
 		t.Fatalf("removing a broker with replicas printed %q, expected a refusal", output)
 	}
 	f.requireCommand("broker", "add", "4", "--address", f.findFreeAddress(), "--admin-address", f.findFreeAddress())
-	f.expectCode("start broker 4", f.cluster.Restart(cluster.Broker(4)), wire.CodeOK)
+	f.expectCode("start broker 4", f.cluster.Restart(cluster.Broker(4)), protocol.CodeOK)
 	f.requireCommand("broker", "drain", "1")
 	f.requireCommand("broker", "remove", "1")
-	f.expectCode("stop broker 1", f.cluster.Terminate(cluster.Broker(1)), wire.CodeOK)
+	f.expectCode("stop broker 1", f.cluster.Terminate(cluster.Broker(1)), protocol.CodeOK)
 	waitForLoad()
 
 	// The majority is now brokers 3 and 4, and the router was never configured with 4.
-	f.expectCode("kill broker 2", f.cluster.Kill(cluster.Broker(2)), wire.CodeOK)
+	f.expectCode("kill broker 2", f.cluster.Kill(cluster.Broker(2)), protocol.CodeOK)
 	f.closeChain(payee, chain, 10)
-	f.expectCode("restart broker 2", f.cluster.Restart(cluster.Broker(2)), wire.CodeOK)
+	f.expectCode("restart broker 2", f.cluster.Restart(cluster.Broker(2)), protocol.CodeOK)
 	f.waitUntil("all replicas are audited", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
 }
 
@@ -111,11 +112,11 @@ func TestOverrideServesFromTheLastReplica(t *testing.T) {
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	chain := f.open(payer, payee)
 	_, err := f.admin.OverrideShard(f.Context(), admin.Override{Broker: 1, AcceptDataLoss: true})
-	f.expectCode("override of a serving shard", err, wire.CodeConflict)
+	f.expectCode("override of a serving shard", err, protocol.CodeConflict)
 	f.waitUntil("all replicas are current", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
 	for _, id := range []uint16{2, 3} {
-		f.expectCode("kill", f.cluster.Kill(cluster.Broker(id)), wire.CodeOK)
-		f.expectCode("wipe", f.cluster.WipeDisk(cluster.Broker(id)), wire.CodeOK)
+		f.expectCode("kill", f.cluster.Kill(cluster.Broker(id)), protocol.CodeOK)
+		f.expectCode("wipe", f.cluster.WipeDisk(cluster.Broker(id)), protocol.CodeOK)
 	}
 	f.waitUntil("every shard says that it waits for the lost brokers", func() bool {
 		for _, shard := range require(f.admin.GetStatus(f.Context()))(f).Shards {
@@ -131,14 +132,14 @@ func TestOverrideServesFromTheLastReplica(t *testing.T) {
 	f.requireCommand("broker", "override", "1", "--accept-data-loss")
 
 	f.closeChain(payee, chain, 10)
-	if code := f.call(payer.shard, payer.id, buildOpen(payer, payee).request, new(wire.Opened)); code != wire.CodeUnknownSession {
+	if code := f.call(payer.shard, payer.id, buildOpen(payer, payee).request, new(protocol.Opened)); code != protocol.CodeUnknownSession {
 		t.Errorf("open in a session of the old generation has code %v, expected unknown_session", code)
 	}
 	if generation := f.open(f.createAccount(0), payee).commitment.Terms.Chain.Generation; generation != 1 {
 		t.Errorf("new chain has generation %d, expected 1", generation)
 	}
 	for _, id := range []uint16{2, 3} {
-		f.expectCode("restart", f.cluster.Restart(cluster.Broker(id)), wire.CodeOK)
+		f.expectCode("restart", f.cluster.Restart(cluster.Broker(id)), protocol.CodeOK)
 	}
 	f.waitUntil("all replicas are rebuilt", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
 	f.waitUntil("the old chain is settled", func() bool { return f.readBalance(payer).Escrow == 0 })

@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -227,7 +228,7 @@ func (b *inboundBatch) parse(shardCount uint16) (err error) {
 	}
 	b.requestCount, b.arrival = 0, time.Now()
 	for rest := b.requests; len(rest) > 0; b.requestCount++ {
-		var failure *wire.Error
+		var failure *protocol.Error
 		if _, _, rest, failure = wire.SplitRequest(rest); failure != nil {
 			return fmt.Errorf("request %d of batch %d: %w", b.requestCount, b.id, failure)
 		}
@@ -240,7 +241,7 @@ func (b *inboundBatch) parse(shardCount uint16) (err error) {
 }
 
 // fail answers all requests of the batch with code.
-func (b *inboundBatch) fail(code wire.Code) {
+func (b *inboundBatch) fail(code protocol.Code) {
 	var buffer [wire.PacketHeaderSize + wire.RepliesHeaderSize]byte
 	b.connection.send(wire.FinishPacket(wire.BeginReplies(buffer[:0], b.id, code), 0))
 	b.connection.broker.metrics.failedRequests.WithLabelValues(code.String()).Add(float64(b.requestCount))

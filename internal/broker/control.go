@@ -13,7 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -81,7 +81,7 @@ type Description struct {
 	Replicas replica.Status
 	// Ledgers has one element for each shard, hosted or not.
 	Ledgers    []ledger.Status
-	PublicKeys []wire.PublicKey
+	PublicKeys []protocol.PublicKey
 }
 
 // Describe also loads newly installed keys, so that it lists what the broker can use.
@@ -151,12 +151,12 @@ func (c *Control) ReadCheckpoints(indexes []uint64, checkpoints *[]*Checkpoint) 
 }
 
 // SetMember must be called on the leader of shard 0.
-func (c *Control) SetMember(member replica.Member, failure *wire.Error) error {
+func (c *Control) SetMember(member replica.Member, failure *protocol.Error) error {
 	return c.changeCluster(failure, func(ctx context.Context) error { return c.broker.node.SetMember(ctx, member) })
 }
 
 // RemoveMember must be called on the leader of shard 0.
-func (c *Control) RemoveMember(id replica.NodeID, failure *wire.Error) error {
+func (c *Control) RemoveMember(id replica.NodeID, failure *protocol.Error) error {
 	return c.changeCluster(failure, func(ctx context.Context) error { return c.broker.node.RemoveMember(ctx, id) })
 }
 
@@ -164,7 +164,7 @@ func (c *Control) RemoveMember(id replica.NodeID, failure *wire.Error) error {
 type GenerationStart struct{ Shard, Generation uint16 }
 
 // Override makes the broker the only voter of a shard, in a new generation.
-func (c *Control) Override(start GenerationStart, failure *wire.Error) error {
+func (c *Control) Override(start GenerationStart, failure *protocol.Error) error {
 	batch := ledger.NewBatch(c.broker.cluster.ShardCount)
 	batch.StartGeneration(start.Generation)
 	entry := batch.Finish(time.Now(), ledger.DefaultTariff())
@@ -173,15 +173,15 @@ func (c *Control) Override(start GenerationStart, failure *wire.Error) error {
 	})
 }
 
-// changeCluster runs change and sets failure, whose code is wire.CodeOK on success.
-func (c *Control) changeCluster(failure *wire.Error, change func(context.Context) error) error {
+// changeCluster runs change and sets failure, whose code is protocol.CodeOK on success.
+func (c *Control) changeCluster(failure *protocol.Error, change func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(c.ctx, controlTimeout/2)
 	defer cancel()
 	err := change(ctx)
 	code := classifyReplicaError(err)
-	if code == wire.CodeUnknown && ctx.Err() == nil && !errors.Is(err, replica.ErrUnknownOutcome) {
-		code = wire.CodeConflict
+	if code == protocol.CodeUnknown && ctx.Err() == nil && !errors.Is(err, replica.ErrUnknownOutcome) {
+		code = protocol.CodeConflict
 	}
-	*failure = *wire.Errorf(code, "%v", err)
+	*failure = *protocol.Errorf(code, "%v", err)
 	return nil
 }

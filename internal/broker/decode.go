@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // hashesPerRequest is the number of hashes that count as one request towards an
@@ -44,53 +45,53 @@ type demand struct {
 	cost int
 }
 
-func (p *proposal) decodeRequest(r *request, body []byte, trusted bool) (demand, *wire.Error) {
+func (p *proposal) decodeRequest(r *request, body []byte, trusted bool) (demand, *protocol.Error) {
 	c := codec.NewDecoder(body)
 	result := demand{priority: priorityNormal, cost: 1}
 	switch r.kind {
-	case wire.TypeStartSession:
+	case protocol.TypeStartSession:
 		result.priority = priorityUrgent
-	case wire.TypeOpen:
+	case protocol.TypeOpen:
 		return p.decodeOpen(r, &c)
-	case wire.TypeRedeem:
+	case protocol.TypeRedeem:
 		return p.decodeRedeem(r, &c)
-	case wire.TypeGetBalance:
+	case protocol.TypeGetBalance:
 		r.first, p.reads = int32(len(p.reads)), append(p.reads, read{account: r.account})
-	case wire.TypeSpend:
-		r.first, p.spends = int32(len(p.spends)), append(p.spends, wire.Spend{})
+	case protocol.TypeSpend:
+		r.first, p.spends = int32(len(p.spends)), append(p.spends, protocol.Spend{})
 		p.spends[r.first].Code(&c)
 	case wire.TypeCommand:
 		if !trusted {
-			return result, wire.Errorf(wire.CodeForbidden, "only brokers may send messages of type %d", r.kind)
+			return result, protocol.Errorf(protocol.CodeForbidden, "only brokers may send messages of type %d", r.kind)
 		}
 		return p.decodeCommand(r, &c)
 	default:
-		return result, wire.Errorf(wire.CodeMalformed, "message type %d is not a ledger request", r.kind)
+		return result, protocol.Errorf(protocol.CodeMalformed, "message type %d is not a ledger request", r.kind)
 	}
 	return result, p.finishDecoding(r, &c)
 }
 
 // finishDecoding checks the end of a message that concerns its sender's account.
-func (p *proposal) finishDecoding(r *request, c *codec.Codec) *wire.Error {
+func (p *proposal) finishDecoding(r *request, c *codec.Codec) *protocol.Error {
 	if err := c.Finish(); err != nil {
-		return wire.ClassifyDecodeError(r.kind, err)
+		return protocol.ClassifyDecodeError(r.kind, err)
 	}
 	if home := r.account.Shard(p.shard.shardCount); home != p.shard.id {
-		return wire.Errorf(wire.CodeInvalidArgument, "account %v belongs to shard %d, not %d", r.account, home, p.shard.id)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "account %v belongs to shard %d, not %d", r.account, home, p.shard.id)
 	}
 	return nil
 }
 
-func (p *proposal) decodeOpen(r *request, c *codec.Codec) (demand, *wire.Error) {
+func (p *proposal) decodeOpen(r *request, c *codec.Codec) (demand, *protocol.Error) {
 	// The list is decoded directly into the spare capacity of p.chains.
-	p.chains = slices.Grow(p.chains, wire.MaxChainsPerOpen)
-	open := wire.Open{Chains: p.chains[len(p.chains):]}
+	p.chains = slices.Grow(p.chains, protocol.MaxChainsPerOpen)
+	open := protocol.Open{Chains: p.chains[len(p.chains):]}
 	open.Code(c)
 	if failure := p.finishDecoding(r, c); failure != nil {
 		return demand{}, failure
 	}
 	if len(open.Chains) == 0 {
-		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "open has no chains")
+		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "open has no chains")
 	}
 	r.session, r.sequence, r.useCash = open.Session, open.Sequence, open.UseCash
 	r.first, r.count = int32(len(p.chains)), int32(len(open.Chains))
@@ -101,25 +102,25 @@ func (p *proposal) decodeOpen(r *request, c *codec.Codec) (demand, *wire.Error) 
 	return demand{priority: priorityNormal, cost: 1}, nil
 }
 
-func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *wire.Error) {
-	p.redemptions = slices.Grow(p.redemptions, wire.MaxRedemptionsPerRedeem)
-	redeem := wire.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
+func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *protocol.Error) {
+	p.redemptions = slices.Grow(p.redemptions, protocol.MaxRedemptionsPerRedeem)
+	redeem := protocol.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
 	redeem.Code(c)
 	if err := c.Finish(); err != nil {
-		return demand{}, wire.ClassifyDecodeError(r.kind, err)
+		return demand{}, protocol.ClassifyDecodeError(r.kind, err)
 	}
 	if len(redeem.Redemptions) == 0 {
-		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "redeem has no redemptions")
+		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "redeem has no redemptions")
 	}
 	payee := redeem.Redemptions[0].Terms.Payee.Account
 	if home := payee.Shard(p.shard.shardCount); home != p.shard.id {
-		return demand{}, wire.Errorf(wire.CodeInvalidArgument, "payee %v belongs to shard %d, not %d", payee, home, p.shard.id)
+		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "payee %v belongs to shard %d, not %d", payee, home, p.shard.id)
 	}
 	result, hashCount := demand{priority: priorityDeferrable}, 0
 	for index := range redeem.Redemptions {
 		redemption := &redeem.Redemptions[index]
 		if redemption.Terms.Payee.Account != payee {
-			return demand{}, wire.Errorf(wire.CodeInvalidArgument, "redemption %d has payee %v, but redemption 0 has payee %v",
+			return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "redemption %d has payee %v, but redemption 0 has payee %v",
 				index, redemption.Terms.Payee.Account, payee)
 		}
 		if redemption.Final {
@@ -131,19 +132,19 @@ func (p *proposal) decodeRedeem(r *request, c *codec.Codec) (demand, *wire.Error
 	r.fromPayee = r.account == payee
 	r.first, r.count = int32(len(p.redemptions)), int32(len(redeem.Redemptions))
 	p.redemptions = p.redemptions[:r.first+r.count]
-	p.redeemResults = append(p.redeemResults, make([]wire.RedeemResult, r.count)...)
+	p.redeemResults = append(p.redeemResults, make([]protocol.RedeemResult, r.count)...)
 	return result, nil
 }
 
-func (p *proposal) decodeCommand(r *request, c *codec.Codec) (demand, *wire.Error) {
+func (p *proposal) decodeCommand(r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var command wire.Command
 	command.Code(c)
 	if err := c.Finish(); err != nil {
-		return demand{}, wire.ClassifyDecodeError(r.kind, err)
+		return demand{}, protocol.ClassifyDecodeError(r.kind, err)
 	}
 	switch {
 	case command.Kind < wire.CommandClaimReference || command.Kind > wire.CommandGetAccount:
-		return demand{}, wire.Errorf(wire.CodeUnsupportedVersion, "command kind %d is not supported", command.Kind)
+		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "command kind %d is not supported", command.Kind)
 	case command.Kind >= wire.CommandGetMetadata:
 		// From here on, the request is known by the type of its reply.
 		r.kind, r.first = wire.TypeOutcome, int32(len(p.reads))

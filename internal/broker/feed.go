@@ -9,7 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // spoolFlushInterval bounds only memory: a read of the feed flushes first, and a
@@ -45,7 +45,7 @@ func (b *broker) flushSpools(ctx context.Context) {
 }
 
 // readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
-func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *wire.Error {
+func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
 	done := make(chan error, 1)
 	b.node.Read(replica.GroupID(shard), func(err error) {
 		if err == nil {
@@ -54,19 +54,19 @@ func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *wire.
 		done <- err
 	})
 	if err := <-done; err != nil {
-		return wire.Errorf(classifyReplicaError(err), "broker %d: %v", b.id, err)
+		return protocol.Errorf(classifyReplicaError(err), "broker %d: %v", b.id, err)
 	}
 	return nil
 }
 
 // ReadPosition implements admin.FeedBackend.
-func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *wire.Error) {
+func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
 	return position, failure
 }
 
 // TakeSnapshot implements admin.FeedBackend.
-func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *wire.Error) {
+func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
 	return snapshot, failure
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -67,22 +67,22 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 }
 
 // expectCode checks the code of an error from the admin client.
-func (f *fixture) expectCode(description string, err error, expected wire.Code) {
+func (f *fixture) expectCode(description string, err error, expected protocol.Code) {
 	f.Helper()
-	if failure, isFailure := errors.AsType[*wire.Error](err); (err != nil || expected != wire.CodeOK) && (!isFailure || failure.Reason != expected) {
+	if failure, isFailure := errors.AsType[*protocol.Error](err); (err != nil || expected != protocol.CodeOK) && (!isFailure || failure.Reason != expected) {
 		f.Fatalf("%s: error is %v, expected code %v", description, err, expected)
 	}
 }
 
 // call repeats a request while the cluster is unavailable, and returns its code.
-func (f *fixture) call(shard uint16, sender payword.AccountID, request, reply wire.Message) (code wire.Code) {
+func (f *fixture) call(shard uint16, sender payword.AccountID, request, reply protocol.Message) (code protocol.Code) {
 	f.Helper()
 	f.waitUntil("the request has a definite outcome", func() bool {
-		code = wire.CodeOK
+		code = protocol.CodeOK
 		if failure := f.router.Call(f.Context(), shard, sender, request, reply); failure != nil {
 			code = failure.Reason
 		}
-		return code != wire.CodeUnknown && code != wire.CodeUnavailable && code != wire.CodeOverloaded
+		return code != protocol.CodeUnknown && code != protocol.CodeUnavailable && code != protocol.CodeOverloaded
 	})
 	return code
 }
@@ -105,18 +105,18 @@ func (f *fixture) createAccount(shard uint16) *account {
 		a.id = payword.DeriveAccountID(accountKey, a.subject)
 	}
 	deposit := admin.Deposit{Account: a.subject, Amount: initialFunds, Class: payword.Cash, Reference: a.subject, Disputable: true}
-	f.expectCode("deposit", require(f.admin.Deposit(f.Context(), []admin.Deposit{deposit}))(f)[0].Err(), wire.CodeOK)
-	var started wire.SessionStarted
-	if code := f.call(shard, a.id, &wire.StartSession{}, &started); code != wire.CodeOK {
+	f.expectCode("deposit", require(f.admin.Deposit(f.Context(), []admin.Deposit{deposit}))(f)[0].Err(), protocol.CodeOK)
+	var started protocol.SessionStarted
+	if code := f.call(shard, a.id, &protocol.StartSession{}, &started); code != protocol.CodeOK {
 		f.Fatalf("session has code %v", code)
 	}
 	a.session = started.Session
 	return a
 }
 
-func (f *fixture) readBalance(a *account) (balance wire.Balance) {
+func (f *fixture) readBalance(a *account) (balance protocol.Balance) {
 	f.Helper()
-	if code := f.call(a.shard, a.id, &wire.GetBalance{}, &balance); code != wire.CodeOK {
+	if code := f.call(a.shard, a.id, &protocol.GetBalance{}, &balance); code != protocol.CodeOK {
 		f.Fatalf("balance has code %v", code)
 	}
 	return balance
@@ -125,24 +125,24 @@ func (f *fixture) readBalance(a *account) (balance wire.Balance) {
 // openChain is a chain of 100 tokens with its commitment.
 type openChain struct {
 	*payword.Chain
-	request    *wire.Open
+	request    *protocol.Open
 	commitment payword.Commitment
 }
 
 func buildOpen(payer, payee *account) *openChain {
 	payer.sequence++
 	chain := payword.NewChain(payword.DeriveSalt(payer.session, payer.sequence, 0), 100)
-	return &openChain{Chain: chain, request: &wire.Open{
+	return &openChain{Chain: chain, request: &protocol.Open{
 		Session: payer.session, Sequence: payer.sequence, UseCash: true,
-		Chains: []wire.ChainRequest{{Payee: payword.NewHandle(payee.id), Root: chain.Root(), Length: chain.Length()}},
+		Chains: []protocol.ChainRequest{{Payee: payword.NewHandle(payee.id), Root: chain.Root(), Length: chain.Length()}},
 	}}
 }
 
 func (f *fixture) open(payer, payee *account) *openChain {
 	f.Helper()
 	chain := buildOpen(payer, payee)
-	var opened wire.Opened
-	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != wire.CodeOK || opened.Results[0].Code != wire.CodeOK {
+	var opened protocol.Opened
+	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != protocol.CodeOK || opened.Results[0].Code != protocol.CodeOK {
 		f.Fatalf("open has code %v and results %+v", code, opened.Results)
 	}
 	chain.commitment = opened.Results[0].Commitment
@@ -157,14 +157,14 @@ func (c *openChain) buildRedemption(index uint16, final bool) payword.Redemption
 }
 
 // redeem checks the code of each redemption.
-func (f *fixture) redeem(sender *account, redemptions []payword.Redemption, expected ...wire.Code) (redeemed wire.Redeemed) {
+func (f *fixture) redeem(sender *account, redemptions []payword.Redemption, expected ...protocol.Code) (redeemed protocol.Redeemed) {
 	f.Helper()
 	shard := redemptions[0].Terms.Chain.PayeeShard
-	if code := f.call(shard, sender.id, &wire.Redeem{Shard: shard, Redemptions: redemptions}, &redeemed); code != wire.CodeOK {
+	if code := f.call(shard, sender.id, &protocol.Redeem{Shard: shard, Redemptions: redemptions}, &redeemed); code != protocol.CodeOK {
 		f.Fatalf("redeem has code %v", code)
 	}
 	for index, code := range expected {
-		if result := redeemed.Results[index]; result.Code != code || code != wire.CodeOK && result != (wire.RedeemResult{Code: code}) {
+		if result := redeemed.Results[index]; result.Code != code || code != protocol.CodeOK && result != (protocol.RedeemResult{Code: code}) {
 			f.Fatalf("redemption %d has result %+v, expected code %v", index, result, code)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // keyring holds the ledger keys that are installed on this broker.
@@ -43,9 +43,9 @@ func (k *keyring) findKey(id uint16) *config.LedgerKey {
 	return nil
 }
 
-func (k *keyring) listPublicKeys() (publicKeys []wire.PublicKey) {
+func (k *keyring) listPublicKeys() (publicKeys []protocol.PublicKey) {
 	for _, key := range *k.keys.Load() {
-		publicKeys = append(publicKeys, wire.PublicKey{ID: key.ID, Key: key.SigningKey.Public().(ed25519.PublicKey)})
+		publicKeys = append(publicKeys, protocol.PublicKey{ID: key.ID, Key: key.SigningKey.Public().(ed25519.PublicKey)})
 	}
 	return publicKeys
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // SetBroker implements admin.Backend. The address enters the settings first, so
 // that every service can reach the broker before it hosts a replica.
-func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *wire.Error {
+func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
 	settings, failure := b.GetSettings(ctx)
 	if failure != nil {
 		return failure
@@ -20,7 +21,7 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 	others := removeBrokerAddress(settings.Brokers, id)
 	address := wire.BrokerAddress{ID: id, Address: change.Address}
 	if change.Address == "" && len(others) == len(settings.Brokers) {
-		return wire.Errorf(wire.CodeInvalidArgument, "broker %d is not known, so it needs an address", id)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is not known, so it needs an address", id)
 	}
 	if change.Address != "" && (settings.Revision == 0 || !slices.Contains(settings.Brokers, address)) {
 		settings.Brokers = append(others, address)
@@ -33,7 +34,7 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 }
 
 // RemoveBroker implements admin.Backend.
-func (b *broker) RemoveBroker(ctx context.Context, id uint16) *wire.Error {
+func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	if findMember(b.node.Status().Members, id) != nil {
 		if failure := b.changeOnBroker(ctx, uint16(b.node.Leader(settingsShard)), "RemoveMember", id); failure != nil {
 			return failure
@@ -55,16 +56,16 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 }
 
 // OverrideShard implements admin.Backend.
-func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *wire.Error) {
+func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
 	answers := b.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
 	if status.Serving {
-		return nil, wire.Errorf(wire.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
+		return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
 	}
 	if !slices.ContainsFunc(status.Replicas, func(r admin.ReplicaStatus) bool {
 		return r.Broker == override.Broker && r.Role != roleUnreachable && r.Role != roleAbsent
 	}) {
-		return nil, wire.Errorf(wire.CodeInvalidArgument, "broker %d is unreachable or has no replica of shard %d", override.Broker, override.Shard)
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is unreachable or has no replica of shard %d", override.Broker, override.Shard)
 	}
 	var newest uint16
 	for _, answer := range answers {
@@ -76,7 +77,7 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 		}
 	}
 	if newest == math.MaxUint16 {
-		return nil, wire.Errorf(wire.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
+		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
 	}
 	start := GenerationStart{Shard: override.Shard, Generation: newest + 1}
 	if failure := b.changeOnBroker(ctx, override.Broker, "Override", start); failure != nil {
@@ -86,19 +87,19 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 }
 
 // changeOnBroker calls a Control method that changes the cluster.
-func (b *broker) changeOnBroker(ctx context.Context, id uint16, method string, argument any) *wire.Error {
+func (b *broker) changeOnBroker(ctx context.Context, id uint16, method string, argument any) *protocol.Error {
 	for _, node := range b.listBrokers() {
 		if node.ID != id {
 			continue
 		}
-		failure := new(wire.Error)
+		failure := new(protocol.Error)
 		if err := b.callBroker(ctx, node, method, argument, failure); err != nil {
-			return wire.Errorf(wire.CodeUnknown, "%s on broker %d: %v", method, id, err)
+			return protocol.Errorf(protocol.CodeUnknown, "%s on broker %d: %v", method, id, err)
 		}
-		if failure.Reason == wire.CodeOK {
+		if failure.Reason == protocol.CodeOK {
 			return nil
 		}
 		return failure
 	}
-	return wire.Errorf(wire.CodeUnavailable, "shard %d has no known leader", settingsShard)
+	return protocol.Errorf(protocol.CodeUnavailable, "shard %d has no known leader", settingsShard)
 }

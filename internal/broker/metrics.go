@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const metricPrefix = "chunkpay_broker_"
@@ -19,16 +20,16 @@ type metrics struct {
 }
 
 // requestCounts accumulates the counters of one reply round, so that a request
-// costs no atomic operation. The arrays are indexed by wire.Type or wire.Code.
+// costs no atomic operation. The arrays are indexed by protocol.Type or protocol.Code.
 type requestCounts struct {
 	acknowledged                  [wire.TypeOutcome + 1]int32
 	failures, chains, redemptions [256]int32
 	tokens                        int
 }
 
-var requestTypeNames = map[wire.Type]string{
-	wire.TypeStartSession: "start_session", wire.TypeOpen: "open", wire.TypeRedeem: "redeem",
-	wire.TypeGetBalance: "balance", wire.TypeSpend: "spend", wire.TypeCommand: "service_write", wire.TypeOutcome: "service_read",
+var requestTypeNames = map[protocol.Type]string{
+	protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
+	protocol.TypeGetBalance: "balance", protocol.TypeSpend: "spend", wire.TypeCommand: "service_write", wire.TypeOutcome: "service_read",
 }
 
 func newMetrics() *metrics {
@@ -53,7 +54,7 @@ func newMetrics() *metrics {
 func (m *metrics) addCounts(counts *requestCounts) {
 	for kind, count := range counts.acknowledged {
 		if count > 0 {
-			m.acknowledgedRequests.WithLabelValues(requestTypeNames[wire.Type(kind)]).Add(float64(count))
+			m.acknowledgedRequests.WithLabelValues(requestTypeNames[protocol.Type(kind)]).Add(float64(count))
 		}
 	}
 	addByCode(m.failedRequests, &counts.failures)
@@ -65,7 +66,7 @@ func (m *metrics) addCounts(counts *requestCounts) {
 func addByCode(counter *prometheus.CounterVec, counts *[256]int32) {
 	for code, count := range counts {
 		if count > 0 {
-			counter.WithLabelValues(wire.Code(code).String()).Add(float64(count))
+			counter.WithLabelValues(protocol.Code(code).String()).Add(float64(count))
 		}
 	}
 }

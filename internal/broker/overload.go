@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/prefetch"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxQueueDelay is the age at which a queued batch is refused undecoded. It
@@ -36,17 +36,17 @@ func (p priority) maxQueueDelay() time.Duration {
 
 // overloadRefusals holds, for each priority, refusals with retry delays spread
 // over a factor of two. Sharing them keeps a refusal free of allocation.
-var overloadRefusals = func() (refusals [priorityCount][16]wire.Error) {
+var overloadRefusals = func() (refusals [priorityCount][16]protocol.Error) {
 	for p, minMillis := range [priorityCount]int{2000, 500, 250} {
 		for step := range refusals[p] {
-			refusals[p][step] = *wire.NewError(wire.CodeOverloaded)
+			refusals[p][step] = *protocol.NewError(protocol.CodeOverloaded)
 			refusals[p][step].RetryAfterMillis = uint32(minMillis + minMillis*step/len(refusals[p]))
 		}
 	}
 	return refusals
 }()
 
-func (p priority) selectRefusal() *wire.Error {
+func (p priority) selectRefusal() *protocol.Error {
 	return &overloadRefusals[p][rand.N(len(overloadRefusals[p]))]
 }
 
@@ -89,10 +89,10 @@ func (l *accountLimits) admitRequests(requests []request, now time.Time) {
 	}
 }
 
-func (l *accountLimits) admitLocked(r *request, clock time.Duration) *wire.Error {
+func (l *accountLimits) admitLocked(r *request, clock time.Duration) *protocol.Error {
 	key := r.limitKey
 	slot := &l.slots[key%rateSlotCount]
-	if r.kind == wire.TypeRedeem {
+	if r.kind == protocol.TypeRedeem {
 		if delay := l.failures.measureDelay(&slot.failures, key, clock); delay > 0 {
 			return newRateRefusal("failed verifications", l.failures.rate, delay)
 		}
@@ -111,8 +111,8 @@ func (l *accountLimits) recordFailure(account *payword.AccountID, now time.Time)
 	l.failures.charge(&l.slots[key%rateSlotCount].failures, key, 1, now.Sub(l.start))
 }
 
-func newRateRefusal(subject string, rate int, delay time.Duration) *wire.Error {
-	refusal := wire.Errorf(wire.CodeRateLimited, "the account exceeded %d %s a second", rate, subject)
+func newRateRefusal(subject string, rate int, delay time.Duration) *protocol.Error {
+	refusal := protocol.Errorf(protocol.CodeRateLimited, "the account exceeded %d %s a second", rate, subject)
 	refusal.RetryAfterMillis = uint32(delay.Milliseconds() + 1)
 	return refusal
 }

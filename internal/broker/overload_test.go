@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
@@ -22,9 +23,9 @@ func newOfflineBroker() *broker {
 	return b
 }
 
-func encodeRequests(messages ...wire.Message) (requests []byte) {
+func encodeRequests(messages ...protocol.Message) (requests []byte) {
 	for _, message := range messages {
-		requests = wire.AppendMessage(append(requests, make([]byte, len(payword.AccountID{}))...), 1, message)
+		requests = protocol.AppendMessage(append(requests, make([]byte, len(payword.AccountID{}))...), 1, message)
 	}
 	return requests
 }
@@ -44,9 +45,9 @@ func decodeBatch(b *broker, batch *inboundBatch, queueDelay time.Duration) *prop
 
 // requestsByPriority starts with the request that overload refuses first.
 var requestsByPriority = encodeRequests(
-	&wire.Redeem{Redemptions: []payword.Redemption{{}}},
-	&wire.Redeem{Redemptions: []payword.Redemption{{}, {Final: true}}}, &wire.Open{Chains: make([]wire.ChainRequest, 1)}, &wire.GetBalance{},
-	&wire.StartSession{}, &wire.Open{Urgent: true, Chains: make([]wire.ChainRequest, 1)},
+	&protocol.Redeem{Redemptions: []payword.Redemption{{}}},
+	&protocol.Redeem{Redemptions: []payword.Redemption{{}, {Final: true}}}, &protocol.Open{Chains: make([]protocol.ChainRequest, 1)}, &protocol.GetBalance{},
+	&protocol.StartSession{}, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)},
 )
 
 func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
@@ -57,7 +58,7 @@ func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
 	}
 	for queueDelay, refusedCount := range map[time.Duration]int{100 * time.Millisecond: 0, 300 * time.Millisecond: 1, 500 * time.Millisecond: 4, time.Second: 6} {
 		for index, r := range decodeBatch(b, batch, queueDelay).requests {
-			refused := r.failure != nil && r.failure.Reason == wire.CodeOverloaded && r.failure.RetryAfter() > 0
+			refused := r.failure != nil && r.failure.Reason == protocol.CodeOverloaded && r.failure.RetryAfter() > 0
 			if refused != (index < refusedCount) {
 				t.Errorf("after %v, request %d has failure %v, expected the first %d to be overloaded", queueDelay, index, r.failure, refusedCount)
 			}
@@ -69,7 +70,7 @@ func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
 	b := newOfflineBroker()
 	b.pipeline.maxActiveSize = 0
 	c := &connection{broker: b}
-	requests := bytes.Repeat(encodeRequests(&wire.Redeem{Redemptions: make([]payword.Redemption, 40)}), 50)
+	requests := bytes.Repeat(encodeRequests(&protocol.Redeem{Redemptions: make([]payword.Redemption, 40)}), 50)
 	for range 2 * maxQueuedSize / len(requests) {
 		batch, err := parseBatch(c, requests)
 		if err != nil {
@@ -82,7 +83,7 @@ func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if refusal := wire.FinishPacket(wire.BeginReplies(nil, 1, wire.CodeOverloaded), 0); !bytes.HasPrefix(c.output, refusal) {
+	if refusal := wire.FinishPacket(wire.BeginReplies(nil, 1, protocol.CodeOverloaded), 0); !bytes.HasPrefix(c.output, refusal) {
 		t.Errorf("output has %d bytes, expected it to start with the refusal %x", len(c.output), refusal)
 	}
 }
@@ -90,8 +91,8 @@ func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
 func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	limits := newAccountLimits(config.BrokerSettings{AccountRequestRate: 10, AccountFailureRate: 1})
 	busy, now := &payword.AccountID{1}, time.Now()
-	admit := func(account *payword.AccountID, now time.Time) *wire.Error {
-		requests := []request{{account: *account, kind: wire.TypeOpen}}
+	admit := func(account *payword.AccountID, now time.Time) *protocol.Error {
+		requests := []request{{account: *account, kind: protocol.TypeOpen}}
 		limits.prepareCharge(&requests[0], 1)
 		limits.admitRequests(requests, now)
 		return requests[0].failure
@@ -110,7 +111,7 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 		}
 	}
 	refusal := admit(busy, now)
-	if refusal == nil || refusal.Reason != wire.CodeRateLimited {
+	if refusal == nil || refusal.Reason != protocol.CodeRateLimited {
 		t.Fatalf("request beyond the burst has refusal %v, expected rate_limited", refusal)
 	}
 	if refusal := admit(busy, now.Add(refusal.RetryAfter())); refusal != nil {
@@ -132,7 +133,7 @@ func TestAuditReportsDivergentReplica(t *testing.T) {
 // each request receives exactly one reply.
 func FuzzBatch(f *testing.F) {
 	f.Add(requestsByPriority, false)
-	f.Add(encodeRequests(&wire.Spend{}, &wire.Command{Kind: wire.CommandDeliver}, &wire.Command{Kind: wire.CommandGetAccount}), true)
+	f.Add(encodeRequests(&protocol.Spend{}, &wire.Command{Kind: wire.CommandDeliver}, &wire.Command{Kind: wire.CommandGetAccount}), true)
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
 		b := newOfflineBroker()
 		b.settings.Store(&activeSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}})
@@ -151,8 +152,8 @@ func FuzzBatch(f *testing.F) {
 		w.buildReplies([]*proposal{p})
 		replyCount := 0
 		for rest := c.output[wire.PacketHeaderSize+wire.RepliesHeaderSize:]; len(rest) > 0; replyCount++ {
-			var failure *wire.Error
-			if _, rest, failure = wire.SplitMessage(rest); failure != nil {
+			var failure *protocol.Error
+			if _, rest, failure = protocol.SplitMessage(rest); failure != nil {
 				t.Fatal(failure)
 			}
 		}

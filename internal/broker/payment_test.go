@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestRequests(t *testing.T) {
@@ -32,35 +33,35 @@ func testPaymentSettles(f *fixture) {
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	chain := f.open(payer, payee)
 	price, fee := int64(chain.commitment.Terms.Price), int64(chain.commitment.Terms.Fee)
-	if balance := f.readBalance(payer); balance != (wire.Balance{Cash: initialFunds - 100*price, Escrow: 100 * price}) {
+	if balance := f.readBalance(payer); balance != (protocol.Balance{Cash: initialFunds - 100*price, Escrow: 100 * price}) {
 		f.Errorf("payer has %+v after the open, expected 100 tokens in escrow", balance)
 	}
 	interim := chain.buildRedemption(10, false)
-	receiptTag := f.redeem(payee, []payword.Redemption{interim}, wire.CodeOK).Results[0].ReceiptTag
-	if repeat := f.redeem(payee, []payword.Redemption{interim}, wire.CodeOK); repeat.Results[0].CreditedCount != 0 {
+	receiptTag := f.redeem(payee, []payword.Redemption{interim}, protocol.CodeOK).Results[0].ReceiptTag
+	if repeat := f.redeem(payee, []payword.Redemption{interim}, protocol.CodeOK); repeat.Results[0].CreditedCount != 0 {
 		f.Errorf("repeated redemption credited %d tokens, expected 0", repeat.Results[0].CreditedCount)
 	}
 	final := chain.buildRedemption(25, true)
 	final.Anchor = payword.Anchor{Index: 10, Token: interim.Token, Tag: receiptTag}
 	f.redeem(payee, []payword.Redemption{final})
-	redeemed := f.redeem(payee, []payword.Redemption{chain.buildRedemption(30, false)}, wire.CodeAlreadyFinal)
+	redeemed := f.redeem(payee, []payword.Redemption{chain.buildRedemption(30, false)}, protocol.CodeAlreadyFinal)
 	if !redeemed.HasBalance || redeemed.Balance.Earned != 25*(price-fee) {
 		f.Errorf("payee has %+v, expected the earnings of 25 tokens", redeemed.Balance)
 	}
-	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == wire.Balance{Cash: initialFunds - 25*price} })
+	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == protocol.Balance{Cash: initialFunds - 25*price} })
 }
 
 func testRetriedOpen(f *fixture) {
 	payer := f.createAccount(2)
 	chain := f.open(payer, f.createAccount(3))
 	before := f.readBalance(payer)
-	var opened wire.Opened
-	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != wire.CodeOK || opened.Balance != before ||
+	var opened protocol.Opened
+	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != protocol.CodeOK || opened.Balance != before ||
 		opened.Results[0].Commitment.Terms != chain.commitment.Terms || opened.Results[0].Commitment.Anchor != chain.commitment.Anchor {
 		f.Errorf("retry has code %v and reply %+v, expected the first commitment and balance %+v", code, opened, before)
 	}
 	chain.request.Chains[0].Root[0] ^= 1
-	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != wire.CodeConflict {
+	if code := f.call(payer.shard, payer.id, chain.request, &opened); code != protocol.CodeConflict {
 		f.Errorf("open with the same sequence and another root has code %v, expected conflict", code)
 	}
 }
@@ -68,14 +69,14 @@ func testRetriedOpen(f *fixture) {
 func testRedemptionAuthorization(f *fixture) {
 	payer, payee, thirdParty := f.createAccount(0), f.createAccount(1), f.createAccount(1)
 	chain := f.open(payer, payee)
-	f.redeem(thirdParty, []payword.Redemption{chain.buildRedemption(5, false)}, wire.CodeForbidden)
-	redeemed := f.redeem(payer, []payword.Redemption{chain.buildRedemption(9, true), chain.buildRedemption(3, false)}, wire.CodeForbidden, wire.CodeOK)
+	f.redeem(thirdParty, []payword.Redemption{chain.buildRedemption(5, false)}, protocol.CodeForbidden)
+	redeemed := f.redeem(payer, []payword.Redemption{chain.buildRedemption(9, true), chain.buildRedemption(3, false)}, protocol.CodeForbidden, protocol.CodeOK)
 	if redeemed.HasBalance {
 		f.Errorf("payer was told the payee's balance %+v", redeemed.Balance)
 	}
 	redirected := chain.buildRedemption(5, false)
 	redirected.Terms.Payee.Account = thirdParty.id
-	f.redeem(thirdParty, []payword.Redemption{redirected}, wire.CodeBadTag)
+	f.redeem(thirdParty, []payword.Redemption{redirected}, protocol.CodeBadTag)
 	if earned, expected := f.readBalance(payee).Earned, 3*int64(chain.commitment.Terms.Price-chain.commitment.Terms.Fee); earned != expected {
 		f.Errorf("payee earned %d, expected %d", earned, expected)
 	}
@@ -88,7 +89,7 @@ func testInvalidRedemptions(f *fixture) {
 		chain.buildRedemption(5, false), chain.buildRedemption(5, false)
 	wrongToken.Index, tooHigh.Index, repriced.Terms.Price, unknownKey.Terms.KeyID = 6, 101, 1000, 77
 	redeemed := f.redeem(payee, []payword.Redemption{wrongToken, tooHigh, chain.buildRedemption(4, false), repriced, unknownKey},
-		wire.CodeBadToken, wire.CodeBadToken, wire.CodeOK, wire.CodeBadTag, wire.CodeUnknownKey)
+		protocol.CodeBadToken, protocol.CodeBadToken, protocol.CodeOK, protocol.CodeBadTag, protocol.CodeUnknownKey)
 	if expected := 4 * int64(chain.commitment.Terms.Price-chain.commitment.Terms.Fee); redeemed.Balance.Earned != expected {
 		f.Errorf("payee earned %d, expected %d", redeemed.Balance.Earned, expected)
 	}
@@ -98,21 +99,21 @@ func testFailureLimit(f *fixture) {
 	payer, cheater, honest := f.createAccount(0), f.createAccount(1), f.createAccount(1)
 	forged := f.open(payer, cheater).buildRedemption(5, false)
 	forged.Index++
-	request := &wire.Redeem{Shard: cheater.shard}
-	for range wire.MaxRedemptionsPerRedeem {
+	request := &protocol.Redeem{Shard: cheater.shard}
+	for range protocol.MaxRedemptionsPerRedeem {
 		request.Redemptions = append(request.Redemptions, forged)
 	}
 	f.waitUntil("the cheater is limited", func() bool {
-		return f.call(cheater.shard, cheater.id, request, new(wire.Redeemed)) == wire.CodeRateLimited
+		return f.call(cheater.shard, cheater.id, request, new(protocol.Redeemed)) == protocol.CodeRateLimited
 	})
 	f.closeChain(honest, f.open(payer, honest), 7)
 }
 
 func testQuality(f *fixture) {
 	buyer := f.createAccount(3)
-	var spent wire.Spent
-	request := &wire.Spend{Session: buyer.session, Sequence: 1, Purpose: wire.PurposeQuality, Amount: initialFunds}
-	if code := f.call(buyer.shard, buyer.id, request, &spent); code != wire.CodeOK || spent.Balance.Cash != 0 || spent.Entitlement.Account != buyer.id {
+	var spent protocol.Spent
+	request := &protocol.Spend{Session: buyer.session, Sequence: 1, Purpose: protocol.PurposeQuality, Amount: initialFunds}
+	if code := f.call(buyer.shard, buyer.id, request, &spent); code != protocol.CodeOK || spent.Balance.Cash != 0 || spent.Entitlement.Account != buyer.id {
 		f.Fatalf("spend has code %v and reply %+v, expected an entitlement for all cash", code, spent)
 	}
 	if err := spent.Entitlement.Verify(f.router.Metadata().Parameters.FindPublicKey(spent.Entitlement.KeyID), time.Now()); err != nil {
@@ -126,22 +127,22 @@ func testBadRequests(f *fixture) {
 	for _, testCase := range []struct {
 		name     string
 		shard    uint16
-		request  wire.Message
-		expected wire.Code
+		request  protocol.Message
+		expected protocol.Code
 	}{
-		{"deposit from a gateway", 0, &wire.Command{Kind: wire.CommandDeposit, Amount: 5, Class: uint8(payword.Cash)}, wire.CodeForbidden},
-		{"settlement from a gateway", 0, &wire.Command{Kind: wire.CommandDeliver}, wire.CodeForbidden},
-		{"reply as a request", 0, &wire.Outcome{}, wire.CodeMalformed},
-		{"balance on another shard", 1, &wire.GetBalance{}, wire.CodeInvalidArgument},
-		{"open without chains", 0, &wire.Open{Session: sender.session, Sequence: 9}, wire.CodeInvalidArgument},
-		{"open with too many chains", 0, &wire.Open{Chains: make([]wire.ChainRequest, wire.MaxChainsPerOpen+1)}, wire.CodeTooLarge},
-		{"redeem without redemptions", 0, &wire.Redeem{}, wire.CodeInvalidArgument},
-		{"redeem on another shard", 1, &wire.Redeem{Shard: 1, Redemptions: []payword.Redemption{first.buildRedemption(1, false)}}, wire.CodeInvalidArgument},
-		{"redeem with two payees", 0, &wire.Redeem{
+		{"deposit from a gateway", 0, &wire.Command{Kind: wire.CommandDeposit, Amount: 5, Class: uint8(payword.Cash)}, protocol.CodeForbidden},
+		{"settlement from a gateway", 0, &wire.Command{Kind: wire.CommandDeliver}, protocol.CodeForbidden},
+		{"reply as a request", 0, &wire.Outcome{}, protocol.CodeMalformed},
+		{"balance on another shard", 1, &protocol.GetBalance{}, protocol.CodeInvalidArgument},
+		{"open without chains", 0, &protocol.Open{Session: sender.session, Sequence: 9}, protocol.CodeInvalidArgument},
+		{"open with too many chains", 0, &protocol.Open{Chains: make([]protocol.ChainRequest, protocol.MaxChainsPerOpen+1)}, protocol.CodeTooLarge},
+		{"redeem without redemptions", 0, &protocol.Redeem{}, protocol.CodeInvalidArgument},
+		{"redeem on another shard", 1, &protocol.Redeem{Shard: 1, Redemptions: []payword.Redemption{first.buildRedemption(1, false)}}, protocol.CodeInvalidArgument},
+		{"redeem with two payees", 0, &protocol.Redeem{
 			Redemptions: []payword.Redemption{first.buildRedemption(1, false), second.buildRedemption(1, false)},
-		}, wire.CodeInvalidArgument},
+		}, protocol.CodeInvalidArgument},
 	} {
-		if code := f.call(testCase.shard, sender.id, testCase.request, new(wire.Balance)); code != testCase.expected {
+		if code := f.call(testCase.shard, sender.id, testCase.request, new(protocol.Balance)); code != testCase.expected {
 			f.Errorf("%s has code %v, expected %v", testCase.name, code, testCase.expected)
 		}
 	}
@@ -177,6 +178,6 @@ func TestAbandonedChainIsRefundedAfterItsWindows(t *testing.T) {
 	})
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	chain := f.open(payer, payee)
-	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == wire.Balance{Cash: initialFunds} })
-	f.redeem(payee, []payword.Redemption{chain.buildRedemption(1, false)}, wire.CodeExpired)
+	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == protocol.Balance{Cash: initialFunds} })
+	f.redeem(payee, []payword.Redemption{chain.buildRedemption(1, false)}, protocol.CodeExpired)
 }

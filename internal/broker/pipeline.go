@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/pacing"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Sizes are in bytes of requests.
@@ -99,7 +99,7 @@ func newPipeline(b *broker) *pipeline {
 // enqueue takes ownership of batch, and answers it exactly once.
 func (p *pipeline) enqueue(batch *inboundBatch) {
 	if !p.broker.shards[batch.shard].isServing() {
-		batch.fail(wire.CodeNotLeader)
+		batch.fail(protocol.CodeNotLeader)
 		batch.release()
 		return
 	}
@@ -108,7 +108,7 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 	queue := &p.queues[batch.shard]
 	p.expireLocked(queue, batch.arrival)
 	if p.queuedSize+len(batch.requests) > maxQueuedSize {
-		batch.fail(wire.CodeOverloaded)
+		batch.fail(protocol.CodeOverloaded)
 		batch.release()
 		return
 	}
@@ -136,7 +136,7 @@ func (p *pipeline) enqueueMaintenance(shard uint16, work maintenance) {
 func (p *pipeline) expireLocked(queue *shardQueue, now time.Time) {
 	for len(queue.batches) > 0 && now.Sub(queue.batches[0].arrival) > maxQueueDelay {
 		batch := p.popLocked(queue)
-		batch.fail(wire.CodeOverloaded)
+		batch.fail(protocol.CodeOverloaded)
 		batch.release()
 	}
 }

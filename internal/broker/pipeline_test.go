@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
@@ -13,7 +13,7 @@ func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
 		b := newOfflineBroker()
 		c := &connection{broker: b, writeSignal: make(chan struct{}, 1)}
 		// An empty open is refused during decoding, so its reply needs no replica.
-		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&wire.Open{}))), 0)
+		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&protocol.Open{}))), 0)
 		p.buildEntry(time.Now())
 		b.pipeline.activeSize = otherActiveSize
 		b.pipeline.answer([]*proposal{p})

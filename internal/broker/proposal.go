@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // noOperation is the operation index of a request that adds nothing to the entry.
@@ -28,11 +29,11 @@ type proposal struct {
 	// requests has one element for each request of batches, in order. Each
 	// refers to a range of one of the slices below.
 	requests    []request
-	chains      []wire.ChainRequest
+	chains      []protocol.ChainRequest
 	redemptions []payword.Redemption
 	// redeemResults[i] belongs to redemptions[i].
-	redeemResults []wire.RedeemResult
-	spends        []wire.Spend
+	redeemResults []protocol.RedeemResult
+	spends        []protocol.Spend
 	commands      []wire.Command
 	reads         []read
 	// verified is scratch space for the valid redemptions of one request.
@@ -43,7 +44,7 @@ type proposal struct {
 	entry   []byte
 	results ledger.Results
 	// code is the outcome of the proposal as a whole.
-	code wire.Code
+	code protocol.Code
 	// done is the method value of handleOutcome.
 	done func(error)
 }
@@ -52,12 +53,12 @@ type proposal struct {
 type request struct {
 	account payword.AccountID
 	// failure refuses the request. It is set before the entry is built.
-	failure *wire.Error
+	failure *protocol.Error
 	id      uint32
-	kind    wire.Type
-	// fromPayee is true for a wire.Redeem whose sender is its payee.
+	kind    protocol.Type
+	// fromPayee is true for a protocol.Redeem whose sender is its payee.
 	fromPayee bool
-	// useCash, session and sequence are those of a wire.Open.
+	// useCash, session and sequence are those of a protocol.Open.
 	useCash  bool
 	session  payword.SessionID
 	sequence uint32
@@ -73,10 +74,10 @@ type request struct {
 
 // read is a linearizable read, and its result.
 type read struct {
-	// kind is 0 for a wire.GetBalance.
+	// kind is 0 for a protocol.GetBalance.
 	kind    wire.CommandKind
 	account payword.AccountID
-	balance wire.Balance
+	balance protocol.Balance
 	// outcome.Number starts as the metadata stamp that the sender knows.
 	outcome wire.Outcome
 }
@@ -109,7 +110,7 @@ func (p *proposal) buildEntry(now time.Time) {
 	tariff, tariffFailure := b.getTariff()
 	for index := range p.requests {
 		r := &p.requests[index]
-		if r.failure == nil && (r.kind == wire.TypeOpen || r.kind == wire.TypeSpend) {
+		if r.failure == nil && (r.kind == protocol.TypeOpen || r.kind == protocol.TypeSpend) {
 			r.failure = tariffFailure
 		}
 		r.operation = noOperation
@@ -125,19 +126,19 @@ func (p *proposal) buildEntry(now time.Time) {
 // appendOperation reports whether r needs an operation.
 func (p *proposal) appendOperation(r *request) bool {
 	switch r.kind {
-	case wire.TypeStartSession:
+	case protocol.TypeStartSession:
 		p.batch.StartSession(r.account)
-	case wire.TypeOpen:
-		p.batch.Open(r.account, &wire.Open{
+	case protocol.TypeOpen:
+		p.batch.Open(r.account, &protocol.Open{
 			Session: r.session, Sequence: r.sequence, UseCash: r.useCash, Chains: p.chains[r.first : r.first+r.count],
 		})
-	case wire.TypeRedeem:
+	case protocol.TypeRedeem:
 		verified := p.selectVerified(r)
 		if len(verified) == 0 {
 			return false
 		}
 		p.batch.Redeem(verified[0].Terms.Payee.Account, verified)
-	case wire.TypeSpend:
+	case protocol.TypeSpend:
 		p.batch.Spend(r.account, &p.spends[r.first])
 	case wire.TypeCommand:
 		p.appendCommand(r.account, &p.commands[r.first])
@@ -152,14 +153,14 @@ func (p *proposal) selectVerified(r *request) []payword.Redemption {
 	redemptions, redeemResults := p.redemptions[r.first:r.first+r.count], p.redeemResults[r.first:r.first+r.count]
 	allVerified := true
 	for index := range redeemResults {
-		allVerified = allVerified && redeemResults[index].Code == wire.CodeOK
+		allVerified = allVerified && redeemResults[index].Code == protocol.CodeOK
 	}
 	if allVerified {
 		return redemptions
 	}
 	p.verified = p.verified[:0]
 	for index := range redeemResults {
-		if redeemResults[index].Code == wire.CodeOK {
+		if redeemResults[index].Code == protocol.CodeOK {
 			p.verified = append(p.verified, redemptions[index])
 		}
 	}
@@ -208,7 +209,7 @@ func (p *proposal) submit() {
 }
 
 func (p *proposal) handleOutcome(err error) {
-	if p.code = classifyReplicaError(err); p.code == wire.CodeOK {
+	if p.code = classifyReplicaError(err); p.code == protocol.CodeOK {
 		for index := range p.reads {
 			p.reads[index].execute(p.shard.ledger)
 		}
@@ -217,17 +218,17 @@ func (p *proposal) handleOutcome(err error) {
 }
 
 // classifyReplicaError returns a refusal only for errors that rule out an effect.
-func classifyReplicaError(err error) wire.Code {
+func classifyReplicaError(err error) protocol.Code {
 	if err == nil {
-		return wire.CodeOK
+		return protocol.CodeOK
 	}
 	if _, isNotLeader := errors.AsType[replica.NotLeaderError](err); isNotLeader || errors.Is(err, replica.ErrStopped) {
-		return wire.CodeNotLeader
+		return protocol.CodeNotLeader
 	}
 	if errors.Is(err, replica.ErrOverloaded) {
-		return wire.CodeOverloaded
+		return protocol.CodeOverloaded
 	}
-	return wire.CodeUnknown
+	return protocol.CodeUnknown
 }
 
 func (r *read) execute(state *ledger.Shard) {

@@ -8,13 +8,14 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // buildReplies signs the commitments of proposals together, and queues the replies
 // to all their batches. The caller must wake the writers of w.recipients.
 func (w *worker) buildReplies(proposals []*proposal) {
 	for _, p := range proposals {
-		if p.code == wire.CodeOK {
+		if p.code == protocol.CodeOK {
 			w.collectCommitments(p)
 		}
 	}
@@ -37,7 +38,7 @@ func (w *worker) buildReplies(proposals []*proposal) {
 func (w *worker) collectCommitments(p *proposal) {
 	for index := range p.requests {
 		r := &p.requests[index]
-		if r.kind != wire.TypeOpen || r.failure != nil || p.results.Operations[r.operation].Code != wire.CodeOK {
+		if r.kind != protocol.TypeOpen || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
 			continue
 		}
 		result := &p.results.Operations[r.operation]
@@ -48,7 +49,7 @@ func (w *worker) collectCommitments(p *proposal) {
 		}
 		for position := range result.Grants {
 			grant, chain := &result.Grants[position], &p.chains[int(r.first)+position]
-			if grant.Code != wire.CodeOK {
+			if grant.Code != protocol.CodeOK {
 				continue
 			}
 			// Extending the slice, unlike append, keeps the capacity of Proof.
@@ -66,18 +67,18 @@ func (w *worker) collectCommitments(p *proposal) {
 
 // newUnsignedFailure answers a retry whose first attempt used a key that this
 // broker lacks. The request has had its effect, so this is no refusal.
-func newUnsignedFailure(keyID uint16) *wire.Error {
-	return wire.Errorf(wire.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
+func newUnsignedFailure(keyID uint16) *protocol.Error {
+	return protocol.Errorf(protocol.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
 }
 
 func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
 	requests, now := p.requests, time.Now()
 	for _, batch := range p.batches {
-		if p.code != wire.CodeOK {
+		if p.code != protocol.CodeOK {
 			batch.fail(p.code)
 			continue
 		}
-		w.output = wire.BeginReplies(w.output[:0], batch.id, wire.CodeOK)
+		w.output = wire.BeginReplies(w.output[:0], batch.id, protocol.CodeOK)
 		for index := range batch.requestCount {
 			w.appendReply(p, &requests[index], counts)
 		}
@@ -96,34 +97,34 @@ func (w *worker) appendReply(p *proposal, r *request, counts *requestCounts) {
 	var result *ledger.Result
 	if r.operation != noOperation {
 		result = &p.results.Operations[r.operation]
-		if r.failure == nil && result.Code != wire.CodeOK {
-			r.failure = wire.NewError(result.Code)
+		if r.failure == nil && result.Code != protocol.CodeOK {
+			r.failure = protocol.NewError(result.Code)
 		}
 	}
 	var entitlement payword.Entitlement
-	if r.failure == nil && r.kind == wire.TypeSpend && p.spends[r.first].Purpose == wire.PurposeQuality {
+	if r.failure == nil && r.kind == protocol.TypeSpend && p.spends[r.first].Purpose == protocol.PurposeQuality {
 		entitlement, r.failure = w.signEntitlement(&r.account, result)
 	}
 	if r.failure != nil {
 		counts.failures[r.failure.Reason]++
-		w.output = wire.AppendMessage(w.output, r.id, r.failure)
+		w.output = protocol.AppendMessage(w.output, r.id, r.failure)
 		return
 	}
 	counts.acknowledged[r.kind]++
 	start := len(w.output)
 	// A request has an even type, and its reply the next one.
-	c := codec.NewEncoder(wire.BeginMessage(w.output, r.kind|1, r.id))
+	c := codec.NewEncoder(protocol.BeginMessage(w.output, r.kind|1, r.id))
 	switch r.kind {
-	case wire.TypeStartSession:
-		(&wire.SessionStarted{Session: result.Session, Balance: result.Balance}).Code(&c)
-	case wire.TypeOpen:
+	case protocol.TypeStartSession:
+		(&protocol.SessionStarted{Session: result.Session, Balance: result.Balance}).Code(&c)
+	case protocol.TypeOpen:
 		w.encodeOpened(&c, result, counts)
-	case wire.TypeRedeem:
+	case protocol.TypeRedeem:
 		encodeRedeemed(&c, p, r, result, counts)
-	case wire.TypeGetBalance:
+	case protocol.TypeGetBalance:
 		p.reads[r.first].balance.Code(&c)
-	case wire.TypeSpend:
-		(&wire.Spent{Entitlement: entitlement, Balance: result.Balance}).Code(&c)
+	case protocol.TypeSpend:
+		(&protocol.Spent{Entitlement: entitlement, Balance: result.Balance}).Code(&c)
 	case wire.TypeOutcome:
 		p.reads[r.first].outcome.Code(&c)
 	case wire.TypeCommand:
@@ -133,10 +134,10 @@ func (w *worker) appendReply(p *proposal, r *request, counts *requestCounts) {
 		}
 		outcome.Code(&c)
 	}
-	w.output = wire.FinishMessage(c.Buffer(), start)
+	w.output = protocol.FinishMessage(c.Buffer(), start)
 }
 
-func (w *worker) signEntitlement(account *payword.AccountID, result *ledger.Result) (payword.Entitlement, *wire.Error) {
+func (w *worker) signEntitlement(account *payword.AccountID, result *ledger.Result) (payword.Entitlement, *protocol.Error) {
 	entitlement := payword.Entitlement{Account: *account, ExpiresAt: result.ExpiresAt, KeyID: result.Tariff.KeyID}
 	key := w.broker.keys.findKey(entitlement.KeyID)
 	if key == nil {
@@ -152,7 +153,7 @@ func (w *worker) encodeOpened(c *codec.Codec, result *ledger.Result, counts *req
 	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
 	for position := range result.Grants {
 		opened := &w.opened.Results[position]
-		if opened.Code = result.Grants[position].Code; opened.Code == wire.CodeOK {
+		if opened.Code = result.Grants[position].Code; opened.Code == protocol.CodeOK {
 			opened.Commitment = work.commitments[work.sentCount]
 			work.sentCount++
 		}
@@ -164,15 +165,15 @@ func (w *worker) encodeOpened(c *codec.Codec, result *ledger.Result, counts *req
 // encodeRedeemed merges the ledger's credits into the redeemResults of r.
 // result is nil if no redemption passed verification.
 func encodeRedeemed(c *codec.Codec, p *proposal, r *request, result *ledger.Result, counts *requestCounts) {
-	redeemed := wire.Redeemed{Results: p.redeemResults[r.first : r.first+r.count]}
+	redeemed := protocol.Redeemed{Results: p.redeemResults[r.first : r.first+r.count]}
 	creditIndex := 0
 	for index := range redeemed.Results {
 		redeemResult := &redeemed.Results[index]
-		if redeemResult.Code == wire.CodeOK {
+		if redeemResult.Code == protocol.CodeOK {
 			credit := result.Credits[creditIndex]
 			creditIndex++
-			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != wire.CodeOK {
-				*redeemResult = wire.RedeemResult{Code: credit.Code}
+			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != protocol.CodeOK {
+				*redeemResult = protocol.RedeemResult{Code: credit.Code}
 			}
 		}
 		counts.redemptions[redeemResult.Code]++

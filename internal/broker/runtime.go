@@ -9,10 +9,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/hugepages"
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/timerslack"
+	"github.com/novellastream/chunkpay/internal/sys/hugepages"
+	"github.com/novellastream/chunkpay/internal/sys/timerslack"
 )
 
 const (

@@ -18,6 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -53,7 +54,7 @@ func (b *broker) buildDefaultSettings() *admin.Settings {
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
 		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100,
-		Gateways: []string{}, TitleWidths: []wire.TitleWidth{},
+		Gateways: []string{}, TitleWidths: []protocol.TitleWidth{},
 	}
 	for _, gateway := range b.cluster.Gateways {
 		settings.Gateways = append(settings.Gateways, gateway.Address)
@@ -75,13 +76,13 @@ func checkSettings(settings *admin.Settings) error {
 
 // getTariff returns the tariff for a new entry. With a failure, the entry must
 // hold no open and no spend.
-func (b *broker) getTariff() (ledger.Tariff, *wire.Error) {
+func (b *broker) getTariff() (ledger.Tariff, *protocol.Error) {
 	settings := b.settings.Load()
 	switch {
 	case settings == nil:
-		return ledger.DefaultTariff(), wire.Errorf(wire.CodeUnavailable, "broker %d has not read the settings from shard %d yet", b.id, settingsShard)
+		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the settings from shard %d yet", b.id, settingsShard)
 	case b.keys.findKey(settings.KeyID) == nil:
-		return ledger.DefaultTariff(), wire.Errorf(wire.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, b.id)
+		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, b.id)
 	}
 	return buildTariff(&settings.Settings), nil
 }
@@ -124,8 +125,8 @@ func (b *broker) followSettings(ctx context.Context) {
 	}
 }
 
-func (b *broker) loadMissingKeys(publicKeys []wire.PublicKey) {
-	if slices.ContainsFunc(publicKeys, func(key wire.PublicKey) bool { return b.keys.findKey(key.ID) == nil }) {
+func (b *broker) loadMissingKeys(publicKeys []protocol.PublicKey) {
+	if slices.ContainsFunc(publicKeys, func(key protocol.PublicKey) bool { return b.keys.findKey(key.ID) == nil }) {
 		if err := b.keys.reload(); err != nil {
 			b.logger.Error("ledger keys cannot be read", "error", err)
 		}
@@ -133,7 +134,7 @@ func (b *broker) loadMissingKeys(publicKeys []wire.PublicKey) {
 }
 
 // GetSettings implements admin.Backend with a linearizable read.
-func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *wire.Error) {
+func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
 	command := wire.Command{Kind: wire.CommandGetMetadata}
 	if current := b.settings.Load(); current != nil {
 		command.Number = current.stamp
@@ -150,7 +151,7 @@ func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *wire.Error)
 }
 
 // activateSettings makes record the active settings, unless they are as recent.
-func (b *broker) activateSettings(stamp uint64, record []byte) *wire.Error {
+func (b *broker) activateSettings(stamp uint64, record []byte) *protocol.Error {
 	b.settingsMutex.Lock()
 	defer b.settingsMutex.Unlock()
 	if current := b.settings.Load(); current != nil && current.stamp >= stamp {
@@ -160,15 +161,15 @@ func (b *broker) activateSettings(stamp uint64, record []byte) *wire.Error {
 	if version > 0 {
 		var err error
 		if settings, err = decodeSettings(record); err != nil {
-			return wire.Errorf(wire.CodeUnsupportedVersion, "revision %d of the settings: %v", version, err)
+			return protocol.Errorf(protocol.CodeUnsupportedVersion, "revision %d of the settings: %v", version, err)
 		}
 	}
 	settings.Revision = version
 	b.loadMissingKeys(settings.PublicKeys)
 	metadata := wire.Metadata{
 		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
-		Directory: wire.Directory{Version: wire.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
-		Parameters: wire.Parameters{
+		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
+		Parameters: protocol.Parameters{
 			ShardCount: b.cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
 			SpendWindowSeconds: uint32(b.policy.SpendWindow / time.Second), PublicKeys: settings.PublicKeys,
 		},
@@ -193,14 +194,14 @@ func encodeSettings(settings *admin.Settings) []byte {
 }
 
 // ReplaceSettings implements admin.Backend.
-func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *wire.Error) {
+func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error) {
 	if err := checkSettings(&settings); err != nil {
-		return nil, wire.Errorf(wire.CodeInvalidArgument, "%v", err)
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	command := wire.Command{Kind: wire.CommandSetMetadata, Number: settings.Revision}
 	settings.Revision++
 	if command.Payload = encodeSettings(&settings); len(command.Payload) > wire.MaxCommandPayload {
-		return nil, wire.Errorf(wire.CodeTooLarge, "settings have %d bytes, maximum %d", len(command.Payload), wire.MaxCommandPayload)
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(command.Payload), wire.MaxCommandPayload)
 	}
 	current, failure := b.GetSettings(ctx)
 	switch {
@@ -209,13 +210,13 @@ func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (
 	case bytes.Equal(encodeSettings(current), command.Payload):
 		return current, nil // An earlier attempt has made this change.
 	case current.Revision != command.Number:
-		return nil, wire.Errorf(wire.CodeConflict, "settings are at revision %d, not %d", current.Revision, command.Number)
+		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, command.Number)
 	}
 	if failure := b.checkKeyChange(ctx, current, &settings); failure != nil {
 		return nil, failure
 	}
 	refusal := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome))
-	if refusal != nil && refusal.Reason != wire.CodeConflict {
+	if refusal != nil && refusal.Reason != protocol.CodeConflict {
 		return nil, refusal
 	}
 	// A conflict may be with an earlier attempt that was committed after the first read.
@@ -227,9 +228,9 @@ func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
 // viewers have not been told about.
-func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settings) *wire.Error {
+func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
 	if !containsKeyID(current.PublicKeys, next.KeyID) {
-		return wire.Errorf(wire.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
 	}
 	for _, key := range next.PublicKeys {
 		if containsKey(current.PublicKeys, key) {
@@ -237,20 +238,20 @@ func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settin
 		}
 		for _, answer := range b.describeBrokers(ctx) {
 			if answer.err != nil {
-				return wire.Errorf(wire.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
+				return protocol.Errorf(protocol.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
 			}
 			if !containsKey(answer.result.PublicKeys, key) {
-				return wire.Errorf(wire.CodeInvalidArgument, "key %d is not installed on broker %d", key.ID, answer.node.ID)
+				return protocol.Errorf(protocol.CodeInvalidArgument, "key %d is not installed on broker %d", key.ID, answer.node.ID)
 			}
 		}
 	}
 	return nil
 }
 
-func containsKeyID(keys []wire.PublicKey, id uint16) bool {
-	return slices.ContainsFunc(keys, func(key wire.PublicKey) bool { return key.ID == id })
+func containsKeyID(keys []protocol.PublicKey, id uint16) bool {
+	return slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return key.ID == id })
 }
 
-func containsKey(keys []wire.PublicKey, expected wire.PublicKey) bool {
-	return slices.ContainsFunc(keys, func(key wire.PublicKey) bool { return key.ID == expected.ID && key.Key.Equal(expected.Key) })
+func containsKey(keys []protocol.PublicKey, expected protocol.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return key.ID == expected.ID && key.Key.Equal(expected.Key) })
 }

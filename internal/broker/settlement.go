@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -135,7 +136,7 @@ func (s *settler) sendLocked(from, destination uint16) {
 	if itemCount == 0 {
 		return
 	}
-	s.message = wire.AppendMessage(s.message[:0], 1, &wire.Command{Kind: wire.CommandDeliver, Payload: s.payload})
+	s.message = protocol.AppendMessage(s.message[:0], 1, &wire.Command{Kind: wire.CommandDeliver, Payload: s.payload})
 	tag := source.servingChanges<<32 | uint64(from)<<16 | uint64(destination)
 	stream.inFlight = s.broker.router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
 	stream.backlogged = len(s.payload) > ledger.MaxSettlementSize/2

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // worker holds the scratch space of one goroutine that prepares or answers proposals.
@@ -15,7 +15,7 @@ type worker struct {
 	output  []byte
 	// recipients lists the connections whose output this worker has made non-empty.
 	recipients []*connection
-	opened     wire.Opened
+	opened     protocol.Opened
 }
 
 // keyWork collects the cryptographic work under one key, so that it is done in bulk.
@@ -36,7 +36,7 @@ type keyWork struct {
 
 type checkOrigin struct {
 	sender *payword.AccountID
-	result *wire.RedeemResult
+	result *protocol.RedeemResult
 }
 
 func newWorker(b *broker) *worker { return &worker{broker: b} }
@@ -62,7 +62,7 @@ func (w *worker) findKeyWork(keyID uint16) *keyWork {
 func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits, now time.Time) {
 	for _, p := range proposals {
 		for index := range p.requests {
-			if r := &p.requests[index]; r.kind == wire.TypeRedeem && r.failure == nil {
+			if r := &p.requests[index]; r.kind == protocol.TypeRedeem && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
 					w.collectCheck(&r.account, &p.redemptions[item], &p.redeemResults[item])
 				}
@@ -74,9 +74,9 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index, origin := range work.origins {
 			switch check := &work.checks[index]; {
 			case !check.TagValid:
-				origin.result.Code = wire.CodeBadTag
+				origin.result.Code = protocol.CodeBadTag
 			case !check.TokenValid:
-				origin.result.Code = wire.CodeBadToken
+				origin.result.Code = protocol.CodeBadToken
 			default:
 				origin.result.ReceiptTag = check.ReceiptTag
 				continue
@@ -89,15 +89,15 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 
 // collectCheck refuses a redemption that sender may not submit, and otherwise
 // queues its verification.
-func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, result *wire.RedeemResult) {
+func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
 	terms := &redemption.Terms
 	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final) {
-		result.Code = wire.CodeForbidden
+		result.Code = protocol.CodeForbidden
 		return
 	}
 	work := w.findKeyWork(terms.KeyID)
 	if work == nil {
-		result.Code = wire.CodeUnknownKey
+		result.Code = protocol.CodeUnknownKey
 		return
 	}
 	work.checks = append(work.checks, payword.Check{Redemption: redemption})

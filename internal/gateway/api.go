@@ -6,8 +6,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxBodySize limits the JSON body of a request. It fits the largest Redeem.
@@ -16,7 +16,7 @@ const maxBodySize = 128 << 10
 // newPublicHandler returns the handler of the address that viewers reach.
 func (s *Server) newPublicHandler() http.Handler {
 	mux := http.NewServeMux()
-	addRoute := func(method, path string, handle func(http.ResponseWriter, *http.Request) *wire.Error) {
+	addRoute := func(method, path string, handle func(http.ResponseWriter, *http.Request) *protocol.Error) {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
@@ -31,20 +31,20 @@ func (s *Server) newPublicHandler() http.Handler {
 				writer.WriteHeader(http.StatusNoContent)
 			default:
 				writer.Header().Set("Allow", method)
-				s.writeRefusal(writer, wire.Errorf(wire.CodeMalformed, "%s needs method %s, not %s", path, method, request.Method))
+				s.writeRefusal(writer, protocol.Errorf(protocol.CodeMalformed, "%s needs method %s, not %s", path, method, request.Method))
 			}
 		})
 	}
-	addRoute(http.MethodGet, wire.ConnectPath, s.serveConnect)
-	addRoute(http.MethodGet, wire.DirectoryPath, s.serveDirectory)
+	addRoute(http.MethodGet, protocol.ConnectPath, s.serveConnect)
+	addRoute(http.MethodGet, protocol.DirectoryPath, s.serveDirectory)
 	addRoute(http.MethodGet, "/v1/account", s.serveAccount)
-	addRoute(http.MethodGet, "/v1/balance", newLedgerHandler[wire.GetBalance, wire.Balance](s))
-	addRoute(http.MethodPost, "/v1/session", newLedgerHandler[wire.StartSession, wire.SessionStarted](s))
-	addRoute(http.MethodPost, "/v1/open", newLedgerHandler[wire.Open, wire.Opened](s))
-	addRoute(http.MethodPost, "/v1/redeem", newLedgerHandler[wire.Redeem, wire.Redeemed](s))
-	addRoute(http.MethodPost, "/v1/spend", newLedgerHandler[wire.Spend, wire.Spent](s))
+	addRoute(http.MethodGet, "/v1/balance", newLedgerHandler[protocol.GetBalance, protocol.Balance](s))
+	addRoute(http.MethodPost, "/v1/session", newLedgerHandler[protocol.StartSession, protocol.SessionStarted](s))
+	addRoute(http.MethodPost, "/v1/open", newLedgerHandler[protocol.Open, protocol.Opened](s))
+	addRoute(http.MethodPost, "/v1/redeem", newLedgerHandler[protocol.Redeem, protocol.Redeemed](s))
+	addRoute(http.MethodPost, "/v1/spend", newLedgerHandler[protocol.Spend, protocol.Spent](s))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		s.writeRefusal(writer, wire.Errorf(wire.CodeNotFound, "path %q does not exist", request.URL.Path))
+		s.writeRefusal(writer, protocol.Errorf(protocol.CodeNotFound, "path %q does not exist", request.URL.Path))
 	})
 	return mux
 }
@@ -52,19 +52,19 @@ func (s *Server) newPublicHandler() http.Handler {
 // messagePointer is the pointer to a message of type Body.
 type messagePointer[Body any] interface {
 	*Body
-	wire.Message
+	protocol.Message
 }
 
 // newLedgerHandler serves the JSON form of one ledger request and its reply.
 func newLedgerHandler[Request, Reply any, RequestPointer messagePointer[Request], ReplyPointer messagePointer[Reply]](
 	s *Server,
-) func(http.ResponseWriter, *http.Request) *wire.Error {
-	return func(writer http.ResponseWriter, request *http.Request) *wire.Error {
+) func(http.ResponseWriter, *http.Request) *protocol.Error {
+	return func(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 		return s.serveLedgerRequest(writer, request, RequestPointer(new(Request)), ReplyPointer(new(Reply)))
 	}
 }
 
-func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Request, message, reply wire.Message) *wire.Error {
+func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Request, message, reply protocol.Message) *protocol.Error {
 	verified, refusal := s.authenticateRequest(request)
 	if refusal != nil {
 		return refusal
@@ -72,7 +72,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	if refusal := decodeRequestBody(request, message); refusal != nil {
 		return refusal
 	}
-	encoded := wire.AppendMessage(nil, 0, message)
+	encoded := protocol.AppendMessage(nil, 0, message)
 	s.metrics.messages[message.Type()].Inc()
 	s.hub.lock()
 	shard, refusal := s.hub.admitLedgerRequest(s.hub.accounts.findAccount(verified.account), encoded)
@@ -86,7 +86,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	return refusal
 }
 
-func (s *Server) authenticateRequest(request *http.Request) (login, *wire.Error) {
+func (s *Server) authenticateRequest(request *http.Request) (login, *protocol.Error) {
 	token, refusal := httpjson.ReadBearerToken(request)
 	if refusal != nil {
 		return login{}, refusal
@@ -96,20 +96,20 @@ func (s *Server) authenticateRequest(request *http.Request) (login, *wire.Error)
 
 // decodeRequestBody decodes the JSON body of request, if it has one, into message,
 // and checks it against the limits of the binary encoding.
-func decodeRequestBody(request *http.Request, message wire.Message) *wire.Error {
+func decodeRequestBody(request *http.Request, message protocol.Message) *protocol.Error {
 	if request.ContentLength != 0 {
 		if refusal := httpjson.ReadBody(request, maxBodySize, message); refusal != nil {
 			return refusal
 		}
 	}
-	if redeem, isRedeem := message.(*wire.Redeem); isRedeem && len(redeem.Redemptions) > 0 {
+	if redeem, isRedeem := message.(*protocol.Redeem); isRedeem && len(redeem.Redemptions) > 0 {
 		redeem.Shard = redeem.Redemptions[0].Terms.Chain.PayeeShard
 	}
-	return wire.ClassifyDecodeError(message.Type(), codec.Decode(codec.Append(nil, message), message))
+	return protocol.ClassifyDecodeError(message.Type(), codec.Decode(codec.Append(nil, message), message))
 }
 
 // serveAccount returns what Welcome tells a WebSocket client.
-func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request) *wire.Error {
+func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	verified, refusal := s.authenticateRequest(request)
 	if refusal != nil {
 		return refusal
@@ -119,22 +119,22 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 		return newNoMetadataError()
 	}
 	httpjson.WriteResponse(writer, struct {
-		Account      payword.AccountID `json:"account"`
-		PeersEnabled bool              `json:"peers_enabled"`
-		Parameters   wire.Parameters   `json:"parameters"`
+		Account      payword.AccountID   `json:"account"`
+		PeersEnabled bool                `json:"peers_enabled"`
+		Parameters   protocol.Parameters `json:"parameters"`
 	}{verified.account, metadata.PeersEnabled(verified.account), metadata.Parameters}, nil)
 	return nil
 }
 
-func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Request) *wire.Error {
+func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	metadata := s.router.Metadata()
 	if metadata == nil {
 		return newNoMetadataError()
 	}
 	directory := metadata.Directory
-	directory.Version = wire.Version
+	directory.Version = protocol.Version
 	if directory.Widths == nil {
-		directory.Widths = []wire.TitleWidth{}
+		directory.Widths = []protocol.TitleWidth{}
 	}
 	writer.Header().Set("Cache-Control", "public, max-age=30, stale-if-error=86400")
 	// A write fails only if the client has gone.
@@ -148,7 +148,7 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-func (s *Server) writeRefusal(writer http.ResponseWriter, refusal *wire.Error) {
+func (s *Server) writeRefusal(writer http.ResponseWriter, refusal *protocol.Error) {
 	s.metrics.countRefusal(refusal.Reason)
 	httpjson.WriteResponse(writer, nil, refusal)
 }

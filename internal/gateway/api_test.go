@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // callAPI sends a request of the form "METHOD PATH" to address.
@@ -70,8 +70,8 @@ func TestHTTPAPI(t *testing.T) {
 func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.LedgerRequests = config.Rate{PerMinute: 1, Burst: 1} })
 	c := f.joinSwarm(0, "alice")
-	c.send(&wire.GetBalance{})
-	c.expect(&wire.Balance{})
+	c.send(&protocol.GetBalance{})
+	c.expect(&protocol.Balance{})
 	status, header, reply := f.callAPI(f.cluster.Gateways[0].Address, "GET /v1/balance", f.issueToken("alice", time.Hour), "")
 	if status != http.StatusTooManyRequests || header.Get("Retry-After") == "" {
 		t.Errorf("reply = %d %s with Retry-After %q, expected 429 with a delay", status, reply, header.Get("Retry-After"))
@@ -80,9 +80,9 @@ func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 
 func TestDirectoryIsServedInBothFormatsAndItsConnectionIsReused(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		var fromJSON, fromBinary wire.Directory
-		_, header, text := f.callAPI(f.cluster.Gateways[0].Address, "GET "+wire.DirectoryPath, "", "")
-		_, _, data := f.callAPI(f.cluster.Gateways[0].Address, "GET "+wire.BinaryDirectoryPath, "", "")
+		var fromJSON, fromBinary protocol.Directory
+		_, header, text := f.callAPI(f.cluster.Gateways[0].Address, "GET "+protocol.DirectoryPath, "", "")
+		_, _, data := f.callAPI(f.cluster.Gateways[0].Address, "GET "+protocol.BinaryDirectoryPath, "", "")
 		jsonErr, binaryErr := json.Unmarshal([]byte(text), &fromJSON), codec.Decode([]byte(data), &fromBinary)
 		expected := newTestMetadata(1, 100).Directory.Gateways
 		if jsonErr != nil || binaryErr != nil || !reflect.DeepEqual(fromJSON.Gateways, expected) || !reflect.DeepEqual(fromBinary.Gateways, expected) {
@@ -91,15 +91,15 @@ func TestDirectoryIsServedInBothFormatsAndItsConnectionIsReused(t *testing.T) {
 		if control := header.Get("Cache-Control"); !strings.Contains(control, "public") {
 			t.Errorf("Cache-Control = %q, expected a public response", control)
 		}
-		f.joinSwarm(0, "alice").send(&wire.Pong{})
+		f.joinSwarm(0, "alice").send(&protocol.Pong{})
 	})
 }
 
 func TestAdminAddressServesHealthAndMetrics(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		c := f.joinSwarm(0, "alice")
-		c.send(&wire.Report{PeerKiB: 2}, &wire.GetBalance{})
-		c.expect(&wire.Balance{})
+		c.send(&protocol.Report{PeerKiB: 2}, &protocol.GetBalance{})
+		c.expect(&protocol.Balance{})
 		for _, testCase := range [][2]string{
 			{"/healthz", "ok"},
 			{"/readyz", "16 of 16 shards"},
@@ -118,8 +118,8 @@ func FuzzDecodeRequestBody(f *testing.F) {
 	f.Add(`{"redemptions":[{"index":3,"terms":{"class":"cash"}}]}`)
 	f.Add(`{"sequence":1,"chains":[{"length":9}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		for _, message := range []wire.Message{&wire.Redeem{}, &wire.Open{}, &wire.Spend{}} {
-			if decodeRequestBody(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), message) == nil && len(buildFrame(message)) > wire.MaxFrameSize {
+		for _, message := range []protocol.Message{&protocol.Redeem{}, &protocol.Open{}, &protocol.Spend{}} {
+			if decodeRequestBody(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), message) == nil && len(buildFrame(message)) > protocol.MaxFrameSize {
 				t.Errorf("accepted a %T that exceeds a frame", message)
 			}
 		}

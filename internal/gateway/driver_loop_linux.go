@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/internal/pacing"
-	"github.com/novellastream/chunkpay/internal/prefetch"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/timerslack"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/sys/timerslack"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	maxEventsPerPoll = 2048
 	// maxReadSize is the most that one connection is read in a tick. It fits a
 	// full frame with its headers.
-	maxReadSize = wire.MaxFrameSize + 1024
+	maxReadSize = protocol.MaxFrameSize + 1024
 	// tickLead is how long before a multiple of the tick, in wall time, the loop runs.
 	// Its requests then join the batch window that ends there.
 	tickLead = 3 * time.Millisecond

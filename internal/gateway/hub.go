@@ -10,13 +10,14 @@ import (
 	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
 	// maxPendingLedgerRequests limits the unanswered ledger requests of a connection.
 	maxPendingLedgerRequests = 64
 	// maxDeferredInputSize limits the input that waits for the check of a Hello.
-	maxDeferredInputSize = 4 * wire.MaxFrameSize
+	maxDeferredInputSize = 4 * protocol.MaxFrameSize
 )
 
 // hubOptions holds what the hub needs from its environment.
@@ -25,9 +26,9 @@ type hubOptions struct {
 	shardCount uint16
 	metrics    *metrics
 	// verifyLogin may block. The hub calls it without its mutex.
-	verifyLogin func(token string) (login, *wire.Error)
+	verifyLogin func(token string) (login, *protocol.Error)
 	// submitRequest has the contract of [router.Router.Submit].
-	submitRequest func(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error
+	submitRequest func(shard uint16, account payword.AccountID, message protocol.RawMessage, tag uint64) *protocol.Error
 	// scheduleFlush is called, with the mutex held, at the end of each update. The
 	// I/O layer calls flushOutput then or soon after.
 	scheduleFlush func()
@@ -62,7 +63,7 @@ type hub struct {
 	freeBuffers [][]byte
 	sweepCount  int
 	// candidates is reused between FindPeers requests.
-	candidates []wire.Candidate
+	candidates []protocol.Candidate
 }
 
 func newHub(options hubOptions) *hub {
@@ -119,7 +120,7 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 }
 
 // rejectViewer sends refusal and closes the connection of v.
-func (h *hub) rejectViewer(v *viewer, requestID uint32, refusal *wire.Error) {
+func (h *hub) rejectViewer(v *viewer, requestID uint32, refusal *protocol.Error) {
 	h.sendRefusal(v, requestID, refusal)
 	h.writeOutput(v)
 	h.removeViewer(v, causeRefused)
@@ -148,14 +149,14 @@ func (h *hub) receiveFrame(v *viewer, frame []byte) {
 
 func (h *hub) handleMessages(v *viewer, input []byte) {
 	for len(input) > 0 && !v.closed {
-		message, rest, refusal := wire.SplitMessage(input)
+		message, rest, refusal := protocol.SplitMessage(input)
 		switch {
 		case refusal != nil:
 			h.rejectViewer(v, 0, refusal)
 		case !v.verifying:
 			h.handleMessage(v, message)
 		case len(v.deferredInput)+len(message) > maxDeferredInputSize:
-			h.rejectViewer(v, 0, wire.Errorf(wire.CodeTooLarge, "more than %d bytes follow an unanswered Hello", maxDeferredInputSize))
+			h.rejectViewer(v, 0, protocol.Errorf(protocol.CodeTooLarge, "more than %d bytes follow an unanswered Hello", maxDeferredInputSize))
 		default:
 			v.deferredInput = append(v.deferredInput, message...)
 		}
@@ -163,18 +164,18 @@ func (h *hub) handleMessages(v *viewer, input []byte) {
 	}
 }
 
-func (h *hub) handleMessage(v *viewer, message wire.RawMessage) {
+func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	h.metrics.messages[message.Type()].Inc()
-	var refusal *wire.Error
+	var refusal *protocol.Error
 	switch {
-	case message.Type() == wire.TypeHello:
+	case message.Type() == protocol.TypeHello:
 		refusal = h.handleHello(v, message)
 	case v.account == nil:
-		refusal = wire.Errorf(wire.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), wire.TypeHello)
-	case message.Type() == wire.TypePong:
+		refusal = protocol.Errorf(protocol.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), protocol.TypeHello)
+	case message.Type() == protocol.TypePong:
 	case h.hasLoginExpired(v):
-		refusal = wire.NewError(wire.CodeLoginExpired)
-	case message.Type() < wire.TypeStartSession:
+		refusal = protocol.NewError(protocol.CodeLoginExpired)
+	case message.Type() < protocol.TypeStartSession:
 		refusal = h.handleSwarmMessage(v, message)
 	default:
 		refusal = h.forwardLedgerRequest(v, message)
@@ -186,7 +187,7 @@ func (h *hub) handleMessage(v *viewer, message wire.RawMessage) {
 
 // refuseRequest sends refusal. It also ends a connection that has no login, or
 // that keeps sending requests regardless of refusals.
-func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *wire.Error) {
+func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *protocol.Error) {
 	if v.account == nil || v.exceedsUnmeteredLimit() {
 		h.rejectViewer(v, requestID, refusal)
 	} else {
@@ -196,16 +197,16 @@ func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *wire.Error) {
 
 // admitLedgerRequest applies the checks that WebSocket and HTTP requests share,
 // and returns the shard of the request.
-func (h *hub) admitLedgerRequest(sender *account, message wire.RawMessage) (uint16, *wire.Error) {
+func (h *hub) admitLedgerRequest(sender *account, message protocol.RawMessage) (uint16, *protocol.Error) {
 	if refusal := h.accounts.takeTokens(sender, ledgerLimit, 1, h.now); refusal != nil {
 		return 0, refusal
 	}
 	return wire.RouteRequest(message, sender.id, h.shardCount)
 }
 
-func (h *hub) forwardLedgerRequest(v *viewer, message wire.RawMessage) *wire.Error {
+func (h *hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *protocol.Error {
 	if v.pendingLedgerCount >= maxPendingLedgerRequests {
-		return wire.Errorf(wire.CodeOverloaded, "the connection has %d unanswered ledger requests", maxPendingLedgerRequests)
+		return protocol.Errorf(protocol.CodeOverloaded, "the connection has %d unanswered ledger requests", maxPendingLedgerRequests)
 	}
 	shard, refusal := h.admitLedgerRequest(v.account, message)
 	if refusal == nil {
@@ -224,16 +225,16 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 	h.update(func() {
 		due := h.dueViewers[:0]
 		for _, reply := range replies {
-			h.viewers.prefetchViewer(wire.PeerID(reply.Tag))
+			h.viewers.prefetchViewer(protocol.PeerID(reply.Tag))
 		}
 		for _, reply := range replies {
-			v := h.viewers.findViewer(wire.PeerID(reply.Tag))
+			v := h.viewers.findViewer(protocol.PeerID(reply.Tag))
 			if v == nil {
 				continue
 			}
 			v.pendingLedgerCount--
-			if reply.Message.Type() == wire.TypeError && len(reply.Message.Body()) > 0 {
-				h.metrics.countRefusal(wire.Code(reply.Message.Body()[0]))
+			if reply.Message.Type() == protocol.TypeError && len(reply.Message.Body()) > 0 {
+				h.metrics.countRefusal(protocol.Code(reply.Message.Body()[0]))
 			}
 			h.commitOutput(v, append(h.beginOutput(v), reply.Message...))
 			// The process is awake anyway, and a complete frame gains nothing from the

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const testLoginLifetime = time.Hour
@@ -26,11 +27,11 @@ var testLedgerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 func newTestMetadata(revision uint64, rolloutPercent uint8) *wire.Metadata {
 	return &wire.Metadata{
 		Revision: revision, RolloutPercent: rolloutPercent,
-		Parameters: wire.Parameters{
+		Parameters: protocol.Parameters{
 			ShardCount: 16, Price: 100, Fee: 10,
-			PublicKeys: []wire.PublicKey{{ID: 1, Key: testLedgerKey.Public().(ed25519.PublicKey)}},
+			PublicKeys: []protocol.PublicKey{{ID: 1, Key: testLedgerKey.Public().(ed25519.PublicKey)}},
 		},
-		Directory: wire.Directory{Version: wire.Version, Gateways: []string{"gateway.example:443"}},
+		Directory: protocol.Directory{Version: protocol.Version, Gateways: []string{"gateway.example:443"}},
 	}
 }
 
@@ -40,9 +41,9 @@ func deriveTestAccount(subject string) payword.AccountID {
 }
 
 // verifyTestLogin accepts "SUBJECT" and "SUBJECT:TITLE", and refuses "forged".
-func verifyTestLogin(token string) (login, *wire.Error) {
+func verifyTestLogin(token string) (login, *protocol.Error) {
 	if token == "forged" {
-		return login{}, wire.NewError(wire.CodeUnauthenticated)
+		return login{}, protocol.NewError(protocol.CodeUnauthenticated)
 	}
 	subject, title, isRestricted := strings.Cut(token, ":")
 	claims := new(auth.Claims)
@@ -57,7 +58,7 @@ func verifyTestLogin(token string) (login, *wire.Error) {
 type submission struct {
 	shard   uint16
 	account payword.AccountID
-	message wire.RawMessage
+	message protocol.RawMessage
 	tag     uint64
 }
 
@@ -73,7 +74,7 @@ func newHubFixture(t *testing.T) *hubFixture {
 	f.hub = newHub(hubOptions{
 		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: newMetrics(prometheus.NewRegistry()),
 		verifyLogin: verifyTestLogin,
-		submitRequest: func(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {
+		submitRequest: func(shard uint16, account payword.AccountID, message protocol.RawMessage, tag uint64) *protocol.Error {
 			f.submissions = append(f.submissions, submission{shard, account, bytes.Clone(message), tag})
 			return nil
 		},
@@ -95,16 +96,16 @@ func (f *hubFixture) advanceClock(duration time.Duration, responsive ...*fakeVie
 		time.Sleep(sweepPeriod)
 		f.sweepViewers()
 		for _, v := range responsive {
-			v.send(&wire.Pong{})
+			v.send(&protocol.Pong{})
 		}
 	}
 }
 
 // answerSubmissions replies to every forwarded request with reply.
-func (f *hubFixture) answerSubmissions(reply wire.Message) {
+func (f *hubFixture) answerSubmissions(reply protocol.Message) {
 	var replies []router.Reply
 	for _, request := range f.submissions {
-		replies = append(replies, router.Reply{Tag: request.tag, Message: wire.AppendMessage(nil, request.message.RequestID(), reply)})
+		replies = append(replies, router.Reply{Tag: request.tag, Message: protocol.AppendMessage(nil, request.message.RequestID(), reply)})
 	}
 	f.submissions = nil
 	f.deliverReplies(replies)
@@ -114,14 +115,14 @@ func (f *hubFixture) answerSubmissions(reply wire.Message) {
 type fakeViewer struct {
 	fixture     *hubFixture
 	viewer      *viewer
-	received    []wire.RawMessage
+	received    []protocol.RawMessage
 	frameCount  int
 	queuedBytes int
 	closed      bool
 }
 
 func (v *fakeViewer) sendFrame(frame []byte) bool {
-	if len(frame) > wire.MaxFrameSize || v.closed {
+	if len(frame) > protocol.MaxFrameSize || v.closed {
 		v.fixture.t.Errorf("hub sent a frame of %d bytes to a link with closed = %t", len(frame), v.closed)
 	}
 	v.frameCount++
@@ -135,9 +136,9 @@ func (v *fakeViewer) prefetchWrite() {}
 
 func (v *fakeViewer) close() { v.closed = true }
 
-func splitFrame(t testing.TB, frame []byte) (messages []wire.RawMessage) {
+func splitFrame(t testing.TB, frame []byte) (messages []protocol.RawMessage) {
 	for len(frame) > 0 {
-		message, rest, refusal := wire.SplitMessage(frame)
+		message, rest, refusal := protocol.SplitMessage(frame)
 		if refusal != nil {
 			t.Errorf("gateway sent an invalid frame: %v", refusal)
 			break
@@ -148,21 +149,23 @@ func splitFrame(t testing.TB, frame []byte) (messages []wire.RawMessage) {
 }
 
 // buildFrame numbers the requests from 1.
-func buildFrame(messages ...wire.Message) (frame []byte) {
+func buildFrame(messages ...protocol.Message) (frame []byte) {
 	for index, message := range messages {
-		frame = wire.AppendMessage(frame, uint32(index+1), message)
+		frame = protocol.AppendMessage(frame, uint32(index+1), message)
 	}
 	return frame
 }
 
-func newHello(token string) *wire.Hello { return &wire.Hello{Version: wire.Version, LoginToken: token} }
-
-func newAnnounce(title string) *wire.Announce {
-	return &wire.Announce{Title: title, ChunksPerMinute: 240, HeldAhead: 10, SpareKbps: 5000, Transports: 1}
+func newHello(token string) *protocol.Hello {
+	return &protocol.Hello{Version: protocol.Version, LoginToken: token}
 }
 
-func newOffer(receiver *fakeViewer) *wire.Signal {
-	return &wire.Signal{Peer: receiver.viewer.member.Peer, Kind: wire.SignalOffer, Payload: []byte("offer")}
+func newAnnounce(title string) *protocol.Announce {
+	return &protocol.Announce{Title: title, ChunksPerMinute: 240, HeldAhead: 10, SpareKbps: 5000, Transports: 1}
+}
+
+func newOffer(receiver *fakeViewer) *protocol.Signal {
+	return &protocol.Signal{Peer: receiver.viewer.member.Peer, Kind: protocol.SignalOffer, Payload: []byte("offer")}
 }
 
 func (f *hubFixture) connect() *fakeViewer {
@@ -176,12 +179,12 @@ func (f *hubFixture) joinSwarm(token string) *fakeViewer {
 	f.t.Helper()
 	v := f.connect()
 	v.send(newHello(token), newAnnounce("finale"))
-	v.expect(&wire.Welcome{})
+	v.expect(&protocol.Welcome{})
 	v.expectNothing()
 	return v
 }
 
-func (v *fakeViewer) send(messages ...wire.Message) { v.sendBytes(buildFrame(messages...)) }
+func (v *fakeViewer) send(messages ...protocol.Message) { v.sendBytes(buildFrame(messages...)) }
 
 func (v *fakeViewer) sendBytes(frame []byte) {
 	v.fixture.update(func() { v.fixture.receiveFrame(v.viewer, frame) })
@@ -193,7 +196,7 @@ func (v *fakeViewer) disconnect() {
 }
 
 // expect decodes the next received message into message, and returns its request ID.
-func (v *fakeViewer) expect(message wire.Message) uint32 {
+func (v *fakeViewer) expect(message protocol.Message) uint32 {
 	t := v.fixture.t
 	t.Helper()
 	if len(v.received) == 0 {
@@ -208,18 +211,18 @@ func (v *fakeViewer) expect(message wire.Message) uint32 {
 }
 
 // expectRefusal returns the retry delay of the next message, an Error with code.
-func (v *fakeViewer) expectRefusal(code wire.Code) time.Duration {
+func (v *fakeViewer) expectRefusal(code protocol.Code) time.Duration {
 	v.fixture.t.Helper()
-	var refusal wire.Error
+	var refusal protocol.Error
 	if v.expect(&refusal); refusal.Reason != code {
 		v.fixture.t.Fatalf("received %v, expected code %v", &refusal, code)
 	}
 	return refusal.RetryAfter()
 }
 
-func (v *fakeViewer) expectSignal(kind wire.SignalKind) *wire.Signal {
+func (v *fakeViewer) expectSignal(kind protocol.SignalKind) *protocol.Signal {
 	v.fixture.t.Helper()
-	var signal wire.Signal
+	var signal protocol.Signal
 	if v.expect(&signal); signal.Kind != kind {
 		v.fixture.t.Fatalf("received a signal of kind %d, expected %d", signal.Kind, kind)
 	}
@@ -242,8 +245,8 @@ func (v *fakeViewer) expectClosed(expected bool) {
 
 func (v *fakeViewer) expectCandidateCount(expected int) {
 	v.fixture.t.Helper()
-	var peers wire.Peers
-	v.send(&wire.FindPeers{Count: 255})
+	var peers protocol.Peers
+	v.send(&protocol.FindPeers{Count: 255})
 	if v.expect(&peers); len(peers.Candidates) != expected {
 		v.fixture.t.Fatalf("received %d candidates, expected %d", len(peers.Candidates), expected)
 	}

@@ -8,19 +8,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestFailedLoginEndsTheConnection(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		frame        []byte
-		expectedCode wire.Code
+		expectedCode protocol.Code
 	}{
-		"forged token":    {buildFrame(newHello("forged"), &wire.GetBalance{}), wire.CodeUnauthenticated},
-		"no Hello":        {buildFrame(&wire.GetBalance{}), wire.CodeUnauthenticated},
-		"other version":   {[]byte{byte(wire.TypeHello), 1, 0, 0, 0, 2, 0, 2, 0}, wire.CodeUnsupportedVersion},
-		"truncated frame": {buildFrame(newHello("alice"))[:10], wire.CodeMalformed},
-		"oversized token": {buildFrame(newHello(string(make([]byte, wire.MaxLoginTokenSize+1)))), wire.CodeTooLarge},
+		"forged token":    {buildFrame(newHello("forged"), &protocol.GetBalance{}), protocol.CodeUnauthenticated},
+		"no Hello":        {buildFrame(&protocol.GetBalance{}), protocol.CodeUnauthenticated},
+		"other version":   {[]byte{byte(protocol.TypeHello), 1, 0, 0, 0, 2, 0, 2, 0}, protocol.CodeUnsupportedVersion},
+		"truncated frame": {buildFrame(newHello("alice"))[:10], protocol.CodeMalformed},
+		"oversized token": {buildFrame(newHello(string(make([]byte, protocol.MaxLoginTokenSize+1)))), protocol.CodeTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runHubTest(t, func(t *testing.T, f *hubFixture) {
@@ -41,7 +41,7 @@ func TestLoginNeedsMetadata(t *testing.T) {
 		f.metadata = nil
 		v := f.connect()
 		v.send(newHello("alice"))
-		v.expectRefusal(wire.CodeUnavailable)
+		v.expectRefusal(protocol.CodeUnavailable)
 	})
 }
 
@@ -49,17 +49,17 @@ func TestLedgerRequestsAreForwardedUnchangedUnderTheLoginAccount(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		v, account := f.connect(), deriveTestAccount("alice")
 		otherShard := (account.Shard(16) + 1) % 16
-		frame := buildFrame(newHello("alice"), &wire.GetBalance{}, &wire.Redeem{Shard: otherShard})
+		frame := buildFrame(newHello("alice"), &protocol.GetBalance{}, &protocol.Redeem{Shard: otherShard})
 		v.sendBytes(frame)
-		v.expect(&wire.Welcome{})
+		v.expect(&protocol.Welcome{})
 		for index, expectedShard := range []uint16{account.Shard(16), otherShard} {
 			request := f.submissions[index]
 			if request.shard != expectedShard || request.account != account || !bytes.Equal(request.message, splitFrame(t, frame)[index+1]) {
 				t.Errorf("submission %d = %+v, expected shard %d and account %v", index, request, expectedShard, account)
 			}
 		}
-		f.answerSubmissions(&wire.Balance{Cash: 7})
-		var balance wire.Balance
+		f.answerSubmissions(&protocol.Balance{Cash: 7})
+		var balance protocol.Balance
 		if requestID := v.expect(&balance); requestID != 2 || balance.Cash != 7 {
 			t.Errorf("reply has request ID %d and cash %d, expected 2 and 7", requestID, balance.Cash)
 		}
@@ -69,10 +69,10 @@ func TestLedgerRequestsAreForwardedUnchangedUnderTheLoginAccount(t *testing.T) {
 func TestReplyDoesNotReachTheNextViewerOfASlot(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
 		alice := f.joinSwarm("alice")
-		alice.send(&wire.GetBalance{})
+		alice.send(&protocol.GetBalance{})
 		alice.disconnect()
 		bob := f.joinSwarm("bob")
-		f.answerSubmissions(&wire.Balance{})
+		f.answerSubmissions(&protocol.Balance{})
 		bob.expectNothing()
 	})
 }
@@ -80,18 +80,18 @@ func TestReplyDoesNotReachTheNextViewerOfASlot(t *testing.T) {
 func TestInvalidMessageIsRefusedAndTheConnectionContinues(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")
-		for _, messageType := range []wire.Type{0, wire.TypeWelcome, wire.TypeAnnounce, wire.TypeSignal, wire.TypeRedeem, wire.TypeOpened, 64, 255} {
-			v.sendBytes(wire.BeginMessage(nil, messageType, 9))
-			v.expectRefusal(wire.CodeMalformed)
+		for _, messageType := range []protocol.Type{0, protocol.TypeWelcome, protocol.TypeAnnounce, protocol.TypeSignal, protocol.TypeRedeem, protocol.TypeOpened, 64, 255} {
+			v.sendBytes(protocol.BeginMessage(nil, messageType, 9))
+			v.expectRefusal(protocol.CodeMalformed)
 		}
-		v.send(&wire.Redeem{Shard: 16}, &wire.Signal{Kind: wire.SignalGone})
-		v.expectRefusal(wire.CodeInvalidArgument)
-		v.expectRefusal(wire.CodeInvalidArgument)
+		v.send(&protocol.Redeem{Shard: 16}, &protocol.Signal{Kind: protocol.SignalGone})
+		v.expectRefusal(protocol.CodeInvalidArgument)
+		v.expectRefusal(protocol.CodeInvalidArgument)
 		v.expectClosed(false)
 		if len(f.submissions) > 0 {
 			t.Errorf("%d requests reached the ledger, expected none", len(f.submissions))
 		}
-		v.sendBytes(bytes.Repeat(wire.BeginMessage(nil, 255, 9), maxUnmeteredRequests))
+		v.sendBytes(bytes.Repeat(protocol.BeginMessage(nil, 255, 9), maxUnmeteredRequests))
 		v.expectClosed(true)
 	})
 }
@@ -99,10 +99,10 @@ func TestInvalidMessageIsRefusedAndTheConnectionContinues(t *testing.T) {
 func TestPendingLedgerRequestsAreBounded(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")
-		v.send(slices.Repeat([]wire.Message{&wire.GetBalance{}}, maxPendingLedgerRequests+1)...)
-		v.expectRefusal(wire.CodeOverloaded)
+		v.send(slices.Repeat([]protocol.Message{&protocol.GetBalance{}}, maxPendingLedgerRequests+1)...)
+		v.expectRefusal(protocol.CodeOverloaded)
 		// The replies exceed one frame, which fakeViewer.sendFrame checks.
-		f.answerSubmissions(wire.Errorf(wire.CodeUnknown, "%600s", ""))
+		f.answerSubmissions(protocol.Errorf(protocol.CodeUnknown, "%600s", ""))
 		if len(v.received) != maxPendingLedgerRequests {
 			t.Errorf("received %d replies, expected %d", len(v.received), maxPendingLedgerRequests)
 		}
@@ -113,15 +113,15 @@ func TestLedgerRateLimitSurvivesReconnection(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		for range f.settings.LedgerRequests.Burst {
 			v := f.joinSwarm("alice")
-			v.send(&wire.GetBalance{})
+			v.send(&protocol.GetBalance{})
 			v.expectNothing()
 			v.disconnect()
 		}
 		v := f.connect()
-		v.send(newHello("alice"), &wire.GetBalance{})
-		v.expect(&wire.Welcome{})
-		time.Sleep(v.expectRefusal(wire.CodeRateLimited))
-		v.send(&wire.GetBalance{})
+		v.send(newHello("alice"), &protocol.GetBalance{})
+		v.expect(&protocol.Welcome{})
+		time.Sleep(v.expectRefusal(protocol.CodeRateLimited))
+		v.send(&protocol.GetBalance{})
 		v.expectNothing()
 
 		v.disconnect()
@@ -139,7 +139,7 @@ func TestConnectionsPerAccountAreBounded(t *testing.T) {
 		}
 		v := f.connect()
 		v.send(newHello("alice"))
-		v.expectRefusal(wire.CodeRateLimited)
+		v.expectRefusal(protocol.CodeRateLimited)
 		v.expectClosed(true)
 	})
 }
@@ -148,12 +148,12 @@ func TestExpiredLoginIsRefusedUntilRefreshed(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
 		f.advanceClock(testLoginLifetime+10*time.Second, alice, bob)
-		alice.received = slices.DeleteFunc(alice.received, func(m wire.RawMessage) bool { return m.Type() == wire.TypePing })
-		alice.expectRefusal(wire.CodeLoginExpired)
-		alice.send(&wire.GetBalance{}, newHello("bob"), newHello("alice"), &wire.GetBalance{})
-		alice.expectRefusal(wire.CodeLoginExpired)
-		alice.expectRefusal(wire.CodeForbidden)
-		alice.expect(&wire.Welcome{})
+		alice.received = slices.DeleteFunc(alice.received, func(m protocol.RawMessage) bool { return m.Type() == protocol.TypePing })
+		alice.expectRefusal(protocol.CodeLoginExpired)
+		alice.send(&protocol.GetBalance{}, newHello("bob"), newHello("alice"), &protocol.GetBalance{})
+		alice.expectRefusal(protocol.CodeLoginExpired)
+		alice.expectRefusal(protocol.CodeForbidden)
+		alice.expect(&protocol.Welcome{})
 		if len(f.submissions) != 1 || f.submissions[0].message.RequestID() != 4 {
 			t.Errorf("submissions = %+v, expected only request 4", f.submissions)
 		}
@@ -168,22 +168,22 @@ func TestExpiredLoginIsRefusedUntilRefreshed(t *testing.T) {
 func TestTimeouts(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
 		anonymous, silent, responsive := f.connect(), f.joinSwarm("alice"), f.joinSwarm("bob")
-		f.advanceClock(wire.HeartbeatInterval-time.Second, anonymous)
-		anonymous.expectRefusal(wire.CodeUnauthenticated)
+		f.advanceClock(protocol.HeartbeatInterval-time.Second, anonymous)
+		anonymous.expectRefusal(protocol.CodeUnauthenticated)
 		silent.expectNothing()
 
 		f.advanceClock(10 * time.Second)
-		silent.expect(&wire.Ping{})
-		responsive.expect(&wire.Ping{})
-		responsive.send(&wire.Pong{})
+		silent.expect(&protocol.Ping{})
+		responsive.expect(&protocol.Ping{})
+		responsive.send(&protocol.Pong{})
 		f.advanceClock(30 * time.Second)
 		silent.expectNothing()
 		silent.expectClosed(true)
 		responsive.expectClosed(false)
 
 		unused := f.connect()
-		f.advanceClock(wire.LoginTimeout + 8*time.Second)
-		unused.expectRefusal(wire.CodeUnauthenticated)
+		f.advanceClock(protocol.LoginTimeout + 8*time.Second)
+		unused.expectRefusal(protocol.CodeUnauthenticated)
 		unused.expectClosed(true)
 	})
 }
@@ -200,13 +200,13 @@ func TestRolloutChangeReachesConnectedViewers(t *testing.T) {
 		}
 		f.applyMetadata(newTestMetadata(3, 0))
 		for _, v := range viewers {
-			var welcome wire.Welcome
+			var welcome protocol.Welcome
 			if v.expect(&welcome); welcome.PeersEnabled {
 				t.Fatal("Welcome has PeersEnabled at 0%")
 			}
-			v.send(newAnnounce("finale"), newOffer(viewers[0]), &wire.Redeem{})
-			v.expectRefusal(wire.CodeDisabled)
-			v.expectSignal(wire.SignalGone)
+			v.send(newAnnounce("finale"), newOffer(viewers[0]), &protocol.Redeem{})
+			v.expectRefusal(protocol.CodeDisabled)
+			v.expectSignal(protocol.SignalGone)
 			v.expectNothing()
 		}
 		if len(f.submissions) != len(viewers) {
@@ -220,25 +220,25 @@ func TestOutputWaitsBrieflyForRelatedReplies(t *testing.T) {
 		f.holdTime = 100 * time.Millisecond
 		payer, uploader := f.joinSwarm("alice"), f.joinSwarm("bob")
 		payer.frameCount = 0
-		payer.send(newOffer(uploader), &wire.Open{})
-		f.answerSubmissions(&wire.Opened{})
+		payer.send(newOffer(uploader), &protocol.Open{})
+		f.answerSubmissions(&protocol.Opened{})
 		payer.expectNothing()
-		uploader.send(&wire.Signal{Peer: uploader.expectSignal(wire.SignalOffer).Peer, Kind: wire.SignalAnswer})
-		payer.expect(&wire.Opened{})
-		payer.expectSignal(wire.SignalAnswer)
+		uploader.send(&protocol.Signal{Peer: uploader.expectSignal(protocol.SignalOffer).Peer, Kind: protocol.SignalAnswer})
+		payer.expect(&protocol.Opened{})
+		payer.expectSignal(protocol.SignalAnswer)
 		if payer.frameCount != 1 {
 			t.Errorf("the replies took %d frames, expected 1", payer.frameCount)
 		}
 
 		// Neither a missing answer nor later requests extend the wait.
-		payer.send(newOffer(uploader), &wire.Open{})
-		f.answerSubmissions(&wire.Opened{})
+		payer.send(newOffer(uploader), &protocol.Open{})
+		f.answerSubmissions(&protocol.Opened{})
 		time.Sleep(f.holdTime / 2)
 		payer.send(newOffer(uploader))
 		payer.expectNothing()
 		time.Sleep(f.holdTime / 2)
 		payer.send(newOffer(uploader))
-		payer.expect(&wire.Opened{})
+		payer.expect(&protocol.Opened{})
 	})
 }
 
@@ -246,20 +246,20 @@ func TestLastLedgerReplyDoesNotWaitForAFlush(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")
 		f.scheduleFlush = func() {}
-		v.send(&wire.GetBalance{})
-		f.answerSubmissions(&wire.Balance{})
-		v.expect(&wire.Balance{})
+		v.send(&protocol.GetBalance{})
+		f.answerSubmissions(&protocol.Balance{})
+		v.expect(&protocol.Balance{})
 	})
 }
 
 func FuzzReceiveFrame(f *testing.F) {
-	f.Add(buildFrame(newAnnounce("finale"), &wire.FindPeers{Count: 4}, &wire.Signal{Kind: wire.SignalOffer}, &wire.Report{}))
-	f.Add(buildFrame(newHello("alice:pilot"), &wire.Open{}, &wire.Announce{Title: "pilot", Premium: true}))
+	f.Add(buildFrame(newAnnounce("finale"), &protocol.FindPeers{Count: 4}, &protocol.Signal{Kind: protocol.SignalOffer}, &protocol.Report{}))
+	f.Add(buildFrame(newHello("alice:pilot"), &protocol.Open{}, &protocol.Announce{Title: "pilot", Premium: true}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			fixture := newHubFixture(t)
 			sender, other := fixture.joinSwarm("alice"), fixture.joinSwarm("bob")
-			sender.sendBytes(frame[:min(len(frame), wire.MaxFrameSize)])
+			sender.sendBytes(frame[:min(len(frame), protocol.MaxFrameSize)])
 			for _, request := range fixture.submissions {
 				if request.account != deriveTestAccount("alice") {
 					t.Errorf("a request was forwarded under account %v", request.account)

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // limitKind selects one of the rate limits of an account. They are separate so
@@ -84,12 +84,12 @@ func (t *accountTable) removeIdleAccounts(now time.Duration) {
 }
 
 // takeTokens removes cost tokens from a bucket of entry, or refuses and removes none.
-func (t *accountTable) takeTokens(entry *account, kind limitKind, cost int, now time.Duration) *wire.Error {
+func (t *accountTable) takeTokens(entry *account, kind limitKind, cost int, now time.Duration) *protocol.Error {
 	rate := t.rates[kind]
 	interval := time.Minute / time.Duration(rate.PerMinute)
 	fullAt := max(entry.fullAt[kind], now) + interval*time.Duration(min(cost, rate.Burst))
 	if excess := fullAt - now - interval*time.Duration(rate.Burst); excess > 0 {
-		refusal := wire.Errorf(wire.CodeRateLimited, "the account exceeded %d %s a minute with a burst of %d",
+		refusal := protocol.Errorf(protocol.CodeRateLimited, "the account exceeded %d %s a minute with a burst of %d",
 			rate.PerMinute, limitNames[kind], rate.Burst)
 		refusal.RetryAfterMillis = uint32(excess.Milliseconds() + 1)
 		return refusal

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/filelimit"
+	"github.com/novellastream/chunkpay/internal/sys/filelimit"
 )
 
 const (

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // login is a verified login token.
@@ -16,18 +17,18 @@ type login struct {
 	claims  *auth.Claims
 }
 
-func newNoMetadataError() *wire.Error {
-	return &wire.Error{Reason: wire.CodeUnavailable, RetryAfterMillis: 1000, Message: "the gateway has not reached a broker since it started"}
+func newNoMetadataError() *protocol.Error {
+	return &protocol.Error{Reason: protocol.CodeUnavailable, RetryAfterMillis: 1000, Message: "the gateway has not reached a broker since it started"}
 }
 
 // handleHello starts the check of a login token, which may need to fetch keys
 // and therefore runs in its own goroutine.
-func (h *hub) handleHello(v *viewer, message wire.RawMessage) *wire.Error {
+func (h *hub) handleHello(v *viewer, message protocol.RawMessage) *protocol.Error {
 	// Another version may have other fields, so the version is read first.
-	if body := message.Body(); len(body) >= 2 && binary.LittleEndian.Uint16(body) != wire.Version {
-		return wire.Errorf(wire.CodeUnsupportedVersion, "protocol version is %d, expected %d", binary.LittleEndian.Uint16(body), wire.Version)
+	if body := message.Body(); len(body) >= 2 && binary.LittleEndian.Uint16(body) != protocol.Version {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "protocol version is %d, expected %d", binary.LittleEndian.Uint16(body), protocol.Version)
 	}
-	var hello wire.Hello
+	var hello protocol.Hello
 	if refusal := message.Decode(&hello); refusal != nil {
 		return refusal
 	}
@@ -63,13 +64,13 @@ func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
 	})
 }
 
-func (h *hub) applyLogin(v *viewer, verified login) *wire.Error {
+func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 	if v.account == nil {
 		if refusal := h.attachAccount(v, verified.account); refusal != nil {
 			return refusal
 		}
 	} else if v.account.id != verified.account {
-		return wire.Errorf(wire.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.account, v.account.id)
+		return protocol.Errorf(protocol.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.account, v.account.id)
 	}
 	v.loginExpiresAt, v.expiryReported = verified.claims.ExpiresAt.Unix(), false
 	v.titleClaims = nil
@@ -82,13 +83,13 @@ func (h *hub) applyLogin(v *viewer, verified login) *wire.Error {
 	return nil
 }
 
-func (h *hub) attachAccount(v *viewer, id payword.AccountID) *wire.Error {
+func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	if h.metadata == nil {
 		return newNoMetadataError()
 	}
 	entry := h.accounts.findAccount(id)
 	if entry.connectionCount >= h.settings.MaxAccountConnections {
-		return wire.Errorf(wire.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.connectionCount)
+		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.connectionCount)
 	}
 	h.accounts.addConnection(entry)
 	v.account, v.member.Handle.Account = entry, id
@@ -99,7 +100,7 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *wire.Error {
 func (h *hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
 
 func (h *hub) sendWelcome(v *viewer, requestID uint32) {
-	h.sendMessage(v, requestID, &wire.Welcome{Account: v.account.id, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
+	h.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.id, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
 }
 
 // applyMetadata installs new cluster settings and tells the viewers that they

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // closeCause is the reason why a WebSocket ended.
@@ -21,15 +21,15 @@ const (
 
 var (
 	closeCauseNames = [closeCauseCount]string{"disconnected", "refused", "idle", "write_failed", "shutdown"}
-	signalKindNames = map[wire.SignalKind]string{
-		wire.SignalOffer: "offer", wire.SignalAnswer: "answer", wire.SignalDecline: "decline",
-		wire.SignalRelease: "release", wire.SignalGone: "gone",
+	signalKindNames = map[protocol.SignalKind]string{
+		protocol.SignalOffer: "offer", protocol.SignalAnswer: "answer", protocol.SignalDecline: "decline",
+		protocol.SignalRelease: "release", protocol.SignalGone: "gone",
 	}
-	requestTypeNames = map[wire.Type]string{
-		wire.TypeHello: "hello", wire.TypeAnnounce: "announce", wire.TypeFindPeers: "find_peers",
-		wire.TypeSignal: "signal", wire.TypePong: "pong", wire.TypeReport: "report",
-		wire.TypeStartSession: "start_session", wire.TypeOpen: "open", wire.TypeRedeem: "redeem",
-		wire.TypeGetBalance: "get_balance", wire.TypeSpend: "spend",
+	requestTypeNames = map[protocol.Type]string{
+		protocol.TypeHello: "hello", protocol.TypeAnnounce: "announce", protocol.TypeFindPeers: "find_peers",
+		protocol.TypeSignal: "signal", protocol.TypePong: "pong", protocol.TypeReport: "report",
+		protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
+		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 	}
 )
 
@@ -42,7 +42,7 @@ type metrics struct {
 	refusedConnections                     prometheus.Counter
 	fullHandshakes, resumedHandshakes      prometheus.Counter
 	messages                               [256]prometheus.Counter
-	signals                                [wire.SignalGone + 1]prometheus.Counter
+	signals                                [protocol.SignalGone + 1]prometheus.Counter
 	closes                                 [closeCauseCount]prometheus.Counter
 	refusals                               *prometheus.CounterVec
 
@@ -71,7 +71,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 	messages := newVector("messages_total", "type", "Messages received from viewers.")
 	for messageType := range m.messages {
-		name, isRequest := requestTypeNames[wire.Type(messageType)]
+		name, isRequest := requestTypeNames[protocol.Type(messageType)]
 		if !isRequest {
 			name = "invalid"
 		}
@@ -102,9 +102,9 @@ func (m *metrics) addGauge(name, help string, read func() int) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
 }
 
-func (m *metrics) countRefusal(code wire.Code) { m.refusals.WithLabelValues(code.String()).Inc() }
+func (m *metrics) countRefusal(code protocol.Code) { m.refusals.WithLabelValues(code.String()).Inc() }
 
-func (m *metrics) recordReport(report *wire.Report) {
+func (m *metrics) recordReport(report *protocol.Report) {
 	m.peerBytes.Add(float64(report.PeerKiB) * 1024)
 	m.originBytes.Add(float64(report.OriginKiB) * 1024)
 	m.playSeconds.Add(float64(report.PlayMillis) / 1000)

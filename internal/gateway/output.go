@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/novellastream/chunkpay/internal/prefetch"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -30,7 +30,7 @@ func (h *hub) beginOutput(v *viewer) []byte {
 // commitOutput completes beginOutput. If the new message does not fit the frame,
 // it sends the earlier ones first, which may close v.
 func (h *hub) commitOutput(v *viewer, output []byte) {
-	if previousSize := len(v.output); len(output) > wire.MaxFrameSize {
+	if previousSize := len(v.output); len(output) > protocol.MaxFrameSize {
 		h.sendFrame(v, output[:previousSize])
 		output = append(output[:0], output[previousSize:]...)
 	}
@@ -44,11 +44,11 @@ func (h *hub) commitOutput(v *viewer, output []byte) {
 	}
 }
 
-func (h *hub) sendMessage(v *viewer, requestID uint32, message wire.Message) {
-	h.commitOutput(v, wire.AppendMessage(h.beginOutput(v), requestID, message))
+func (h *hub) sendMessage(v *viewer, requestID uint32, message protocol.Message) {
+	h.commitOutput(v, protocol.AppendMessage(h.beginOutput(v), requestID, message))
 }
 
-func (h *hub) sendRefusal(v *viewer, requestID uint32, refusal *wire.Error) {
+func (h *hub) sendRefusal(v *viewer, requestID uint32, refusal *protocol.Error) {
 	h.metrics.countRefusal(refusal.Reason)
 	h.sendMessage(v, requestID, refusal)
 }

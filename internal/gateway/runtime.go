@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/hugepages"
-	"github.com/novellastream/chunkpay/internal/timerslack"
+	"github.com/novellastream/chunkpay/internal/sys/hugepages"
+	"github.com/novellastream/chunkpay/internal/sys/timerslack"
 )
 
 const (

@@ -26,8 +26,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -144,7 +144,7 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 	return goroutineFlushDelay, nil
 }
 
-func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token string) (login, *wire.Error), error) {
+func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token string) (login, *protocol.Error), error) {
 	accountKey, err := cluster.LoadAccountKey()
 	if err != nil {
 		return nil, err
@@ -153,7 +153,7 @@ func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token
 	if err != nil {
 		return nil, err
 	}
-	return func(token string) (login, *wire.Error) {
+	return func(token string) (login, *protocol.Error) {
 		claims, refusal := verifier.VerifyToken(token)
 		if refusal != nil {
 			return login{}, refusal
@@ -196,7 +196,7 @@ func (s *Server) checkReadiness() (string, error) {
 
 func (s *Server) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: handler, ReadTimeout: wire.LoginTimeout, WriteTimeout: 2 * wire.LoginTimeout,
+		Handler: handler, ReadTimeout: protocol.LoginTimeout, WriteTimeout: 2 * protocol.LoginTimeout,
 		IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderSize,
 		// These are the failed handshakes of clients, which would flood the log.
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),

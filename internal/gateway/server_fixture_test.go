@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const testTimeout = 30 * time.Second
@@ -112,18 +113,18 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 
 func answerBatch(payload []byte) []byte {
 	batchID, shard, requests, _ := wire.SplitRequests(payload)
-	output := wire.BeginReplies(nil, batchID, wire.CodeOK)
+	output := wire.BeginReplies(nil, batchID, protocol.CodeOK)
 	for len(requests) > 0 {
-		var request wire.RawMessage
+		var request protocol.RawMessage
 		_, request, requests, _ = wire.SplitRequest(requests)
-		var reply wire.Message = wire.NewError(wire.CodeInsufficientFunds)
-		var redeem wire.Redeem
-		if request.Type() == wire.TypeGetBalance {
-			reply = &wire.Balance{Cash: int64(shard)}
+		var reply protocol.Message = protocol.NewError(protocol.CodeInsufficientFunds)
+		var redeem protocol.Redeem
+		if request.Type() == protocol.TypeGetBalance {
+			reply = &protocol.Balance{Cash: int64(shard)}
 		} else if request.Decode(&redeem) == nil {
-			reply = &wire.Redeemed{Results: make([]wire.RedeemResult, len(redeem.Redemptions)), HasBalance: true, Balance: wire.Balance{Cash: int64(shard)}}
+			reply = &protocol.Redeemed{Results: make([]protocol.RedeemResult, len(redeem.Redemptions)), HasBalance: true, Balance: protocol.Balance{Cash: int64(shard)}}
 		}
-		output = wire.AppendMessage(output, request.RequestID(), reply)
+		output = protocol.AppendMessage(output, request.RequestID(), reply)
 	}
 	return wire.FinishPacket(output, 0)
 }
@@ -136,15 +137,15 @@ func (f *serverFixture) issueToken(subject string, lifetime time.Duration) strin
 type testClient struct {
 	t          *testing.T
 	connection *websocket.Conn
-	received   []wire.RawMessage
-	welcome    wire.Welcome
+	received   []protocol.RawMessage
+	welcome    protocol.Welcome
 }
 
 func (f *serverFixture) dialGateway(index int) (*testClient, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
 	//nolint:bodyclose // Dial closes the body.
-	connection, _, err := websocket.Dial(ctx, "wss://"+f.cluster.Gateways[index].Address+wire.ConnectPath, &websocket.DialOptions{HTTPClient: f.client})
+	connection, _, err := websocket.Dial(ctx, "wss://"+f.cluster.Gateways[index].Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: f.client})
 	if err != nil {
 		return nil, err
 	}
@@ -161,14 +162,14 @@ func (f *serverFixture) joinSwarm(index int, subject string) *testClient {
 	return c
 }
 
-func (c *testClient) send(messages ...wire.Message) {
+func (c *testClient) send(messages ...protocol.Message) {
 	c.t.Helper()
 	if err := c.connection.Write(c.t.Context(), websocket.MessageBinary, buildFrame(messages...)); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *testClient) readMessage() (wire.RawMessage, error) {
+func (c *testClient) readMessage() (protocol.RawMessage, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
 	for len(c.received) == 0 {
@@ -183,7 +184,7 @@ func (c *testClient) readMessage() (wire.RawMessage, error) {
 	return message, nil
 }
 
-func (c *testClient) expect(message wire.Message) {
+func (c *testClient) expect(message protocol.Message) {
 	c.t.Helper()
 	raw, err := c.readMessage()
 	if err != nil {
@@ -194,10 +195,10 @@ func (c *testClient) expect(message wire.Message) {
 	}
 }
 
-func (c *testClient) findPeer() wire.PeerID {
+func (c *testClient) findPeer() protocol.PeerID {
 	c.t.Helper()
-	var peers wire.Peers
-	c.send(&wire.FindPeers{Count: 1})
+	var peers protocol.Peers
+	c.send(&protocol.FindPeers{Count: 1})
 	if c.expect(&peers); len(peers.Candidates) != 1 {
 		c.t.Fatalf("received %d candidates, expected 1", len(peers.Candidates))
 	}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // runServerTest runs test on each I/O layer, with a limit of 8 connections and
@@ -36,19 +36,19 @@ func runServerTest(t *testing.T, test func(t *testing.T, f *serverFixture)) {
 func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		alice, bob := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
-		payload := make([]byte, wire.MaxSignalSize)
+		payload := make([]byte, protocol.MaxSignalSize)
 		rand.Read(payload)
-		alice.send(&wire.Signal{Peer: alice.findPeer(), Kind: wire.SignalOffer, Payload: payload})
-		var offer wire.Signal
+		alice.send(&protocol.Signal{Peer: alice.findPeer(), Kind: protocol.SignalOffer, Payload: payload})
+		var offer protocol.Signal
 		if bob.expect(&offer); offer.Account != alice.welcome.Account || !bytes.Equal(offer.Payload, payload) {
 			t.Errorf("offer has account %v and %d bytes, expected %v and the payload sent", offer.Account, len(offer.Payload), alice.welcome.Account)
 		}
 		// This frame spans two TLS records.
-		redeem := &wire.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, wire.MaxRedemptionsPerRedeem)}
+		redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
 		bob.send(redeem, redeem)
 		for range 2 {
-			var redeemed wire.Redeemed
-			if bob.expect(&redeemed); len(redeemed.Results) != wire.MaxRedemptionsPerRedeem || redeemed.Balance.Cash != 5 {
+			var redeemed protocol.Redeemed
+			if bob.expect(&redeemed); len(redeemed.Results) != protocol.MaxRedemptionsPerRedeem || redeemed.Balance.Cash != 5 {
 				t.Errorf("reply has %d results from shard %d, expected 64 from shard 5", len(redeemed.Results), redeemed.Balance.Cash)
 			}
 		}
@@ -59,8 +59,8 @@ func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		c := testutil.Must(f.dialGateway(0))
 		c.send(newHello(f.issueToken("alice", -time.Minute)))
-		var refusal wire.Error
-		if c.expect(&refusal); refusal.Reason != wire.CodeLoginExpired {
+		var refusal protocol.Error
+		if c.expect(&refusal); refusal.Reason != protocol.CodeLoginExpired {
 			t.Errorf("refusal = %v, expected login_expired", &refusal)
 		}
 		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
@@ -101,22 +101,22 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 func TestSlowReaderBlocksNobodyAndLosesNoAcceptedSignal(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		sender, slow := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
-		signal := wire.Signal{Peer: sender.findPeer(), Kind: wire.SignalRelease}
-		newSignal := func(number uint32) wire.Message {
+		signal := protocol.Signal{Peer: sender.findPeer(), Kind: protocol.SignalRelease}
+		newSignal := func(number uint32) protocol.Message {
 			numbered := signal
-			numbered.Payload = binary.LittleEndian.AppendUint32(make([]byte, 0, wire.MaxSignalSize), number)[:wire.MaxSignalSize]
+			numbered.Payload = binary.LittleEndian.AppendUint32(make([]byte, 0, protocol.MaxSignalSize), number)[:protocol.MaxSignalSize]
 			return &numbered
 		}
 		// The reply to FindPeers follows the SignalGone of a refused signal.
 		acceptedCount := uint32(0)
 		for ; ; acceptedCount++ {
-			sender.send(newSignal(acceptedCount), &wire.FindPeers{})
-			if testutil.Must(sender.readMessage()).Type() == wire.TypeSignal {
+			sender.send(newSignal(acceptedCount), &protocol.FindPeers{})
+			if testutil.Must(sender.readMessage()).Type() == protocol.TypeSignal {
 				break
 			}
 		}
 		for number := range acceptedCount {
-			var received wire.Signal
+			var received protocol.Signal
 			if slow.expect(&received); binary.LittleEndian.Uint32(received.Payload) != number {
 				t.Fatalf("signal %d of %d has number %d", number, acceptedCount, binary.LittleEndian.Uint32(received.Payload))
 			}
@@ -130,7 +130,7 @@ func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
 			f.joinSwarm(0, "uploader")
 		}
 		c := f.joinSwarm(0, "alice")
-		requests := buildFrame(slices.Repeat([]wire.Message{&wire.FindPeers{Count: 7}}, 1000)...)
+		requests := buildFrame(slices.Repeat([]protocol.Message{&protocol.FindPeers{Count: 7}}, 1000)...)
 		testutil.WaitUntil(t, testTimeout, "the gateway closes the connection", func() bool {
 			// The write fails once the gateway has closed the connection.
 			_ = c.connection.Write(t.Context(), websocket.MessageBinary, requests)

@@ -2,38 +2,38 @@ package gateway
 
 import (
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxSignalBacklog is the unsent output above which a viewer receives no signals.
 // It is far below maxQueuedBytes, so other viewers cannot get a slow one disconnected.
-const maxSignalBacklog = 2 * wire.MaxFrameSize
+const maxSignalBacklog = 2 * protocol.MaxFrameSize
 
 // handleSwarmMessage handles the types that do not go to the ledger.
-func (h *hub) handleSwarmMessage(v *viewer, message wire.RawMessage) *wire.Error {
+func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protocol.Error {
 	if refusal := h.accounts.takeTokens(v.account, swarmLimit, 1, h.now); refusal != nil {
 		return refusal
 	}
 	switch message.Type() {
-	case wire.TypeSignal:
+	case protocol.TypeSignal:
 		return h.handleSignal(v, message)
-	case wire.TypeAnnounce:
+	case protocol.TypeAnnounce:
 		return h.handleAnnounce(v, message)
-	case wire.TypeFindPeers:
+	case protocol.TypeFindPeers:
 		return h.handleFindPeers(v, message)
-	case wire.TypeReport:
+	case protocol.TypeReport:
 		return h.handleReport(message)
 	default:
-		return wire.Errorf(wire.CodeMalformed, "message type %d is not a request", message.Type())
+		return protocol.Errorf(protocol.CodeMalformed, "message type %d is not a request", message.Type())
 	}
 }
 
-func (h *hub) handleAnnounce(v *viewer, message wire.RawMessage) *wire.Error {
-	var announce wire.Announce
+func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var announce protocol.Announce
 	decoder := codec.NewDecoder(message.Body())
 	announce.Code(&decoder)
-	refusal := wire.ClassifyDecodeError(wire.TypeAnnounce, decoder.Finish())
+	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
 	if refusal == nil && announce.Title != "" {
 		refusal = h.checkAccess(v, &announce)
 	}
@@ -47,12 +47,12 @@ func (h *hub) handleAnnounce(v *viewer, message wire.RawMessage) *wire.Error {
 }
 
 // checkAccess reports why v may not join the swarm that it announces, if so.
-func (h *hub) checkAccess(v *viewer, announce *wire.Announce) *wire.Error {
+func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Error {
 	switch {
 	case !v.peersEnabled:
-		return wire.NewError(wire.CodeDisabled)
+		return protocol.NewError(protocol.CodeDisabled)
 	case !v.allowsTitle(announce.Title):
-		return wire.Errorf(wire.CodeForbidden, "the login token does not list title %q", announce.Title)
+		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
 	case !announce.Premium:
 		return nil
 	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !h.hasEntitlementExpired(v):
@@ -62,19 +62,19 @@ func (h *hub) checkAccess(v *viewer, announce *wire.Announce) *wire.Error {
 	return h.verifyEntitlement(v, announce.Entitlement)
 }
 
-func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *wire.Error {
+func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {
 	if entitlement.Account != v.account.id {
-		return wire.Errorf(wire.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.id)
+		return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.id)
 	}
 	key := h.metadata.Parameters.FindPublicKey(entitlement.KeyID)
 	if key == nil {
-		return wire.Errorf(wire.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
+		return protocol.Errorf(protocol.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
 	}
 	if refusal := h.accounts.takeTokens(v.account, swarmLimit, signatureCost, h.now); refusal != nil {
 		return refusal
 	}
 	if err := entitlement.Verify(key, h.wallTime); err != nil {
-		return wire.Errorf(wire.CodeNotEntitled, "%v", err)
+		return protocol.Errorf(protocol.CodeNotEntitled, "%v", err)
 	}
 	v.entitlementExpiresAt = entitlement.ExpiresAt
 	return nil
@@ -84,54 +84,54 @@ func (h *hub) hasEntitlementExpired(v *viewer) bool {
 	return h.wallTime.Unix() >= v.entitlementExpiresAt
 }
 
-func (h *hub) handleFindPeers(v *viewer, message wire.RawMessage) *wire.Error {
-	var request wire.FindPeers
+func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var request protocol.FindPeers
 	decoder := codec.NewDecoder(message.Body())
 	request.Code(&decoder)
-	switch refusal := wire.ClassifyDecodeError(wire.TypeFindPeers, decoder.Finish()); {
+	switch refusal := protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()); {
 	case refusal != nil:
 		return refusal
 	case !v.peersEnabled:
-		return wire.NewError(wire.CodeDisabled)
+		return protocol.NewError(protocol.CodeDisabled)
 	case v.member.Title() == "":
-		return wire.Errorf(wire.CodeInvalidArgument, "FindPeers needs an accepted Announce with a title")
+		return protocol.Errorf(protocol.CodeInvalidArgument, "FindPeers needs an accepted Announce with a title")
 	}
-	count := min(int(request.Count), wire.MaxPeersPerReply)
+	count := min(int(request.Count), protocol.MaxPeersPerReply)
 	h.candidates = h.tracker.FindCandidates(h.candidates[:0], &v.member, count, h.now)
 	h.metrics.candidates.Add(float64(len(h.candidates)))
 
-	reply := wire.Peers{Candidates: h.candidates}
-	encoder := codec.NewEncoder(wire.BeginMessage(h.beginOutput(v), wire.TypePeers, message.RequestID()))
+	reply := protocol.Peers{Candidates: h.candidates}
+	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypePeers, message.RequestID()))
 	reply.Code(&encoder)
-	h.commitOutput(v, wire.FinishMessage(encoder.Buffer(), len(v.output)))
+	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
 	return nil
 }
 
 // handleSignal relays a signal under the sender's authenticated identity. If it
 // cannot, the sender receives SignalGone, which does not reveal the cause.
-func (h *hub) handleSignal(v *viewer, message wire.RawMessage) *wire.Error {
-	var signal wire.Signal
+func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var signal protocol.Signal
 	decoder := codec.NewDecoder(message.Body())
 	signal.Code(&decoder)
-	if refusal := wire.ClassifyDecodeError(wire.TypeSignal, decoder.Finish()); refusal != nil {
+	if refusal := protocol.ClassifyDecodeError(protocol.TypeSignal, decoder.Finish()); refusal != nil {
 		return refusal
 	}
-	if signal.Kind < wire.SignalOffer || signal.Kind >= wire.SignalGone {
-		return wire.Errorf(wire.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, wire.SignalOffer, wire.SignalGone-1)
+	if signal.Kind < protocol.SignalOffer || signal.Kind >= protocol.SignalGone {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, protocol.SignalOffer, protocol.SignalGone-1)
 	}
 	receiver := h.viewers.findViewer(signal.Peer)
 	deliverable := receiver != nil && receiver != v && receiver.account != nil && !h.hasLoginExpired(receiver) &&
 		len(receiver.output)+receiver.link.countQueuedBytes() <= maxSignalBacklog
-	var refusal *wire.Error
-	if deliverable && signal.Kind == wire.SignalOffer {
+	var refusal *protocol.Error
+	if deliverable && signal.Kind == protocol.SignalOffer {
 		deliverable, refusal = h.admitOffer(v, receiver)
 	}
 	if !deliverable {
-		h.metrics.signals[wire.SignalGone].Inc()
-		h.sendSignal(v, &wire.Signal{Peer: signal.Peer, Kind: wire.SignalGone})
+		h.metrics.signals[protocol.SignalGone].Inc()
+		h.sendSignal(v, &protocol.Signal{Peer: signal.Peer, Kind: protocol.SignalGone})
 		return refusal
 	}
-	if signal.Kind == wire.SignalAnswer || signal.Kind == wire.SignalDecline {
+	if signal.Kind == protocol.SignalAnswer || signal.Kind == protocol.SignalDecline {
 		receiver.awaitsAnswer = false
 	}
 	h.metrics.signals[signal.Kind].Inc()
@@ -141,7 +141,7 @@ func (h *hub) handleSignal(v *viewer, message wire.RawMessage) *wire.Error {
 }
 
 // admitOffer checks the access and the limit of sender, and records the offer.
-func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *wire.Error) {
+func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *protocol.Error) {
 	if !sender.member.CanReach(&receiver.member) {
 		return false, nil
 	}
@@ -157,17 +157,17 @@ func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *wire
 }
 
 // sendSignal is sendMessage without its allocations.
-func (h *hub) sendSignal(v *viewer, signal *wire.Signal) {
-	encoder := codec.NewEncoder(wire.BeginMessage(h.beginOutput(v), wire.TypeSignal, 0))
+func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
+	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypeSignal, 0))
 	signal.Code(&encoder)
-	h.commitOutput(v, wire.FinishMessage(encoder.Buffer(), len(v.output)))
+	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
 }
 
-func (h *hub) handleReport(message wire.RawMessage) *wire.Error {
-	var report wire.Report
+func (h *hub) handleReport(message protocol.RawMessage) *protocol.Error {
+	var report protocol.Report
 	decoder := codec.NewDecoder(message.Body())
 	report.Code(&decoder)
-	if refusal := wire.ClassifyDecodeError(wire.TypeReport, decoder.Finish()); refusal != nil {
+	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
 		return refusal
 	}
 	h.metrics.recordReport(&report)

@@ -5,25 +5,25 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestSignalCarriesTheAuthenticatedAccountOfItsSender(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
-		var peers wire.Peers
-		alice.send(&wire.FindPeers{Count: 4})
+		var peers protocol.Peers
+		alice.send(&protocol.FindPeers{Count: 4})
 		if alice.expect(&peers); len(peers.Candidates) != 1 || peers.Candidates[0].Handle.Account != deriveTestAccount("bob") {
 			t.Fatalf("candidates = %+v, expected only bob", peers.Candidates)
 		}
-		alice.send(&wire.Signal{Peer: peers.Candidates[0].Peer, Account: deriveTestAccount("carol"), Kind: wire.SignalOffer, Payload: []byte("sdp")})
-		offer := bob.expectSignal(wire.SignalOffer)
+		alice.send(&protocol.Signal{Peer: peers.Candidates[0].Peer, Account: deriveTestAccount("carol"), Kind: protocol.SignalOffer, Payload: []byte("sdp")})
+		offer := bob.expectSignal(protocol.SignalOffer)
 		if offer.Account != deriveTestAccount("alice") || string(offer.Payload) != "sdp" {
 			t.Errorf("offer = %+v, expected alice's account and payload \"sdp\"", offer)
 		}
-		bob.send(&wire.Signal{Peer: offer.Peer, Kind: wire.SignalAnswer})
-		if answer := alice.expectSignal(wire.SignalAnswer); answer.Peer != peers.Candidates[0].Peer {
+		bob.send(&protocol.Signal{Peer: offer.Peer, Kind: protocol.SignalAnswer})
+		if answer := alice.expectSignal(protocol.SignalAnswer); answer.Peer != peers.Candidates[0].Peer {
 			t.Errorf("answer comes from peer %d, expected %d", answer.Peer, peers.Candidates[0].Peer)
 		}
 	})
@@ -42,7 +42,7 @@ func TestUndeliverableOfferReturnsGone(t *testing.T) {
 				alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
 				prepareReceiver(bob)
 				alice.send(newOffer(bob))
-				if gone := alice.expectSignal(wire.SignalGone); gone.Peer != bob.viewer.member.Peer {
+				if gone := alice.expectSignal(protocol.SignalGone); gone.Peer != bob.viewer.member.Peer {
 					t.Errorf("SignalGone names peer %d, expected %d", gone.Peer, bob.viewer.member.Peer)
 				}
 				bob.expectNothing()
@@ -56,12 +56,12 @@ func TestOffersAreLimitedAcrossTheDevicesOfAnAccount(t *testing.T) {
 		devices, uploader := []*fakeViewer{f.joinSwarm("alice"), f.joinSwarm("alice")}, f.joinSwarm("bob")
 		for index := range f.settings.Offers.Burst {
 			devices[index%2].send(newOffer(uploader))
-			uploader.expectSignal(wire.SignalOffer)
+			uploader.expectSignal(protocol.SignalOffer)
 		}
-		devices[0].send(newOffer(uploader), &wire.Redeem{})
+		devices[0].send(newOffer(uploader), &protocol.Redeem{})
 		uploader.expectNothing()
-		devices[0].expectSignal(wire.SignalGone)
-		devices[0].expectRefusal(wire.CodeRateLimited)
+		devices[0].expectSignal(protocol.SignalGone)
+		devices[0].expectRefusal(protocol.CodeRateLimited)
 		if len(f.submissions) != 1 {
 			t.Errorf("%d redemptions reached the ledger, expected 1", len(f.submissions))
 		}
@@ -70,10 +70,10 @@ func TestOffersAreLimitedAcrossTheDevicesOfAnAccount(t *testing.T) {
 
 func TestReplyHasAtMostMaxPeersPerReply(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
-		for index := range 2 * wire.MaxPeersPerReply {
+		for index := range 2 * protocol.MaxPeersPerReply {
 			f.joinSwarm(fmt.Sprint("uploader-", index))
 		}
-		f.joinSwarm("alice").expectCandidateCount(wire.MaxPeersPerReply)
+		f.joinSwarm("alice").expectCandidateCount(protocol.MaxPeersPerReply)
 	})
 }
 
@@ -81,20 +81,20 @@ func TestTitleClaimIsEnforced(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
 		alice, bob := f.joinSwarm("alice:finale"), f.joinSwarm("bob")
 		bob.send(newAnnounce("pilot"))
-		alice.send(newAnnounce("pilot"), &wire.FindPeers{Count: 1}, newOffer(bob))
-		alice.expectRefusal(wire.CodeForbidden)
-		alice.expectRefusal(wire.CodeInvalidArgument)
-		alice.expectSignal(wire.SignalGone)
+		alice.send(newAnnounce("pilot"), &protocol.FindPeers{Count: 1}, newOffer(bob))
+		alice.expectRefusal(protocol.CodeForbidden)
+		alice.expectRefusal(protocol.CodeInvalidArgument)
+		alice.expectSignal(protocol.SignalGone)
 
 		alice.send(newHello("alice:pilot"), newAnnounce("pilot"))
-		alice.expect(&wire.Welcome{})
+		alice.expect(&protocol.Welcome{})
 		bob.expectCandidateCount(1)
 		alice.send(newHello("alice:finale"))
 		bob.expectCandidateCount(0)
 	})
 }
 
-func newPremiumAnnounce(subject string, lifetime time.Duration) *wire.Announce {
+func newPremiumAnnounce(subject string, lifetime time.Duration) *protocol.Announce {
 	announce := newAnnounce("finale")
 	announce.Premium = true
 	announce.Entitlement = payword.Entitlement{Account: deriveTestAccount(subject), ExpiresAt: time.Now().Add(lifetime).Unix(), KeyID: 1}
@@ -110,9 +110,9 @@ func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
 
 		extended := newPremiumAnnounce("alice", time.Minute)
 		extended.Entitlement.ExpiresAt++
-		for _, invalid := range []*wire.Announce{newPremiumAnnounce("bob", time.Hour), newPremiumAnnounce("alice", 0), extended} {
+		for _, invalid := range []*protocol.Announce{newPremiumAnnounce("bob", time.Hour), newPremiumAnnounce("alice", 0), extended} {
 			alice.send(invalid)
-			alice.expectRefusal(wire.CodeNotEntitled)
+			alice.expectRefusal(protocol.CodeNotEntitled)
 		}
 
 		valid := newPremiumAnnounce("alice", 20*time.Second)
@@ -120,9 +120,9 @@ func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
 		alice.expectCandidateCount(1)
 		f.advanceClock(30 * time.Second)
 		alice.send(valid, newOffer(bob))
-		alice.expectRefusal(wire.CodeNotEntitled)
-		alice.expectRefusal(wire.CodeNotEntitled)
-		alice.expectSignal(wire.SignalGone)
+		alice.expectRefusal(protocol.CodeNotEntitled)
+		alice.expectRefusal(protocol.CodeNotEntitled)
+		alice.expectSignal(protocol.SignalGone)
 	})
 }
 

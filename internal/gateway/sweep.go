@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/tracker"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -40,15 +40,15 @@ func (h *hub) checkViewer(v *viewer) {
 	silence := h.now - v.lastReceivedAt
 	switch {
 	case v.account == nil:
-		if silence >= wire.LoginTimeout {
-			h.rejectViewer(v, 0, wire.Errorf(wire.CodeUnauthenticated, "no valid Hello within %v", wire.LoginTimeout))
+		if silence >= protocol.LoginTimeout {
+			h.rejectViewer(v, 0, protocol.Errorf(protocol.CodeUnauthenticated, "no valid Hello within %v", protocol.LoginTimeout))
 		}
 		return
-	case silence >= wire.IdleTimeout:
+	case silence >= protocol.IdleTimeout:
 		h.removeViewer(v, causeIdle)
 		return
 	case h.wallTime.Unix()-loginGraceSeconds >= v.loginExpiresAt:
-		h.rejectViewer(v, 0, wire.NewError(wire.CodeLoginExpired))
+		h.rejectViewer(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 		return
 	}
 
@@ -60,14 +60,14 @@ func (h *hub) checkViewer(v *viewer) {
 	}
 	if expired && !v.expiryReported {
 		v.expiryReported = true
-		h.sendRefusal(v, 0, wire.NewError(wire.CodeLoginExpired))
+		h.sendRefusal(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 	}
 	if v.member.Premium() && h.hasEntitlementExpired(v) {
 		h.tracker.Remove(&v.member)
-		h.sendRefusal(v, 0, wire.Errorf(wire.CodeNotEntitled, "the entitlement has expired"))
+		h.sendRefusal(v, 0, protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired"))
 	}
-	if !v.pinged && max(silence, h.now-v.lastSentAt) >= wire.HeartbeatInterval {
+	if !v.pinged && max(silence, h.now-v.lastSentAt) >= protocol.HeartbeatInterval {
 		v.pinged = true
-		h.sendMessage(v, 0, &wire.Ping{})
+		h.sendMessage(v, 0, &protocol.Ping{})
 	}
 }

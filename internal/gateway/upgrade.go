@@ -9,11 +9,11 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var (
-	upgradeRequestLine = []byte("GET " + wire.ConnectPath + " HTTP/1.1\r\n")
+	upgradeRequestLine = []byte("GET " + protocol.ConnectPath + " HTTP/1.1\r\n")
 	endOfHeader        = []byte("\r\n\r\n")
 )
 
@@ -21,7 +21,7 @@ var (
 // connection has been passed on or closed.
 func (s *Server) serveConnection(socket *acceptedConn, releaseLease func()) {
 	var connection *tlsrecord.Conn
-	err := socket.SetDeadline(time.Now().Add(wire.LoginTimeout))
+	err := socket.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	if err == nil {
 		connection, err = tlsrecord.Accept(socket, s.credentials.tls)
 	}
@@ -64,13 +64,13 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 
 // serveConnect upgrades a connection that net/http has taken, because its request
 // was not the first or did not arrive in one piece.
-func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request) *wire.Error {
+func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	if request.Header.Get("Upgrade") == "" {
-		return wire.Errorf(wire.CodeMalformed, "%s needs a WebSocket upgrade", wire.ConnectPath)
+		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
-	connection, buffers, _, err := ws.HTTPUpgrader{Timeout: wire.LoginTimeout}.Upgrade(request, writer)
+	connection, buffers, _, err := ws.HTTPUpgrader{Timeout: protocol.LoginTimeout}.Upgrade(request, writer)
 	if err == nil {
-		err = connection.SetDeadline(time.Now().Add(wire.LoginTimeout))
+		err = connection.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	}
 	if err == nil {
 		// Peek cannot fail for bytes that are buffered.

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const testUpgradeRequest = "GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" +
@@ -79,9 +79,9 @@ func (c *rawClient) expectStatus(expected int) {
 }
 
 // expectTypes reads frames until it has seen messages of the expected types.
-func (c *rawClient) expectTypes(expected ...wire.Type) {
+func (c *rawClient) expectTypes(expected ...protocol.Type) {
 	c.t.Helper()
-	var types []wire.Type
+	var types []protocol.Type
 	for len(types) < len(expected) {
 		frame := make([]byte, testutil.Must(ws.ReadHeader(c.reader)).Length)
 		testutil.Must(io.ReadFull(c.reader, frame))
@@ -99,12 +99,12 @@ func TestFramesMayFollowTheUpgradeRequestInAnyRecords(t *testing.T) {
 		input := slices.Concat([]byte(testUpgradeRequest),
 			encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour)))),
 			// This frame exceeds the buffers of the upgrade.
-			encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.Signal{Kind: wire.SignalRelease, Payload: make([]byte, 8000)}, &wire.GetBalance{})))
+			encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.Signal{Kind: protocol.SignalRelease, Payload: make([]byte, 8000)}, &protocol.GetBalance{})))
 		for _, recordSize := range []int{len(input), len(testUpgradeRequest), len(testUpgradeRequest) - 1, 10} {
 			c := f.dialRawClient()
 			c.sendSegment(c.encryptRecords(slices.Collect(slices.Chunk(input, recordSize))...))
 			c.expectStatus(http.StatusSwitchingProtocols)
-			c.expectTypes(wire.TypeWelcome, wire.TypeSignal, wire.TypeBalance)
+			c.expectTypes(protocol.TypeWelcome, protocol.TypeSignal, protocol.TypeBalance)
 		}
 	})
 }
@@ -113,7 +113,7 @@ func (f *serverFixture) logInRawClient() *rawClient {
 	c := f.dialRawClient()
 	c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour))))))
 	c.expectStatus(http.StatusSwitchingProtocols)
-	c.expectTypes(wire.TypeWelcome)
+	c.expectTypes(protocol.TypeWelcome)
 	return c
 }
 
@@ -121,12 +121,12 @@ func TestAllInputIsReadWithoutFurtherPackets(t *testing.T) {
 	runServerTest(t, func(_ *testing.T, f *serverFixture) {
 		c := f.logInRawClient()
 		// These frames have no reply, and take several reads.
-		pongs := encodeClientFrame(ws.OpBinary, true, buildFrame(slices.Repeat([]wire.Message{&wire.Pong{}}, 4000)...))
-		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}))
+		pongs := encodeClientFrame(ws.OpBinary, true, buildFrame(slices.Repeat([]protocol.Message{&protocol.Pong{}}, 4000)...))
+		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.GetBalance{}))
 		c.sendSegment(c.encryptRecords(pongs, pongs, pongs, request))
-		c.expectTypes(wire.TypeBalance)
+		c.expectTypes(protocol.TypeBalance)
 
-		c.sendSegment(c.encryptRecords(encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.Pong{}))))
+		c.sendSegment(c.encryptRecords(encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.Pong{}))))
 		c.socket.Close()
 		testutil.WaitUntil(f.t, testTimeout, "the gateway sees the end that follows a frame", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
 	})
@@ -135,13 +135,13 @@ func TestAllInputIsReadWithoutFurtherPackets(t *testing.T) {
 func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 	runServerTest(t, func(_ *testing.T, f *serverFixture) {
 		c, other := f.logInRawClient(), f.joinSwarm(0, "bob")
-		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}))
+		request := encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.GetBalance{}))
 		for segment := range slices.Chunk(c.encryptRecords(request, request), 4) {
 			c.sendSegment(segment)
-			other.send(&wire.GetBalance{})
-			other.expect(&wire.Balance{})
+			other.send(&protocol.GetBalance{})
+			other.expect(&protocol.Balance{})
 		}
-		c.expectTypes(wire.TypeBalance, wire.TypeBalance)
+		c.expectTypes(protocol.TypeBalance, protocol.TypeBalance)
 
 		forged := c.encryptRecords(request)
 		forged[len(forged)-1] ^= 1

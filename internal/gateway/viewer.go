@@ -5,9 +5,9 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/prefetch"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/tracker"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // link is the hub's view of a connection. No method blocks or calls the hub.
@@ -103,7 +103,7 @@ func (t *viewerTable) addViewer(v *viewer) {
 		t.slots = append(t.slots, v)
 	}
 	t.counter++
-	v.member.Peer = wire.PeerID(t.counter*(slotMask+1) | uint64(slot))
+	v.member.Peer = protocol.PeerID(t.counter*(slotMask+1) | uint64(slot))
 }
 
 func (t *viewerTable) removeViewer(v *viewer) {
@@ -113,14 +113,14 @@ func (t *viewerTable) removeViewer(v *viewer) {
 }
 
 // findViewer returns the viewer with the given ID, or nil.
-func (t *viewerTable) findViewer(id wire.PeerID) *viewer {
+func (t *viewerTable) findViewer(id protocol.PeerID) *viewer {
 	if slot := int(id & slotMask); slot < len(t.slots) && t.slots[slot] != nil && t.slots[slot].member.Peer == id {
 		return t.slots[slot]
 	}
 	return nil
 }
 
-func (t *viewerTable) prefetchViewer(id wire.PeerID) {
+func (t *viewerTable) prefetchViewer(id protocol.PeerID) {
 	if slot := int(id & slotMask); slot < len(t.slots) {
 		prefetch.Value(t.slots[slot])
 	}

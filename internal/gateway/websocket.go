@@ -9,7 +9,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/novellastream/chunkpay/internal/tracker"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxQueuedBytes limits the data of one connection that its socket has not accepted.
@@ -84,7 +84,7 @@ func (w *webSocket) receiveBytes(data []byte) {
 
 // consumeFrame handles the WebSocket frame at the start of data and returns its
 // size, or 0 if it is incomplete or invalid.
-func (w *webSocket) consumeFrame(data []byte) (int, *wire.Error) {
+func (w *webSocket) consumeFrame(data []byte) (int, *protocol.Error) {
 	input := &w.scratch.input
 	input.Reset(data)
 	header, err := ws.ReadHeaderBuffer(input, w.scratch.header[:])
@@ -100,12 +100,12 @@ func (w *webSocket) consumeFrame(data []byte) (int, *wire.Error) {
 	}
 	switch {
 	case err != nil:
-		return 0, wire.Errorf(wire.CodeMalformed, "WebSocket frame: %v", err)
+		return 0, protocol.Errorf(protocol.CodeMalformed, "WebSocket frame: %v", err)
 	case header.OpCode == ws.OpText:
-		return 0, wire.Errorf(wire.CodeMalformed, "WebSocket message is text, expected binary")
-	case header.OpCode.IsData() && header.Length > int64(wire.MaxFrameSize-len(w.fragments)):
-		return 0, wire.Errorf(wire.CodeTooLarge, "frame has at least %d bytes, maximum %d",
-			uint64(header.Length)+uint64(len(w.fragments)), wire.MaxFrameSize)
+		return 0, protocol.Errorf(protocol.CodeMalformed, "WebSocket message is text, expected binary")
+	case header.OpCode.IsData() && header.Length > int64(protocol.MaxFrameSize-len(w.fragments)):
+		return 0, protocol.Errorf(protocol.CodeTooLarge, "frame has at least %d bytes, maximum %d",
+			uint64(header.Length)+uint64(len(w.fragments)), protocol.MaxFrameSize)
 	case header.Length > int64(input.Len()):
 		return 0, nil
 	}
@@ -123,7 +123,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 	case header.OpCode == ws.OpPing:
 		// Each ping costs a write, and no rate limit of an account covers it.
 		if w.viewer.exceedsUnmeteredLimit() {
-			w.hub.rejectViewer(&w.viewer, 0, wire.Errorf(wire.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
+			w.hub.rejectViewer(&w.viewer, 0, protocol.Errorf(protocol.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
 		} else if !w.writeMessage(ws.OpPong, payload) {
 			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // fakeStream records what a webSocket writes.
@@ -54,7 +54,7 @@ func feedWebSocket(f *hubFixture, input []byte, pieceSize int) *fakeStream {
 }
 
 func TestWebSocketReassemblesMessagesFromAnyPieces(t *testing.T) {
-	request := buildFrame(&wire.Open{Sequence: 7, Chains: make([]wire.ChainRequest, 8)})
+	request := buildFrame(&protocol.Open{Sequence: 7, Chains: make([]protocol.ChainRequest, 8)})
 	input := slices.Concat(
 		encodeClientFrame(ws.OpBinary, false, request[:3]),
 		encodeClientFrame(ws.OpPing, true, []byte("ping")),
@@ -78,22 +78,22 @@ func TestWebSocketReassemblesMessagesFromAnyPieces(t *testing.T) {
 }
 
 func TestWebSocketRefusesInvalidFrames(t *testing.T) {
-	half := make([]byte, wire.MaxFrameSize/2+1)
+	half := make([]byte, protocol.MaxFrameSize/2+1)
 	for name, testCase := range map[string]struct {
 		input        []byte
-		expectedCode wire.Code
+		expectedCode protocol.Code
 	}{
-		"text":                {encodeClientFrame(ws.OpText, true, []byte("{}")), wire.CodeMalformed},
-		"unmasked":            {ws.MustCompileFrame(ws.NewBinaryFrame(nil)), wire.CodeMalformed},
-		"stray continuation":  {encodeClientFrame(ws.OpContinuation, true, nil), wire.CodeMalformed},
-		"oversized header":    {[]byte{0x82, 0xff, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0}, wire.CodeTooLarge},
-		"oversized fragments": {append(encodeClientFrame(ws.OpBinary, false, half), encodeClientFrame(ws.OpContinuation, true, half)...), wire.CodeTooLarge},
+		"text":                {encodeClientFrame(ws.OpText, true, []byte("{}")), protocol.CodeMalformed},
+		"unmasked":            {ws.MustCompileFrame(ws.NewBinaryFrame(nil)), protocol.CodeMalformed},
+		"stray continuation":  {encodeClientFrame(ws.OpContinuation, true, nil), protocol.CodeMalformed},
+		"oversized header":    {[]byte{0x82, 0xff, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0}, protocol.CodeTooLarge},
+		"oversized fragments": {append(encodeClientFrame(ws.OpBinary, false, half), encodeClientFrame(ws.OpContinuation, true, half)...), protocol.CodeTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runHubTest(t, func(t *testing.T, f *hubFixture) {
 				output := feedWebSocket(f, testCase.input, 1000)
 				_, payload := output.readFrame(t)
-				refusal := wire.RawMessage(payload).Decode(&wire.Pong{})
+				refusal := protocol.RawMessage(payload).Decode(&protocol.Pong{})
 				if refusal == nil || refusal.Reason != testCase.expectedCode || !output.closed {
 					t.Errorf("refusal = %v and closed = %t, expected %v and true", refusal, output.closed, testCase.expectedCode)
 				}
@@ -112,7 +112,7 @@ func TestWebSocketPingsAreLimited(t *testing.T) {
 }
 
 func FuzzWebSocket(f *testing.F) {
-	f.Add(encodeClientFrame(ws.OpBinary, true, buildFrame(&wire.GetBalance{}, &wire.FindPeers{})), uint8(3))
+	f.Add(encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.GetBalance{}, &protocol.FindPeers{})), uint8(3))
 	f.Add(slices.Concat(encodeClientFrame(ws.OpBinary, false, []byte{1}), encodeClientFrame(ws.OpPing, true, nil)), uint8(0))
 	f.Fuzz(func(t *testing.T, input []byte, pieceSize uint8) {
 		runHubTest(t, func(t *testing.T, fixture *hubFixture) {

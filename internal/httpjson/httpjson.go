@@ -9,20 +9,20 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ReadBearerToken returns the token of the Authorization header.
-func ReadBearerToken(request *http.Request) (string, *wire.Error) {
+func ReadBearerToken(request *http.Request) (string, *protocol.Error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return "", wire.Errorf(wire.CodeUnauthenticated, `header "Authorization: Bearer TOKEN" is missing`)
+		return "", protocol.Errorf(protocol.CodeUnauthenticated, `header "Authorization: Bearer TOKEN" is missing`)
 	}
 	return token, nil
 }
 
 // ReadBody decodes a body of at most limit bytes into value. It refuses unknown fields.
-func ReadBody(request *http.Request, limit int64, value any) *wire.Error {
+func ReadBody(request *http.Request, limit int64, value any) *protocol.Error {
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, limit))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(value)
@@ -34,14 +34,14 @@ func ReadBody(request *http.Request, limit int64, value any) *wire.Error {
 		}
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return wire.Errorf(wire.CodeTooLarge, "request body exceeds %d bytes", limit)
+		return protocol.Errorf(protocol.CodeTooLarge, "request body exceeds %d bytes", limit)
 	}
-	return wire.Errorf(wire.CodeMalformed, "request body: %v", err)
+	return protocol.Errorf(protocol.CodeMalformed, "request body: %v", err)
 }
 
 // WriteResponse writes failure with the status of its code or, if failure is
 // nil, value with status 200.
-func WriteResponse(writer http.ResponseWriter, value any, failure *wire.Error) {
+func WriteResponse(writer http.ResponseWriter, value any, failure *protocol.Error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	if failure != nil {
@@ -60,23 +60,23 @@ func WriteResponse(writer http.ResponseWriter, value any, failure *wire.Error) {
 }
 
 // FindStatus returns the HTTP status for code.
-func FindStatus(code wire.Code) int {
+func FindStatus(code protocol.Code) int {
 	switch code {
-	case wire.CodeOK:
+	case protocol.CodeOK:
 		return http.StatusOK
-	case wire.CodeUnknown:
+	case protocol.CodeUnknown:
 		return http.StatusGatewayTimeout
-	case wire.CodeRateLimited:
+	case protocol.CodeRateLimited:
 		return http.StatusTooManyRequests
-	case wire.CodeUnauthenticated, wire.CodeLoginExpired:
+	case protocol.CodeUnauthenticated, protocol.CodeLoginExpired:
 		return http.StatusUnauthorized
-	case wire.CodeMalformed, wire.CodeInvalidArgument, wire.CodeUnsupportedVersion:
+	case protocol.CodeMalformed, protocol.CodeInvalidArgument, protocol.CodeUnsupportedVersion:
 		return http.StatusBadRequest
-	case wire.CodeTooLarge:
+	case protocol.CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
-	case wire.CodeForbidden, wire.CodeFrozen:
+	case protocol.CodeForbidden, protocol.CodeFrozen:
 		return http.StatusForbidden
-	case wire.CodeNotFound:
+	case protocol.CodeNotFound:
 		return http.StatusNotFound
 	}
 	if code.Retryable() {

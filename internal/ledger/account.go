@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // account is the part of an account that payments use. With its ID it takes 80 bytes.
@@ -48,7 +48,7 @@ type accountExtension struct {
 
 // AccountState is the result of reading an account.
 type AccountState struct {
-	Balance wire.Balance
+	Balance protocol.Balance
 	// Exists is false if the ledger has never written to the account.
 	Exists bool
 	Frozen bool
@@ -78,10 +78,10 @@ func (s *Shard) Account(id payword.AccountID) AccountState {
 }
 
 // Balance returns the balance of the account id, which is zero if it does not exist.
-func (s *Shard) Balance(id payword.AccountID) wire.Balance { return s.Account(id).Balance }
+func (s *Shard) Balance(id payword.AccountID) protocol.Balance { return s.Account(id).Balance }
 
-func (s *state) readBalance(account *account) wire.Balance {
-	balance := wire.Balance{
+func (s *state) readBalance(account *account) protocol.Balance {
+	balance := protocol.Balance{
 		Allowance: account.available.Allowance, Promo: account.available.Promo, Cash: account.available.Cash,
 		Escrow: account.escrow, Earned: account.earned,
 	}
@@ -130,23 +130,23 @@ func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
 }
 
 // checkStanding returns the code that keeps the account from opening and
-// spending, or wire.CodeOK.
-func (a *account) checkStanding() wire.Code {
+// spending, or protocol.CodeOK.
+func (a *account) checkStanding() protocol.Code {
 	switch {
 	case a.flags&flagFrozen != 0:
-		return wire.CodeFrozen
+		return protocol.CodeFrozen
 	case a.flags&flagInDebt != 0:
-		return wire.CodeInDebt
+		return protocol.CodeInDebt
 	}
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
-func (s *Shard) setFrozen(op *operation, result *Result) wire.Code {
+func (s *Shard) setFrozen(op *operation, result *Result) protocol.Code {
 	_, row := s.ensureAccount(&op.account)
 	row.value.flags &^= flagFrozen
 	if op.flag {
 		row.value.flags |= flagFrozen
 	}
 	result.Balance = s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }

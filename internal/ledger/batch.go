@@ -6,8 +6,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/multisha"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Reference is the digest of a billing reference.
@@ -119,8 +119,8 @@ func (b *Batch) StartSession(account payword.AccountID) {
 }
 
 // Open escrows the chains of request. It sets Result.Grants, Tariff and Balance.
-// The caller must have checked that request has at most wire.MaxChainsPerOpen chains.
-func (b *Batch) Open(payer payword.AccountID, request *wire.Open) {
+// The caller must have checked that request has at most protocol.MaxChainsPerOpen chains.
+func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 	c := codec.NewEncoder(append(b.scratch[:0], byte(kindOpen)))
 	c.Bool(&request.UseCash)
 	for index := range request.Chains {
@@ -150,7 +150,7 @@ func (b *Batch) Open(payer payword.AccountID, request *wire.Open) {
 // Redeem credits payee. It sets Result.Credits, one for each redemption, and
 // Balance. The caller must have verified each tag and token, that Terms.Payee is
 // payee, that only the payee sets Final, and that there are at most
-// wire.MaxRedemptionsPerRedeem redemptions.
+// protocol.MaxRedemptionsPerRedeem redemptions.
 func (b *Batch) Redeem(payee payword.AccountID, redemptions []payword.Redemption) {
 	for index := range redemptions {
 		redemption := &redemptions[index]
@@ -165,7 +165,7 @@ func (b *Batch) Redeem(payee payword.AccountID, redemptions []payword.Redemption
 
 // Spend pays cash for quality or towards the bill. It sets Result.Balance and,
 // for quality, ExpiresAt and Tariff.KeyID.
-func (b *Batch) Spend(account payword.AccountID, request *wire.Spend) {
+func (b *Batch) Spend(account payword.AccountID, request *protocol.Spend) {
 	c := codec.NewEncoder(append(b.scratch[:0], byte(kindSpend), byte(request.Purpose)))
 	c.Int64(&request.Amount)
 	b.appendOperation(&operation{
@@ -174,7 +174,7 @@ func (b *Batch) Spend(account payword.AccountID, request *wire.Spend) {
 	})
 }
 
-// ClaimReference binds reference to account, or yields wire.CodeConflict if it
+// ClaimReference binds reference to account, or yields protocol.CodeConflict if it
 // is bound to another account. It belongs in a batch for reference.Shard. A
 // claim that is acknowledged before each deposit makes references unique across
 // shards.
@@ -184,7 +184,7 @@ func (b *Batch) ClaimReference(reference Reference, account payword.AccountID) {
 
 // Deposit credits an account once for each reference. It sets Result.Amount to
 // the amount that the reference credited, Duplicate and Balance. A reference
-// that was used with other values yields wire.CodeConflict.
+// that was used with other values yields protocol.CodeConflict.
 func (b *Batch) Deposit(deposit *Deposit) {
 	b.appendOperation(&operation{
 		kind: kindDeposit, account: deposit.Account, digest: deposit.Reference,
@@ -228,7 +228,7 @@ func (b *Batch) Tick(elapsed time.Duration) {
 
 // Deliver applies a message from another shard's [Shard.AppendSettlement]. It
 // sets Result.Cursor, which the caller returns to that shard. Messages may be
-// lost, repeated and reordered. A malformed one yields wire.CodeMalformed.
+// lost, repeated and reordered. A malformed one yields protocol.CodeMalformed.
 func (b *Batch) Deliver(message []byte) {
 	b.appendOperation(&operation{kind: kindDeliver, payload: message})
 }
@@ -246,7 +246,7 @@ func (b *Batch) SetPolicy(policy Policy) {
 
 // SetMetadata replaces the opaque metadata record, of at most MaxMetadataSize
 // bytes, if its version is expectedVersion; otherwise it yields
-// wire.CodeConflict. Version 0 is the empty record. Result.Number is the version
+// protocol.CodeConflict. Version 0 is the empty record. Result.Number is the version
 // after the operation.
 func (b *Batch) SetMetadata(expectedVersion uint64, record []byte) {
 	b.appendOperation(&operation{kind: kindSetMetadata, number: expectedVersion, payload: record})

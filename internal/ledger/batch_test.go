@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Sessions store the digest, so a retry must have the same one in every release.
@@ -17,9 +17,9 @@ func TestOpenDigestCoversItsChains(t *testing.T) {
 		batch.Reset()
 		var expectedDigests [][16]byte
 		for index := range openCount {
-			request, hashed := wire.Open{UseCash: true}, []byte{byte(kindOpen), 1}
+			request, hashed := protocol.Open{UseCash: true}, []byte{byte(kindOpen), 1}
 			for position := range 1 + index%3/2 {
-				chain := wire.ChainRequest{Payee: payword.NewHandle(payee), Root: payword.Token{byte(index), byte(position)}, Length: 0x0102}
+				chain := protocol.ChainRequest{Payee: payword.NewHandle(payee), Root: payword.Token{byte(index), byte(position)}, Length: 0x0102}
 				request.Chains = append(request.Chains, chain)
 				hashed = append(append(append(append(hashed, payee[:]...), chain.Payee.Nonce[:]...), chain.Root[:]...), 2, 1)
 			}

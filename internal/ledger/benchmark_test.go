@@ -11,8 +11,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // The benchmarks use shards of the size that 20 million accounts and 2.3 million
@@ -77,7 +77,7 @@ func (g *loadGenerator) openBatch(shard uint16, size int) {
 	}
 	g.flushBatch(shard)
 	for index, result := range g.results.Operations {
-		expectEqual(g.t, "code of an open", result.Grants[0].Code, wire.CodeOK)
+		expectEqual(g.t, "code of an open", result.Grants[0].Code, protocol.CodeOK)
 		g.openChains[1-shard] = append(g.openChains[1-shard], buildTerms(payword.AccountID{}, payees[index], g.tariff, result.Grants[0]))
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestDepositIsIdempotent(t *testing.T) {
@@ -19,42 +19,42 @@ func TestDepositIsIdempotent(t *testing.T) {
 	}
 	for name, testCase := range map[string]struct {
 		edit     func(*Deposit)
-		expected wire.Code
+		expected protocol.Code
 	}{
-		"another amount":   {func(d *Deposit) { d.Amount++ }, wire.CodeConflict},
-		"another class":    {func(d *Deposit) { d.Class = payword.Promo }, wire.CodeConflict},
-		"another account":  {func(d *Deposit) { d.Account = payee }, wire.CodeConflict},
-		"negative amount":  {func(d *Deposit) { d.Amount = -1 }, wire.CodeInvalidArgument},
-		"no class":         {func(d *Deposit) { d.Class = 0 }, wire.CodeInvalidArgument},
-		"disputable promo": {func(d *Deposit) { d.Class, d.Disputable = payword.Promo, true }, wire.CodeInvalidArgument},
-		"oversized amount": {func(d *Deposit) { d.Reference, d.Amount = Reference{}, MaxAmount+1 }, wire.CodeOverflow},
+		"another amount":   {func(d *Deposit) { d.Amount++ }, protocol.CodeConflict},
+		"another class":    {func(d *Deposit) { d.Class = payword.Promo }, protocol.CodeConflict},
+		"another account":  {func(d *Deposit) { d.Account = payee }, protocol.CodeConflict},
+		"negative amount":  {func(d *Deposit) { d.Amount = -1 }, protocol.CodeInvalidArgument},
+		"no class":         {func(d *Deposit) { d.Class = 0 }, protocol.CodeInvalidArgument},
+		"disputable promo": {func(d *Deposit) { d.Class, d.Disputable = payword.Promo, true }, protocol.CodeInvalidArgument},
+		"oversized amount": {func(d *Deposit) { d.Reference, d.Amount = Reference{}, MaxAmount+1 }, protocol.CodeOverflow},
 	} {
 		changed := deposit
 		testCase.edit(&changed)
 		expectEqual(t, "code for "+name, f.applyDeposit(changed).Code, testCase.expected)
 	}
-	expectEqual(t, "balance", f.getBalance(payer), wire.Balance{Cash: 500})
+	expectEqual(t, "balance", f.getBalance(payer), protocol.Balance{Cash: 500})
 }
 
 func TestDepositsCannotOverflow(t *testing.T) {
 	f := newFixture(t, 16)
-	code := wire.CodeOK
-	for attempt := 0; code == wire.CodeOK && attempt < 10_000; attempt++ {
+	code := protocol.CodeOK
+	for attempt := 0; code == protocol.CodeOK && attempt < 10_000; attempt++ {
 		code = f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: MaxAmount, Class: payword.Cash}).Code
 	}
-	expectEqual(t, "last code", code, wire.CodeOverflow)
+	expectEqual(t, "last code", code, protocol.CodeOverflow)
 	f.expectBalanced()
 }
 
 func TestReferenceIsClaimedByOneAccount(t *testing.T) {
 	f := newFixture(t, 2)
 	reference := f.makeReference()
-	claim := func(account payword.AccountID) wire.Code {
+	claim := func(account payword.AccountID) protocol.Code {
 		return f.applyBatch(reference.Shard(2), func(b *Batch) { b.ClaimReference(reference, account) }).Code
 	}
-	expectEqual(t, "code of the first claim", claim(payer), wire.CodeOK)
-	expectEqual(t, "code of a retry", claim(payer), wire.CodeOK)
-	expectEqual(t, "code for another account", claim(payee), wire.CodeConflict)
+	expectEqual(t, "code of the first claim", claim(payer), protocol.CodeOK)
+	expectEqual(t, "code of a retry", claim(payer), protocol.CodeOK)
+	expectEqual(t, "code for another account", claim(payee), protocol.CodeConflict)
 }
 
 func TestAllowanceDoesNotAccumulate(t *testing.T) {
@@ -66,41 +66,41 @@ func TestAllowanceDoesNotAccumulate(t *testing.T) {
 	expectEqual(t, "amount of the top-up", result.Amount, 3000)
 	d.redeemChain(unused, 0, true)
 	d.drainOutboxes()
-	expectEqual(t, "balance", d.getBalance(payer), wire.Balance{Allowance: 1_000_000})
+	expectEqual(t, "balance", d.getBalance(payer), protocol.Balance{Allowance: 1_000_000})
 }
 
 func TestQualityExtendsTheEntitlement(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	d.fundAccount(payer, payword.Allowance, 1e9)
 	start := d.now.Unix()
-	expectEqual(t, "first expiry", d.spendCash(wire.PurposeQuality, 500_000).ExpiresAt, start+3600)
+	expectEqual(t, "first expiry", d.spendCash(protocol.PurposeQuality, 500_000).ExpiresAt, start+3600)
 	d.sequence--
 	d.now = d.now.Add(time.Minute)
-	expectEqual(t, "expiry of a retry", d.spendCash(wire.PurposeQuality, 500_000).ExpiresAt, start+3600)
-	expectEqual(t, "second expiry", d.spendCash(wire.PurposeQuality, 250_000).ExpiresAt, start+5400)
-	expectEqual(t, "code for less than a second", d.spendCash(wire.PurposeQuality, 1).Code, wire.CodeInvalidArgument)
-	expectEqual(t, "code above the cash balance", d.spendCash(wire.PurposeQuality, 250_001).Code, wire.CodeInsufficientFunds)
+	expectEqual(t, "expiry of a retry", d.spendCash(protocol.PurposeQuality, 500_000).ExpiresAt, start+3600)
+	expectEqual(t, "second expiry", d.spendCash(protocol.PurposeQuality, 250_000).ExpiresAt, start+5400)
+	expectEqual(t, "code for less than a second", d.spendCash(protocol.PurposeQuality, 1).Code, protocol.CodeInvalidArgument)
+	expectEqual(t, "code above the cash balance", d.spendCash(protocol.PurposeQuality, 250_001).Code, protocol.CodeInsufficientFunds)
 	expectEqual(t, "cash", d.getBalance(payer).Cash, 250_000)
 }
 
 func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	const name = "a name of more than one fragment"
-	setBillAmount := func(period uint32) wire.Code {
+	setBillAmount := func(period uint32) protocol.Code {
 		return d.applyBatch(0, func(b *Batch) { b.SetBillAmount(payer, []byte(name), period, 1000) }).Code
 	}
-	expectEqual(t, "code with no bill amount", d.spendCash(wire.PurposeBill, 1).Code, wire.CodeBillLimit)
+	expectEqual(t, "code with no bill amount", d.spendCash(protocol.PurposeBill, 1).Code, protocol.CodeBillLimit)
 	setBillAmount(1)
-	expectEqual(t, "code within the amount", d.spendCash(wire.PurposeBill, 600).Code, wire.CodeOK)
+	expectEqual(t, "code within the amount", d.spendCash(protocol.PurposeBill, 600).Code, protocol.CodeOK)
 	setBillAmount(1)
-	expectEqual(t, "code beyond the amount", d.spendCash(wire.PurposeBill, 401).Code, wire.CodeBillLimit)
+	expectEqual(t, "code beyond the amount", d.spendCash(protocol.PurposeBill, 401).Code, protocol.CodeBillLimit)
 
 	expectEqual(t, "open period after a repeated close", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(1); b.ClosePeriod(1) }).Number, 2)
-	expectEqual(t, "code for a future period", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(3) }).Code, wire.CodeConflict)
-	expectEqual(t, "code in the next period", d.spendCash(wire.PurposeBill, 1).Code, wire.CodeBillLimit)
-	expectEqual(t, "code of an amount for a closed period", setBillAmount(1), wire.CodeConflict)
+	expectEqual(t, "code for a future period", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(3) }).Code, protocol.CodeConflict)
+	expectEqual(t, "code in the next period", d.spendCash(protocol.PurposeBill, 1).Code, protocol.CodeBillLimit)
+	expectEqual(t, "code of an amount for a closed period", setBillAmount(1), protocol.CodeConflict)
 	setBillAmount(0)
-	expectEqual(t, "code within the new amount", d.spendCash(wire.PurposeBill, 1000).Code, wire.CodeOK)
+	expectEqual(t, "code within the new amount", d.spendCash(protocol.PurposeBill, 1000).Code, protocol.CodeOK)
 
 	snapshot := d.shards[0].Snapshot()
 	defer snapshot.Release()
@@ -122,8 +122,8 @@ func TestEveryClosedPeriodStaysExportable(t *testing.T) {
 			d, name, amount := f.startDevice(makeAccountID(number)), fmt.Sprint("viewer-", number), int64(period)*100+int64(number)
 			d.fundAccount(d.account, payword.Cash, 1000)
 			d.applyBatch(0, func(b *Batch) { b.SetBillAmount(d.account, []byte(name), period, 1000) })
-			d.spendCash(wire.PurposeBill, amount-1)
-			d.spendCash(wire.PurposeBill, 1)
+			d.spendCash(protocol.PurposeBill, amount-1)
+			d.spendCash(protocol.PurposeBill, 1)
 			expected[period] = append(expected[period], BillCredit{name, amount})
 		}
 		f.applyBatch(0, func(b *Batch) { b.ClosePeriod(period) })
@@ -151,15 +151,15 @@ func TestChargebackLeavesDebtAndKeepsEscrow(t *testing.T) {
 	terms := d.openChain(payee, 100)
 	d.fundAccount(payer, payword.Allowance, 1000)
 	result := d.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference); b.ChargeBack(payer, deposit.Reference) })
-	expectEqual(t, "balance after the chargeback", result.Balance, wire.Balance{Escrow: 10_000, Debt: 9000})
+	expectEqual(t, "balance after the chargeback", result.Balance, protocol.Balance{Escrow: 10_000, Debt: 9000})
 
 	d.fundAccount(payer, payword.Promo, 5000)
-	expectEqual(t, "code of a debtor's open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, wire.CodeInDebt)
+	expectEqual(t, "code of a debtor's open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, protocol.CodeInDebt)
 	expectEqual(t, "credit of the payee", d.redeemChain(terms, 40, true), Credit{TokenCount: 40})
 	d.drainOutboxes()
-	expectEqual(t, "balance after the refund", d.getBalance(payer), wire.Balance{Promo: 5000, Debt: 3000})
+	expectEqual(t, "balance after the refund", d.getBalance(payer), protocol.Balance{Promo: 5000, Debt: 3000})
 	d.fundAccount(payer, payword.Cash, 3500)
-	expectEqual(t, "balance after repayment", d.getBalance(payer), wire.Balance{Promo: 5000, Cash: 500})
+	expectEqual(t, "balance after repayment", d.getBalance(payer), protocol.Balance{Promo: 5000, Cash: 500})
 	d.openChain(payee, 1)
 	d.expectBalanced()
 }
@@ -168,23 +168,23 @@ func TestChargebackRequiresADisputableDeposit(t *testing.T) {
 	f := newFixture(t, 1)
 	deposit := Deposit{Account: payer, Reference: f.makeReference(), Amount: 1, Class: payword.Cash}
 	f.applyDeposit(deposit)
-	expectEqual(t, "code", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference) }).Code, wire.CodeForbidden)
-	expectEqual(t, "code for another account", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payee, deposit.Reference) }).Code, wire.CodeNotFound)
+	expectEqual(t, "code", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference) }).Code, protocol.CodeForbidden)
+	expectEqual(t, "code for another account", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payee, deposit.Reference) }).Code, protocol.CodeNotFound)
 }
 
 func TestDisputableDepositsAreCapped(t *testing.T) {
 	f := newFixture(t, 1)
 	policy := DefaultPolicy()
-	deposit := func(amount int64) wire.Code {
+	deposit := func(amount int64) protocol.Code {
 		return f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash, Disputable: true}).Code
 	}
-	expectEqual(t, "code of the first deposit", deposit(1), wire.CodeOK)
+	expectEqual(t, "code of the first deposit", deposit(1), protocol.CodeOK)
 	f.now = f.now.Add(policy.DisputeWindow - time.Second)
-	expectEqual(t, "code at the limit", deposit(policy.DisputeLimit-1), wire.CodeOK)
+	expectEqual(t, "code at the limit", deposit(policy.DisputeLimit-1), protocol.CodeOK)
 	f.now = f.now.Add(policy.DisputeWindow)
-	expectEqual(t, "code one window later", deposit(1), wire.CodeDisputeLimit)
+	expectEqual(t, "code one window later", deposit(1), protocol.CodeDisputeLimit)
 	f.now = f.now.Add(time.Second)
-	expectEqual(t, "code after the window", deposit(policy.DisputeLimit), wire.CodeOK)
+	expectEqual(t, "code after the window", deposit(policy.DisputeLimit), protocol.CodeOK)
 }
 
 func TestFrozenAccountStillPaysAndEarns(t *testing.T) {
@@ -192,8 +192,8 @@ func TestFrozenAccountStillPaysAndEarns(t *testing.T) {
 	terms := d.openChain(payee, 10)
 	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, true) })
 	d.applyBatch(1, func(b *Batch) { b.SetFrozen(payee, true) })
-	expectEqual(t, "code of an open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, wire.CodeFrozen)
-	expectEqual(t, "code of a spend", d.spendCash(wire.PurposeQuality, 1000).Code, wire.CodeFrozen)
+	expectEqual(t, "code of an open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, protocol.CodeFrozen)
+	expectEqual(t, "code of a spend", d.spendCash(protocol.PurposeQuality, 1000).Code, protocol.CodeFrozen)
 	expectEqual(t, "credit", d.redeemChain(terms, 10, true), Credit{TokenCount: 10})
 	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, false) })
 	d.openChain(payee, 1)

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // depositRecord is kept for good, keyed by its Reference.
@@ -27,39 +27,39 @@ const (
 // Account IDs are uniformly distributed, and billing is not an adversary.
 type referenceClaim uint32
 
-func (s *Shard) claimReference(op *operation, result *Result) wire.Code {
+func (s *Shard) claimReference(op *operation, result *Result) protocol.Code {
 	if Reference(op.digest).Shard(s.shardCount) != s.id {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	claim := referenceClaim(binary.LittleEndian.Uint32(op.account[4:]))
 	index, found := s.claims.findRow(&op.digest)
 	if !found {
 		s.claims.editRow(&s.versions, s.claims.insertRow(&s.versions, &op.digest)).value = claim
 	} else if s.claims.readRow(index).value != claim {
-		return wire.CodeConflict
+		return protocol.CodeConflict
 	}
 	result.Duplicate = found
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
-func (s *Shard) depositCredit(op *operation, result *Result) wire.Code {
+func (s *Shard) depositCredit(op *operation, result *Result) protocol.Code {
 	if op.amount <= 0 || !op.class.Valid() || op.flag && op.class == payword.Promo {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	if index, found := s.deposits.findRow(&op.digest); found {
 		record := &s.deposits.readRow(index).value
 		row := s.accounts.readRow(record.accountIndex)
 		if row.key != op.account || record.requested != op.amount || record.class != op.class ||
 			(record.flags&flagDisputable != 0) != op.flag {
-			return wire.CodeConflict
+			return protocol.CodeConflict
 		}
 		result.Duplicate, result.Amount, result.Balance = true, record.credited, s.readBalance(&row.value)
-		return wire.CodeOK
+		return protocol.CodeOK
 	}
 	// All credit comes from deposits, so this keeps every balance and every sum
 	// of balances in range.
 	if op.amount > MaxAmount || op.amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum() {
-		return wire.CodeOverflow
+		return protocol.CodeOverflow
 	}
 	accountIndex, row := s.ensureAccount(&op.account)
 	record := depositRecord{requested: op.amount, credited: op.amount, accountIndex: accountIndex, class: op.class}
@@ -69,7 +69,7 @@ func (s *Shard) depositCredit(op *operation, result *Result) wire.Code {
 	}
 	if op.flag {
 		if !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
-			return wire.CodeDisputeLimit
+			return protocol.CodeDisputeLimit
 		}
 		record.flags = flagDisputable
 	}
@@ -78,7 +78,7 @@ func (s *Shard) depositCredit(op *operation, result *Result) wire.Code {
 	s.emitMovement(EventDeposited, row, op.class, record.credited)
 	s.addCredit(row, op.class, record.credited)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // reserveDisputable counts amount towards the dispute limit, and reports whether it fits.
@@ -98,18 +98,18 @@ func (s *Shard) reserveDisputable(extension *accountExtension, amount int64) boo
 	return true
 }
 
-func (s *Shard) chargeBackDeposit(op *operation, result *Result) wire.Code {
+func (s *Shard) chargeBackDeposit(op *operation, result *Result) protocol.Code {
 	index, found := s.deposits.findRow(&op.digest)
 	if !found {
-		return wire.CodeNotFound
+		return protocol.CodeNotFound
 	}
 	record := &s.deposits.editRow(&s.versions, index).value
 	row := s.accounts.editRow(&s.versions, record.accountIndex)
 	switch {
 	case row.key != op.account:
-		return wire.CodeNotFound
+		return protocol.CodeNotFound
 	case record.flags&flagDisputable == 0:
-		return wire.CodeForbidden
+		return protocol.CodeForbidden
 	case record.flags&flagChargedBack != 0:
 		result.Duplicate = true
 	default:
@@ -117,7 +117,7 @@ func (s *Shard) chargeBackDeposit(op *operation, result *Result) wire.Code {
 		s.takeCredit(row, record.class, record.credited)
 	}
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // takeCredit takes amount from firstClass, then from cash and allowance, and

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // An entry is a header followed by operations, up to its end. It carries no
@@ -65,7 +65,7 @@ type operation struct {
 	// whether a generation starts from a consistent cut.
 	flag       bool
 	class      payword.Class
-	purpose    wire.Purpose
+	purpose    protocol.Purpose
 	peer       uint16
 	generation uint16
 	// sequence is the sequence of an open or a spend, or a billing period.

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Shard) advanceServingTime(elapsed time.Duration) wire.Code {
+func (s *Shard) advanceServingTime(elapsed time.Duration) protocol.Code {
 	if elapsed < 0 {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	s.servingTime += min(elapsed, MaxTick)
 	for payerShard := range s.shardCount {
@@ -20,7 +20,7 @@ func (s *Shard) advanceServingTime(elapsed time.Duration) wire.Code {
 	if s.servingTime-s.epochStart >= s.policy.EpochDuration {
 		s.endEpochs()
 	}
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 func (s *state) hasChainsInEpoch() bool {
@@ -89,12 +89,12 @@ func (s *Shard) refundSealedChains(payeeShard uint16, issued *issuedChains, end 
 	issued.epochs = slices.DeleteFunc(issued.epochs, func(epoch epoch) bool { return epoch.end <= end })
 }
 
-func (s *Shard) startGeneration(op *operation, result *Result) wire.Code {
+func (s *Shard) startGeneration(op *operation, result *Result) protocol.Code {
 	if op.generation < s.generation {
-		return wire.CodeConflict
+		return protocol.CodeConflict
 	}
 	if result.Duplicate = op.generation == s.generation; result.Duplicate {
-		return wire.CodeOK
+		return protocol.CodeOK
 	}
 	for payeeShard := range s.shardCount {
 		s.repeatEpochEnds(payeeShard)
@@ -110,5 +110,5 @@ func (s *Shard) startGeneration(op *operation, result *Result) wire.Code {
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !op.flag
 	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0
 	s.rebuildSessionIndex()
-	return wire.CodeOK
+	return protocol.CodeOK
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // fixture is a cluster of shards with one replica each, and no network.
@@ -61,7 +61,7 @@ func (f *fixture) setPolicy(edit func(*Policy)) {
 	policy := DefaultPolicy()
 	edit(&policy)
 	for shard := range f.shardCount() {
-		expectEqual(f.t, "SetPolicy code", f.applyBatch(shard, func(b *Batch) { b.SetPolicy(policy) }).Code, wire.CodeOK)
+		expectEqual(f.t, "SetPolicy code", f.applyBatch(shard, func(b *Batch) { b.SetPolicy(policy) }).Code, protocol.CodeOK)
 	}
 }
 
@@ -77,10 +77,10 @@ func (f *fixture) makeReference() Reference {
 func (f *fixture) fundAccount(account payword.AccountID, class payword.Class, amount int64) {
 	f.t.Helper()
 	result := f.applyDeposit(Deposit{Account: account, Reference: f.makeReference(), Amount: amount, Class: class})
-	expectEqual(f.t, "Deposit code", result.Code, wire.CodeOK)
+	expectEqual(f.t, "Deposit code", result.Code, protocol.CodeOK)
 }
 
-func (f *fixture) getBalance(account payword.AccountID) wire.Balance {
+func (f *fixture) getBalance(account payword.AccountID) protocol.Balance {
 	return f.shards[f.findShard(account)].Balance(account)
 }
 
@@ -97,16 +97,16 @@ func (f *fixture) startDevice(account payword.AccountID) *device {
 	return &device{fixture: f, account: account, session: result.Session}
 }
 
-func (d *device) buildOpen(payee payword.AccountID, lengths ...uint16) *wire.Open {
+func (d *device) buildOpen(payee payword.AccountID, lengths ...uint16) *protocol.Open {
 	d.sequence++
-	request := &wire.Open{Session: d.session, Sequence: d.sequence, UseCash: true}
+	request := &protocol.Open{Session: d.session, Sequence: d.sequence, UseCash: true}
 	for _, length := range lengths {
-		request.Chains = append(request.Chains, wire.ChainRequest{Payee: payword.Handle{Account: payee}, Length: length})
+		request.Chains = append(request.Chains, protocol.ChainRequest{Payee: payword.Handle{Account: payee}, Length: length})
 	}
 	return request
 }
 
-func (d *device) applyOpen(request *wire.Open) Result {
+func (d *device) applyOpen(request *protocol.Open) Result {
 	return d.applyBatch(d.findShard(d.account), func(b *Batch) { b.Open(d.account, request) })
 }
 
@@ -121,15 +121,15 @@ func buildTerms(payer, payee payword.AccountID, tariff Tariff, grant Grant) payw
 func (d *device) openChain(payee payword.AccountID, length uint16) payword.Terms {
 	d.t.Helper()
 	result := d.applyOpen(d.buildOpen(payee, length))
-	if result.Code != wire.CodeOK || result.Grants[0].Code != wire.CodeOK {
+	if result.Code != protocol.CodeOK || result.Grants[0].Code != protocol.CodeOK {
 		d.t.Fatalf("Open returned %+v, expected a grant", result)
 	}
 	return buildTerms(d.account, payee, result.Tariff, result.Grants[0])
 }
 
-func (d *device) spendCash(purpose wire.Purpose, amount int64) Result {
+func (d *device) spendCash(purpose protocol.Purpose, amount int64) Result {
 	d.sequence++
-	request := &wire.Spend{Session: d.session, Sequence: d.sequence, Purpose: purpose, Amount: amount}
+	request := &protocol.Spend{Session: d.session, Sequence: d.sequence, Purpose: purpose, Amount: amount}
 	return d.applyBatch(d.findShard(d.account), func(b *Batch) { b.Spend(d.account, request) })
 }
 

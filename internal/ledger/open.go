@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Escrow limits. A payee that never closes its chains locks their value until
@@ -32,12 +32,12 @@ type escrowRecord struct {
 
 func (r *escrowRecord) value() int64 { return int64(r.length) * int64(r.price) }
 
-func (s *Shard) openChains(op *operation, result *Result, results *Results) wire.Code {
-	if op.itemCount == 0 || op.itemCount > wire.MaxChainsPerOpen {
-		return wire.CodeInvalidArgument
+func (s *Shard) openChains(op *operation, result *Result, results *Results) protocol.Code {
+	if op.itemCount == 0 || op.itemCount > protocol.MaxChainsPerOpen {
+		return protocol.CodeInvalidArgument
 	}
 	session, row, code := s.beginRequest(op, result)
-	if code != wire.CodeOK {
+	if code != protocol.CodeOK {
 		return code
 	}
 	result.Grants = extendArena(&results.grants, op.itemCount)
@@ -49,18 +49,18 @@ func (s *Shard) openChains(op *operation, result *Result, results *Results) wire
 			grant.Code = s.escrowChain(session, row, request, op.flag, grant)
 			session.outcomes[index] = grant.pack()
 		}
-		if grant.Code == wire.CodeOK {
+		if grant.Code == protocol.CodeOK {
 			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.payeeShard
 		}
 	}
 	result.Balance = s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // pack returns a refusal as its negated code, and a granted chain as 48 bits of
 // sequence, 13 of length and 2 of class.
 func (g *Grant) pack() int64 {
-	if g.Code != wire.CodeOK {
+	if g.Code != protocol.CodeOK {
 		return -int64(g.Code)
 	}
 	return int64(g.Chain.Sequence)<<15 | int64(g.Length)<<2 | int64(g.Class)
@@ -68,7 +68,7 @@ func (g *Grant) pack() int64 {
 
 func (g *Grant) unpack(packed int64) {
 	if packed < 0 {
-		g.Code = wire.Code(-packed)
+		g.Code = protocol.Code(-packed)
 		return
 	}
 	g.Chain.Sequence, g.Length, g.Class = uint64(packed>>15), uint16(packed>>2&(1<<13-1)), payword.Class(packed&3)
@@ -76,27 +76,27 @@ func (g *Grant) unpack(packed int64) {
 
 // escrowChain moves the value of one chain into escrow, and sets the sequence,
 // length and class of grant.
-func (s *Shard) escrowChain(session *session, row *accountRow, request *chainRequest, useCash bool, grant *Grant) wire.Code {
+func (s *Shard) escrowChain(session *session, row *accountRow, request *chainRequest, useCash bool, grant *Grant) protocol.Code {
 	payer := &row.value
 	if request.length == 0 || request.length > payword.MaxChainLength ||
 		request.payeeShard >= s.shardCount || request.payeeBucket >= payeeBucketCount {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
-	if code := payer.checkStanding(); code != wire.CodeOK {
+	if code := payer.checkStanding(); code != protocol.CodeOK {
 		return code
 	}
 	if window := uint8(s.servingTime / s.policy.SpendWindow); window != payer.spendWindow {
 		payer.spendWindow, payer.recentChainCount = window, 0
 	}
 	if payer.recentChainCount >= s.policy.MaxOpenChains {
-		return wire.CodeEscrowLimit
+		return protocol.CodeEscrowLimit
 	}
 	record := payer.grantChain(request, session.price, useCash)
 	if record.length == 0 {
 		if payer.escrow > 0 {
-			return wire.CodeEscrowLimit
+			return protocol.CodeEscrowLimit
 		}
-		return wire.CodeInsufficientFunds
+		return protocol.CodeInsufficientFunds
 	}
 	record.payerIndex = session.accountIndex
 	*payer.available.Of(record.class) -= record.value()
@@ -116,7 +116,7 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 			Chain: s.identifyIssued(request.payeeShard, issued, grant.Chain.Sequence),
 		})
 	}
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // grantChain returns the longest chain that the escrow limits allow, in the first

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // With two shards, payer is on shard 0 and payee on shard 1.
@@ -31,15 +31,15 @@ func TestRedemptionCreditsEachTokenOnce(t *testing.T) {
 		{10, false, Credit{}},
 		{25, false, Credit{TokenCount: 15}},
 		{5, true, Credit{}},
-		{25, true, Credit{Code: wire.CodeAlreadyFinal}},
-		{90, false, Credit{Code: wire.CodeAlreadyFinal}},
+		{25, true, Credit{Code: protocol.CodeAlreadyFinal}},
+		{90, false, Credit{Code: protocol.CodeAlreadyFinal}},
 	} {
 		expectEqual(t, "credit", d.redeemChain(terms, step.index, step.final), step.expected)
 	}
-	expectEqual(t, "payee balance", d.getBalance(payee), wire.Balance{Cash: 2250, Earned: 2250})
-	expectEqual(t, "payer balance before settlement", d.getBalance(payer), wire.Balance{Allowance: 990_000, Escrow: 10_000})
+	expectEqual(t, "payee balance", d.getBalance(payee), protocol.Balance{Cash: 2250, Earned: 2250})
+	expectEqual(t, "payer balance before settlement", d.getBalance(payer), protocol.Balance{Allowance: 990_000, Escrow: 10_000})
 	d.drainOutboxes()
-	expectEqual(t, "payer balance after settlement", d.getBalance(payer), wire.Balance{Allowance: 997_500})
+	expectEqual(t, "payer balance after settlement", d.getBalance(payer), protocol.Balance{Allowance: 997_500})
 	expectEqual(t, "fees", d.expectBalanced().Totals.Fees, 250)
 }
 
@@ -48,7 +48,7 @@ func TestOpenIsDeduplicated(t *testing.T) {
 	stale := d.buildOpen(payee, 1)
 	request := d.buildOpen(payee, 100, 0, 7)
 	first := d.applyOpen(request)
-	expectEqual(t, "code of a chain of length 0", first.Grants[1].Code, wire.CodeInvalidArgument)
+	expectEqual(t, "code of a chain of length 0", first.Grants[1].Code, protocol.CodeInvalidArgument)
 
 	d.tariff = Tariff{Price: 7, Fee: 1, QualityPrice: d.tariff.QualityPrice, KeyID: 9}
 	request.Urgent = true
@@ -56,37 +56,37 @@ func TestOpenIsDeduplicated(t *testing.T) {
 	if !retry.Duplicate || !slices.Equal(retry.Grants, first.Grants) || retry.Tariff != first.Tariff || retry.Balance != first.Balance {
 		t.Fatalf("retry returned %+v, expected a duplicate of %+v", retry, first)
 	}
-	expectEqual(t, "code of an earlier sequence", d.applyOpen(stale).Code, wire.CodeStaleSequence)
+	expectEqual(t, "code of an earlier sequence", d.applyOpen(stale).Code, protocol.CodeStaleSequence)
 	request.Chains[0].Root[0]++
-	expectEqual(t, "code of another root", d.applyOpen(request).Code, wire.CodeConflict)
+	expectEqual(t, "code of another root", d.applyOpen(request).Code, protocol.CodeConflict)
 	d.sequence--
-	expectEqual(t, "code of a spend with the same sequence", d.spendCash(wire.PurposeQuality, 1000).Code, wire.CodeConflict)
+	expectEqual(t, "code of a spend with the same sequence", d.spendCash(protocol.PurposeQuality, 1000).Code, protocol.CodeConflict)
 	expectEqual(t, "escrow", d.getBalance(payer).Escrow, 10_700)
 }
 
 func TestRefusedOpenStaysRefused(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 99)
 	request := d.buildOpen(payee, 10)
-	expectEqual(t, "code", d.applyOpen(request).Grants[0].Code, wire.CodeInsufficientFunds)
+	expectEqual(t, "code", d.applyOpen(request).Grants[0].Code, protocol.CodeInsufficientFunds)
 	d.fundAccount(payer, payword.Cash, 1_000_000)
-	expectEqual(t, "code of a delayed copy", d.applyOpen(request).Grants[0].Code, wire.CodeInsufficientFunds)
+	expectEqual(t, "code of a delayed copy", d.applyOpen(request).Grants[0].Code, protocol.CodeInsufficientFunds)
 }
 
 func TestSessionBelongsToOneAccountAndExpires(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	d.setPolicy(func(policy *Policy) { policy.SessionTimeout = 3 * time.Second })
 	other := &device{fixture: d.fixture, account: makeAccountID(2), session: d.session}
-	expectEqual(t, "code for another account", other.applyOpen(other.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
+	expectEqual(t, "code for another account", other.applyOpen(other.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
 	for range 3 {
 		d.serveFor(3 * time.Second)
 		d.openChain(payee, 1)
 	}
 	d.serveFor(4 * time.Second)
-	expectEqual(t, "code after the timeout", d.applyOpen(d.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
+	expectEqual(t, "code after the timeout", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
 
 	d.startDevice(payer).openChain(payee, 1)
 	expectEqual(t, "session row count", d.shards[0].sessions.rowCount, 1)
-	expectEqual(t, "code after the row is reused", d.applyOpen(d.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
+	expectEqual(t, "code after the row is reused", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
 }
 
 func TestChainClassAndLength(t *testing.T) {
@@ -102,7 +102,7 @@ func TestChainClassAndLength(t *testing.T) {
 		{"allowance is spent first", ClassAmounts{Allowance: 250, Promo: 1e9, Cash: 1e9}, true, Grant{Length: 2, Class: payword.Allowance}},
 		{"promo precedes cash", ClassAmounts{Allowance: 99, Promo: 500, Cash: 1e9}, true, Grant{Length: 5, Class: payword.Promo}},
 		{"cash pays on request", ClassAmounts{Cash: 1e9}, true, Grant{Length: 1000, Class: payword.Cash}},
-		{"cash does not pay by default", ClassAmounts{Cash: 1e9}, false, Grant{Code: wire.CodeInsufficientFunds}},
+		{"cash does not pay by default", ClassAmounts{Cash: 1e9}, false, Grant{Code: protocol.CodeInsufficientFunds}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			d := newFixture(t, 1).startDevice(payer)
@@ -121,7 +121,7 @@ func TestChainClassAndLength(t *testing.T) {
 func TestPromoNeverBecomesCash(t *testing.T) {
 	d := newFundedDevice(t, payword.Promo, 1_000_000)
 	d.redeemChain(d.openChain(payee, 10), 10, true)
-	expectEqual(t, "payee balance", d.getBalance(payee), wire.Balance{Promo: 900, Earned: 900})
+	expectEqual(t, "payee balance", d.getBalance(payee), protocol.Balance{Promo: 900, Earned: 900})
 }
 
 func TestOnePayeeCannotLockMostFunds(t *testing.T) {
@@ -142,7 +142,7 @@ func TestOpenChainCountIsLimited(t *testing.T) {
 	d.setPolicy(func(policy *Policy) { policy.MaxOpenChains = 2 })
 	terms := d.openChain(payee, 1)
 	d.openChain(payee, 1)
-	expectEqual(t, "code of the third chain", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, wire.CodeEscrowLimit)
+	expectEqual(t, "code of the third chain", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, protocol.CodeEscrowLimit)
 	d.redeemChain(terms, 0, true)
 	d.drainOutboxes()
 	d.openChain(payee, 1)
@@ -160,8 +160,8 @@ func TestSealRefundsAbandonedChains(t *testing.T) {
 	d.serveFor(35 * time.Second)
 	expectEqual(t, "credit at the end of the window", d.redeemChain(redeemed, 30, false), Credit{TokenCount: 30})
 	d.serveFor(time.Second)
-	expectEqual(t, "credit after the seal", d.redeemChain(untouched, 1, false), Credit{Code: wire.CodeExpired})
-	expectEqual(t, "payer balance", d.getBalance(payer), wire.Balance{Cash: 997_000})
+	expectEqual(t, "credit after the seal", d.redeemChain(untouched, 1, false), Credit{Code: protocol.CodeExpired})
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 997_000})
 	expectEqual(t, "open chain count", d.expectBalanced().OpenChainCount, 0)
 }
 
@@ -211,14 +211,14 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 	d.applyBatch(0, func(b *Batch) { b.StartGeneration(2) })
 	d.drainOutboxes()
 	expectEqual(t, "generation known to the payee's shard", d.shards[1].Status().PeerGenerations[0], 2)
-	expectEqual(t, "code of an old session", d.applyOpen(d.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
-	expectEqual(t, "credit of a lost chain", d.redeemChain(lost, 8, false), Credit{Code: wire.CodeChainLost})
-	expectEqual(t, "credit of a lost generation", d.redeemChain(lostGeneration, 8, false), Credit{Code: wire.CodeChainLost})
+	expectEqual(t, "code of an old session", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
+	expectEqual(t, "credit of a lost chain", d.redeemChain(lost, 8, false), Credit{Code: protocol.CodeChainLost})
+	expectEqual(t, "credit of a lost generation", d.redeemChain(lostGeneration, 8, false), Credit{Code: protocol.CodeChainLost})
 	expectEqual(t, "credit of a surviving chain", d.redeemChain(survivor, 8, false), Credit{TokenCount: 8})
 	expectEqual(t, "credit of a new chain", d.redeemChain(d.startDevice(payer).openChain(payee, 100), 1, true), Credit{TokenCount: 1})
 
 	d.serveFor(time.Minute)
-	expectEqual(t, "payer balance", d.getBalance(payer), wire.Balance{Cash: 999_100})
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_100})
 	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 700)
 }
 
@@ -236,7 +236,7 @@ func TestServingBeforeTheGenerationNoticeCreatesNoFurtherCredit(t *testing.T) {
 	expectEqual(t, "credit of the lost chain", d.redeemChain(lost, 100, true), Credit{TokenCount: 100})
 	expectEqual(t, "credit of the new chain", d.redeemChain(opened, 30, true), Credit{TokenCount: 30})
 	d.serveFor(time.Minute)
-	expectEqual(t, "payer balance", d.getBalance(payer), wire.Balance{Cash: funds - 3000})
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: funds - 3000})
 	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 10_000)
 }
 
@@ -251,16 +251,16 @@ func TestRestoredPayeeShardStillSeals(t *testing.T) {
 	restoreShard(t, d.shards[1], backup)
 	d.applyBatch(1, func(b *Batch) { b.StartGeneration(1) })
 	d.serveFor(time.Minute)
-	expectEqual(t, "payer balance", d.getBalance(payer), wire.Balance{Cash: 999_300})
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_300})
 	expectEqual(t, "lost credit", d.expectBalanced().LostCredit, 700)
 }
 
 func TestMetadataIsComparedAndSwapped(t *testing.T) {
 	f := newFixture(t, 1)
 	expectEqual(t, "first version", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("first")) }).Number, 1)
-	expectEqual(t, "code of a stale write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("second")) }).Code, wire.CodeConflict)
+	expectEqual(t, "code of a stale write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("second")) }).Code, protocol.CodeConflict)
 	oversized := make([]byte, MaxMetadataSize+1)
-	expectEqual(t, "code of an oversized write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(1, oversized) }).Code, wire.CodeTooLarge)
+	expectEqual(t, "code of an oversized write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(1, oversized) }).Code, protocol.CodeTooLarge)
 	if version, record := f.shards[0].Metadata(); version != 1 || string(record) != "first" {
 		t.Fatalf("Metadata() = (%d, %q), expected (1, \"first\")", version, record)
 	}

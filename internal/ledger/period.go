@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ClosedPeriod is a shard's cutoff of one billing period.
@@ -70,14 +70,14 @@ func (s *Shard) addBillCredit(account *account, amount int64) {
 	*row = billCreditRow{spent: row.spent + amount, period: bill.period, extensionIndex: account.extensionNumber - 1}
 }
 
-func (s *Shard) setBillAmount(op *operation, result *Result) wire.Code {
+func (s *Shard) setBillAmount(op *operation, result *Result) protocol.Code {
 	period := s.openPeriod()
 	result.Number = uint64(period)
 	if op.amount < 0 || op.amount > MaxAmount || len(op.payload) > MaxNameLength {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	if op.sequence != 0 && op.sequence != period {
-		return wire.CodeConflict
+		return protocol.CodeConflict
 	}
 	_, row := s.ensureAccount(&op.account)
 	extension := s.ensureExtension(&row.value)
@@ -92,14 +92,14 @@ func (s *Shard) setBillAmount(op *operation, result *Result) wire.Code {
 		}
 	}
 	result.Balance = s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
-func (s *Shard) closePeriod(op *operation, result *Result) wire.Code {
-	code := wire.CodeOK
+func (s *Shard) closePeriod(op *operation, result *Result) protocol.Code {
+	code := protocol.CodeOK
 	switch {
 	case op.sequence == 0 || op.sequence > s.openPeriod():
-		code = wire.CodeConflict
+		code = protocol.CodeConflict
 	case op.sequence < s.openPeriod():
 		result.Duplicate = true
 	default:

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/novellastream/chunkpay/internal/prefetch"
+import "github.com/novellastream/chunkpay/internal/sys/prefetch"
 
 // An operation needs several dependent loads that miss the cache: an index slot
 // or a session, then the account; a chain block, then the chain. The functions

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds for the property test")
@@ -36,7 +36,7 @@ type modelChain struct {
 
 type sentOpen struct {
 	device  *device
-	request *wire.Open
+	request *protocol.Open
 	grants  []Grant
 }
 
@@ -106,7 +106,7 @@ func (s *simulation) stepDeposit() {
 	}
 	deposit.Disputable = deposit.Class != payword.Promo
 	result := s.applyDeposit(deposit)
-	if result.Code != wire.CodeOK || result.Amount > deposit.Amount || deposit.Class != payword.Allowance && result.Amount != deposit.Amount {
+	if result.Code != protocol.CodeOK || result.Amount > deposit.Amount || deposit.Class != payword.Allowance && result.Amount != deposit.Amount {
 		s.t.Fatalf("deposit %+v returned %+v", deposit, result)
 	}
 	s.accounts[deposit.Account].addCredit(deposit.Class, result.Amount)
@@ -120,7 +120,7 @@ func (s *simulation) stepChargeBack() {
 	}
 	deposit := drawElement(s.random, s.deposits)
 	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.ChargeBack(deposit.Account, deposit.Reference) })
-	if result.Code == wire.CodeOK && !result.Duplicate {
+	if result.Code == protocol.CodeOK && !result.Duplicate {
 		s.accounts[deposit.Account].paid -= result.Amount
 	}
 }
@@ -129,15 +129,15 @@ func (s *simulation) stepOpen() {
 	d, payee := s.drawDevice(), s.drawDevice().account
 	s.tariff.Price = 1 + s.random.Uint32N(200)
 	s.tariff.Fee = s.random.Uint32N(s.tariff.Price + 1)
-	lengths := make([]uint16, 1+s.random.IntN(wire.MaxChainsPerOpen))
+	lengths := make([]uint16, 1+s.random.IntN(protocol.MaxChainsPerOpen))
 	for index := range lengths {
 		lengths[index] = uint16(1 + s.random.IntN(64))
 	}
 	request := d.buildOpen(payee, lengths...)
 	result := d.applyOpen(request)
-	expectEqual(s.t, "code of an open", result.Code, wire.CodeOK)
+	expectEqual(s.t, "code of an open", result.Code, protocol.CodeOK)
 	for index, grant := range result.Grants {
-		if grant.Code != wire.CodeOK {
+		if grant.Code != protocol.CodeOK {
 			continue
 		}
 		if s.chainIDs[grant.Chain] || grant.Length == 0 || grant.Length > lengths[index] {
@@ -158,7 +158,7 @@ func (s *simulation) stepRetryOpen() {
 	open := drawElement(s.random, s.opens)
 	result := open.device.applyOpen(open.request)
 	if open.request.Sequence < open.device.sequence {
-		expectEqual(s.t, "code of an overtaken open", result.Code, wire.CodeStaleSequence)
+		expectEqual(s.t, "code of an overtaken open", result.Code, protocol.CodeStaleSequence)
 	} else if !slices.Equal(result.Grants, open.grants) {
 		s.t.Fatalf("retry returned %+v, expected the grants %+v", result, open.grants)
 	}
@@ -174,13 +174,13 @@ func (s *simulation) stepRedeem() {
 	credit := s.redeemChain(terms, index, final)
 	payeeShard := s.shards[terms.Chain.PayeeShard]
 	switch {
-	case credit == Credit{Code: wire.CodeExpired}:
+	case credit == Credit{Code: protocol.CodeExpired}:
 		if age := payeeShard.servingTime - chain.openedAt; age < payeeShard.policy.sealDelay() {
 			s.t.Fatalf("chain %v expired after only %v", terms.Chain, age)
 		}
 		chain.final = true
 	case chain.final:
-		expectEqual(s.t, "credit of a closed chain", credit, Credit{Code: wire.CodeAlreadyFinal})
+		expectEqual(s.t, "credit of a closed chain", credit, Credit{Code: protocol.CodeAlreadyFinal})
 	default:
 		tokenCount := max(index, chain.mark) - chain.mark
 		expectEqual(s.t, "credit", credit, Credit{TokenCount: tokenCount})
@@ -194,7 +194,7 @@ func (s *simulation) stepRedeem() {
 
 func (s *simulation) stepSpend() {
 	d, amount := s.drawDevice(), 1000+s.random.Int64N(20_000)
-	if d.spendCash(wire.PurposeQuality, amount).Code == wire.CodeOK {
+	if d.spendCash(protocol.PurposeQuality, amount).Code == protocol.CodeOK {
 		s.accounts[d.account].paid -= amount
 	}
 }

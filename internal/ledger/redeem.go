@@ -3,13 +3,13 @@ package ledger
 import (
 	"math"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) wire.Code {
-	if op.itemCount > wire.MaxRedemptionsPerRedeem {
-		return wire.CodeTooLarge
+func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) protocol.Code {
+	if op.itemCount > protocol.MaxRedemptionsPerRedeem {
+		return protocol.CodeTooLarge
 	}
 	_, row := s.ensureAccount(&op.account)
 	result.Credits = extendArena(&results.credits, op.itemCount)
@@ -17,7 +17,7 @@ func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) wi
 		result.Credits[index] = s.redeemClaim(row, &s.entry.items.claims[op.itemOffset+index])
 	}
 	result.Balance = s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // redeemClaim raises the high-water mark of one chain and credits the
@@ -26,24 +26,24 @@ func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) wi
 func (s *Shard) redeemClaim(payee *accountRow, claim *tokenClaim) Credit {
 	if claim.payerShard >= s.shardCount || claim.index > payword.MaxChainLength || !claim.class.Valid() ||
 		claim.price > MaxPrice || claim.fee > claim.price {
-		return Credit{Code: wire.CodeInvalidArgument}
+		return Credit{Code: protocol.CodeInvalidArgument}
 	}
 	peer := &s.peers[claim.payerShard]
 	if peer.isLost(claim.generation, claim.sequence) {
-		return Credit{Code: wire.CodeChainLost}
+		return Credit{Code: protocol.CodeChainLost}
 	}
 	received := peer.ensureReceived(claim.generation)
 	if claim.sequence < received.sealed {
-		return Credit{Code: wire.CodeExpired}
+		return Credit{Code: protocol.CodeExpired}
 	}
 	mark, block := received.marks.editChain(&s.versions, claim.sequence)
 	if mark == nil {
-		return Credit{Code: wire.CodeAlreadyFinal}
+		return Credit{Code: protocol.CodeAlreadyFinal}
 	}
 	tokenCount := max(claim.index, *mark) - *mark
 	value, fee := int64(tokenCount)*int64(claim.price), int64(tokenCount)*int64(claim.fee)
 	if value > math.MaxInt64/int64(s.shardCount)-s.totals.Redeemed.Sum() {
-		return Credit{Code: wire.CodeOverflow}
+		return Credit{Code: protocol.CodeOverflow}
 	}
 	*mark += tokenCount
 	if tokenCount > 0 {

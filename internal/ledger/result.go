@@ -1,22 +1,22 @@
 package ledger
 
 import (
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Result is the outcome of one operation. Each method of [Batch] names the
 // fields that its operation sets.
 type Result struct {
-	// Code refuses the operation as a whole unless it is wire.CodeOK.
-	Code wire.Code
+	// Code refuses the operation as a whole unless it is protocol.CodeOK.
+	Code protocol.Code
 	// Duplicate reports that an earlier operation already had the effect.
 	Duplicate bool
 	// Tariff is that of the first attempt of an open or a spend.
 	Tariff  Tariff
 	Session payword.SessionID
 	// Balance is the balance of the account after the operation.
-	Balance wire.Balance
+	Balance protocol.Balance
 	Grants  []Grant
 	Credits []Credit
 	// Amount is in micro-credits.
@@ -27,18 +27,18 @@ type Result struct {
 	Cursor    Cursor
 }
 
-// Grant is the outcome of one chain of an open. If Code is wire.CodeOK, Length
+// Grant is the outcome of one chain of an open. If Code is protocol.CodeOK, Length
 // tokens of Class are in escrow; Length may be less than was requested.
 type Grant struct {
 	Chain  payword.ChainID
 	Length uint16
 	Class  payword.Class
-	Code   wire.Code
+	Code   protocol.Code
 }
 
 // Credit is the outcome of one redemption.
 type Credit struct {
-	Code wire.Code
+	Code protocol.Code
 	// TokenCount is the number of tokens that were not credited before.
 	TokenCount uint16
 }

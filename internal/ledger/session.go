@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // reuseProbeCount is the number of rows that a new session examines for an
@@ -25,25 +25,25 @@ type session struct {
 	sequence   uint32
 	price, fee uint32
 	keyID      uint16
-	code       wire.Code
+	code       protocol.Code
 	_          uint8
 	// outcomes holds a packed Grant for each chain of an open, or the expiry of
 	// the entitlement of a spend.
-	outcomes [wire.MaxChainsPerOpen]int64
+	outcomes [protocol.MaxChainsPerOpen]int64
 }
 
 func (s *Shard) isExpired(session *session) bool {
 	return s.servingTime-session.lastUsed > s.policy.SessionTimeout
 }
 
-func (s *Shard) startSession(op *operation, result *Result) wire.Code {
+func (s *Shard) startSession(op *operation, result *Result) protocol.Code {
 	accountIndex, row := s.ensureAccount(&op.account)
 	index := s.allocateSession(accountIndex)
 	slot := s.sessions.editRow(&s.versions, index)
 	*slot = session{accountIndex: accountIndex, reuseCount: slot.reuseCount + 1, lastUsed: s.servingTime}
 	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(slot.reuseCount)<<32 | uint64(index)}
 	result.Balance = s.readBalance(&row.value)
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // allocateSession returns a row for a new session, listed under accountIndex.
@@ -92,31 +92,31 @@ func (s *Shard) findExpiredSession() (index uint32, found bool) {
 // request is new, the session records it, and the caller must record its
 // outcome, a refusal included: otherwise a delayed copy of a refused request
 // could succeed. If it is a retry, result.Duplicate is set.
-func (s *Shard) beginRequest(op *operation, result *Result) (*session, *accountRow, wire.Code) {
+func (s *Shard) beginRequest(op *operation, result *Result) (*session, *accountRow, protocol.Code) {
 	index := uint32(op.session.Number)
 	if op.session.Shard != s.id || op.session.Generation != s.generation || index >= s.sessions.rowCount {
-		return nil, nil, wire.CodeUnknownSession
+		return nil, nil, protocol.CodeUnknownSession
 	}
 	session := s.sessions.editRow(&s.versions, index)
 	row := s.accounts.editRow(&s.versions, session.accountIndex)
 	if session.reuseCount != uint32(op.session.Number>>32) || row.key != op.account || s.isExpired(session) {
-		return nil, nil, wire.CodeUnknownSession
+		return nil, nil, protocol.CodeUnknownSession
 	}
 	tariff := &s.entry.tariff
 	switch {
 	case op.sequence == 0 || op.sequence < session.sequence:
-		return nil, nil, wire.CodeStaleSequence
+		return nil, nil, protocol.CodeStaleSequence
 	case op.sequence == session.sequence && op.digest != session.digest:
-		return nil, nil, wire.CodeConflict
+		return nil, nil, protocol.CodeConflict
 	case op.sequence == session.sequence:
 		result.Duplicate = true
 	case tariff.Validate() != nil:
-		return nil, nil, wire.CodeUnavailable
+		return nil, nil, protocol.CodeUnavailable
 	default:
 		session.sequence, session.digest = op.sequence, op.digest
 		session.price, session.fee, session.keyID = tariff.Price, tariff.Fee, tariff.KeyID
 	}
 	session.lastUsed = s.servingTime
 	result.Tariff = Tariff{Price: session.price, Fee: session.fee, QualityPrice: tariff.QualityPrice, KeyID: session.keyID}
-	return session, row, wire.CodeOK
+	return session, row, protocol.CodeOK
 }

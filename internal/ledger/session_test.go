@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestNewSessionReplacesTheLeastRecentlyUsedAtTheLimit(t *testing.T) {
@@ -22,8 +22,8 @@ func TestNewSessionReplacesTheLeastRecentlyUsedAtTheLimit(t *testing.T) {
 		}
 	}
 	expectEqual(t, "session rows", f.shards[0].sessions.rowCount, MaxSessionsPerAccount+1)
-	expectEqual(t, "code of the replaced session", idle.applyOpen(idle.buildOpen(payee, 1)).Code, wire.CodeUnknownSession)
-	expectEqual(t, "code of another account's session", other.applyOpen(other.buildOpen(payer, 1)).Code, wire.CodeOK)
+	expectEqual(t, "code of the replaced session", idle.applyOpen(idle.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
+	expectEqual(t, "code of another account's session", other.applyOpen(other.buildOpen(payer, 1)).Code, protocol.CodeOK)
 }
 
 func TestSessionReuseIsEqualAfterARestore(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Settlement is one ordered stream of items from each shard to each other. Both
@@ -114,12 +114,12 @@ func (s *state) countItemsBefore(peer *peer, cursor Cursor) int {
 	return 0
 }
 
-func (s *Shard) acknowledgeItems(op *operation) wire.Code {
+func (s *Shard) acknowledgeItems(op *operation) protocol.Code {
 	if op.peer >= s.shardCount {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	if s.retainsOutbox {
-		return wire.CodeOK
+		return protocol.CodeOK
 	}
 	peer := &s.peers[op.peer]
 	count := s.countItemsBefore(peer, Cursor{Generation: op.generation, Offset: op.number})
@@ -130,7 +130,7 @@ func (s *Shard) acknowledgeItems(op *operation) wire.Code {
 		// Moving a long backlog on every acknowledgement would be quadratic.
 		peer.outbox = peer.outbox[count:]
 	}
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 func (s *Shard) sendItem(destination uint16, item settlementItem) {
@@ -141,12 +141,12 @@ func (s *Shard) sendItem(destination uint16, item settlementItem) {
 	}
 }
 
-func (s *Shard) deliverMessage(op *operation, result *Result) wire.Code {
+func (s *Shard) deliverMessage(op *operation, result *Result) protocol.Code {
 	message := &s.message
 	c := codec.NewDecoder(op.payload)
 	message.code(&c)
 	if c.Finish() != nil || message.destination != s.id || message.source == s.id || message.source >= s.shardCount {
-		return wire.CodeMalformed
+		return protocol.CodeMalformed
 	}
 	cursor := &s.peers[message.source].inboxCursor
 	if message.start.Generation > cursor.Generation {
@@ -170,7 +170,7 @@ func (s *Shard) deliverMessage(op *operation, result *Result) wire.Code {
 		}
 	}
 	result.Cursor = *cursor
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 func (s *Shard) applyItem(source uint16, item *settlementItem) {

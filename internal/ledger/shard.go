@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/prefetch"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Shard is the state of one shard. Its methods are safe for concurrent use.
@@ -157,9 +157,9 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 	return nil
 }
 
-func (s *Shard) applyOperation(op *operation, result *Result, results *Results) wire.Code {
+func (s *Shard) applyOperation(op *operation, result *Result, results *Results) protocol.Code {
 	if op.kind <= kindSetFrozen && op.kind != kindClaimReference && op.account.Shard(s.shardCount) != s.id {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	switch op.kind {
 	case kindStartSession:
@@ -198,10 +198,10 @@ func (s *Shard) applyOperation(op *operation, result *Result, results *Results) 
 	panic(fmt.Sprintf("ledger: operation kind %d is decoded but not applied", op.kind))
 }
 
-func (s *Shard) setPolicy(op *operation) wire.Code {
+func (s *Shard) setPolicy(op *operation) protocol.Code {
 	var policy Policy
 	if codec.Decode(op.payload, &policy) != nil || policy.Validate() != nil {
-		return wire.CodeInvalidArgument
+		return protocol.CodeInvalidArgument
 	}
 	s.policy = policy
 	if s.hasChainsInEpoch() {
@@ -209,21 +209,21 @@ func (s *Shard) setPolicy(op *operation) wire.Code {
 	} else {
 		s.epochSealDelay = policy.sealDelay()
 	}
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
-func (s *Shard) setMetadata(op *operation, result *Result) wire.Code {
+func (s *Shard) setMetadata(op *operation, result *Result) protocol.Code {
 	result.Number = s.metadataVersion
 	if len(op.payload) > MaxMetadataSize {
-		return wire.CodeTooLarge
+		return protocol.CodeTooLarge
 	}
 	if op.number != s.metadataVersion {
-		return wire.CodeConflict
+		return protocol.CodeConflict
 	}
 	s.metadata = bytes.Clone(op.payload)
 	s.metadataVersion++
 	result.Number = s.metadataVersion
-	return wire.CodeOK
+	return protocol.CodeOK
 }
 
 // Metadata returns the record of [Batch.SetMetadata], which the caller must not

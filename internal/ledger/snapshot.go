@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Snapshot is an immutable view of a shard. Its methods are safe for concurrent
@@ -59,8 +59,8 @@ func (s *Snapshot) Hash() uint64 {
 }
 
 // Balances yields the balance of every account, in order of creation.
-func (s *Snapshot) Balances() iter.Seq2[payword.AccountID, wire.Balance] {
-	return func(yield func(payword.AccountID, wire.Balance) bool) {
+func (s *Snapshot) Balances() iter.Seq2[payword.AccountID, protocol.Balance] {
+	return func(yield func(payword.AccountID, protocol.Balance) bool) {
 		for index := range s.accounts.rowCount {
 			if row := s.accounts.readRow(index); !yield(row.key, s.readBalance(&row.value)) {
 				return
@@ -81,7 +81,7 @@ type OpenChain struct {
 
 // ReadEscrow returns the balance and the unsettled chains of payer. It scans the
 // shard's accounts and chains.
-func (s *Snapshot) ReadEscrow(payer payword.AccountID) (balance wire.Balance, chains []OpenChain) {
+func (s *Snapshot) ReadEscrow(payer payword.AccountID) (balance protocol.Balance, chains []OpenChain) {
 	var payerIndex uint32
 	for payerIndex < s.accounts.rowCount && s.accounts.readRow(payerIndex).key != payer {
 		payerIndex++

@@ -10,8 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func expectRowSize[Row any](t *testing.T, expected int) {
@@ -84,7 +84,7 @@ func buildBusyShard(t testing.TB) (shard *Shard, entries [][]byte) {
 		b.StartGeneration(1)
 	})
 	d := f.startDevice(payer)
-	d.spendCash(wire.PurposeBill, 5)
+	d.spendCash(protocol.PurposeBill, 5)
 	f.redeemChain(d.openChain(payee, 10), 3, true)
 	f.redeemChain(d.openChain(payer, 10), 3, false)
 	f.serveFor(6 * time.Second)

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -11,9 +11,9 @@ const (
 	maxQualitySeconds = 10 * 366 * 24 * secondsPerHour
 )
 
-func (s *Shard) spendCash(op *operation, result *Result) wire.Code {
+func (s *Shard) spendCash(op *operation, result *Result) protocol.Code {
 	session, row, code := s.beginRequest(op, result)
-	if code != wire.CodeOK {
+	if code != protocol.CodeOK {
 		return code
 	}
 	if !result.Duplicate {
@@ -24,21 +24,21 @@ func (s *Shard) spendCash(op *operation, result *Result) wire.Code {
 }
 
 // debitCash returns the expiry of the entitlement if purpose is quality.
-func (s *Shard) debitCash(row *accountRow, purpose wire.Purpose, amount int64) (expiresAt int64, code wire.Code) {
+func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int64) (expiresAt int64, code protocol.Code) {
 	account := &row.value
-	if amount <= 0 || amount > MaxAmount || purpose != wire.PurposeQuality && purpose != wire.PurposeBill {
-		return 0, wire.CodeInvalidArgument
+	if amount <= 0 || amount > MaxAmount || purpose != protocol.PurposeQuality && purpose != protocol.PurposeBill {
+		return 0, protocol.CodeInvalidArgument
 	}
-	if code := account.checkStanding(); code != wire.CodeOK {
+	if code := account.checkStanding(); code != protocol.CodeOK {
 		return 0, code
 	}
 	if amount > account.available.Cash {
-		return 0, wire.CodeInsufficientFunds
+		return 0, protocol.CodeInsufficientFunds
 	}
 	extension := s.ensureExtension(account)
-	if purpose == wire.PurposeBill {
+	if purpose == protocol.PurposeBill {
 		if billAmount, spent := s.readBill(extension); amount > billAmount-spent {
-			return 0, wire.CodeBillLimit
+			return 0, protocol.CodeBillLimit
 		}
 		s.addBillCredit(account, amount)
 		s.totals.SpentBill += amount
@@ -47,12 +47,12 @@ func (s *Shard) debitCash(row *accountRow, purpose wire.Purpose, amount int64) (
 		now, seconds := s.entry.wallMillis/1000, amount*secondsPerHour/int64(s.entry.tariff.QualityPrice)
 		expiresAt = max(now, extension.qualityExpiresAt) + seconds
 		if seconds == 0 || expiresAt-now > maxQualitySeconds {
-			return 0, wire.CodeInvalidArgument
+			return 0, protocol.CodeInvalidArgument
 		}
 		extension.qualityExpiresAt = expiresAt
 		s.totals.SpentQuality += amount
 		s.emitMovement(EventSpentQuality, row, payword.Cash, amount)
 	}
 	account.available.Cash -= amount
-	return expiresAt, wire.CodeOK
+	return expiresAt, protocol.CodeOK
 }

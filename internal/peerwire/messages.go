@@ -9,8 +9,8 @@ package peerwire
 import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Limits of the protocol.
@@ -22,13 +22,13 @@ const (
 	// MaxOutstandingRequests is the limit on a pair's unanswered requests.
 	MaxOutstandingRequests = 8
 	// PieceHeaderSize is the encoded size of a Piece message.
-	PieceHeaderSize = wire.HeaderSize + 12
+	PieceHeaderSize = protocol.HeaderSize + 12
 )
 
 // Message types. The downloader sends the first five, the uploader the next
 // five, and both send Goodbye.
 const (
-	TypeInterest wire.Type = iota + 2
+	TypeInterest protocol.Type = iota + 2
 	TypeRequest
 	TypeCommitment
 	TypeToken
@@ -48,10 +48,10 @@ type Interest struct {
 	Count uint16
 }
 
-// Type implements wire.Message.
-func (*Interest) Type() wire.Type { return TypeInterest }
+// Type implements protocol.Message.
+func (*Interest) Type() protocol.Type { return TypeInterest }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Interest) Code(c *codec.Codec) {
 	c.Uint32(&m.Start)
 	c.Uint16(&m.Count)
@@ -65,10 +65,10 @@ type Have struct {
 	Bitmap []byte
 }
 
-// Type implements wire.Message.
-func (*Have) Type() wire.Type { return TypeHave }
+// Type implements protocol.Message.
+func (*Have) Type() protocol.Type { return TypeHave }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Have) Code(c *codec.Codec) {
 	c.Uint32(&m.Start)
 	c.Bytes("have bitmap", &m.Bitmap, MaxWindowLength/8)
@@ -98,10 +98,10 @@ type Request struct {
 	RelayMbps uint8
 }
 
-// Type implements wire.Message.
-func (*Request) Type() wire.Type { return TypeRequest }
+// Type implements protocol.Message.
+func (*Request) Type() protocol.Type { return TypeRequest }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Request) Code(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint16(&m.TimeoutMillis)
@@ -112,10 +112,10 @@ func (m *Request) Code(c *codec.Codec) {
 // order, and those of two chunks never interleave.
 type Piece struct{ Index, Offset, Size uint32 }
 
-// Type implements wire.Message.
-func (*Piece) Type() wire.Type { return TypePiece }
+// Type implements protocol.Message.
+func (*Piece) Type() protocol.Type { return TypePiece }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Piece) Code(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint32(&m.Offset)
@@ -125,10 +125,10 @@ func (m *Piece) Code(c *codec.Codec) {
 // NotHeld refuses a request for a chunk that is not in the uploader's cache.
 type NotHeld struct{ Index uint32 }
 
-// Type implements wire.Message.
-func (*NotHeld) Type() wire.Type { return TypeNotHeld }
+// Type implements protocol.Message.
+func (*NotHeld) Type() protocol.Type { return TypeNotHeld }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *NotHeld) Code(c *codec.Codec) { c.Uint32(&m.Index) }
 
 // Busy refuses a request that the uploader cannot complete in time.
@@ -138,10 +138,10 @@ type Busy struct {
 	DelayMillis uint16
 }
 
-// Type implements wire.Message.
-func (*Busy) Type() wire.Type { return TypeBusy }
+// Type implements protocol.Message.
+func (*Busy) Type() protocol.Type { return TypeBusy }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Busy) Code(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint16(&m.DelayMillis)
@@ -150,22 +150,22 @@ func (m *Busy) Code(c *codec.Codec) {
 // Commitment precedes the tokens of its chain.
 type Commitment struct{ payword.Commitment }
 
-// Type implements wire.Message.
-func (*Commitment) Type() wire.Type { return TypeCommitment }
+// Type implements protocol.Message.
+func (*Commitment) Type() protocol.Type { return TypeCommitment }
 
 // Token pays for verified chunks.
 type Token struct{ client.Payment }
 
-// Type implements wire.Message.
-func (*Token) Type() wire.Type { return TypeToken }
+// Type implements protocol.Message.
+func (*Token) Type() protocol.Type { return TypeToken }
 
 // Handle gives the nonce of the uploader's handle for all later chains.
 type Handle struct{ Nonce payword.Nonce }
 
-// Type implements wire.Message.
-func (*Handle) Type() wire.Type { return TypeHandle }
+// Type implements protocol.Message.
+func (*Handle) Type() protocol.Type { return TypeHandle }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (m *Handle) Code(c *codec.Codec) { c.Array(m.Nonce[:]) }
 
 // Goodbye from the downloader withdraws the requests that have not started.
@@ -173,18 +173,18 @@ func (m *Handle) Code(c *codec.Codec) { c.Array(m.Nonce[:]) }
 // it owes, and then Settled.
 type Goodbye struct{}
 
-// Type implements wire.Message.
-func (*Goodbye) Type() wire.Type { return TypeGoodbye }
+// Type implements protocol.Message.
+func (*Goodbye) Type() protocol.Type { return TypeGoodbye }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (*Goodbye) Code(*codec.Codec) {}
 
 // Settled is the downloader's last message. The uploader then closes the
 // connection, so that no transport discards a token that is still in transit.
 type Settled struct{}
 
-// Type implements wire.Message.
-func (*Settled) Type() wire.Type { return TypeSettled }
+// Type implements protocol.Message.
+func (*Settled) Type() protocol.Type { return TypeSettled }
 
-// Code implements wire.Message.
+// Code implements protocol.Message.
 func (*Settled) Code(*codec.Codec) {}

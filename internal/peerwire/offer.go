@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Version is the version of the peer protocol.
@@ -41,5 +41,5 @@ func (o *Offer) Code(c *codec.Codec) {
 		o.Entitlement.Code(c)
 	}
 	c.Uint8(&o.Transport)
-	c.Bytes("transport payload", &o.Payload, wire.MaxSignalSize)
+	c.Bytes("transport payload", &o.Payload, protocol.MaxSignalSize)
 }

@@ -10,11 +10,11 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-var exampleMessages = []wire.Message{
+var exampleMessages = []protocol.Message{
 	&Interest{Start: 7, Count: 96},
 	&Request{Index: 9, TimeoutMillis: 1500},
 	&Commitment{payword.Commitment{Terms: payword.Terms{Length: 256, Price: 100, Class: payword.Cash}, Proof: make([]payword.Digest, 7)}},
@@ -30,7 +30,7 @@ var exampleMessages = []wire.Message{
 
 func encodeExamples() (stream []byte) {
 	for _, message := range exampleMessages {
-		stream = wire.AppendMessage(stream, 0, message)
+		stream = protocol.AppendMessage(stream, 0, message)
 	}
 	return stream
 }
@@ -42,13 +42,13 @@ func TestReaderDecodesEveryMessage(t *testing.T) {
 			t.Fatalf("ReadMessage() = (%+v, %v), expected %+v", message, err, expected)
 		}
 	}
-	if size := len(wire.AppendMessage(nil, 0, &Piece{})); size != PieceHeaderSize {
+	if size := len(protocol.AppendMessage(nil, 0, &Piece{})); size != PieceHeaderSize {
 		t.Errorf("a Piece has %d bytes, expected PieceHeaderSize = %d", size, PieceHeaderSize)
 	}
 }
 
 func TestReaderDistinguishesViolationsFromTruncation(t *testing.T) {
-	request := wire.AppendMessage(nil, 0, &Request{})
+	request := protocol.AppendMessage(nil, 0, &Request{})
 	for name, testCase := range map[string]struct {
 		stream      []byte
 		expectedErr error
@@ -56,7 +56,7 @@ func TestReaderDistinguishesViolationsFromTruncation(t *testing.T) {
 		"undefined type":   {[]byte{200, 0, 0, 0, 0, 0, 0}, ErrViolation},
 		"oversized body":   {[]byte{byte(TypeHave), 0, 0, 0, 0, 0xff, 0xff}, ErrViolation},
 		"short body":       {[]byte{byte(TypeRequest), 0, 0, 0, 0, 1, 0, 9}, ErrViolation},
-		"oversized bitmap": {wire.AppendMessage(nil, 0, &Have{Bitmap: make([]byte, MaxWindowLength/8+1)}), ErrViolation},
+		"oversized bitmap": {protocol.AppendMessage(nil, 0, &Have{Bitmap: make([]byte, MaxWindowLength/8+1)}), ErrViolation},
 		"truncated stream": {request[:len(request)-1], io.ErrUnexpectedEOF},
 	} {
 		if _, err := NewReader(bytes.NewReader(testCase.stream)).ReadMessage(); !errors.Is(err, testCase.expectedErr) {
@@ -92,7 +92,7 @@ func FuzzReader(f *testing.F) {
 		reader := NewReader(bytes.NewReader(stream))
 		for message, err := reader.ReadMessage(); err == nil; message, err = reader.ReadMessage() {
 			body := codec.Append(nil, message)
-			if stream = stream[wire.HeaderSize:]; !bytes.HasPrefix(stream, body) {
+			if stream = stream[protocol.HeaderSize:]; !bytes.HasPrefix(stream, body) {
 				t.Fatalf("%+v encodes to %x, expected a prefix of %x", message, body, stream)
 			}
 			stream = stream[len(body):]

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ErrViolation is wrapped by errors that only a faulty remote peer can cause.
@@ -16,24 +16,24 @@ var ErrViolation = errors.New("peer protocol violation")
 // the caller reads the bytes that follow a Piece from the stream itself.
 type Reader struct {
 	stream io.Reader
-	buffer [wire.HeaderSize + MaxBodySize]byte
+	buffer [protocol.HeaderSize + MaxBodySize]byte
 	// messages holds one reusable value for each type that has been read.
-	messages [TypeGoodbye + 1]wire.Message
+	messages [TypeGoodbye + 1]protocol.Message
 }
 
 // NewReader returns a Reader of stream.
 func NewReader(stream io.Reader) *Reader { return &Reader{stream: stream} }
 
 // ReadMessage returns the next message, which is valid until the next call.
-func (r *Reader) ReadMessage() (wire.Message, error) {
-	if _, err := io.ReadFull(r.stream, r.buffer[:wire.HeaderSize]); err != nil {
+func (r *Reader) ReadMessage() (protocol.Message, error) {
+	if _, err := io.ReadFull(r.stream, r.buffer[:protocol.HeaderSize]); err != nil {
 		return nil, err
 	}
-	bodySize := int(binary.LittleEndian.Uint16(r.buffer[wire.HeaderSize-2:]))
+	bodySize := int(binary.LittleEndian.Uint16(r.buffer[protocol.HeaderSize-2:]))
 	if bodySize > MaxBodySize {
 		return nil, fmt.Errorf("%w: message body has %d bytes, maximum %d", ErrViolation, bodySize, MaxBodySize)
 	}
-	raw := wire.RawMessage(r.buffer[:wire.HeaderSize+bodySize])
+	raw := protocol.RawMessage(r.buffer[:protocol.HeaderSize+bodySize])
 	if raw.Type() < TypeInterest || raw.Type() > TypeGoodbye {
 		return nil, fmt.Errorf("%w: message type %d is not defined", ErrViolation, raw.Type())
 	}
@@ -50,16 +50,16 @@ func (r *Reader) ReadMessage() (wire.Message, error) {
 	return message, nil
 }
 
-var messageConstructors = [...]func() wire.Message{
-	TypeInterest:   func() wire.Message { return new(Interest) },
-	TypeRequest:    func() wire.Message { return new(Request) },
-	TypeCommitment: func() wire.Message { return new(Commitment) },
-	TypeToken:      func() wire.Message { return new(Token) },
-	TypeSettled:    func() wire.Message { return new(Settled) },
-	TypeHave:       func() wire.Message { return new(Have) },
-	TypePiece:      func() wire.Message { return new(Piece) },
-	TypeNotHeld:    func() wire.Message { return new(NotHeld) },
-	TypeBusy:       func() wire.Message { return new(Busy) },
-	TypeHandle:     func() wire.Message { return new(Handle) },
-	TypeGoodbye:    func() wire.Message { return new(Goodbye) },
+var messageConstructors = [...]func() protocol.Message{
+	TypeInterest:   func() protocol.Message { return new(Interest) },
+	TypeRequest:    func() protocol.Message { return new(Request) },
+	TypeCommitment: func() protocol.Message { return new(Commitment) },
+	TypeToken:      func() protocol.Message { return new(Token) },
+	TypeSettled:    func() protocol.Message { return new(Settled) },
+	TypeHave:       func() protocol.Message { return new(Have) },
+	TypePiece:      func() protocol.Message { return new(Piece) },
+	TypeNotHeld:    func() protocol.Message { return new(NotHeld) },
+	TypeBusy:       func() protocol.Message { return new(Busy) },
+	TypeHandle:     func() protocol.Message { return new(Handle) },
+	TypeGoodbye:    func() protocol.Message { return new(Goodbye) },
 }

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // sendUntilRefused submits requests, at most maxCount, until one is refused as
@@ -14,7 +14,7 @@ func (f *fixture) sendUntilRefused(maxCount int) (count int) {
 	f.Helper()
 	for ; count < maxCount; count++ {
 		if failure := f.submit(0); failure != nil {
-			if failure.Reason != wire.CodeOverloaded || failure.RetryAfter() == 0 {
+			if failure.Reason != protocol.CodeOverloaded || failure.RetryAfter() == 0 {
 				f.Fatalf("refusal is %+v, expected overloaded with a retry time", failure)
 			}
 			break
@@ -34,7 +34,7 @@ func TestShedLoadFollowsWhatTheShardAnswers(t *testing.T) {
 	for name, setOverloaded := range map[string]func(*fakeBroker, bool){
 		"timeouts": func(broker *fakeBroker, overloaded bool) { broker.dropsBatches = overloaded },
 		"refusals": func(broker *fakeBroker, overloaded bool) {
-			broker.code = map[bool]wire.Code{true: wire.CodeOverloaded}[overloaded]
+			broker.code = map[bool]protocol.Code{true: protocol.CodeOverloaded}[overloaded]
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +63,7 @@ func TestShedLoadFollowsWhatTheShardAnswers(t *testing.T) {
 
 func TestRouterWithoutShedLoadAdmitsEverything(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
-		f.first.update(func() { f.first.code = wire.CodeOverloaded })
+		f.first.update(func() { f.first.code = protocol.CodeOverloaded })
 		for range 6 {
 			if count := f.sendUntilRefused(1000); count != 1000 {
 				t.Errorf("%d requests were admitted, expected 1000", count)

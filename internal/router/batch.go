@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -55,7 +56,7 @@ func (b *batch) hasCapacity(size int) bool {
 	return len(b.recipients) < wire.MaxBatchRequests && len(b.packet)-wire.PacketHeaderSize+size <= wire.MaxRequestsSize
 }
 
-func (b *batch) add(account payword.AccountID, message wire.RawMessage, to recipient) {
+func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to recipient) {
 	to.requestID = message.RequestID()
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
@@ -69,7 +70,7 @@ func (b *batch) requestBytes() int { return len(b.packet) - batchHeaderSize }
 func (r *Router) deliverReplies(b *batch, encoded []byte) error {
 	b.replies = b.replies[:0]
 	for index, to := range b.recipients {
-		message, rest, err := wire.SplitMessage(encoded)
+		message, rest, err := protocol.SplitMessage(encoded)
 		if err != nil {
 			return fmt.Errorf("reply %d of batch %d: %w", index, b.id, err)
 		}
@@ -83,13 +84,13 @@ func (r *Router) deliverReplies(b *batch, encoded []byte) error {
 }
 
 // failBatches answers every request of batches with code, and recycles them.
-func (r *Router) failBatches(batches []*batch, code wire.Code) {
+func (r *Router) failBatches(batches []*batch, code protocol.Code) {
 	for _, b := range batches {
 		var encoded []byte
 		b.replies = b.replies[:0]
 		for _, to := range b.recipients {
 			start := len(encoded)
-			encoded = wire.AppendMessage(encoded, to.requestID, newFailure(code))
+			encoded = protocol.AppendMessage(encoded, to.requestID, newFailure(code))
 			b.replies = append(b.replies, Reply{Tag: to.tag, Message: encoded[start:]})
 		}
 		r.completeBatch(b)
@@ -117,9 +118,9 @@ func (r *Router) completeBatch(b *batch) {
 
 // newFailure returns the reply for code. Overload carries a randomized retry
 // delay, so that refused clients do not return together.
-func newFailure(code wire.Code) *wire.Error {
-	failure := wire.NewError(code)
-	if code == wire.CodeOverloaded {
+func newFailure(code protocol.Code) *protocol.Error {
+	failure := protocol.NewError(code)
+	if code == protocol.CodeOverloaded {
 		failure.RetryAfterMillis = uint32((overloadRetryDelay + rand.N(overloadRetryDelay)).Milliseconds())
 	}
 	return failure

@@ -4,26 +4,26 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Request is one element of CallAll.
 type Request struct {
 	Shard   uint16
 	Account payword.AccountID
-	Message wire.Message
+	Message protocol.Message
 }
 
 // call collects the replies to the requests of one blocking call.
 type call struct {
-	replies      []wire.RawMessage
+	replies      []protocol.RawMessage
 	pendingCount atomic.Int64
 	// done is closed when pendingCount reaches 0.
 	done chan struct{}
 }
 
-func (c *call) setReply(index uint64, reply wire.RawMessage) {
+func (c *call) setReply(index uint64, reply protocol.RawMessage) {
 	c.replies[index] = reply
 	if c.pendingCount.Add(-1) == 0 {
 		close(c.done)
@@ -32,19 +32,19 @@ func (c *call) setReply(index uint64, reply wire.RawMessage) {
 
 // Call sends one request without waiting for Flush, and decodes the answer into
 // reply. If ctx ends first, the outcome is unknown.
-func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply wire.Message) *wire.Error {
+func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply protocol.Message) *protocol.Error {
 	c := r.startCall([]Request{{shard, account, request}})
 	select {
 	case <-c.done:
 		return c.replies[0].Decode(reply)
 	case <-ctx.Done():
-		return wire.Errorf(wire.CodeUnknown, "request to shard %d was abandoned: %v", shard, context.Cause(ctx))
+		return protocol.Errorf(protocol.CodeUnknown, "request to shard %d was abandoned: %v", shard, context.Cause(ctx))
 	}
 }
 
 // CallAll sends requests without waiting for Flush, and returns one reply for
 // each within the timeout.
-func (r *Router) CallAll(requests []Request) []wire.RawMessage {
+func (r *Router) CallAll(requests []Request) []protocol.RawMessage {
 	if len(requests) == 0 {
 		return nil
 	}
@@ -54,13 +54,13 @@ func (r *Router) CallAll(requests []Request) []wire.RawMessage {
 }
 
 func (r *Router) startCall(requests []Request) *call {
-	c := &call{replies: make([]wire.RawMessage, len(requests)), done: make(chan struct{})}
+	c := &call{replies: make([]protocol.RawMessage, len(requests)), done: make(chan struct{})}
 	c.pendingCount.Store(int64(len(requests)))
 	var message []byte
 	for index, request := range requests {
-		message = wire.AppendMessage(message[:0], 1, request.Message)
+		message = protocol.AppendMessage(message[:0], 1, request.Message)
 		if err := r.enqueue(request.Shard, request.Account, message, recipient{call: c, tag: uint64(index)}); err != nil {
-			c.setReply(uint64(index), wire.AppendMessage(nil, 1, err))
+			c.setReply(uint64(index), protocol.AppendMessage(nil, 1, err))
 		}
 	}
 	if r.options.FlushDelay == 0 {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -77,8 +77,8 @@ func (r *Router) sweep(now time.Time) bool {
 	sweeping := r.sweeping
 	r.mutex.Unlock()
 
-	r.failBatches(unsent, wire.CodeUnavailable)
-	r.failBatches(unanswered, wire.CodeUnknown)
+	r.failBatches(unsent, protocol.CodeUnavailable)
+	r.failBatches(unanswered, protocol.CodeUnknown)
 	return sweeping
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -116,7 +117,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 	l.suspected = false
 	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
-	r.failBatches(unanswered, wire.CodeUnknown)
+	r.failBatches(unanswered, protocol.CodeUnknown)
 	_ = connection.Close()
 	return err
 }
@@ -255,7 +256,7 @@ func (l *link) handleReplies(payload []byte) error {
 	l.silentSince = time.Now()
 	b := l.inFlight[batchID]
 	delete(l.inFlight, batchID)
-	if b != nil && code == wire.CodeNotLeader {
+	if b != nil && code == protocol.CodeNotLeader {
 		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
 		if r.findLeaderLocked(b.shard) != l {
 			r.sendHeldLocked(b.shard)
@@ -263,18 +264,18 @@ func (l *link) handleReplies(payload []byte) error {
 		b = nil
 	}
 	if b != nil {
-		r.shards[b.shard].admission.recordOutcome(b, code == wire.CodeOverloaded, l.silentSince)
+		r.shards[b.shard].admission.recordOutcome(b, code == protocol.CodeOverloaded, l.silentSince)
 		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
 	}
 	r.mutex.Unlock()
 
 	switch {
 	case b == nil: // Redirected, or already answered as unknown.
-	case code != wire.CodeOK:
+	case code != protocol.CodeOK:
 		r.failBatches([]*batch{b}, code)
 	default:
 		if err = r.deliverReplies(b, replies); err != nil {
-			r.failBatches([]*batch{b}, wire.CodeUnknown)
+			r.failBatches([]*batch{b}, protocol.CodeUnknown)
 		}
 	}
 	return err

@@ -4,7 +4,7 @@
 //
 // Every accepted request receives exactly one reply within the timeout. The
 // router sends a batch again only after a broker has stated that it had no
-// effect. A batch that may have had an effect ends as wire.CodeUnknown, so a
+// effect. A batch that may have had an effect ends as protocol.CodeUnknown, so a
 // refusal always means that nothing happened.
 package router
 
@@ -21,6 +21,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Defaults of Options.
@@ -65,10 +66,10 @@ type Options struct {
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has
-// the request ID of that request, and is a wire.Error if the request failed.
+// the request ID of that request, and is a protocol.Error if the request failed.
 type Reply struct {
 	Tag     uint64
-	Message wire.RawMessage
+	Message protocol.RawMessage
 }
 
 // Router is safe for concurrent use.
@@ -184,23 +185,23 @@ func (r *Router) InspectBacklog() (unanswered bool, longestWait time.Duration) {
 
 // Submit copies a request of account into the batch of shard. If it returns nil,
 // Options.Deliver receives exactly one reply with tag. It never blocks.
-func (r *Router) Submit(shard uint16, account payword.AccountID, message wire.RawMessage, tag uint64) *wire.Error {
+func (r *Router) Submit(shard uint16, account payword.AccountID, message protocol.RawMessage, tag uint64) *protocol.Error {
 	return r.enqueue(shard, account, message, recipient{tag: tag})
 }
 
-func (r *Router) enqueue(shard uint16, account payword.AccountID, message wire.RawMessage, to recipient) *wire.Error {
+func (r *Router) enqueue(shard uint16, account payword.AccountID, message protocol.RawMessage, to recipient) *protocol.Error {
 	if shard >= r.options.ShardCount {
-		return wire.Errorf(wire.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, r.options.ShardCount)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, r.options.ShardCount)
 	}
 	size := len(account) + len(message)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.closed {
-		return newFailure(wire.CodeUnavailable)
+		return newFailure(protocol.CodeUnavailable)
 	}
 	state := &r.shards[shard]
 	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && state.admission.isReached() {
-		return newFailure(wire.CodeOverloaded)
+		return newFailure(protocol.CodeOverloaded)
 	}
 	if state.open != nil && !state.open.hasCapacity(size) {
 		r.dispatchLocked(shard)
@@ -326,5 +327,5 @@ func (r *Router) Close() {
 	r.mutex.Lock()
 	unsent := r.removeUnsentLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
-	r.failBatches(unsent, wire.CodeUnavailable)
+	r.failBatches(unsent, protocol.CodeUnavailable)
 }

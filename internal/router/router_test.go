@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // The tests run in virtual time, so their durations are exact.
@@ -25,7 +26,7 @@ type fakeBroker struct {
 	connection net.Conn
 	// claiming is what the broker says about the shard, and code how it answers batches.
 	claiming bool
-	code     wire.Code
+	code     protocol.Code
 	// paused brokers read packets but send none.
 	paused, down bool
 	// dropsBatches answers only pings.
@@ -93,9 +94,9 @@ func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
 	f.batchCount++
 	batchID, _, requests, _ := wire.SplitRequests(payload)
 	output := wire.BeginReplies(nil, batchID, f.code)
-	for f.code == wire.CodeOK && len(requests) > 0 {
+	for f.code == protocol.CodeOK && len(requests) > 0 {
 		account, message, rest, _ := wire.SplitRequest(requests)
-		output, requests = wire.AppendMessage(output, message.RequestID(), &wire.Balance{Cash: int64(account[0])}), rest
+		output, requests = protocol.AppendMessage(output, message.RequestID(), &protocol.Balance{Cash: int64(account[0])}), rest
 	}
 	f.sendLocked(wire.FinishPacket(output, 0))
 }
@@ -131,8 +132,8 @@ func runWithRouter(t *testing.T, options Options, test func(f *fixture)) {
 	})
 }
 
-func (f *fixture) submit(tag uint64) *wire.Error {
-	return f.router.Submit(0, payword.AccountID{byte(tag)}, wire.AppendMessage(nil, uint32(tag)+100, &wire.GetBalance{}), tag)
+func (f *fixture) submit(tag uint64) *protocol.Error {
+	return f.router.Submit(0, payword.AccountID{byte(tag)}, protocol.AppendMessage(nil, uint32(tag)+100, &protocol.GetBalance{}), tag)
 }
 
 func (f *fixture) send(tag uint64) {
@@ -145,11 +146,11 @@ func (f *fixture) send(tag uint64) {
 }
 
 // expectReply checks the next reply, which must come within maxDelay.
-func (f *fixture) expectReply(tag uint64, expected wire.Code, maxDelay time.Duration) {
+func (f *fixture) expectReply(tag uint64, expected protocol.Code, maxDelay time.Duration) {
 	f.Helper()
 	start := time.Now()
-	reply, code := <-f.replies, wire.CodeOK
-	var balance wire.Balance
+	reply, code := <-f.replies, protocol.CodeOK
+	var balance protocol.Balance
 	if failure := reply.Message.Decode(&balance); failure != nil {
 		code = failure.Reason
 	} else if balance.Cash != int64(byte(tag)) {
@@ -172,7 +173,7 @@ func TestRequestsShareBatchesUpToTheLimit(t *testing.T) {
 			}
 		}
 		for tag := range uint64(requestCount) {
-			f.expectReply(tag, wire.CodeOK, time.Millisecond)
+			f.expectReply(tag, protocol.CodeOK, time.Millisecond)
 		}
 		if count := f.first.countBatches(); count != 2 {
 			f.Errorf("%d requests took %d batches, expected 2", requestCount, count)
@@ -182,7 +183,7 @@ func TestRequestsShareBatchesUpToTheLimit(t *testing.T) {
 
 func TestRedirectedBatchReachesTheNextLeader(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
-		f.first.update(func() { f.first.code = wire.CodeNotLeader })
+		f.first.update(func() { f.first.code = protocol.CodeNotLeader })
 		f.send(1)
 		time.Sleep(500 * time.Millisecond)
 		if count := f.first.countBatches(); count > 6 {
@@ -190,7 +191,7 @@ func TestRedirectedBatchReachesTheNextLeader(t *testing.T) {
 		}
 		f.first.update(func() { f.first.claiming = false })
 		f.second.update(func() { f.second.claiming = true })
-		f.expectReply(1, wire.CodeOK, 0)
+		f.expectReply(1, protocol.CodeOK, 0)
 	})
 }
 
@@ -198,7 +199,7 @@ func TestRequestWithoutLeaderIsRefused(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		f.first.update(func() { f.first.claiming = false })
 		f.send(1)
-		f.expectReply(1, wire.CodeUnavailable, maxHoldTime)
+		f.expectReply(1, protocol.CodeUnavailable, maxHoldTime)
 	})
 }
 
@@ -209,8 +210,8 @@ func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
 		time.Sleep(suspicionDelay + 2*sweepInterval)
 		f.send(2)
 		f.second.update(func() { f.second.claiming = true })
-		f.expectReply(2, wire.CodeOK, 0)
-		f.expectReply(1, wire.CodeUnknown, supersededDelay+sweepInterval)
+		f.expectReply(2, protocol.CodeOK, 0)
+		f.expectReply(1, protocol.CodeUnknown, supersededDelay+sweepInterval)
 		if first, second := f.first.countBatches(), f.second.countBatches(); first != 1 || second != 1 {
 			f.Errorf("brokers received %d and %d batches, expected one each", first, second)
 		}
@@ -232,7 +233,7 @@ func TestBacklogLastsFromSubmitToTheReply(t *testing.T) {
 		f.router.Flush()
 		time.Sleep(5 * time.Millisecond)
 		expectBacklog(true, 5*time.Millisecond)
-		f.expectReply(1, wire.CodeUnknown, maxHoldTime)
+		f.expectReply(1, protocol.CodeUnknown, maxHoldTime)
 		expectBacklog(false, 0)
 	})
 }
@@ -241,24 +242,24 @@ func TestSilentLeaderEndsInUnknownAndIsUsedAgain(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		f.first.update(func() { f.first.paused = true })
 		f.send(1)
-		f.expectReply(1, wire.CodeUnknown, maxHoldTime)
+		f.expectReply(1, protocol.CodeUnknown, maxHoldTime)
 		time.Sleep(2 * silenceTimeout)
 		f.first.update(func() { f.first.paused = false })
 		f.send(2)
-		f.expectReply(2, wire.CodeOK, maxHoldTime)
+		f.expectReply(2, protocol.CodeOK, maxHoldTime)
 	})
 }
 
 func TestLostConnectionIsUnknownAndKeepsMetadata(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		for _, revision := range []uint64{5, 4} {
-			metadata := wire.Metadata{Revision: revision, Directory: wire.Directory{Version: wire.Version}}
+			metadata := wire.Metadata{Revision: revision, Directory: protocol.Directory{Version: protocol.Version}}
 			f.first.update(func() { f.first.sendLocked(wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))) })
 		}
 		f.first.update(func() { f.first.paused = true })
 		f.send(1)
 		f.first.update(func() { f.first.down = f.first.connection.Close() == nil })
-		f.expectReply(1, wire.CodeUnknown, 0)
+		f.expectReply(1, protocol.CodeUnknown, 0)
 		if metadata := f.router.Metadata(); metadata == nil || metadata.Revision != 5 || f.router.CountServedShards() != 0 {
 			f.Errorf("router has metadata %+v and %d served shards, expected revision 5 and none", metadata, f.router.CountServedShards())
 		}
@@ -266,16 +267,16 @@ func TestLostConnectionIsUnknownAndKeepsMetadata(t *testing.T) {
 }
 
 func TestFullQueueRefusesUntilRepliesArrive(t *testing.T) {
-	runWithRouter(t, Options{MaxQueuedBytes: len(payword.AccountID{}) + wire.HeaderSize}, func(f *fixture) {
+	runWithRouter(t, Options{MaxQueuedBytes: len(payword.AccountID{}) + protocol.HeaderSize}, func(f *fixture) {
 		f.first.update(func() { f.first.claiming = false })
 		f.send(1)
-		if failure := f.submit(2); failure == nil || failure.Reason != wire.CodeOverloaded || failure.RetryAfter() == 0 {
+		if failure := f.submit(2); failure == nil || failure.Reason != protocol.CodeOverloaded || failure.RetryAfter() == 0 {
 			f.Errorf("Submit to a full queue = %v, expected overloaded with a retry delay", failure)
 		}
 		f.first.update(func() { f.first.claiming = true })
-		f.expectReply(1, wire.CodeOK, 0)
+		f.expectReply(1, protocol.CodeOK, 0)
 		f.send(3)
-		f.expectReply(3, wire.CodeOK, 0)
+		f.expectReply(3, protocol.CodeOK, 0)
 	})
 }
 
@@ -287,8 +288,8 @@ func TestCloseAnswersEveryRequest(t *testing.T) {
 			f.Fatal(failure)
 		}
 		f.router.Close()
-		f.expectReply(1, wire.CodeUnknown, 0)
-		f.expectReply(2, wire.CodeUnavailable, 0)
+		f.expectReply(1, protocol.CodeUnknown, 0)
+		f.expectReply(2, protocol.CodeUnavailable, 0)
 	})
 }
 
@@ -296,13 +297,13 @@ func TestLoadIsSentOncePerWindow(t *testing.T) {
 	const window, requestCount = 50 * time.Millisecond, 1000
 	runWithRouter(t, Options{Window: window}, func(f *fixture) {
 		f.send(0)
-		f.expectReply(0, wire.CodeOK, 0)
+		f.expectReply(0, protocol.CodeOK, 0)
 		for tag := range uint64(requestCount) {
 			f.send(tag)
 			time.Sleep(time.Millisecond)
 		}
 		for tag := range uint64(requestCount) {
-			f.expectReply(tag, wire.CodeOK, window)
+			f.expectReply(tag, protocol.CodeOK, window)
 		}
 		if count := f.first.countBatches(); count > 100 {
 			f.Errorf("%d requests in 20 windows took %d batches, expected at most 100: the first burst, and two for each window", requestCount, count)

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/novellastream/chunkpay/internal/prefetch"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 )
 
 const (

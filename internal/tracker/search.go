@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/prefetch"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -57,7 +57,7 @@ type search struct {
 // recent introduction, with a preference for the asker's network. The rest are
 // the nearest others of a sample. Sampling and the introduction count spread a
 // flash crowd over all uploaders.
-func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count int, now time.Duration) []wire.Candidate {
+func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, count int, now time.Duration) []protocol.Candidate {
 	if asker.swarm == nil {
 		return output
 	}
@@ -77,7 +77,7 @@ func (t *Tracker) FindCandidates(output []wire.Candidate, asker *Member, count i
 	for _, found := range s.matches[:min(count, len(s.matches))] {
 		uploader := found.uploader
 		uploader.introducedUntil = min(max(uploader.introducedUntil, now)+introductionDecay, now+maxIntroductionBacklog)
-		output = append(output, wire.Candidate{
+		output = append(output, protocol.Candidate{
 			Peer:       uploader.Peer,
 			Handle:     uploader.Handle,
 			Position:   clampChunk(found.position),

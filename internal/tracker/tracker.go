@@ -11,9 +11,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/prefetch"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -52,7 +52,7 @@ func (t *Tracker) UploaderCount() int { return t.uploaderCount }
 // Member is the tracker's state for one connection. The caller sets Peer and
 // Handle.Account, and does not copy a Member that has announced.
 type Member struct {
-	Peer   wire.PeerID
+	Peer   protocol.PeerID
 	Handle payword.Handle
 
 	// swarm is nil outside a swarm.
@@ -120,7 +120,7 @@ func (m *Member) Premium() bool { return m.swarm != nil && m.swarm.key.premium }
 
 // Announce records the state of member, moving it between swarms if necessary.
 // The caller has checked the member's access to the title and rendition.
-func (t *Tracker) Announce(member *Member, announce *wire.Announce, now time.Duration) {
+func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time.Duration) {
 	key := swarmKey{title: announce.Title, rendition: announce.Rendition, premium: announce.Premium}
 	if member.swarm == nil || member.swarm.key != key {
 		t.Remove(member)

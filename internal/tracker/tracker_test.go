@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // fixture creates members with distinct accounts and peer IDs.
@@ -19,23 +19,23 @@ type fixture struct {
 
 func newFixture() *fixture { return &fixture{Tracker: New(1)} }
 
-func newAnnounce(position, spareKbps uint32) wire.Announce {
-	return wire.Announce{
+func newAnnounce(position, spareKbps uint32) protocol.Announce {
+	return protocol.Announce{
 		Title: "finale", Position: position, ChunksPerMinute: 240,
 		HeldBehind: min(position, 1000), HeldAhead: 10, SpareKbps: spareKbps, Transports: 1,
 	}
 }
 
-func (f *fixture) addMember(announce wire.Announce) *Member {
-	member := &Member{Peer: wire.PeerID(len(f.members))}
+func (f *fixture) addMember(announce protocol.Announce) *Member {
+	member := &Member{Peer: protocol.PeerID(len(f.members))}
 	binary.LittleEndian.PutUint64(member.Handle.Account[:], uint64(member.Peer))
 	f.members = append(f.members, member)
 	f.Announce(member, &announce, 0)
 	return member
 }
 
-func (f *fixture) findPeers(asker *Member, count int, now time.Duration) []wire.PeerID {
-	var peers []wire.PeerID
+func (f *fixture) findPeers(asker *Member, count int, now time.Duration) []protocol.PeerID {
+	var peers []protocol.PeerID
 	for _, candidate := range f.FindCandidates(nil, asker, count, now) {
 		peers = append(peers, candidate.Peer)
 	}
@@ -43,19 +43,19 @@ func (f *fixture) findPeers(asker *Member, count int, now time.Duration) []wire.
 }
 
 func TestFindCandidatesExcludesUnusableUploaders(t *testing.T) {
-	for name, modify := range map[string]func(*wire.Announce){
-		"other title":     func(a *wire.Announce) { a.Title = "pilot" },
-		"other rendition": func(a *wire.Announce) { a.Rendition = 1 },
-		"premium":         func(a *wire.Announce) { a.Premium = true },
-		"no spare upload": func(a *wire.Announce) { a.SpareKbps = 0 },
-		"other transport": func(a *wire.Announce) { a.Transports = 2 },
-		"left the swarm":  func(a *wire.Announce) { a.Title = "" },
+	for name, modify := range map[string]func(*protocol.Announce){
+		"other title":     func(a *protocol.Announce) { a.Title = "pilot" },
+		"other rendition": func(a *protocol.Announce) { a.Rendition = 1 },
+		"premium":         func(a *protocol.Announce) { a.Premium = true },
+		"no spare upload": func(a *protocol.Announce) { a.SpareKbps = 0 },
+		"other transport": func(a *protocol.Announce) { a.Transports = 2 },
+		"left the swarm":  func(a *protocol.Announce) { a.Title = "" },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			announce := newAnnounce(200, 5000)
 			uploader, asker := f.addMember(announce), f.addMember(newAnnounce(100, 5000))
-			if peers := f.findPeers(asker, 4, 0); !slices.Equal(peers, []wire.PeerID{uploader.Peer}) {
+			if peers := f.findPeers(asker, 4, 0); !slices.Equal(peers, []protocol.PeerID{uploader.Peer}) {
 				t.Fatalf("candidates before the change = %v, expected only peer %d", peers, uploader.Peer)
 			}
 			modify(&announce)
@@ -71,7 +71,7 @@ func TestFindCandidatesOrdersByRangeNetworkAndCapacity(t *testing.T) {
 	f := newFixture()
 	local, request := newAnnounce(2200, 5000), newAnnounce(2000, 0)
 	local.Network, request.Network = 7, 7
-	expected := []wire.PeerID{
+	expected := []protocol.PeerID{
 		f.addMember(local).Peer,
 		f.addMember(newAnnounce(2200, 20000)).Peer,
 		f.addMember(newAnnounce(2200, 5000)).Peer,
@@ -115,7 +115,7 @@ func TestLargeSwarmYieldsSameNetworkFirst(t *testing.T) {
 	request := newAnnounce(900, 0)
 	request.Network = 42
 	peers := f.findPeers(f.addMember(request), 4, 0)
-	if len(peers) != 4 || slices.ContainsFunc(peers, func(peer wire.PeerID) bool { return f.members[peer].network != 42 }) {
+	if len(peers) != 4 || slices.ContainsFunc(peers, func(peer protocol.PeerID) bool { return f.members[peer].network != 42 }) {
 		t.Errorf("candidates = %v, expected 4 with network label 42", peers)
 	}
 }
@@ -130,7 +130,7 @@ func TestSaturatedUploadersDoNotHideThoseWithSpareCapacity(t *testing.T) {
 		f.addMember(newAnnounce(1000+index/10, spareKbps))
 	}
 	candidates := f.FindCandidates(nil, f.addMember(newAnnounce(900, 0)), 4, 0)
-	if len(candidates) != 4 || slices.ContainsFunc(candidates, func(c wire.Candidate) bool { return c.SpareKbps != 5000 || !c.HoldsNext }) {
+	if len(candidates) != 4 || slices.ContainsFunc(candidates, func(c protocol.Candidate) bool { return c.SpareKbps != 5000 || !c.HoldsNext }) {
 		t.Errorf("candidates = %+v, expected 4 holders with 5000 kbit/s", candidates)
 	}
 }
@@ -169,7 +169,7 @@ func TestCanReachRequiresTitleAndEntitlement(t *testing.T) {
 	premiumAnnounce, otherAnnounce := newAnnounce(0, 1), newAnnounce(0, 1)
 	premiumAnnounce.Premium, otherAnnounce.Title = true, "pilot"
 	basic, premium, other := f.addMember(newAnnounce(0, 1)), f.addMember(premiumAnnounce), f.addMember(otherAnnounce)
-	outside := f.addMember(wire.Announce{})
+	outside := f.addMember(protocol.Announce{})
 	for _, asker := range f.members {
 		for _, uploader := range f.members {
 			if expected := asker == premium && uploader == basic; asker.CanReach(uploader) != expected {
@@ -188,9 +188,9 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	f := newFixture()
 	for range 400 {
-		f.addMember(wire.Announce{})
+		f.addMember(protocol.Announce{})
 	}
-	model := make(map[wire.PeerID]wire.Announce)
+	model := make(map[protocol.PeerID]protocol.Announce)
 	for step := range 50_000 {
 		now := time.Duration(step) * 50 * time.Millisecond
 		member := f.members[random.IntN(len(f.members))]
@@ -234,7 +234,7 @@ func BenchmarkFindCandidates(b *testing.B) {
 			for range swarmSize {
 				f.addMember(newAnnounce(f.random.Uint32N(10_800), 5000))
 			}
-			var candidates []wire.Candidate
+			var candidates []protocol.Candidate
 			for b.Loop() {
 				candidates = f.FindCandidates(candidates[:0], f.members[f.random.IntN(swarmSize)], 8, 0)
 			}

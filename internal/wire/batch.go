@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // BatchVersion is the version of the protocol between routers and brokers.
@@ -129,23 +130,23 @@ func SplitRequests(payload []byte) (batchID uint32, shard uint16, requests []byt
 }
 
 // SplitRequest returns the first request of a batch and the bytes after it.
-func SplitRequest(requests []byte) (account *payword.AccountID, message RawMessage, rest []byte, err *Error) {
+func SplitRequest(requests []byte) (account *payword.AccountID, message protocol.RawMessage, rest []byte, err *protocol.Error) {
 	if len(requests) < len(account) {
-		return nil, nil, nil, Errorf(CodeMalformed, "request has %d bytes, fewer than an account ID", len(requests))
+		return nil, nil, nil, protocol.Errorf(protocol.CodeMalformed, "request has %d bytes, fewer than an account ID", len(requests))
 	}
-	message, rest, err = SplitMessage(requests[len(account):])
+	message, rest, err = protocol.SplitMessage(requests[len(account):])
 	return (*payword.AccountID)(requests), message, rest, err
 }
 
 // BeginReplies appends the start of a PacketReplies to output.
-func BeginReplies(output []byte, batchID uint32, code Code) []byte {
+func BeginReplies(output []byte, batchID uint32, code protocol.Code) []byte {
 	return append(binary.LittleEndian.AppendUint32(BeginPacket(output, PacketReplies), batchID), byte(code))
 }
 
 // SplitReplies parses the header of the payload of a PacketReplies.
-func SplitReplies(payload []byte) (batchID uint32, code Code, replies []byte, err error) {
+func SplitReplies(payload []byte) (batchID uint32, code protocol.Code, replies []byte, err error) {
 	if len(payload) < RepliesHeaderSize {
 		return 0, 0, nil, fmt.Errorf("reply batch has %d bytes, minimum %d", len(payload), RepliesHeaderSize)
 	}
-	return binary.LittleEndian.Uint32(payload), Code(payload[4]), payload[RepliesHeaderSize:], nil
+	return binary.LittleEndian.Uint32(payload), protocol.Code(payload[4]), payload[RepliesHeaderSize:], nil
 }

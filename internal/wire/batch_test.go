@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestCheckBatchHelloNamesTheMismatch(t *testing.T) {
@@ -18,7 +19,7 @@ func TestCheckBatchHelloNamesTheMismatch(t *testing.T) {
 
 // FuzzPacket checks that every accepted packet and payload has one encoding.
 func FuzzPacket(f *testing.F) {
-	metadata := &Metadata{Directory: Directory{Version: Version, Gateways: []string{"a:1"}}, Brokers: []BrokerAddress{{1, "b:2"}}}
+	metadata := &Metadata{Directory: protocol.Directory{Version: protocol.Version, Gateways: []string{"a:1"}}, Brokers: []BrokerAddress{{1, "b:2"}}}
 	for _, value := range []codec.Value{metadata, &Command{Kind: CommandDeliver, Payload: []byte{1}}, &Outcome{Number: 3}, &AccountState{}} {
 		f.Add(AppendPacket(nil, PacketMetadata, codec.Append(nil, value)))
 	}

@@ -5,16 +5,17 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Metadata is the part of the cluster settings that gateways need.
 type Metadata struct {
 	// Revision increases with every change of the settings.
-	Revision   uint64     `json:"revision"`
-	Parameters Parameters `json:"parameters"`
+	Revision   uint64              `json:"revision"`
+	Parameters protocol.Parameters `json:"parameters"`
 	// RolloutPercent is the share of accounts that may use peers, from 0 to 100.
-	RolloutPercent uint8     `json:"rollout_percent"`
-	Directory      Directory `json:"directory"`
+	RolloutPercent uint8              `json:"rollout_percent"`
+	Directory      protocol.Directory `json:"directory"`
 	// Brokers tells a running router about brokers that were added.
 	Brokers []BrokerAddress `json:"brokers"`
 }
@@ -36,7 +37,7 @@ func (m *Metadata) Code(c *codec.Codec) {
 	m.Directory.Code(c)
 	for index := range codec.List(c, "brokers", &m.Brokers, MaxBrokers) {
 		c.Uint16(&m.Brokers[index].ID)
-		c.String("broker address", &m.Brokers[index].Address, MaxAddressLength)
+		c.String("broker address", &m.Brokers[index].Address, protocol.MaxAddressLength)
 	}
 }
 
@@ -49,19 +50,19 @@ func (m *Metadata) PeersEnabled(account payword.AccountID) bool {
 
 // RouteRequest returns the shard that serves a viewer's ledger request. It
 // refuses every other type of message.
-func RouteRequest(message RawMessage, account payword.AccountID, shardCount uint16) (uint16, *Error) {
+func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardCount uint16) (uint16, *protocol.Error) {
 	switch message.Type() {
-	case TypeStartSession, TypeOpen, TypeGetBalance, TypeSpend:
+	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend:
 		return account.Shard(shardCount), nil
-	case TypeRedeem:
+	case protocol.TypeRedeem:
 		if len(message.Body()) < 2 {
-			return 0, ClassifyDecodeError(TypeRedeem, codec.ErrTruncated)
+			return 0, protocol.ClassifyDecodeError(protocol.TypeRedeem, codec.ErrTruncated)
 		}
 		shard := binary.LittleEndian.Uint16(message.Body())
 		if shard >= shardCount {
-			return 0, Errorf(CodeInvalidArgument, "shard %d is not below the shard count %d", shard, shardCount)
+			return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, shardCount)
 		}
 		return shard, nil
 	}
-	return 0, Errorf(CodeMalformed, "message type %d is not a ledger request", message.Type())
+	return 0, protocol.Errorf(protocol.CodeMalformed, "message type %d is not a ledger request", message.Type())
 }

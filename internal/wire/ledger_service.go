@@ -2,11 +2,12 @@ package wire
 
 import (
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Types of the messages that only brokers may send.
 const (
-	TypeCommand Type = iota + 64
+	TypeCommand protocol.Type = iota + 64
 	TypeOutcome
 )
 
@@ -55,7 +56,7 @@ type Command struct {
 }
 
 // Type implements Message.
-func (*Command) Type() Type { return TypeCommand }
+func (*Command) Type() protocol.Type { return TypeCommand }
 
 // Code implements Message.
 func (m *Command) Code(c *codec.Codec) {
@@ -78,7 +79,7 @@ type Outcome struct {
 }
 
 // Type implements Message.
-func (*Outcome) Type() Type { return TypeOutcome }
+func (*Outcome) Type() protocol.Type { return TypeOutcome }
 
 // Code implements Message.
 func (m *Outcome) Code(c *codec.Codec) {
@@ -93,7 +94,7 @@ func (m *Outcome) Code(c *codec.Codec) {
 type AccountState struct {
 	// Exists is false if the ledger holds nothing for the account.
 	Exists bool `json:"exists"`
-	Balance
+	protocol.Balance
 	Frozen     bool  `json:"frozen"`
 	BillAmount int64 `json:"bill_amount"`
 	BillSpent  int64 `json:"bill_spent"`

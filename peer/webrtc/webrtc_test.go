@@ -18,9 +18,9 @@ import (
 	"github.com/pion/turn/v5"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func newTransport(t testing.TB, config webrtc.Config) *webrtc.Transport {
@@ -40,8 +40,8 @@ func connectPair(t testing.TB, transport *webrtc.Transport) (downloader, uploade
 	testutil.RequireNoError(t, err)
 	answer, accept, err := transport.Answer(ctx, offerBytes)
 	testutil.RequireNoError(t, err)
-	if size := max(len(offerBytes), len(answer)); size > wire.MaxSignalSize {
-		t.Fatalf("description has %d bytes, maximum %d", size, wire.MaxSignalSize)
+	if size := max(len(offerBytes), len(answer)); size > protocol.MaxSignalSize {
+		t.Fatalf("description has %d bytes, maximum %d", size, protocol.MaxSignalSize)
 	}
 	downloader, err = connect(answer)
 	testutil.RequireNoError(t, err)

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // amounts holds micro-credits by payword.Class. Debt counts as negative cash,
 // which is exact because no account has both an allowance and chargebacks.
 type amounts [payword.Cash + 1]int64
 
-func measureFunds(balance wire.Balance) amounts {
+func measureFunds(balance protocol.Balance) amounts {
 	return amounts{payword.Allowance: balance.Allowance, payword.Promo: balance.Promo, payword.Cash: balance.Cash - balance.Debt}
 }
 
@@ -107,7 +107,7 @@ func (s *accountState) applyOnce(o *Operation, totalStepCount int) {
 
 // applyRedemption credits the payee, in one of the totalStepCount steps of the
 // chain. result is nil if it is unknown.
-func (s *accountState) applyRedemption(redemption *payword.Redemption, result *wire.RedeemResult, totalStepCount int) *Violation {
+func (s *accountState) applyRedemption(redemption *payword.Redemption, result *protocol.RedeemResult, totalStepCount int) *Violation {
 	terms := &redemption.Terms
 	entry := s.chains[terms.Chain]
 	chain, creditedCount, violation := entry.observe(redemption, result)
@@ -125,7 +125,7 @@ func (s *accountState) applyRedemption(redemption *payword.Redemption, result *w
 }
 
 // checkRefusedSpend reports a refusal for lack of funds while cash sufficed.
-func (s *accountState) checkRefusedSpend(spend *wire.Spend) *Violation {
+func (s *accountState) checkRefusedSpend(spend *protocol.Spend) *Violation {
 	if cash := s.funds[payword.Cash] + s.settled.refunded[payword.Cash]; cash >= spend.Amount {
 		return newViolation(RuleRefusal, "a spend of %d was refused with at least %d in cash", spend.Amount, cash)
 	}
@@ -134,7 +134,7 @@ func (s *accountState) checkRefusedSpend(spend *wire.Spend) *Violation {
 
 // observeBalance derives the settlement that balance implies, and checks that it
 // lies between the last one observed and limit.
-func (s *accountState) observeBalance(balance wire.Balance, limit settlement) *Violation {
+func (s *accountState) observeBalance(balance protocol.Balance, limit settlement) *Violation {
 	if balance.Earned != s.earned {
 		return newViolation(RuleBalance, "earned is %d, expected %d", balance.Earned, s.earned)
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // chainFacts is what holds for one chain in every valid order of a history.
@@ -49,19 +49,19 @@ func (c *checker) collectChains() {
 			c.chains[id] = &chainFacts{terms: commitment.Terms, open: o, expiryTime: expiryTime, closeTime: expiryTime}
 		}
 	}
-	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code wire.Code) {
+	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		chain := c.chains[redemption.Terms.Chain]
-		if code == wire.CodeAlreadyFinal || code == wire.CodeExpired {
+		if code == protocol.CodeAlreadyFinal || code == protocol.CodeExpired {
 			chain.replies = append(chain.replies, chainReply{returnTime: attempt.Return, closed: true})
 		}
-		if code == wire.CodeOK {
+		if code == protocol.CodeOK {
 			chain.replies = append(chain.replies, chainReply{attempt.Return, redemption.Index, redemption.Final})
 			chain.minMark = max(chain.minMark, redemption.Index)
 		}
 	})
-	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code wire.Code) {
+	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		chain := c.chains[redemption.Terms.Chain]
-		if (code != wire.CodeOK && code != wire.CodeUnknown) || !chain.mayChange(redemption, attempt.Call) {
+		if (code != protocol.CodeOK && code != protocol.CodeUnknown) || !chain.mayChange(redemption, attempt.Call) {
 			return
 		}
 		chain.maxMark = max(chain.maxMark, redemption.Index)
@@ -72,7 +72,7 @@ func (c *checker) collectChains() {
 }
 
 // visitRedemptions calls visit for each attempt of each valid redemption.
-func (c *checker) visitRedemptions(visit func(*Operation, *Attempt, *payword.Redemption, wire.Code)) {
+func (c *checker) visitRedemptions(visit func(*Operation, *Attempt, *payword.Redemption, protocol.Code)) {
 	for _, o := range c.Operations {
 		if o.Kind != KindRedeem || o.Invalid != "" {
 			continue
@@ -81,7 +81,7 @@ func (c *checker) visitRedemptions(visit func(*Operation, *Attempt, *payword.Red
 			attempt := &o.Attempts[attemptIndex]
 			for index := range o.Redeem.Redemptions {
 				code := attempt.Code
-				if code == wire.CodeOK {
+				if code == protocol.CodeOK {
 					code = attempt.Redeemed[index].Code
 				}
 				visit(o, attempt, &o.Redeem.Redemptions[index], code)
@@ -103,8 +103,8 @@ func (h *History) findExpiryTime(openTime time.Duration) time.Duration {
 }
 
 func (c *checker) checkExpiry() {
-	c.visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code wire.Code) {
-		if chain := c.chains[redemption.Terms.Chain]; code == wire.CodeExpired && attempt.Return < chain.expiryTime {
+	c.visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
+		if chain := c.chains[redemption.Terms.Chain]; code == protocol.CodeExpired && attempt.Return < chain.expiryTime {
 			c.report(RuleExpiry, "%v found chain %v expired %v before the end of its window", o, chain.terms.Chain, chain.expiryTime-attempt.Return)
 		}
 	})
@@ -127,18 +127,18 @@ func (s chainState) redeem(redemption *payword.Redemption) (next chainState, cre
 
 // observe is redeem for a redemption that returned result, or whose result is
 // unknown if result is nil. It reports a result that is impossible in state s.
-func (s chainState) observe(redemption *payword.Redemption, result *wire.RedeemResult) (chainState, uint16, *Violation) {
+func (s chainState) observe(redemption *payword.Redemption, result *protocol.RedeemResult) (chainState, uint16, *Violation) {
 	next, creditedCount := s.redeem(redemption)
 	if result == nil {
 		return next, creditedCount, nil
 	}
 	var possible bool
-	if result.Code == wire.CodeOK {
+	if result.Code == protocol.CodeOK {
 		possible = !s.final && !s.expired
 	} else {
 		next, creditedCount = s, 0
-		next.expired = s.expired || result.Code == wire.CodeExpired
-		possible = s.final || result.Code != wire.CodeAlreadyFinal
+		next.expired = s.expired || result.Code == protocol.CodeExpired
+		possible = s.final || result.Code != protocol.CodeAlreadyFinal
 	}
 	if !possible || result.CreditedCount != creditedCount {
 		return s, 0, newViolation(RuleChain, "index %d of chain %v returned %v with %d tokens credited, in the state %+v",

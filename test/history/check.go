@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Rule is a property of a history. Its text starts with the promises it serves.
@@ -68,15 +68,15 @@ func (c *checker) report(rule Rule, format string, arguments ...any) {
 
 // permittedRefusals lists the final codes that a valid request may receive. The
 // models check that the state justified those of a redemption or a spend.
-var permittedRefusals = map[Kind][]wire.Code{
-	KindDeposit: {wire.CodeDisputeLimit},
-	KindOpen:    {wire.CodeInsufficientFunds, wire.CodeEscrowLimit, wire.CodeInDebt},
-	KindSpend:   {wire.CodeInsufficientFunds, wire.CodeInDebt},
-	KindRedeem:  {wire.CodeAlreadyFinal, wire.CodeExpired},
+var permittedRefusals = map[Kind][]protocol.Code{
+	KindDeposit: {protocol.CodeDisputeLimit},
+	KindOpen:    {protocol.CodeInsufficientFunds, protocol.CodeEscrowLimit, protocol.CodeInDebt},
+	KindSpend:   {protocol.CodeInsufficientFunds, protocol.CodeInDebt},
+	KindRedeem:  {protocol.CodeAlreadyFinal, protocol.CodeExpired},
 }
 
 // listCodes returns the code of each item of the reply, or else its only code.
-func (a *Attempt) listCodes() (codes []wire.Code) {
+func (a *Attempt) listCodes() (codes []protocol.Code) {
 	for _, result := range a.Opened {
 		codes = append(codes, result.Code)
 	}
@@ -106,9 +106,9 @@ func (c *checker) checkOutcome(o *Operation) {
 		}
 		for _, code := range attempt.listCodes() {
 			switch {
-			case o.Invalid != "" && code == wire.CodeOK:
+			case o.Invalid != "" && code == protocol.CodeOK:
 				c.report(RuleInvalid, "%v was acknowledged, but %s", o, o.Invalid)
-			case o.Invalid == "" && code != wire.CodeOK && !code.Retryable() && !slices.Contains(permittedRefusals[o.Kind], code):
+			case o.Invalid == "" && code != protocol.CodeOK && !code.Retryable() && !slices.Contains(permittedRefusals[o.Kind], code):
 				c.report(RuleRefusal, "%v was refused with %v: %s", o, code, attempt.Message)
 			}
 		}
@@ -123,7 +123,7 @@ func (c *checker) checkRepeats(o *Operation) {
 		if o.Kind == KindRedeem || !attempt.isDefinite() {
 			continue
 		}
-		sameTerms := slices.EqualFunc(first.Opened, attempt.Opened, func(a, b wire.OpenResult) bool {
+		sameTerms := slices.EqualFunc(first.Opened, attempt.Opened, func(a, b protocol.OpenResult) bool {
 			return a.Code == b.Code && a.Commitment.Terms == b.Commitment.Terms
 		})
 		if attempt.Code != first.Code || !sameTerms {
@@ -135,7 +135,7 @@ func (c *checker) checkRepeats(o *Operation) {
 func (c *checker) checkCommitments(o *Operation) {
 	for _, attempt := range o.Attempts {
 		for index, result := range attempt.Opened {
-			if result.Code != wire.CodeOK {
+			if result.Code != protocol.CodeOK {
 				continue
 			}
 			request, terms := o.Open.Chains[index], result.Commitment.Terms

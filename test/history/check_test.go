@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const payer, payee = 0, 1
@@ -38,9 +38,9 @@ func newExample() *example {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	e := &example{History: History{
 		Accounts:      []payword.AccountID{{1}, {2}},
-		Parameters:    wire.Parameters{Price: 100, Fee: 10, PublicKeys: []wire.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}},
+		Parameters:    protocol.Parameters{Price: 100, Fee: 10, PublicKeys: []protocol.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}},
 		ExpiryWindow:  29 * time.Second,
-		FinalBalances: []wire.Balance{{Cash: 4000}, {Cash: 540, Earned: 540}},
+		FinalBalances: []protocol.Balance{{Cash: 4000}, {Cash: 540, Earned: 540}},
 		Audit:         &admin.Audit{},
 	}}
 	e.Audit.Balanced, e.Audit.Totals.Fees, e.Audit.Totals.SpentQuality = true, 60, 400
@@ -53,32 +53,32 @@ func newExample() *example {
 	commitments := []payword.Commitment{{Terms: terms}}
 	payword.SignCommitments(key, commitments)
 	opened := func() Attempt {
-		return Attempt{Opened: []wire.OpenResult{{Commitment: commitments[0]}}, Balance: &wire.Balance{Cash: 4000, Escrow: 1000}}
+		return Attempt{Opened: []protocol.OpenResult{{Commitment: commitments[0]}}, Balance: &protocol.Balance{Cash: 4000, Escrow: 1000}}
 	}
 	redeem := func(index uint16, final bool, invalid string) Operation {
 		redemptions := []payword.Redemption{{Terms: terms, Index: index, Final: final}}
-		return Operation{Kind: KindRedeem, Account: payee, Invalid: invalid, Redeem: &wire.Redeem{Redemptions: redemptions}}
+		return Operation{Kind: KindRedeem, Account: payee, Invalid: invalid, Redeem: &protocol.Redeem{Redemptions: redemptions}}
 	}
-	redeemed := func(code wire.Code, creditedCount uint16, earned int64) Attempt {
-		return Attempt{Redeemed: []wire.RedeemResult{{Code: code, CreditedCount: creditedCount}}, Balance: &wire.Balance{Cash: earned, Earned: earned}}
+	redeemed := func(code protocol.Code, creditedCount uint16, earned int64) Attempt {
+		return Attempt{Redeemed: []protocol.RedeemResult{{Code: code, CreditedCount: creditedCount}}, Balance: &protocol.Balance{Cash: earned, Earned: earned}}
 	}
-	unknown := Attempt{Code: wire.CodeUnknown}
+	unknown := Attempt{Code: protocol.CodeUnknown}
 
 	e.add(Operation{Kind: KindDeposit, Deposit: &admin.Deposit{Amount: 5000, Class: payword.Cash}}, unknown, Attempt{})
-	e.session = e.add(Operation{Kind: KindSession}, Attempt{Session: session, Balance: &wire.Balance{Cash: 5000}})
+	e.session = e.add(Operation{Kind: KindSession}, Attempt{Session: session, Balance: &protocol.Balance{Cash: 5000}})
 	e.otherSession = e.add(Operation{Kind: KindSession}, Attempt{Session: payword.SessionID{Number: 2}})
-	open := &wire.Open{Session: session, Sequence: 1, UseCash: true, Chains: []wire.ChainRequest{{Payee: handle, Length: 16}}}
+	open := &protocol.Open{Session: session, Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{{Payee: handle, Length: 16}}}
 	e.open = e.add(Operation{Kind: KindOpen, Open: open}, opened(), opened())
-	e.payerRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &wire.Balance{Cash: 4000, Escrow: 1000}})
-	e.interim = e.add(redeem(4, false, ""), redeemed(wire.CodeOK, 4, 360), redeemed(wire.CodeOK, 0, 360))
-	e.refused = e.add(redeem(5, false, ""), Attempt{Code: wire.CodeUnavailable})
-	e.payeeRead = e.add(Operation{Kind: KindRead, Account: payee}, Attempt{Balance: &wire.Balance{Cash: 360, Earned: 360}})
-	e.forged = e.add(redeem(9, false, "its token is forged"), redeemed(wire.CodeBadToken, 0, 360))
-	e.final = e.add(redeem(6, true, ""), unknown, redeemed(wire.CodeAlreadyFinal, 0, 540))
-	e.settledRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &wire.Balance{Cash: 4400}})
-	e.spend = e.add(Operation{Kind: KindSpend, Spend: &wire.Spend{Amount: 400}}, unknown, Attempt{Balance: &wire.Balance{Cash: 4000}})
-	e.refusedSpend = e.add(Operation{Kind: KindSpend, Spend: &wire.Spend{Amount: 4001}}, Attempt{Code: wire.CodeInsufficientFunds})
-	e.late = e.add(redeem(7, false, ""), redeemed(wire.CodeExpired, 0, 540))
+	e.payerRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &protocol.Balance{Cash: 4000, Escrow: 1000}})
+	e.interim = e.add(redeem(4, false, ""), redeemed(protocol.CodeOK, 4, 360), redeemed(protocol.CodeOK, 0, 360))
+	e.refused = e.add(redeem(5, false, ""), Attempt{Code: protocol.CodeUnavailable})
+	e.payeeRead = e.add(Operation{Kind: KindRead, Account: payee}, Attempt{Balance: &protocol.Balance{Cash: 360, Earned: 360}})
+	e.forged = e.add(redeem(9, false, "its token is forged"), redeemed(protocol.CodeBadToken, 0, 360))
+	e.final = e.add(redeem(6, true, ""), unknown, redeemed(protocol.CodeAlreadyFinal, 0, 540))
+	e.settledRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &protocol.Balance{Cash: 4400}})
+	e.spend = e.add(Operation{Kind: KindSpend, Spend: &protocol.Spend{Amount: 400}}, unknown, Attempt{Balance: &protocol.Balance{Cash: 4000}})
+	e.refusedSpend = e.add(Operation{Kind: KindSpend, Spend: &protocol.Spend{Amount: 4001}}, Attempt{Code: protocol.CodeInsufficientFunds})
+	e.late = e.add(redeem(7, false, ""), redeemed(protocol.CodeExpired, 0, 540))
 	return e
 }
 
@@ -88,13 +88,13 @@ func TestValidHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*example){
 		"the example": func(*example) {},
 		"a refund that is still on its way": func(e *example) {
-			*e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4000, Escrow: 1000}
+			*e.settledRead.Attempts[0].Balance = protocol.Balance{Cash: 4000, Escrow: 1000}
 		},
 		"an unknown attempt without effect": func(e *example) {
-			getLastAttempt(e.final).Redeemed[0] = wire.RedeemResult{CreditedCount: 2}
+			getLastAttempt(e.final).Redeemed[0] = protocol.RedeemResult{CreditedCount: 2}
 		},
 		"an old value from a read that overlaps the write": func(e *example) {
-			e.payeeRead.Attempts[0].Call, e.payeeRead.Attempts[0].Balance = e.interim.Attempts[0].Call, &wire.Balance{}
+			e.payeeRead.Attempts[0].Call, e.payeeRead.Attempts[0].Balance = e.interim.Attempts[0].Call, &protocol.Balance{}
 		},
 		"an outage before the open": func(e *example) { e.Outages = []Interval{{End: e.open.Attempts[0].Call}} },
 	} {
@@ -115,36 +115,36 @@ func TestEachRuleCanFail(t *testing.T) {
 		change       func(*example)
 	}{
 		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
-		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = wire.CodeOK }},
-		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = wire.CodeAlreadyFinal }},
-		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &wire.Balance{} }},
-		{"lost deposit", RuleBalance, func(e *example) { e.session.Attempts[0].Balance = &wire.Balance{} }},
-		{"refused redemption is credited", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &wire.Balance{Cash: 450, Earned: 450} }},
+		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeOK }},
+		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = protocol.CodeAlreadyFinal }},
+		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{} }},
+		{"lost deposit", RuleBalance, func(e *example) { e.session.Attempts[0].Balance = &protocol.Balance{} }},
+		{"refused redemption is credited", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{Cash: 450, Earned: 450} }},
 		{"retried spend is debited twice", RuleBalance, func(e *example) { getLastAttempt(e.spend).Balance.Cash = 3600 }},
-		{"refund is reverted", RuleBalance, func(e *example) { *getLastAttempt(e.spend).Balance = wire.Balance{Cash: 3600, Escrow: 1000} }},
+		{"refund is reverted", RuleBalance, func(e *example) { *getLastAttempt(e.spend).Balance = protocol.Balance{Cash: 3600, Escrow: 1000} }},
 		{"repeated open gets another chain", RuleIdempotence, func(e *example) { getLastAttempt(e.open).Opened[0].Commitment.Terms.Chain.Sequence++ }},
 		{"refused spend succeeds when repeated", RuleIdempotence, func(e *example) { e.refusedSpend.Attempts = append(e.refusedSpend.Attempts, Attempt{}) }},
 		{"session is issued twice", RuleUniqueness, func(e *example) { e.otherSession.Attempts[0].Session.Number = 1 }},
 		{"chain ID is issued twice", RuleUniqueness, func(e *example) { e.add(Operation{Kind: KindOpen, Open: e.open.Open}, e.open.Attempts[0]) }},
 		{"negative balance", RuleOverdraft, func(e *example) { getLastAttempt(e.spend).Balance.Cash = -1 }},
-		{"doubled refund", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4800, Escrow: -400} }},
+		{"doubled refund", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = protocol.Balance{Cash: 4800, Escrow: -400} }},
 		{"missing refund", RuleSettlement, func(e *example) { e.settledRead.Attempts[0].Balance.Cash = 4000 }},
-		{"refund in another class", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = wire.Balance{Cash: 4000, Promo: 400} }},
-		{"refund of an open chain", RuleSettlement, func(e *example) { *e.payerRead.Attempts[0].Balance = wire.Balance{Cash: 4400} }},
+		{"refund in another class", RuleSettlement, func(e *example) { *e.settledRead.Attempts[0].Balance = protocol.Balance{Cash: 4000, Promo: 400} }},
+		{"refund of an open chain", RuleSettlement, func(e *example) { *e.payerRead.Attempts[0].Balance = protocol.Balance{Cash: 4400} }},
 		{"escrow remains", RuleSettlement, func(e *example) { e.FinalBalances[payer].Escrow = 100 }},
 		{"no reply", RuleOutcome, func(e *example) { e.final.Attempts[0].Unanswered = true }},
-		{"outcome stays unknown", RuleOutcome, func(e *example) { e.refused.Attempts[0].Code = wire.CodeUnknown }},
+		{"outcome stays unknown", RuleOutcome, func(e *example) { e.refused.Attempts[0].Code = protocol.CodeUnknown }},
 		{"rolling restart fails a request", RuleRestart, func(e *example) {
 			e.RollingRestarts, e.final.Attempts[0].Delivered = []Interval{{End: e.now}}, true
 		}},
-		{"forged token is acknowledged", RuleInvalid, func(e *example) { e.forged.Attempts[0].Redeemed[0].Code = wire.CodeOK }},
+		{"forged token is acknowledged", RuleInvalid, func(e *example) { e.forged.Attempts[0].Redeemed[0].Code = protocol.CodeOK }},
 		{"credit is minted", RuleConservation, func(e *example) { e.FinalBalances[payer].Cash++ }},
 		{"audit is unbalanced", RuleConservation, func(e *example) { e.Audit.Balanced = false }},
 		{"audit has other fees", RuleConservation, func(e *example) { e.Audit.Totals.Fees++ }},
 		{"bad signature", RuleCommitment, func(e *example) { e.open.Attempts[0].Opened[0].Commitment.Signature[0] ^= 1 }},
 		{"commitment on another root", RuleCommitment, func(e *example) { e.open.Open.Chains[0].Root[0] ^= 1 }},
 		{"cash is used without consent", RuleCommitment, func(e *example) { e.open.Open.UseCash = false }},
-		{"valid token is refused", RuleRefusal, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = wire.CodeChainLost }},
+		{"valid token is refused", RuleRefusal, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeChainLost }},
 		{"funded spend is refused", RuleRefusal, func(e *example) { e.refusedSpend.Spend.Amount = 4000 }},
 		{"early expiry", RuleExpiry, func(e *example) { e.ExpiryWindow += 10 * time.Second }},
 		{"outage counts towards expiry", RuleExpiry, func(e *example) { e.Outages = []Interval{{Start: 20 * time.Second, End: 30 * time.Second}} }},

@@ -11,8 +11,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // login is an account and its credentials.
@@ -25,28 +25,28 @@ type login struct {
 type endpoint interface {
 	fmt.Stringer
 	// send transmits o once, and stores the reply in attempt. It returns a
-	// *wire.Error for a refusal, and any other error for an unknown outcome.
+	// *protocol.Error for a refusal, and any other error for an unknown outcome.
 	send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error
 }
 
 // exchange is a gateway request, and the value that receives its reply.
 type exchange struct {
 	method, path   string
-	request, reply wire.Message
+	request, reply protocol.Message
 }
 
 func buildExchange(o *Operation) exchange {
 	switch o.Kind {
 	case KindSession:
-		return exchange{http.MethodPost, "/v1/session", &wire.StartSession{}, &wire.SessionStarted{}}
+		return exchange{http.MethodPost, "/v1/session", &protocol.StartSession{}, &protocol.SessionStarted{}}
 	case KindOpen:
-		return exchange{http.MethodPost, "/v1/open", o.Open, &wire.Opened{}}
+		return exchange{http.MethodPost, "/v1/open", o.Open, &protocol.Opened{}}
 	case KindSpend:
-		return exchange{http.MethodPost, "/v1/spend", o.Spend, &wire.Spent{}}
+		return exchange{http.MethodPost, "/v1/spend", o.Spend, &protocol.Spent{}}
 	case KindRedeem:
-		return exchange{http.MethodPost, "/v1/redeem", o.Redeem, &wire.Redeemed{}}
+		return exchange{http.MethodPost, "/v1/redeem", o.Redeem, &protocol.Redeemed{}}
 	default:
-		return exchange{http.MethodGet, "/v1/balance", &wire.GetBalance{}, &wire.Balance{}}
+		return exchange{http.MethodGet, "/v1/balance", &protocol.GetBalance{}, &protocol.Balance{}}
 	}
 }
 
@@ -54,25 +54,25 @@ func buildExchange(o *Operation) exchange {
 func (e exchange) storeReply(o *Operation, attempt *Attempt) error {
 	resultCount, expectedCount := 0, 0
 	switch reply := e.reply.(type) {
-	case *wire.Balance:
+	case *protocol.Balance:
 		attempt.Balance = reply
-	case *wire.SessionStarted:
+	case *protocol.SessionStarted:
 		attempt.Session, attempt.Balance = reply.Session, &reply.Balance
-	case *wire.Spent:
+	case *protocol.Spent:
 		attempt.Balance = &reply.Balance
-	case *wire.Opened:
+	case *protocol.Opened:
 		attempt.Opened, attempt.Balance = reply.Results, &reply.Balance
 		resultCount, expectedCount = len(reply.Results), len(o.Open.Chains)
-	case *wire.Redeemed:
+	case *protocol.Redeemed:
 		attempt.Redeemed = reply.Results
 		resultCount, expectedCount = len(reply.Results), len(o.Redeem.Redemptions)
 		// JSON omits a zero balance, and a reply that only refuses has none.
-		if reply.HasBalance || reply.Balance != (wire.Balance{}) {
+		if reply.HasBalance || reply.Balance != (protocol.Balance{}) {
 			attempt.Balance = &reply.Balance
 		}
 	}
 	if resultCount != expectedCount {
-		return wire.Errorf(wire.CodeMalformed, "the reply has %d results, expected %d", resultCount, expectedCount)
+		return protocol.Errorf(protocol.CodeMalformed, "the reply has %d results, expected %d", resultCount, expectedCount)
 	}
 	return nil
 }
@@ -121,9 +121,9 @@ func (e *httpEndpoint) call(ctx context.Context, sender *login, method, path str
 	if response.StatusCode == http.StatusOK {
 		return json.Unmarshal(data, output)
 	}
-	var refusal wire.Error
-	if err := json.Unmarshal(data, &refusal); err != nil || refusal.Reason == wire.CodeOK {
-		return wire.Errorf(wire.CodeMalformed, "the reply has status %d and no code: %s", response.StatusCode, data)
+	var refusal protocol.Error
+	if err := json.Unmarshal(data, &refusal); err != nil || refusal.Reason == protocol.CodeOK {
+		return protocol.Errorf(protocol.CodeMalformed, "the reply has status %d and no code: %s", response.StatusCode, data)
 	}
 	return &refusal
 }

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Kind is the type of an Operation.
@@ -36,7 +36,7 @@ const (
 // times are monotonic offsets from the start of the run.
 type History struct {
 	Accounts   []payword.AccountID
-	Parameters wire.Parameters
+	Parameters protocol.Parameters
 	// ExpiryWindow is the sum of the spend window and the redemption window.
 	ExpiryWindow time.Duration
 	Operations   []*Operation
@@ -47,7 +47,7 @@ type History struct {
 	// RollingRestarts lists the intervals in which the only fault was a rolling restart.
 	RollingRestarts []Interval
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
-	FinalBalances []wire.Balance
+	FinalBalances []protocol.Balance
 	Audit         *admin.Audit
 }
 
@@ -71,10 +71,10 @@ type Operation struct {
 	Invalid string `json:",omitempty"`
 
 	// Deposit is set for a deposit, and for the chargeback that reverses it.
-	Deposit *admin.Deposit `json:",omitempty"`
-	Open    *wire.Open     `json:",omitempty"`
-	Spend   *wire.Spend    `json:",omitempty"`
-	Redeem  *wire.Redeem   `json:",omitempty"`
+	Deposit *admin.Deposit   `json:",omitempty"`
+	Open    *protocol.Open   `json:",omitempty"`
+	Spend   *protocol.Spend  `json:",omitempty"`
+	Redeem  *protocol.Redeem `json:",omitempty"`
 
 	Attempts []Attempt
 }
@@ -83,8 +83,8 @@ type Operation struct {
 type Attempt struct {
 	Endpoint     string
 	Call, Return time.Duration
-	// Code is wire.CodeUnknown if no reply arrived.
-	Code    wire.Code
+	// Code is protocol.CodeUnknown if no reply arrived.
+	Code    protocol.Code
 	Message string `json:",omitempty"`
 	// Unanswered marks an attempt that received neither a reply nor a connection
 	// error within replyTimeout.
@@ -93,10 +93,10 @@ type Attempt struct {
 	// sent on a new or recently used connection, and its sender did not time out.
 	Delivered bool `json:",omitempty"`
 
-	Balance  *wire.Balance       `json:",omitempty"`
-	Session  payword.SessionID   `json:",omitzero"`
-	Opened   []wire.OpenResult   `json:",omitempty"`
-	Redeemed []wire.RedeemResult `json:",omitempty"`
+	Balance  *protocol.Balance       `json:",omitempty"`
+	Session  payword.SessionID       `json:",omitzero"`
+	Opened   []protocol.OpenResult   `json:",omitempty"`
+	Redeemed []protocol.RedeemResult `json:",omitempty"`
 }
 
 func (a *Attempt) isWithin(interval Interval) bool {
@@ -105,14 +105,14 @@ func (a *Attempt) isWithin(interval Interval) bool {
 
 // isUnknown reports whether the attempt may have had an unreported effect.
 func (a *Attempt) isUnknown() bool {
-	return a.Code == wire.CodeUnknown ||
-		slices.ContainsFunc(a.Redeemed, func(r wire.RedeemResult) bool { return r.Code == wire.CodeUnknown })
+	return a.Code == protocol.CodeUnknown ||
+		slices.ContainsFunc(a.Redeemed, func(r protocol.RedeemResult) bool { return r.Code == protocol.CodeUnknown })
 }
 
 // isDefinite reports whether the attempt was acknowledged or refused for good.
 func (a *Attempt) isDefinite() bool {
 	return !a.Code.Retryable() &&
-		!slices.ContainsFunc(a.Redeemed, func(r wire.RedeemResult) bool { return r.Code.Retryable() })
+		!slices.ContainsFunc(a.Redeemed, func(r protocol.RedeemResult) bool { return r.Code.Retryable() })
 }
 
 // findDefiniteAttempt returns the attempt that decided the outcome, or nil.
@@ -140,14 +140,14 @@ func (o *Operation) findUnknownAttempt() *Attempt {
 
 func (o *Operation) isAcknowledged() bool {
 	attempt := o.findDefiniteAttempt()
-	return attempt != nil && attempt.Code == wire.CodeOK
+	return attempt != nil && attempt.Code == protocol.CodeOK
 }
 
 // listCommitments returns the commitments that an open was granted.
 func (o *Operation) listCommitments() (commitments []payword.Commitment) {
 	if attempt := o.findDefiniteAttempt(); attempt != nil {
 		for _, result := range attempt.Opened {
-			if result.Code == wire.CodeOK {
+			if result.Code == protocol.CodeOK {
 				commitments = append(commitments, result.Commitment)
 			}
 		}

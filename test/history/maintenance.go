@@ -12,7 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // fillerSize is enough log for each shard to take two snapshots, after which a
@@ -45,7 +45,7 @@ func (n *injector) forceSnapshotTransfer() {
 // rotateKey changes the signing key while older chains are open and opens are
 // being repeated. It does nothing once the list of keys is full.
 func (n *injector) rotateKey() {
-	if len(n.history.Parameters.PublicKeys) == wire.MaxPublicKeys {
+	if len(n.history.Parameters.PublicKeys) == protocol.MaxPublicKeys {
 		return
 	}
 	n.waitUntil("the key is rotated", func(ctx context.Context) error {

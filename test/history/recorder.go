@@ -15,8 +15,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -65,8 +65,8 @@ func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int
 			return nil, err
 		}
 		var reply struct {
-			Account    payword.AccountID `json:"account"`
-			Parameters wire.Parameters   `json:"parameters"`
+			Account    payword.AccountID   `json:"account"`
+			Parameters protocol.Parameters `json:"parameters"`
 		}
 		if err := r.gateways[0].(*httpEndpoint).call(ctx, account, http.MethodGet, "/v1/account", nil, &reply); err != nil {
 			return nil, fmt.Errorf("get the account of %s: %w", account.subject, err)
@@ -116,8 +116,8 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 	attempt := Attempt{Call: r.readClock()}
 	var sent atomic.Bool
 	if err := target.send(traceRequest(attemptContext, &sent), r.logins[o.Sender], o, &attempt); err != nil {
-		attempt = Attempt{Call: attempt.Call, Code: wire.CodeUnknown, Message: err.Error()}
-		if refusal, ok := errors.AsType[*wire.Error](err); ok {
+		attempt = Attempt{Call: attempt.Call, Code: protocol.CodeUnknown, Message: err.Error()}
+		if refusal, ok := errors.AsType[*protocol.Error](err); ok {
 			attempt.Code = refusal.Reason
 		}
 		attempt.Unanswered = timeout == replyTimeout && attemptContext.Err() != nil && ctx.Err() == nil
@@ -160,7 +160,7 @@ func (r *recorder) sendUntilDefinite(ctx context.Context, random *rand.Rand, o *
 		if attempt.isDefinite() {
 			return attempt
 		}
-		onlyRefused := !slices.ContainsFunc(o.Attempts, func(a Attempt) bool { return a.Code == wire.CodeOK || a.isUnknown() })
+		onlyRefused := !slices.ContainsFunc(o.Attempts, func(a Attempt) bool { return a.Code == protocol.CodeOK || a.isUnknown() })
 		if timeout == replyTimeout {
 			_ = sleep.For(ctx, retryInterval)
 		}

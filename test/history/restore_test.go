@@ -13,8 +13,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var restoresFlag = flag.Uint64("restores", 0, "run TestRestoreOfUnevenArchives with this many seeds, from -seed on")
@@ -99,9 +99,9 @@ func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [account
 		return max(mark, redemption.Index) - mark
 	}
 	archivedChains := map[payword.ChainID]bool{}
-	(&checker{History: &r.history}).visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code wire.Code) {
+	(&checker{History: &r.history}).visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		limits[o.Account].high += int64(raiseMark(revealed, redemption))
-		if code == wire.CodeOK && attempt.Return < r.backupTimes[o.Redeem.Shard] {
+		if code == protocol.CodeOK && attempt.Return < r.backupTimes[o.Redeem.Shard] {
 			limits[o.Account].low += int64(raiseMark(credited, redemption))
 		}
 		if chain := redemption.Terms.Chain; attempt.Call < r.backupTimes[chain.PayerShard] {
@@ -115,13 +115,13 @@ func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [account
 		for index, result := range r.repeatOperation(*o).Redeemed {
 			redemption := &o.Redeem.Redemptions[index]
 			var uncreditedCount uint16
-			if result.Code == wire.CodeOK {
+			if result.Code == protocol.CodeOK {
 				uncreditedCount = raiseMark(credited, redemption)
 			}
 			if result.CreditedCount > uncreditedCount {
 				r.t.Errorf("the repeat of %v credited %d tokens, expected at most %d", o, result.CreditedCount, uncreditedCount)
 			}
-			if result.Code == wire.CodeChainLost && archivedChains[redemption.Terms.Chain] {
+			if result.Code == protocol.CodeChainLost && archivedChains[redemption.Terms.Chain] {
 				r.t.Errorf("chain %v is lost, although it was opened before the backup of its payer's shard", redemption.Terms.Chain)
 			}
 			limits[o.Account].low += int64(result.CreditedCount)
@@ -134,7 +134,7 @@ func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [account
 // the sum of those that are acknowledged again.
 func (r *restoreRun) repeatDeposits(operations []*Operation) (paidIn int64) {
 	for _, o := range operations {
-		if o.Deposit == nil || !o.isAcknowledged() || r.repeatOperation(*o).Code != wire.CodeOK {
+		if o.Deposit == nil || !o.isAcknowledged() || r.repeatOperation(*o).Code != protocol.CodeOK {
 			continue
 		}
 		if o.Kind == KindDeposit {

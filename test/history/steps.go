@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // step is an atomic transition of an account at some instant from start to end.
@@ -21,7 +21,7 @@ type step struct {
 	operation  *Operation
 	start, end time.Duration
 	// balance is the balance in the reply, or nil.
-	balance *wire.Balance
+	balance *protocol.Balance
 	apply   func(*accountState) *Violation
 }
 
@@ -70,7 +70,7 @@ func (b *stepBuilder) buildWrite(o *Operation) transition {
 	}
 }
 
-func (b *stepBuilder) buildRedemption(redemption *payword.Redemption, result *wire.RedeemResult) transition {
+func (b *stepBuilder) buildRedemption(redemption *payword.Redemption, result *protocol.RedeemResult) transition {
 	b.chainStepCounts[redemption.Terms.Chain]++
 	return func(s *accountState) *Violation {
 		return s.applyRedemption(redemption, result, b.chainStepCounts[redemption.Terms.Chain])
@@ -88,7 +88,7 @@ func (b *stepBuilder) addUnknownSteps(o *Operation) {
 	for index, result := range definite.Redeemed {
 		// A step that provably changes nothing would only enlarge the search.
 		redemption := &o.Redeem.Redemptions[index]
-		retryHadEffect := result.Code == wire.CodeOK && (result.CreditedCount > 0 || redemption.Final)
+		retryHadEffect := result.Code == protocol.CodeOK && (result.CreditedCount > 0 || redemption.Final)
 		if !retryHadEffect && b.chains[redemption.Terms.Chain].mayChange(redemption, unknown.Call) {
 			b.steps = append(b.steps, step{o, unknown.Call, definite.Return, nil, b.buildRedemption(redemption, nil)})
 		}
@@ -101,7 +101,7 @@ func (b *stepBuilder) addReplyStep(o *Operation, attempt *Attempt) {
 	case o.Invalid != "":
 	case o.isAppliedOnce():
 		transitions = append(transitions, b.buildWrite(o))
-	case o.Kind == KindSpend && attempt == &o.Attempts[0] && attempt.Code == wire.CodeInsufficientFunds:
+	case o.Kind == KindSpend && attempt == &o.Attempts[0] && attempt.Code == protocol.CodeInsufficientFunds:
 		transitions = append(transitions, func(s *accountState) *Violation { return s.checkRefusedSpend(o.Spend) })
 	case o.Kind == KindRedeem:
 		for index := range attempt.Redeemed {

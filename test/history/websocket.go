@@ -11,7 +11,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // socketEndpoint is the viewer protocol of a gateway. All requests of an account
@@ -33,7 +33,7 @@ type socket struct {
 	err           error
 
 	lastRequestID atomic.Uint32
-	// pending maps a request ID to the chan wire.RawMessage that awaits its reply.
+	// pending maps a request ID to the chan protocol.RawMessage that awaits its reply.
 	pending sync.Map
 }
 
@@ -41,7 +41,7 @@ func (e *socketEndpoint) String() string { return fmt.Sprintf("gateway-%d/websoc
 
 func (e *socketEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
 	s, exchange := e.getSocket(sender), buildExchange(o)
-	requestID, replies := s.lastRequestID.Add(1), make(chan wire.RawMessage, 1)
+	requestID, replies := s.lastRequestID.Add(1), make(chan protocol.RawMessage, 1)
 	s.pending.Store(requestID, replies)
 	defer s.pending.Delete(requestID)
 	for ready := s.ready; ; ready = nil {
@@ -86,13 +86,13 @@ func (e *socketEndpoint) getSocket(sender *login) *socket {
 // serveSocket connects and delivers replies. It always returns an error.
 func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 	//nolint:bodyclose // websocket.Dial owns the response body.
-	connection, _, err := websocket.Dial(e.lifetime, "wss://"+e.node.Address+wire.ConnectPath, &websocket.DialOptions{HTTPClient: e.client})
+	connection, _, err := websocket.Dial(e.lifetime, "wss://"+e.node.Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: e.client})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = connection.CloseNow() }()
 	s.connection = connection
-	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &wire.Hello{Version: wire.Version, LoginToken: sender.token}); err != nil {
+	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &protocol.Hello{Version: protocol.Version, LoginToken: sender.token}); err != nil {
 		return err
 	}
 	close(s.ready)
@@ -102,18 +102,18 @@ func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 			return err
 		}
 		for len(frame) > 0 {
-			message, rest, refusal := wire.SplitMessage(frame)
+			message, rest, refusal := protocol.SplitMessage(frame)
 			if refusal != nil {
 				return refusal
 			}
 			if replies, exists := s.pending.LoadAndDelete(message.RequestID()); exists {
-				replies.(chan wire.RawMessage) <- message
+				replies.(chan protocol.RawMessage) <- message
 			}
 			frame = rest
 		}
 	}
 }
 
-func (s *socket) write(ctx context.Context, requestID uint32, message wire.Message) error {
-	return s.connection.Write(ctx, websocket.MessageBinary, wire.AppendMessage(nil, requestID, message))
+func (s *socket) write(ctx context.Context, requestID uint32, message protocol.Message) error {
+	return s.connection.Write(ctx, websocket.MessageBinary, protocol.AppendMessage(nil, requestID, message))
 }

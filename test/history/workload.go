@@ -10,8 +10,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -120,7 +120,7 @@ func (d *device) chargeBackDeposit(ctx context.Context) {
 // spendCash draws amounts near the balances, so that spends compete for funds.
 func (d *device) spendCash(ctx context.Context) {
 	d.sequence++
-	spend := wire.Spend{Session: d.session, Sequence: d.sequence, Purpose: wire.PurposeQuality, Amount: 1000 + d.random.Int64N(60_000)}
+	spend := protocol.Spend{Session: d.session, Sequence: d.sequence, Purpose: protocol.PurposeQuality, Amount: 1000 + d.random.Int64N(60_000)}
 	o := d.addOwnOperation(Operation{Kind: KindSpend, Spend: &spend})
 	if d.sendWrite(ctx, o); o.isAcknowledged() && drawPercent(d.random, 20) {
 		changed := spend
@@ -137,19 +137,19 @@ func (d *device) openChains(ctx context.Context) (chains []*heldChain) {
 	if payee == d.account {
 		payee = (payee + 1) % len(d.logins)
 	}
-	open := &wire.Open{Session: d.session, Sequence: d.sequence, UseCash: drawPercent(d.random, 80)}
+	open := &protocol.Open{Session: d.session, Sequence: d.sequence, UseCash: drawPercent(d.random, 80)}
 	var secrets []*payword.Chain
 	for index := range 1 + d.random.IntN(3) {
 		chain := payword.NewChain(payword.DeriveSalt(d.session, d.sequence, uint8(index)), uint16(1+d.random.IntN(40)))
 		secrets = append(secrets, chain)
-		open.Chains = append(open.Chains, wire.ChainRequest{Payee: payword.NewHandle(d.logins[payee].id), Root: chain.Root(), Length: chain.Length()})
+		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payword.NewHandle(d.logins[payee].id), Root: chain.Root(), Length: chain.Length()})
 	}
 	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open})
 	if d.sendWrite(ctx, o); !o.isAcknowledged() {
 		return nil
 	}
 	for index, result := range o.findDefiniteAttempt().Opened {
-		if result.Code == wire.CodeOK {
+		if result.Code == protocol.CodeOK {
 			chains = append(chains, &heldChain{secrets[index], result.Commitment.Terms, result.Commitment.Anchor, payee})
 		}
 	}
@@ -175,7 +175,7 @@ func (d *device) payChains(ctx context.Context, chains []*heldChain) {
 		o := d.addRedemption(payee, payee, "", redemptions...)
 		if d.sendWrite(ctx, o); o.isAcknowledged() {
 			for index, result := range o.findDefiniteAttempt().Redeemed {
-				if redemption := redemptions[index]; result.Code == wire.CodeOK && !redemption.Final && drawPercent(d.random, 50) {
+				if redemption := redemptions[index]; result.Code == protocol.CodeOK && !redemption.Final && drawPercent(d.random, 50) {
 					chains[index].anchor = payword.Anchor{Index: redemption.Index, Token: redemption.Token, Tag: result.ReceiptTag}
 				}
 			}
@@ -221,7 +221,7 @@ func (d *device) redeemOldChain(ctx context.Context) {
 }
 
 func (d *device) addRedemption(payee, sender int, invalid string, redemptions ...payword.Redemption) *Operation {
-	redeem := &wire.Redeem{Shard: redemptions[0].Terms.Chain.PayeeShard, Redemptions: redemptions}
+	redeem := &protocol.Redeem{Shard: redemptions[0].Terms.Chain.PayeeShard, Redemptions: redemptions}
 	return d.addOperation(&Operation{Kind: KindRedeem, Account: payee, Sender: sender, Invalid: invalid, Redeem: redeem})
 }
 

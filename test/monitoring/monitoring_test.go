@@ -23,7 +23,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/statuspage"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func readFile(path string) string { return string(testutil.Must(os.ReadFile("../../" + path))) }
@@ -63,7 +63,7 @@ func connectViewer(t *testing.T, settings *config.Cluster) {
 	}))
 	t.Cleanup(viewer.Abort)
 	viewer.Report(client.Report{PeerKiB: 300, OriginKiB: 100})
-	if viewer.Call(t.Context(), &wire.Welcome{}, &wire.Welcome{}) == nil {
+	if viewer.Call(t.Context(), &protocol.Welcome{}, &protocol.Welcome{}) == nil {
 		t.Fatal("the gateway accepted a Welcome from a viewer")
 	}
 }

@@ -22,8 +22,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 type object = map[string]any
@@ -163,27 +163,27 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 
 func callViewerOperations(api *checkedAPI) {
 	var account struct{ Account payword.AccountID }
-	var started wire.SessionStarted
-	var opened wire.Opened
+	var started protocol.SessionStarted
+	var opened protocol.Opened
 	api.call(http.MethodGet, "/v1/directory", nil, http.StatusOK, nil)
 	api.call(http.MethodGet, "/v1/account", nil, http.StatusOK, &account)
 	api.call(http.MethodGet, "/v1/balance", nil, http.StatusOK, nil)
 	api.call(http.MethodPost, "/v1/session", nil, http.StatusOK, &started)
 	chain := payword.NewChain(payword.DeriveSalt(started.Session, 1, 0), 10)
-	api.call(http.MethodPost, "/v1/open", wire.Open{Session: started.Session, Sequence: 1, UseCash: true, Chains: []wire.ChainRequest{
+	api.call(http.MethodPost, "/v1/open", protocol.Open{Session: started.Session, Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{
 		{Payee: payword.NewHandle(account.Account), Root: chain.Root(), Length: chain.Length()}, {Length: 0},
 	}}, http.StatusOK, &opened)
 	commitment := opened.Results[0].Commitment
-	api.call(http.MethodPost, "/v1/redeem", wire.Redeem{Redemptions: []payword.Redemption{
+	api.call(http.MethodPost, "/v1/redeem", protocol.Redeem{Redemptions: []payword.Redemption{
 		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 3, Token: chain.Token(3)},
 	}}, http.StatusOK, nil)
 	for _, step := range []struct {
-		spend          wire.Spend
+		spend          protocol.Spend
 		expectedStatus int
 	}{
-		{wire.Spend{Sequence: 2, Purpose: wire.PurposeQuality, Amount: 500_000}, http.StatusOK},
-		{wire.Spend{Sequence: 3, Purpose: wire.PurposeBill, Amount: 100}, http.StatusOK},
-		{wire.Spend{Sequence: 4, Purpose: wire.PurposeBill, Amount: 1}, http.StatusConflict},
+		{protocol.Spend{Sequence: 2, Purpose: protocol.PurposeQuality, Amount: 500_000}, http.StatusOK},
+		{protocol.Spend{Sequence: 3, Purpose: protocol.PurposeBill, Amount: 100}, http.StatusOK},
+		{protocol.Spend{Sequence: 4, Purpose: protocol.PurposeBill, Amount: 1}, http.StatusConflict},
 	} {
 		step.spend.Session = started.Session
 		api.call(http.MethodPost, "/v1/spend", step.spend, step.expectedStatus, nil)

@@ -10,10 +10,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // startClient returns a client that has joined the test's swarm with announce.
@@ -52,7 +52,7 @@ func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
 // findUploader returns the tracker's entry for the process of uploader.
 func (d *rawDownloader) findUploader(uploader *viewer) (found client.Candidate) {
 	testutil.WaitUntil(d.t, waitTimeout, "the tracker lists the uploader", func() bool {
-		d.client.FindPeers(wire.MaxPeersPerReply)
+		d.client.FindPeers(protocol.MaxPeersPerReply)
 		for _, candidate := range <-d.candidates {
 			if found = candidate; candidate.Handle == uploader.Client().Handle() {
 				return true
@@ -92,8 +92,8 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 	}
 	conn := testutil.Must(connect(answer.Payload))
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	messages := wire.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
-	testutil.Must(conn.Write(wire.AppendMessage(messages, 0, &peerwire.Request{Index: d.index, TimeoutMillis: 60_000})))
+	messages := protocol.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
+	testutil.Must(conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Request{Index: d.index, TimeoutMillis: 60_000})))
 	for reader := peerwire.NewReader(conn); ; {
 		message, _ := reader.ReadMessage()
 		switch message := message.(type) {

@@ -9,8 +9,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -35,7 +35,7 @@ func (f *fixture) startRingMember(t *testing.T, name string) *ringMember {
 	// With no reserve, a Payer opens no second chain while the first has tokens to spare.
 	config.Policy = client.Policy{ChainLength: ringChainLength, BalanceShareDivisor: 1, OutageReserve: time.Nanosecond}
 	m := &ringMember{Client: startClient(t, config, client.Announce{}), t: t, fixture: f, subject: subject}
-	m.expectWrite(wire.CodeOK, func() ([]admin.Result, error) {
+	m.expectWrite(protocol.CodeOK, func() ([]admin.Result, error) {
 		return f.admin.SetBillAmounts(t.Context(), []admin.BillAmount{{Account: subject, Amount: ledger.MaxAmount}})
 	})
 	return m
@@ -47,9 +47,9 @@ func (f *fixture) computeValue(tokenCount int64) (price, earning int64) {
 }
 
 // expectWrite repeats an idempotent write of billing until its outcome is known.
-func (m *ringMember) expectWrite(expectedCode wire.Code, write func() ([]admin.Result, error)) {
+func (m *ringMember) expectWrite(expectedCode protocol.Code, write func() ([]admin.Result, error)) {
 	m.t.Helper()
-	var code wire.Code
+	var code protocol.Code
 	testutil.WaitUntil(m.t, waitTimeout, "the write has an outcome", func() bool {
 		results, err := write()
 		if err == nil {
@@ -63,7 +63,7 @@ func (m *ringMember) expectWrite(expectedCode wire.Code, write func() ([]admin.R
 }
 
 // depositCredit makes a deposit, which is disputable if it is cash.
-func (m *ringMember) depositCredit(reference string, class payword.Class, amount int64, expectedCode wire.Code) {
+func (m *ringMember) depositCredit(reference string, class payword.Class, amount int64, expectedCode protocol.Code) {
 	m.t.Helper()
 	deposit := admin.Deposit{Account: m.subject, Amount: amount, Class: class, Reference: m.subject + reference, Disputable: class == payword.Cash}
 	m.expectWrite(expectedCode, func() ([]admin.Result, error) {
@@ -122,7 +122,7 @@ func (m *ringMember) expectBalance(expected client.Balance) {
 }
 
 // expectSpendRefusal checks that the ledger refuses amount for every purpose.
-func (m *ringMember) expectSpendRefusal(amount int64, expectedCode wire.Code) {
+func (m *ringMember) expectSpendRefusal(amount int64, expectedCode protocol.Code) {
 	m.t.Helper()
 	for _, purpose := range []client.Purpose{client.PurposeBill, client.PurposeQuality} {
 		if _, err := m.Spend(m.t.Context(), purpose, amount); !hasCode(err, expectedCode) {
@@ -131,7 +131,7 @@ func (m *ringMember) expectSpendRefusal(amount int64, expectedCode wire.Code) {
 	}
 }
 
-func hasCode(err error, code wire.Code) bool {
+func hasCode(err error, code protocol.Code) bool {
 	refusal, refused := errors.AsType[*client.Error](err)
 	return refused && refusal.Reason == code
 }
@@ -143,14 +143,14 @@ func testRingCannotLaunderPromo(t *testing.T, f *fixture) {
 	gift, _ := f.computeValue(ringFunding)
 	_, firstEarning := f.computeValue(firstTokenCount)
 	secondPrice, secondEarning := f.computeValue(secondTokenCount)
-	first.depositCredit("gift", payword.Promo, gift, wire.CodeOK)
+	first.depositCredit("gift", payword.Promo, gift, protocol.CodeOK)
 	testutil.Must(first.openChain(second)).settleTokens(firstTokenCount)
 	second.expectBalance(client.Balance{Promo: firstEarning})
 	testutil.Must(second.openChain(third)).settleTokens(secondTokenCount)
 	second.expectBalance(client.Balance{Promo: firstEarning - secondPrice})
 	third.expectBalance(client.Balance{Promo: secondEarning})
 	for _, member := range []*ringMember{first, second, third} {
-		member.expectSpendRefusal(int64(f.settings.Price), wire.CodeInsufficientFunds)
+		member.expectSpendRefusal(int64(f.settings.Price), protocol.CodeInsufficientFunds)
 	}
 }
 
@@ -162,15 +162,15 @@ func testRingLaundersAtMostOneAllowance(t *testing.T, f *fixture) {
 	allowance, _ := f.computeValue(ringFunding)
 	escrow, _ := f.computeValue(ringChainLength)
 	price, earning := f.computeValue(tokenCount)
-	subscriber.depositCredit("period 1", payword.Allowance, allowance, wire.CodeOK)
-	subscriber.expectSpendRefusal(price, wire.CodeInsufficientFunds)
+	subscriber.depositCredit("period 1", payword.Allowance, allowance, protocol.CodeOK)
+	subscriber.expectSpendRefusal(price, protocol.CodeInsufficientFunds)
 	chain := testutil.Must(subscriber.openChain(accomplice))
-	subscriber.depositCredit("period 2", payword.Allowance, allowance, wire.CodeOK)
+	subscriber.depositCredit("period 2", payword.Allowance, allowance, protocol.CodeOK)
 	subscriber.expectBalance(client.Balance{Allowance: allowance - escrow, Escrow: escrow})
 
 	chain.settleTokens(tokenCount)
 	subscriber.expectBalance(client.Balance{Allowance: allowance - price})
-	accomplice.expectSpendRefusal(earning+1, wire.CodeInsufficientFunds)
+	accomplice.expectSpendRefusal(earning+1, protocol.CodeInsufficientFunds)
 	testutil.Must(accomplice.Spend(t.Context(), client.PurposeBill, earning))
 	accomplice.expectBalance(client.Balance{})
 }
@@ -180,8 +180,8 @@ func testRingLaundersAtMostOneAllowance(t *testing.T, f *fixture) {
 func testChargebackRingGainsLessThanItsDebt(t *testing.T, f *fixture) {
 	payer, accomplice := f.startRingMember(t, "payer"), f.startRingMember(t, "accomplice")
 	limit := ledger.DefaultPolicy().DisputeLimit
-	payer.depositCredit("card", payword.Cash, limit, wire.CodeOK)
-	payer.depositCredit("second card", payword.Cash, 1, wire.CodeDisputeLimit)
+	payer.depositCredit("card", payword.Cash, limit, protocol.CodeOK)
+	payer.depositCredit("second card", payword.Cash, 1, protocol.CodeDisputeLimit)
 	const earlyTokenCount, lateTokenCount = 900, 400
 	testutil.Must(payer.openChain(accomplice)).settleTokens(earlyTokenCount)
 	heldChain := testutil.Must(payer.openChain(accomplice))
@@ -189,7 +189,7 @@ func testChargebackRingGainsLessThanItsDebt(t *testing.T, f *fixture) {
 	escrow, _ := f.computeValue(ringChainLength)
 	payer.expectBalance(client.Balance{Cash: limit - earlyPrice - escrow, Escrow: escrow})
 
-	payer.expectWrite(wire.CodeOK, func() ([]admin.Result, error) {
+	payer.expectWrite(protocol.CodeOK, func() ([]admin.Result, error) {
 		return f.admin.ChargeBack(t.Context(), []admin.Chargeback{{Account: payer.subject, Reference: payer.subject + "card"}})
 	})
 	payer.expectBalance(client.Balance{Escrow: escrow, Debt: earlyPrice + escrow})
@@ -197,16 +197,16 @@ func testChargebackRingGainsLessThanItsDebt(t *testing.T, f *fixture) {
 	heldChain.settleTokens(lateTokenCount)
 	debt, gain := f.computeValue(earlyTokenCount + lateTokenCount)
 	payer.expectBalance(client.Balance{Debt: debt})
-	accomplice.expectSpendRefusal(gain+1, wire.CodeInsufficientFunds)
+	accomplice.expectSpendRefusal(gain+1, protocol.CodeInsufficientFunds)
 	testutil.Must(accomplice.Spend(t.Context(), client.PurposeBill, gain))
 
 	// The payer cannot repeat this: the limit still counts the deposit, and a gift neither repays nor pays.
-	payer.depositCredit("third card", payword.Cash, 1, wire.CodeDisputeLimit)
-	payer.depositCredit("gift", payword.Promo, debt, wire.CodeOK)
-	if _, err := payer.openChain(accomplice); !hasCode(err, wire.CodeInDebt) {
-		t.Errorf("the debtor's open = %v, expected code %v", err, wire.CodeInDebt)
+	payer.depositCredit("third card", payword.Cash, 1, protocol.CodeDisputeLimit)
+	payer.depositCredit("gift", payword.Promo, debt, protocol.CodeOK)
+	if _, err := payer.openChain(accomplice); !hasCode(err, protocol.CodeInDebt) {
+		t.Errorf("the debtor's open = %v, expected code %v", err, protocol.CodeInDebt)
 	}
-	payer.expectSpendRefusal(1, wire.CodeInDebt)
+	payer.expectSpendRefusal(1, protocol.CodeInDebt)
 	payer.expectBalance(client.Balance{Promo: debt, Debt: debt})
 	if audit := testutil.Must(f.admin.RunAudit(t.Context())); len(audit.Violations) > 0 || audit.Debt != debt {
 		t.Errorf("the audit has violations %v and debt %d, expected none and %d", audit.Violations, audit.Debt, debt)

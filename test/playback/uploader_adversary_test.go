@@ -8,13 +8,13 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // decodePiece reports whether data, one Write of an uploader, is a piece.
 func decodePiece(data []byte) (piece peerwire.Piece, isPiece bool) {
-	message, _, err := wire.SplitMessage(data)
+	message, _, err := protocol.SplitMessage(data)
 	return piece, err == nil && message.Decode(&piece) == nil
 }
 
@@ -82,10 +82,10 @@ func testTricklingPeerIsPaidAtMostOnce(t *testing.T, f *fixture) {
 func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
 	cheater := f.startUploader(t, "cheater", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
 		if piece, isPiece := decodePiece(data); isPiece {
-			return conn.Write(wire.AppendMessage(nil, 0, &peerwire.NotHeld{Index: piece.Index}))
+			return conn.Write(protocol.AppendMessage(nil, 0, &peerwire.NotHeld{Index: piece.Index}))
 		}
 		have := peerwire.Have{Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)}
-		return conn.Write(append(wire.AppendMessage(nil, 0, &have), data...))
+		return conn.Write(append(protocol.AppendMessage(nil, 0, &have), data...))
 	}})
 	downloader := f.startViewer(t, "downloader", viewerOptions{policy: peer.Policy{IdleTimeout: 2 * time.Second}})
 	downloader.waitFor(0, "the cheater is dropped", func(s peer.Statistics) bool { return s.PairCount > 0 && s.UploaderCount == 0 })

@@ -20,6 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // runCommand runs the chunkpay command on the cluster's directory.
@@ -50,7 +51,7 @@ func (h *harness) restartBrokers() {
 }
 
 // redeemUntilFinal repeats a redemption until it is acknowledged or refused for good.
-func (h *harness) redeemUntilFinal(payee device, redeem *wire.Redeem) (result wire.RedeemResult) {
+func (h *harness) redeemUntilFinal(payee device, redeem *protocol.Redeem) (result protocol.RedeemResult) {
 	h.t.Helper()
 	h.waitUntil("the redemption has an outcome", func() bool {
 		result = sendRedeem(h.ctx, payee, redeem)
@@ -99,9 +100,9 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput("restore", true, "in generation 1")
 	h.restartBrokers()
 
-	testutil.RequireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, wire.CodeAlreadyFinal)
-	testutil.RequireEqual(t, "code of a lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1, false)).Code, wire.CodeChainLost)
-	testutil.RequireEqual(t, "code of an open chain", h.redeemUntilFinal(payee, open.buildRedeem(15, true)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, protocol.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "code of a lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1, false)).Code, protocol.CodeChainLost)
+	testutil.RequireEqual(t, "code of an open chain", h.redeemUntilFinal(payee, open.buildRedeem(15, true)).Code, protocol.CodeOK)
 	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
 	testutil.RequireEqual(t, "payer's allowance", h.waitForSettlement(payer).Allowance, ampleFunds-45*price)
 	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")

@@ -14,17 +14,17 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // encodedMessage is a message with any type and body.
 type encodedMessage struct {
-	messageType wire.Type
+	messageType protocol.Type
 	body        []byte
 }
 
-func (m encodedMessage) Type() wire.Type     { return m.messageType }
+func (m encodedMessage) Type() protocol.Type { return m.messageType }
 func (m encodedMessage) Code(c *codec.Codec) { c.Array(m.body) }
 
 // TestBadInputIsRefusedAndHasNoEffect also fails if any process of the cluster exits.
@@ -51,33 +51,33 @@ func testForgedRedemptions(t *testing.T, h *harness) {
 	for name, testCase := range map[string]struct {
 		sender   device
 		change   func(*payword.Redemption)
-		expected wire.Code
+		expected protocol.Code
 	}{
-		"invented token":         {payee, func(r *payword.Redemption) { r.Token[0]++ }, wire.CodeBadToken},
-		"higher index":           {payee, func(r *payword.Redemption) { r.Index++ }, wire.CodeBadToken},
-		"index above the length": {payee, func(r *payword.Redemption) { r.Index = math.MaxUint16 }, wire.CodeBadToken},
-		"token of another chain": {payee, func(r *payword.Redemption) { r.Token = otherChain.tokens.Token(r.Index) }, wire.CodeBadToken},
-		"higher price":           {payee, func(r *payword.Redemption) { r.Terms.Price++ }, wire.CodeBadTag},
-		"no fee":                 {payee, func(r *payword.Redemption) { r.Terms.Fee = 0 }, wire.CodeBadTag},
-		"another chain ID":       {payee, func(r *payword.Redemption) { r.Terms.Chain = otherChain.commitment.Terms.Chain }, wire.CodeBadTag},
-		"moved anchor":           {payee, func(r *payword.Redemption) { r.Anchor.Index, r.Index = 5, r.Index+5 }, wire.CodeBadTag},
-		"tag under a wrong key":  {payee, func(r *payword.Redemption) { r.Anchor = wrongKey.IssueAnchor(&r.Terms, 0, r.Anchor.Token) }, wire.CodeBadTag},
-		"unknown key ID":         {payee, func(r *payword.Redemption) { r.Terms.KeyID = 999 }, wire.CodeUnknownKey},
-		"payee replaced":         {outsider, func(r *payword.Redemption) { r.Terms.Payee = outsider.Handle() }, wire.CodeBadTag},
-		"sent by an outsider":    {outsider, func(*payword.Redemption) {}, wire.CodeForbidden},
-		"finalized by the payer": {payer, func(r *payword.Redemption) { r.Final = true }, wire.CodeForbidden},
+		"invented token":         {payee, func(r *payword.Redemption) { r.Token[0]++ }, protocol.CodeBadToken},
+		"higher index":           {payee, func(r *payword.Redemption) { r.Index++ }, protocol.CodeBadToken},
+		"index above the length": {payee, func(r *payword.Redemption) { r.Index = math.MaxUint16 }, protocol.CodeBadToken},
+		"token of another chain": {payee, func(r *payword.Redemption) { r.Token = otherChain.tokens.Token(r.Index) }, protocol.CodeBadToken},
+		"higher price":           {payee, func(r *payword.Redemption) { r.Terms.Price++ }, protocol.CodeBadTag},
+		"no fee":                 {payee, func(r *payword.Redemption) { r.Terms.Fee = 0 }, protocol.CodeBadTag},
+		"another chain ID":       {payee, func(r *payword.Redemption) { r.Terms.Chain = otherChain.commitment.Terms.Chain }, protocol.CodeBadTag},
+		"moved anchor":           {payee, func(r *payword.Redemption) { r.Anchor.Index, r.Index = 5, r.Index+5 }, protocol.CodeBadTag},
+		"tag under a wrong key":  {payee, func(r *payword.Redemption) { r.Anchor = wrongKey.IssueAnchor(&r.Terms, 0, r.Anchor.Token) }, protocol.CodeBadTag},
+		"unknown key ID":         {payee, func(r *payword.Redemption) { r.Terms.KeyID = 999 }, protocol.CodeUnknownKey},
+		"payee replaced":         {outsider, func(r *payword.Redemption) { r.Terms.Payee = outsider.Handle() }, protocol.CodeBadTag},
+		"sent by an outsider":    {outsider, func(*payword.Redemption) {}, protocol.CodeForbidden},
+		"finalized by the payer": {payer, func(r *payword.Redemption) { r.Final = true }, protocol.CodeForbidden},
 	} {
 		redeem := chain.buildRedeem(10, false)
 		testCase.change(&redeem.Redemptions[0])
 		redeem.Shard = redeem.Redemptions[0].Terms.Payee.Account.Shard(h.Config.ShardCount)
-		testutil.RequireEqual(t, "result for "+name, sendRedeem(h.ctx, testCase.sender, redeem), wire.RedeemResult{Code: testCase.expected})
+		testutil.RequireEqual(t, "result for "+name, sendRedeem(h.ctx, testCase.sender, redeem), protocol.RedeemResult{Code: testCase.expected})
 	}
 
 	// A genuine redemption must not be credited on a shard other than the payee's.
 	misrouted := chain.buildRedeem(10, false)
 	for _, shard := range []uint16{(misrouted.Shard + 1) % h.Config.ShardCount, math.MaxUint16} {
 		misrouted.Shard = shard
-		requireCode(t, payee.Call(h.ctx, misrouted, new(wire.Redeemed)), wire.CodeInvalidArgument)
+		requireCode(t, payee.Call(h.ctx, misrouted, new(protocol.Redeemed)), protocol.CodeInvalidArgument)
 	}
 	testutil.RequireEqual(t, "outsider's balance", h.readBalance(outsider), client.Balance{})
 	testutil.RequireEqual(t, "payee's balance", h.readBalance(payee), client.Balance{})
@@ -89,40 +89,40 @@ func testInvalidRequests(t *testing.T, h *harness) {
 	session, handle := h.startSession(payer), payee.Handle()
 	accepted := buildChain(session, 5, handle, 100)
 	testutil.RequireNoError(t, accepted.requestCommitment(h.ctx, payer))
-	buildOpen := func(chainCount int) *wire.Open {
-		return &wire.Open{Session: session, Sequence: 6, Chains: slices.Repeat(accepted.open.Chains, chainCount)}
+	buildOpen := func(chainCount int) *protocol.Open {
+		return &protocol.Open{Session: session, Sequence: 6, Chains: slices.Repeat(accepted.open.Chains, chainCount)}
 	}
-	buildSpend := func(purpose wire.Purpose, amount int64) *wire.Spend {
-		return &wire.Spend{Session: h.startSession(payer), Sequence: 1, Purpose: purpose, Amount: amount}
+	buildSpend := func(purpose protocol.Purpose, amount int64) *protocol.Spend {
+		return &protocol.Spend{Session: h.startSession(payer), Sequence: 1, Purpose: purpose, Amount: amount}
 	}
 	validBody, redeem := codec.Append(nil, buildOpen(1)), accepted.buildRedeem(1, false)
-	redeem.Redemptions = slices.Repeat(redeem.Redemptions, wire.MaxRedemptionsPerRedeem+1)
+	redeem.Redemptions = slices.Repeat(redeem.Redemptions, protocol.MaxRedemptionsPerRedeem+1)
 	for name, testCase := range map[string]struct {
-		request  wire.Message
-		expected wire.Code
+		request  protocol.Message
+		expected protocol.Code
 	}{
-		"reused sequence":            {buildChain(session, 5, handle, 100).open, wire.CodeConflict},
-		"earlier sequence":           {buildChain(session, 4, handle, 100).open, wire.CodeStaleSequence},
-		"session of another account": {buildChain(h.startSession(payee), 1, handle, 100).open, wire.CodeUnknownSession},
-		"no chain":                   {buildOpen(0), wire.CodeInvalidArgument},
-		"too many chains":            {buildOpen(wire.MaxChainsPerOpen + 1), wire.CodeTooLarge},
-		"too many redemptions":       {redeem, wire.CodeTooLarge},
-		"truncated body":             {encodedMessage{wire.TypeOpen, validBody[:len(validBody)-1]}, wire.CodeMalformed},
-		"trailing byte":              {encodedMessage{wire.TypeOpen, append(slices.Clip(validBody), 0)}, wire.CodeMalformed},
-		"empty redemption":           {encodedMessage{wire.TypeRedeem, nil}, wire.CodeMalformed},
-		"reply as a request":         {&wire.Balance{Cash: ampleFunds}, wire.CodeMalformed},
-		"type between services":      {encodedMessage{64, validBody}, wire.CodeMalformed},
-		"negative spend":             {buildSpend(wire.PurposeQuality, -1), wire.CodeInvalidArgument},
-		"overflowing spend":          {buildSpend(wire.PurposeBill, math.MaxInt64), wire.CodeInvalidArgument},
-		"unknown purpose":            {buildSpend(9, 1), wire.CodeInvalidArgument},
-		"spend of an allowance":      {buildSpend(wire.PurposeQuality, 1000), wire.CodeInsufficientFunds},
+		"reused sequence":            {buildChain(session, 5, handle, 100).open, protocol.CodeConflict},
+		"earlier sequence":           {buildChain(session, 4, handle, 100).open, protocol.CodeStaleSequence},
+		"session of another account": {buildChain(h.startSession(payee), 1, handle, 100).open, protocol.CodeUnknownSession},
+		"no chain":                   {buildOpen(0), protocol.CodeInvalidArgument},
+		"too many chains":            {buildOpen(protocol.MaxChainsPerOpen + 1), protocol.CodeTooLarge},
+		"too many redemptions":       {redeem, protocol.CodeTooLarge},
+		"truncated body":             {encodedMessage{protocol.TypeOpen, validBody[:len(validBody)-1]}, protocol.CodeMalformed},
+		"trailing byte":              {encodedMessage{protocol.TypeOpen, append(slices.Clip(validBody), 0)}, protocol.CodeMalformed},
+		"empty redemption":           {encodedMessage{protocol.TypeRedeem, nil}, protocol.CodeMalformed},
+		"reply as a request":         {&protocol.Balance{Cash: ampleFunds}, protocol.CodeMalformed},
+		"type between services":      {encodedMessage{64, validBody}, protocol.CodeMalformed},
+		"negative spend":             {buildSpend(protocol.PurposeQuality, -1), protocol.CodeInvalidArgument},
+		"overflowing spend":          {buildSpend(protocol.PurposeBill, math.MaxInt64), protocol.CodeInvalidArgument},
+		"unknown purpose":            {buildSpend(9, 1), protocol.CodeInvalidArgument},
+		"spend of an allowance":      {buildSpend(protocol.PurposeQuality, 1000), protocol.CodeInsufficientFunds},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireCode(t, payer.Call(h.ctx, testCase.request, new(wire.Opened)), testCase.expected)
+			requireCode(t, payer.Call(h.ctx, testCase.request, new(protocol.Opened)), testCase.expected)
 		})
 	}
 	for _, length := range []uint16{0, payword.MaxChainLength + 1} {
-		requireCode(t, buildChain(h.startSession(payer), 1, handle, length).requestCommitment(h.ctx, payer), wire.CodeInvalidArgument)
+		requireCode(t, buildChain(h.startSession(payer), 1, handle, length).requestCommitment(h.ctx, payer), protocol.CodeInvalidArgument)
 	}
 	testutil.RequireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
 	testutil.RequireEqual(t, "connection count", payer.Stats().Connections, 1)
@@ -142,9 +142,9 @@ func testAlteredBodies(t *testing.T, h *harness) {
 			altered := slices.Clone(genuine)
 			altered[offset] ^= 1 << random.IntN(8)
 			attempts = append(attempts, func() {
-				var redeemed wire.Redeemed
-				err := payee.CallOnce(h.ctx, encodedMessage{wire.TypeRedeem, altered}, &redeemed)
-				if err == nil && redeemed.Results[0].Code == wire.CodeOK {
+				var redeemed protocol.Redeemed
+				err := payee.CallOnce(h.ctx, encodedMessage{protocol.TypeRedeem, altered}, &redeemed)
+				if err == nil && redeemed.Results[0].Code == protocol.CodeOK {
 					t.Errorf("seed %d: a redemption that differs at offset %d was acknowledged", seed, offset)
 				}
 			})
@@ -164,8 +164,8 @@ func (h *harness) exchangeFrame(frame []byte) error {
 	for err = conn.WriteFrame(frame); err == nil; {
 		frame, err = conn.ReadFrame()
 		for _, message := range splitFrame(frame) {
-			if message.Type() == wire.TypeError {
-				return message.Decode(new(wire.Welcome))
+			if message.Type() == protocol.TypeError {
+				return message.Decode(new(protocol.Welcome))
 			}
 		}
 	}
@@ -173,7 +173,7 @@ func (h *harness) exchangeFrame(frame []byte) error {
 }
 
 func buildHello(token string) []byte {
-	return wire.AppendMessage(nil, 1, &wire.Hello{Version: wire.Version, LoginToken: token})
+	return protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version, LoginToken: token})
 }
 
 func testInvalidLogins(t *testing.T, h *harness) {
@@ -184,14 +184,14 @@ func testInvalidLogins(t *testing.T, h *harness) {
 	genuine := h.issueToken("alice", time.Hour)
 	for name, testCase := range map[string]struct {
 		frame    []byte
-		expected wire.Code
+		expected protocol.Code
 	}{
-		"wrong key":       {buildHello(forged), wire.CodeUnauthenticated},
-		"truncated token": {buildHello(genuine[:len(genuine)-4]), wire.CodeUnauthenticated},
-		"expired token":   {buildHello(h.issueToken("alice", -time.Hour)), wire.CodeLoginExpired},
-		"oversized token": {buildHello(strings.Repeat("x", wire.MaxLoginTokenSize+1)), wire.CodeTooLarge},
-		"later version":   {wire.AppendMessage(nil, 1, &wire.Hello{Version: wire.Version + 1, LoginToken: genuine}), wire.CodeUnsupportedVersion},
-		"no login":        {wire.AppendMessage(nil, 1, &wire.GetBalance{}), wire.CodeUnauthenticated},
+		"wrong key":       {buildHello(forged), protocol.CodeUnauthenticated},
+		"truncated token": {buildHello(genuine[:len(genuine)-4]), protocol.CodeUnauthenticated},
+		"expired token":   {buildHello(h.issueToken("alice", -time.Hour)), protocol.CodeLoginExpired},
+		"oversized token": {buildHello(strings.Repeat("x", protocol.MaxLoginTokenSize+1)), protocol.CodeTooLarge},
+		"later version":   {protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version + 1, LoginToken: genuine}), protocol.CodeUnsupportedVersion},
+		"no login":        {protocol.AppendMessage(nil, 1, &protocol.GetBalance{}), protocol.CodeUnauthenticated},
 	} {
 		t.Run(name, func(t *testing.T) { requireCode(t, h.exchangeFrame(testCase.frame), testCase.expected) })
 	}
@@ -199,8 +199,8 @@ func testInvalidLogins(t *testing.T, h *harness) {
 
 func testInvalidFrames(t *testing.T, h *harness) {
 	token := h.issueToken("alice", time.Hour)
-	truncated := wire.AppendMessage(buildHello(token), 2, &wire.Spend{})
-	requireCode(t, h.exchangeFrame(truncated[:len(truncated)-1]), wire.CodeMalformed)
-	requireCode(t, h.exchangeFrame(append(buildHello(token), make([]byte, wire.MaxFrameSize)...)), wire.CodeTooLarge)
+	truncated := protocol.AppendMessage(buildHello(token), 2, &protocol.Spend{})
+	requireCode(t, h.exchangeFrame(truncated[:len(truncated)-1]), protocol.CodeMalformed)
+	requireCode(t, h.exchangeFrame(append(buildHello(token), make([]byte, protocol.MaxFrameSize)...)), protocol.CodeTooLarge)
 	h.readBalance(h.connectDevice("alice", 0))
 }

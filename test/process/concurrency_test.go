@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // runTogether calls every function at the same moment, and waits for all.
@@ -64,14 +65,14 @@ func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
 		for _, sender := range senders {
 			attempts = append(attempts, func() {
 				result := sendRedeem(h.ctx, sender, redeem)
-				if creditedCount.Add(int64(result.CreditedCount)); result.Code != wire.CodeOK {
+				if creditedCount.Add(int64(result.CreditedCount)); result.Code != protocol.CodeOK {
 					t.Errorf("a gateway answered %v, expected ok", result.Code)
 				}
 			})
 		}
 		for _, direct := range routers {
 			attempts = append(attempts, func() {
-				var redeemed wire.Redeemed
+				var redeemed protocol.Redeemed
 				if refusal := direct.Call(h.ctx, redeem.Shard, payee.Account(), redeem, &redeemed); refusal == nil {
 					creditedCount.Add(int64(redeemed.Results[0].CreditedCount))
 				} else if !refusal.Reason.Retryable() {
@@ -86,7 +87,7 @@ func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
 	if count := creditedCount.Load(); count > roundCount*tokensPerRound {
 		t.Errorf("the replies report %d credited tokens, expected at most %d", count, roundCount*tokensPerRound)
 	}
-	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, chain.buildRedeem(0, true)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, chain.buildRedeem(0, true)).Code, protocol.CodeOK)
 	testutil.RequireEqual(t, "payer's balance", h.waitForSettlement(payer), client.Balance{Allowance: ampleFunds - roundCount*tokensPerRound*price})
 	h.requireBalancedAudit()
 }
@@ -146,6 +147,6 @@ func TestConcurrentOpensAndSpendsNeverOverdraw(t *testing.T) {
 }
 
 func isFundsRefusal(err error) bool {
-	refusal, ok := errors.AsType[*wire.Error](err)
-	return ok && (refusal.Reason == wire.CodeInsufficientFunds || refusal.Reason == wire.CodeEscrowLimit)
+	refusal, ok := errors.AsType[*protocol.Error](err)
+	return ok && (refusal.Reason == protocol.CodeInsufficientFunds || refusal.Reason == protocol.CodeEscrowLimit)
 }

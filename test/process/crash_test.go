@@ -11,8 +11,8 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func (h *harness) killNodes(nodes []config.Identity) {
@@ -35,9 +35,9 @@ func TestReplayAfterRestartingEverythingCreditsNothing(t *testing.T) {
 	payer, payee := h.connectPair()
 	openChain, closedChain := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
 	testutil.RequireNoError(t, payee.NewPayee(payer.Account()).AcceptCommitment(&openChain.commitment))
-	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, closedChain.buildRedeem(30, true)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, closedChain.buildRedeem(30, true)).Code, protocol.CodeOK)
 	h.waitUntil("the closed chain is settled", func() bool { return h.readBalance(payer).Escrow == 100*price })
-	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, openChain.buildRedeem(40, false)).Code, wire.CodeOK)
+	testutil.RequireEqual(t, "code", sendRedeem(h.ctx, payee, openChain.buildRedeem(40, false)).Code, protocol.CodeOK)
 
 	nodes := h.ListNodes()
 	h.killNodes(nodes)
@@ -48,14 +48,14 @@ func TestReplayAfterRestartingEverythingCreditsNothing(t *testing.T) {
 
 	for _, replay := range []struct {
 		sender   device
-		redeem   *wire.Redeem
-		expected wire.Code
+		redeem   *protocol.Redeem
+		expected protocol.Code
 	}{
-		{payee, openChain.buildRedeem(40, false), wire.CodeOK},
-		{payee, openChain.buildRedeem(10, false), wire.CodeOK},
-		{payer, openChain.buildRedeem(40, false), wire.CodeOK},
-		{payee, closedChain.buildRedeem(30, true), wire.CodeAlreadyFinal},
-		{payee, closedChain.buildRedeem(100, false), wire.CodeAlreadyFinal},
+		{payee, openChain.buildRedeem(40, false), protocol.CodeOK},
+		{payee, openChain.buildRedeem(10, false), protocol.CodeOK},
+		{payer, openChain.buildRedeem(40, false), protocol.CodeOK},
+		{payee, closedChain.buildRedeem(30, true), protocol.CodeAlreadyFinal},
+		{payee, closedChain.buildRedeem(100, false), protocol.CodeAlreadyFinal},
 	} {
 		result := sendRedeem(h.ctx, replay.sender, replay.redeem)
 		testutil.RequireEqual(t, "code of a replay", result.Code, replay.expected)

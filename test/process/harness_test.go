@@ -17,8 +17,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -126,34 +126,34 @@ func (h *harness) readBalance(owner device) client.Balance {
 
 func (h *harness) startSession(owner device) payword.SessionID {
 	h.t.Helper()
-	var started wire.SessionStarted
-	testutil.RequireNoError(h.t, owner.Call(h.ctx, &wire.StartSession{}, &started))
+	var started protocol.SessionStarted
+	testutil.RequireNoError(h.t, owner.Call(h.ctx, &protocol.StartSession{}, &started))
 	return started.Session
 }
 
 // rawChain is a chain that a test opens and redeems without the client's policy.
 type rawChain struct {
-	open       *wire.Open
+	open       *protocol.Open
 	tokens     *payword.Chain
 	commitment payword.Commitment
 }
 
 func buildChain(session payword.SessionID, sequence uint32, payee payword.Handle, length uint16) *rawChain {
 	tokens := payword.NewChain(payword.DeriveSalt(session, sequence, 0), length)
-	return &rawChain{tokens: tokens, open: &wire.Open{
-		Session: session, Sequence: sequence, Chains: []wire.ChainRequest{{Payee: payee, Root: tokens.Root(), Length: length}},
+	return &rawChain{tokens: tokens, open: &protocol.Open{
+		Session: session, Sequence: sequence, Chains: []protocol.ChainRequest{{Payee: payee, Root: tokens.Root(), Length: length}},
 	}}
 }
 
 // requestCommitment sends the chain's Open, and returns a refusal of either the
 // request or the chain.
 func (c *rawChain) requestCommitment(ctx context.Context, payer device) error {
-	var opened wire.Opened
+	var opened protocol.Opened
 	if err := payer.Call(ctx, c.open, &opened); err != nil {
 		return err
 	}
-	if code := opened.Results[0].Code; code != wire.CodeOK {
-		return wire.NewError(code)
+	if code := opened.Results[0].Code; code != protocol.CodeOK {
+		return protocol.NewError(code)
 	}
 	c.commitment = opened.Results[0].Commitment
 	return nil
@@ -166,18 +166,18 @@ func (h *harness) openChain(payer, payee device, length uint16) *rawChain {
 	return chain
 }
 
-func (c *rawChain) buildRedeem(index uint16, final bool) *wire.Redeem {
-	return &wire.Redeem{Shard: c.commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{{
+func (c *rawChain) buildRedeem(index uint16, final bool) *protocol.Redeem {
+	return &protocol.Redeem{Shard: c.commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{{
 		Terms: c.commitment.Terms, Anchor: c.commitment.Anchor, Index: index, Token: c.tokens.Token(index), Final: final,
 	}}}
 }
 
 // sendRedeem returns the result of a request with one redemption. A refusal of
 // the whole request is returned as its code.
-func sendRedeem(ctx context.Context, sender device, redeem *wire.Redeem) wire.RedeemResult {
-	var redeemed wire.Redeemed
-	if refusal, refused := errors.AsType[*wire.Error](sender.Call(ctx, redeem, &redeemed)); refused {
-		return wire.RedeemResult{Code: refusal.Reason}
+func sendRedeem(ctx context.Context, sender device, redeem *protocol.Redeem) protocol.RedeemResult {
+	var redeemed protocol.Redeemed
+	if refusal, refused := errors.AsType[*protocol.Error](sender.Call(ctx, redeem, &redeemed)); refused {
+		return protocol.RedeemResult{Code: refusal.Reason}
 	}
 	return redeemed.Results[0]
 }
@@ -213,9 +213,9 @@ func (h *harness) requireBalancedAudit() {
 	}
 }
 
-func requireCode(t *testing.T, err error, expected wire.Code) {
+func requireCode(t *testing.T, err error, expected protocol.Code) {
 	t.Helper()
-	if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Reason != expected || refusal.Message == "" {
+	if refusal, ok := errors.AsType[*protocol.Error](err); !ok || refusal.Reason != expected || refusal.Message == "" {
 		t.Fatalf("error is %v, expected code %v with a message", err, expected)
 	}
 }

@@ -10,18 +10,18 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // replyDropper is a Dialer whose connections discard every frame with a reply of
 // one type.
 type replyDropper struct {
 	client.Dialer
-	replyType wire.Type
+	replyType protocol.Type
 	// dropped is closed after the first such reply, which is firstReply.
 	dropped    chan struct{}
-	firstReply wire.RawMessage
+	firstReply protocol.RawMessage
 	once       sync.Once
 }
 
@@ -30,7 +30,7 @@ type droppingConn struct {
 	dropper *replyDropper
 }
 
-func newReplyDropper(replyType wire.Type) *replyDropper {
+func newReplyDropper(replyType protocol.Type) *replyDropper {
 	return &replyDropper{replyType: replyType, dropped: make(chan struct{})}
 }
 
@@ -47,7 +47,7 @@ func (c droppingConn) ReadFrame() ([]byte, error) {
 	for {
 		frame, err := c.Conn.ReadFrame()
 		messages := splitFrame(frame)
-		index := slices.IndexFunc(messages, func(message wire.RawMessage) bool { return message.Type() == c.dropper.replyType })
+		index := slices.IndexFunc(messages, func(message protocol.RawMessage) bool { return message.Type() == c.dropper.replyType })
 		if index < 0 {
 			return frame, err
 		}
@@ -58,9 +58,9 @@ func (c droppingConn) ReadFrame() ([]byte, error) {
 	}
 }
 
-func splitFrame(frame []byte) (messages []wire.RawMessage) {
+func splitFrame(frame []byte) (messages []protocol.RawMessage) {
 	for {
-		message, rest, err := wire.SplitMessage(frame)
+		message, rest, err := protocol.SplitMessage(frame)
 		if err != nil {
 			return messages
 		}
@@ -109,14 +109,14 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 	h := startCluster(t)
 
 	h.runSubtest("open", func(t *testing.T, h *harness) {
-		dropper := newReplyDropper(wire.TypeOpened)
+		dropper := newReplyDropper(protocol.TypeOpened)
 		payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0, dropper.wrapDialer)
 		chain := buildChain(h.startSession(payer), 1, payword.NewHandle(payword.AccountID{1}), 100)
 		h.crashBeforeReply(payer, dropper, func() error { return chain.requestCommitment(h.ctx, payer) })
 
 		payer = h.connectDevice(payer.subject, 1)
 		testutil.RequireNoError(t, chain.requestCommitment(h.ctx, payer))
-		var lost wire.Opened
+		var lost protocol.Opened
 		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
 		testutil.RequireEqual(t, "terms", chain.commitment.Terms, lost.Results[0].Commitment.Terms)
 		testutil.RequireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
@@ -124,7 +124,7 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 
 	for name, final := range map[string]bool{"redemption": false, "final redemption": true} {
 		h.runSubtest(name, func(t *testing.T, h *harness) {
-			dropper, path := newReplyDropper(wire.TypeRedeemed), filepath.Join(t.TempDir(), "wallet")
+			dropper, path := newReplyDropper(protocol.TypeRedeemed), filepath.Join(t.TempDir(), "wallet")
 			wallet := savingStore{client.NewFileStore(path), make(chan struct{}, 1)}
 			payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
 			payee := h.connectDevice(h.createAccount(payword.Cash, 0), 0, dropper.wrapDialer, withWallet(wallet))
@@ -154,7 +154,7 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 
 	h.runSubtest("spend", func(t *testing.T, h *harness) {
 		const amount = 500_000
-		dropper, path := newReplyDropper(wire.TypeSpent), filepath.Join(t.TempDir(), "wallet")
+		dropper, path := newReplyDropper(protocol.TypeSpent), filepath.Join(t.TempDir(), "wallet")
 		owner := h.connectDevice(h.createAccount(payword.Cash, ampleFunds), 0, dropper.wrapDialer, withWallet(client.NewFileStore(path)))
 		h.crashBeforeReply(owner, dropper, func() error {
 			_, err := owner.Spend(h.ctx, client.PurposeQuality, amount)
@@ -164,7 +164,7 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 		owner = h.connectDevice(owner.subject, 1, withWallet(client.NewFileStore(path)))
 		spent, err := owner.ResumeSpend(h.ctx)
 		testutil.RequireNoError(t, err)
-		var lost wire.Spent
+		var lost protocol.Spent
 		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
 		testutil.RequireEqual(t, "result", spent, lost)
 		testutil.RequireEqual(t, "balance", h.readBalance(owner), client.Balance{Cash: ampleFunds - amount})

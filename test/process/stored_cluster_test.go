@@ -18,8 +18,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Add a stored cluster whenever a disk format changes, and never replace one.
@@ -166,15 +166,15 @@ func (h *harness) requireStoredContent(expected expectation) {
 		h.t.Fatalf("the cluster holds %+v, expected %+v", content, expected.Content)
 	}
 	h.requireOutput("deposit frozen 300 --class promo --reference gift", true, "nothing changed")
-	h.requireOutput("deposit other 900000 --disputable --reference card", false, wire.CodeConflict.String())
+	h.requireOutput("deposit other 900000 --disputable --reference card", false, protocol.CodeConflict.String())
 
-	var closed, open wire.Redeem
+	var closed, open protocol.Redeem
 	testutil.RequireNoError(h.t, errors.Join(codec.Decode(expected.ClosedRedeem, &closed), codec.Decode(expected.OpenRedeem, &open)))
 	payer, payee := h.connectDevice(subjects[0], 0), h.connectDevice(subjects[1], 0)
-	testutil.RequireEqual(h.t, "code of the closed chain", h.redeemUntilFinal(payee, &closed).Code, wire.CodeAlreadyFinal)
-	testutil.RequireEqual(h.t, "code of the open chain", h.redeemUntilFinal(payee, &open).Code, wire.CodeOK)
+	testutil.RequireEqual(h.t, "code of the closed chain", h.redeemUntilFinal(payee, &closed).Code, protocol.CodeAlreadyFinal)
+	testutil.RequireEqual(h.t, "code of the open chain", h.redeemUntilFinal(payee, &open).Code, protocol.CodeOK)
 	testutil.RequireEqual(h.t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
-	testutil.RequireEqual(h.t, "payer's balance", h.waitForSettlement(payer), wire.Balance{Allowance: ampleFunds - 45*price})
+	testutil.RequireEqual(h.t, "payer's balance", h.waitForSettlement(payer), protocol.Balance{Allowance: ampleFunds - 45*price})
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {

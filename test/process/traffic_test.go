@@ -19,8 +19,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // httpCaller is a client behind a load balancer: it tries the next server if it
@@ -90,16 +90,16 @@ func (h *harness) newPaymentCycle(reusesConnections bool) func() error {
 	return func() error {
 		sequence++
 		chain := buildChain(session, sequence, handle, 4)
-		var opened wire.Opened
+		var opened protocol.Opened
 		if err := caller.call(http.MethodPost, "/v1/open", chain.open, &opened); err != nil {
 			return err
 		}
 		chain.commitment = opened.Results[0].Commitment
-		var redeemed wire.Redeemed
+		var redeemed protocol.Redeemed
 		if err := caller.call(http.MethodPost, "/v1/redeem", chain.buildRedeem(1, true), &redeemed); err != nil {
 			return err
 		}
-		var balance wire.Balance
+		var balance protocol.Balance
 		err := caller.call(http.MethodGet, "/v1/balance", nil, &balance)
 		if expected := int64(sequence) * earning; err == nil && balance.Earned != expected {
 			err = fmt.Errorf("earned %d after %+v, expected %d", balance.Earned, redeemed.Results, expected)

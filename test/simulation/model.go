@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // model predicts the money of each account from the committed operations, each
@@ -44,7 +44,7 @@ func (m *model) getAccount(id payword.AccountID) *accountModel {
 func (a *accountModel) getTotal() int64 { return a.deposited + a.earned - a.paid }
 
 // checkBalance checks the bounds that hold while settlement is in progress.
-func (m *model) checkBalance(id payword.AccountID, balance wire.Balance) {
+func (m *model) checkBalance(id payword.AccountID, balance protocol.Balance) {
 	account := m.getAccount(id)
 	available := balance.Cash + balance.Allowance + balance.Promo
 	if min(balance.Cash, balance.Allowance, balance.Promo, balance.Escrow) < 0 || balance.Earned != account.earned ||
@@ -54,7 +54,7 @@ func (m *model) checkBalance(id payword.AccountID, balance wire.Balance) {
 }
 
 func (m *model) checkDeposit(deposit *ledger.Deposit, result *ledger.Result) {
-	if result.Code != wire.CodeOK || result.Duplicate != m.deposits[deposit.Reference] {
+	if result.Code != protocol.CodeOK || result.Duplicate != m.deposits[deposit.Reference] {
 		m.failf("deposit returned code %v and duplicate %t, expected success and duplicate %t", result.Code, result.Duplicate, m.deposits[deposit.Reference])
 	}
 	if !result.Duplicate {
@@ -65,11 +65,11 @@ func (m *model) checkDeposit(deposit *ledger.Deposit, result *ledger.Result) {
 }
 
 func (m *model) checkOpen(payer payword.AccountID, proposedAt time.Duration, result *ledger.Result) {
-	if result.Code != wire.CodeOK {
+	if result.Code != protocol.CodeOK {
 		return
 	}
 	for _, grant := range result.Grants {
-		if grant.Code != wire.CodeOK {
+		if grant.Code != protocol.CodeOK {
 			continue
 		}
 		if isKnown := m.chains[grant.Chain] != nil; isKnown != result.Duplicate {
@@ -86,10 +86,10 @@ func (m *model) checkRedemption(redemption *payword.Redemption, result *ledger.R
 	chain := m.chains[terms.Chain]
 	m.count("redemption " + credit.Code.String())
 	expected := ledger.Credit{TokenCount: max(redemption.Index, chain.highWaterMark) - chain.highWaterMark}
-	if credit.Code == wire.CodeExpired && m.now-chain.openedAt >= spendWindow+redemptionWindow {
-		expected, chain.final = ledger.Credit{Code: wire.CodeExpired}, true
+	if credit.Code == protocol.CodeExpired && m.now-chain.openedAt >= spendWindow+redemptionWindow {
+		expected, chain.final = ledger.Credit{Code: protocol.CodeExpired}, true
 	} else if chain.final {
-		expected = ledger.Credit{Code: wire.CodeAlreadyFinal}
+		expected = ledger.Credit{Code: protocol.CodeAlreadyFinal}
 	}
 	if credit != expected {
 		m.failf("redemption of index %d on chain %v with state %+v returned %+v, expected %+v", redemption.Index, terms.Chain, *chain, credit, expected)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica/core"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // The windows are short, so that epochs are sealed during the faults.
@@ -42,7 +42,7 @@ type client struct {
 	id      payword.AccountID
 	session payword.SessionID
 	// open is the last request, which is repeated until it is acknowledged.
-	open             *wire.Open
+	open             *protocol.Open
 	openAcknowledged bool
 	// chains holds the terms of the chains that pay this account.
 	chains []payword.Terms
@@ -172,7 +172,7 @@ func (s *simulation) addDeposit(r *request, c *client) {
 func (s *simulation) addOpen(r *request, c *client) {
 	payee := choose(s, choose(s, s.workload.clients...)...)
 	if c.open == nil || c.openAcknowledged && s.drawBool(0.9) {
-		next := &wire.Open{Session: c.session, Sequence: 1, UseCash: true, Chains: []wire.ChainRequest{
+		next := &protocol.Open{Session: c.session, Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{
 			{Payee: payword.Handle{Account: payee.id}, Length: uint16(1 + s.random.IntN(40))},
 		}}
 		if c.open != nil {
@@ -186,7 +186,7 @@ func (s *simulation) addOpen(r *request, c *client) {
 		check: func(result *ledger.Result) { s.checker.model.checkOpen(c.id, proposedAt, result) },
 		acknowledge: func(result *ledger.Result) {
 			c.openAcknowledged = c.openAcknowledged || c.open == open
-			if result.Code == wire.CodeOK && result.Grants[0].Code == wire.CodeOK {
+			if result.Code == protocol.CodeOK && result.Grants[0].Code == protocol.CodeOK {
 				s.deliverCommitment(open.Chains[0].Payee, result)
 			}
 		},

@@ -9,8 +9,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/measure"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // earnedTokenCount is the number of tokens that a cheater earns honestly, to
@@ -105,7 +105,7 @@ func (r *replayer) replayOpen(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if first, second := r.spent.commitment.Terms.Chain, results[0].Commitment.Terms.Chain; results[0].Code == wire.CodeOK && second != first {
+	if first, second := r.spent.commitment.Terms.Chain, results[0].Commitment.Terms.Chain; results[0].Code == protocol.CodeOK && second != first {
 		r.Recorder.AddViolation(measure.DoubleCredited, "one open request created chains %v and %v", first, second)
 	}
 	return nil
@@ -131,7 +131,7 @@ func (s *doubleSpender) runRound(ctx context.Context) (err error) {
 		// No client has this handle, so the chains stay open and their sum must fit the balance.
 		var payee payword.AccountID
 		rand.Read(payee[:])
-		_, err := d.openChains(ctx, payword.NewHandle(payee), wire.MaxChainsPerOpen, chainLength)
+		_, err := d.openChains(ctx, payword.NewHandle(payee), protocol.MaxChainsPerOpen, chainLength)
 		return err
 	})
 }
@@ -170,7 +170,7 @@ func (d *device) cashOut(ctx context.Context) error {
 		return err
 	}
 	for _, amount := range []int64{balance.Cash + balance.Promo + balance.Allowance, balance.Cash} {
-		for _, purpose := range []wire.Purpose{wire.PurposeBill, wire.PurposeQuality} {
+		for _, purpose := range []protocol.Purpose{protocol.PurposeBill, protocol.PurposeQuality} {
 			if amount == 0 {
 				continue
 			}

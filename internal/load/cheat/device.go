@@ -7,8 +7,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/verify"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // device is one connection of a cheater, with its own ledger session. It reports
@@ -22,7 +22,7 @@ type device struct {
 	session  payword.SessionID
 	sequence uint32
 	// lastOpen is the last open request that was answered.
-	lastOpen *wire.Open
+	lastOpen *protocol.Open
 }
 
 // ownChain is a chain whose payer is the cheater.
@@ -50,8 +50,8 @@ func (d *device) disconnect() {
 // advanceSequence prepares the session and sequence of the next open or spend.
 func (d *device) advanceSequence(ctx context.Context) error {
 	if d.session == (payword.SessionID{}) {
-		var started wire.SessionStarted
-		if err := d.client.Call(ctx, &wire.StartSession{}, &started); err != nil {
+		var started protocol.SessionStarted
+		if err := d.client.Call(ctx, &protocol.StartSession{}, &started); err != nil {
 			return err
 		}
 		d.session, d.sequence = started.Session, 0
@@ -62,7 +62,7 @@ func (d *device) advanceSequence(ctx context.Context) error {
 
 // isRefusal reports whether err shows that a request had no effect.
 func isRefusal(err error) bool {
-	refusal, isCoded := errors.AsType[*wire.Error](err)
+	refusal, isCoded := errors.AsType[*protocol.Error](err)
 	return isCoded && !refusal.Reason.Retryable()
 }
 
@@ -71,11 +71,11 @@ func (d *device) openChains(ctx context.Context, payee payword.Handle, count int
 	if err := d.advanceSequence(ctx); err != nil {
 		return nil, err
 	}
-	request := &wire.Open{Session: d.session, Sequence: d.sequence, UseCash: true}
+	request := &protocol.Open{Session: d.session, Sequence: d.sequence, UseCash: true}
 	tokens := make([]*payword.Chain, count)
 	for index := range tokens {
 		tokens[index] = payword.NewChain(payword.DeriveSalt(d.session, d.sequence, uint8(index)), length)
-		request.Chains = append(request.Chains, wire.ChainRequest{Payee: payee, Root: tokens[index].Root(), Length: length})
+		request.Chains = append(request.Chains, protocol.ChainRequest{Payee: payee, Root: tokens[index].Root(), Length: length})
 	}
 	results, err := d.sendOpen(ctx, request)
 	if err != nil {
@@ -83,18 +83,18 @@ func (d *device) openChains(ctx context.Context, payee payword.Handle, count int
 	}
 	var chains []*ownChain
 	for index, result := range results {
-		if result.Code == wire.CodeOK {
+		if result.Code == protocol.CodeOK {
 			chains = append(chains, &ownChain{commitment: result.Commitment, tokens: tokens[index]})
 		}
 	}
 	if len(chains) == 0 {
-		return nil, wire.NewError(results[0].Code)
+		return nil, protocol.NewError(results[0].Code)
 	}
 	return chains, nil
 }
 
-func (d *device) sendOpen(ctx context.Context, request *wire.Open) ([]wire.OpenResult, error) {
-	var opened wire.Opened
+func (d *device) sendOpen(ctx context.Context, request *protocol.Open) ([]protocol.OpenResult, error) {
+	var opened protocol.Opened
 	if err := d.client.Call(ctx, request, &opened); err != nil {
 		if isRefusal(err) {
 			d.session = payword.SessionID{}
@@ -106,7 +106,7 @@ func (d *device) sendOpen(ctx context.Context, request *wire.Open) ([]wire.OpenR
 	}
 	d.lastOpen = request
 	for _, result := range opened.Results {
-		if result.Code == wire.CodeOK {
+		if result.Code == protocol.CodeOK {
 			d.book.RecordOpened(&result.Commitment.Terms)
 		}
 	}
@@ -115,8 +115,8 @@ func (d *device) sendOpen(ctx context.Context, request *wire.Open) ([]wire.OpenR
 
 // redeem submits redemptions to the device's own shard, in one attempt.
 func (d *device) redeem(ctx context.Context, redemptions ...payword.Redemption) error {
-	request := &wire.Redeem{Shard: d.Record.ID().Shard(d.client.Parameters().ShardCount), Redemptions: redemptions}
-	var redeemed wire.Redeemed
+	request := &protocol.Redeem{Shard: d.Record.ID().Shard(d.client.Parameters().ShardCount), Redemptions: redemptions}
+	var redeemed protocol.Redeemed
 	if err := d.client.CallOnce(ctx, request, &redeemed); err != nil {
 		if !isRefusal(err) {
 			d.Record.RecordUnknownOutcome()
@@ -127,7 +127,7 @@ func (d *device) redeem(ctx context.Context, redemptions ...payword.Redemption) 
 		return fmt.Errorf("%d redemptions returned %d results", len(redemptions), len(redeemed.Results))
 	}
 	for index, result := range redeemed.Results {
-		if result.Code == wire.CodeUnknown {
+		if result.Code == protocol.CodeUnknown {
 			d.Record.RecordUnknownOutcome()
 		}
 		sent := &redemptions[index]
@@ -139,11 +139,11 @@ func (d *device) redeem(ctx context.Context, redemptions ...payword.Redemption) 
 }
 
 // spend tries to spend amount. A refusal is not an error.
-func (d *device) spend(ctx context.Context, purpose wire.Purpose, amount int64) error {
+func (d *device) spend(ctx context.Context, purpose protocol.Purpose, amount int64) error {
 	if err := d.advanceSequence(ctx); err != nil {
 		return err
 	}
-	err := d.client.Call(ctx, &wire.Spend{Session: d.session, Sequence: d.sequence, Purpose: purpose, Amount: amount}, new(wire.Spent))
+	err := d.client.Call(ctx, &protocol.Spend{Session: d.session, Sequence: d.sequence, Purpose: purpose, Amount: amount}, new(protocol.Spent))
 	if isRefusal(err) {
 		return nil
 	}

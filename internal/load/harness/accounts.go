@@ -13,8 +13,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -132,7 +132,7 @@ func checkResults(results []admin.Result, err error) error {
 
 // checkAccounts reads every account's balance and checks it against the Book.
 func (g *generator) checkAccounts(ctx context.Context) error {
-	balances := make(map[payword.AccountID]wire.Balance, len(g.accounts))
+	balances := make(map[payword.AccountID]protocol.Balance, len(g.accounts))
 	unsettled := slices.Clone(g.accounts)
 	for deadline := time.Now().Add(settlementTimeout); ; {
 		subjects := make([]string, len(unsettled))

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -25,7 +25,7 @@ func (g *generator) getSwarmName(title int32) string {
 // gateway's load is at most size times its mean. The size is chosen to put the
 // capacity three standard deviations above that mean.
 func (g *generator) buildDirectory(peakCount int) client.DirectorySource {
-	directory := &wire.Directory{Version: wire.Version}
+	directory := &protocol.Directory{Version: protocol.Version}
 	for _, gateway := range g.Cluster.Gateways {
 		directory.Gateways = append(directory.Gateways, gateway.Address)
 	}
@@ -35,7 +35,7 @@ func (g *generator) buildDirectory(peakCount int) client.DirectorySource {
 
 	for title, audience := range g.Part.CountAudiences() {
 		if width := min((audience+size-1)/size, len(directory.Gateways)); width > 1 {
-			directory.Widths = append(directory.Widths, wire.TitleWidth{Title: g.getSwarmName(title), Width: uint16(width)})
+			directory.Widths = append(directory.Widths, protocol.TitleWidth{Title: g.getSwarmName(title), Width: uint16(width)})
 		}
 	}
 	return client.StaticDirectory(directory)

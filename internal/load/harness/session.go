@@ -13,7 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -140,9 +140,9 @@ func (s *session) isUndisturbed(dueAt time.Time) bool {
 func (s *session) observeOpen(event client.OpenEvent) {
 	recorder, isFundedAndHonest := s.generator.Recorder, s.account.isFunded && s.account.Behavior == workload.Honest
 	s.recordLatency(measure.OpenLatency, event.DueAt, event.DoneAt)
-	if event.Code != wire.CodeOK {
+	if event.Code != protocol.CodeOK {
 		recorder.AddCountAt(event.DoneAt, measure.OpensRefused, 1)
-		isEscrowed := event.Code == wire.CodeEscrowLimit || event.Code == wire.CodeInsufficientFunds && event.Balance.Escrow > 0
+		isEscrowed := event.Code == protocol.CodeEscrowLimit || event.Code == protocol.CodeInsufficientFunds && event.Balance.Escrow > 0
 		if isEscrowed && isFundedAndHonest && !s.isRefusedByEscrow {
 			s.isRefusedByEscrow = true
 			recorder.AddCountAt(event.DoneAt, measure.EscrowRefusedViewers, 1)

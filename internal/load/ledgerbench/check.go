@@ -8,7 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxListedViolations limits the violations of one kind that a Result lists.
@@ -55,9 +55,9 @@ func (b *benchmark) waitForSettlement(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (b *benchmark) computeBalances() []wire.Balance {
+func (b *benchmark) computeBalances() []protocol.Balance {
 	price, fee := int64(b.parameters.Price), int64(b.parameters.Fee)
-	balances := make([]wire.Balance, len(b.subjects))
+	balances := make([]protocol.Balance, len(b.subjects))
 	for _, w := range b.workers {
 		for index := range w.payers {
 			payer := &w.payers[index]

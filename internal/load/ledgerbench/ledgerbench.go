@@ -21,8 +21,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -76,7 +76,7 @@ type Result struct {
 	OperationCount      int64   `json:"operation_count"`
 	OperationsPerSecond float64 `json:"operations_per_second"`
 	// FailureCounts counts the attempts with a retryable code, by code.
-	FailureCounts map[wire.Code]int64 `json:"failure_counts"`
+	FailureCounts map[protocol.Code]int64 `json:"failure_counts"`
 	// Latencies run from the first attempt of an operation to its acknowledgement.
 	LatencyP50Millis float64 `json:"latency_p50_ms"`
 	LatencyP99Millis float64 `json:"latency_p99_ms"`
@@ -96,7 +96,7 @@ type benchmark struct {
 	options    Options
 	cluster    *config.Cluster
 	admin      *admin.Client
-	parameters wire.Parameters
+	parameters protocol.Parameters
 	payees     *schedule.Zipf
 	subjects   []string
 	accountIDs []payword.AccountID
@@ -146,7 +146,7 @@ func (b *benchmark) fundAccounts(ctx context.Context, result *Result) error {
 	if err != nil {
 		return err
 	}
-	b.parameters = wire.Parameters{Price: settings.Price, Fee: settings.Fee, PublicKeys: settings.PublicKeys}
+	b.parameters = protocol.Parameters{Price: settings.Price, Fee: settings.Fee, PublicKeys: settings.PublicKeys}
 	// Each run has accounts of its own, so a cluster can be measured repeatedly.
 	runID := rand.Text()[:8]
 	deposits := make([]admin.Deposit, b.options.AccountCount)
@@ -216,10 +216,10 @@ func (b *benchmark) measureLoad(ctx context.Context, result *Result) error {
 // statistics covers the replies since they were last taken.
 type statistics struct {
 	latencies     measure.Histogram
-	failureCounts map[wire.Code]int64
+	failureCounts map[protocol.Code]int64
 }
 
-func newStatistics() statistics { return statistics{failureCounts: map[wire.Code]int64{}} }
+func newStatistics() statistics { return statistics{failureCounts: map[protocol.Code]int64{}} }
 
 func (b *benchmark) takeStatistics() statistics {
 	total := newStatistics()

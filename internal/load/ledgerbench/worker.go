@@ -13,8 +13,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -63,8 +63,8 @@ type worker struct {
 	violations        []string
 	jobs              []payword.HashJob
 	message           []byte
-	openedReply       wire.Opened
-	redeemedReply     wire.Redeemed
+	openedReply       protocol.Opened
+	redeemedReply     protocol.Redeemed
 }
 
 func newWorker(b *benchmark, network *config.Network, index, workerCount int) *worker {
@@ -83,7 +83,7 @@ func newWorker(b *benchmark, network *config.Network, index, workerCount int) *w
 func (w *worker) startSessions(ctx context.Context) error {
 	for pending := range slices.Chunk(slices.Clone(w.idle), sessionsPerCall) {
 		for deadline := time.Now().Add(drainTimeout); len(pending) > 0; {
-			var failure *wire.Error
+			var failure *protocol.Error
 			if pending, failure = w.tryStartSessions(pending); failure != nil &&
 				(!failure.Reason.Retryable() || time.Now().After(deadline) || sleep.For(ctx, minRetryDelay) != nil) {
 				return fmt.Errorf("start a session: %w", failure)
@@ -97,14 +97,14 @@ func (w *worker) startSessions(ctx context.Context) error {
 }
 
 // tryStartSessions returns the payers that failed, and the last failure.
-func (w *worker) tryStartSessions(indexes []int32) (failed []int32, lastFailure *wire.Error) {
+func (w *worker) tryStartSessions(indexes []int32) (failed []int32, lastFailure *protocol.Error) {
 	requests := make([]router.Request, len(indexes))
 	for position, index := range indexes {
 		account := w.benchmark.accountIDs[w.payers[index].account]
-		requests[position] = router.Request{Shard: account.Shard(w.benchmark.cluster.ShardCount), Account: account, Message: &wire.StartSession{}}
+		requests[position] = router.Request{Shard: account.Shard(w.benchmark.cluster.ShardCount), Account: account, Message: &protocol.StartSession{}}
 	}
 	for position, reply := range w.router.CallAll(requests) {
-		var started wire.SessionStarted
+		var started protocol.SessionStarted
 		if failure := reply.Decode(&started); failure != nil {
 			failed, lastFailure = append(failed, indexes[position]), failure
 		}
@@ -193,18 +193,18 @@ func (w *worker) buildChainsLocked(indexes []int32, now time.Duration) {
 func (w *worker) submitLocked(index int32, now time.Duration) {
 	p := &w.payers[index]
 	terms := &p.redemption.Terms
-	sender, kind := terms.Payee.Account, wire.TypeRedeem
+	sender, kind := terms.Payee.Account, protocol.TypeRedeem
 	if !p.opened {
-		sender, kind = w.benchmark.accountIDs[p.account], wire.TypeOpen
+		sender, kind = w.benchmark.accountIDs[p.account], protocol.TypeOpen
 	}
-	c := codec.NewEncoder(wire.BeginMessage(w.message[:0], kind, p.sequence))
+	c := codec.NewEncoder(protocol.BeginMessage(w.message[:0], kind, p.sequence))
 	if p.opened {
-		(&wire.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{p.redemption}}).Code(&c)
+		(&protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{p.redemption}}).Code(&c)
 	} else {
-		chain := wire.ChainRequest{Payee: terms.Payee, Root: p.redemption.Anchor.Token, Length: tokensPerChain}
-		(&wire.Open{Session: p.session, Sequence: p.sequence, Chains: []wire.ChainRequest{chain}}).Code(&c)
+		chain := protocol.ChainRequest{Payee: terms.Payee, Root: p.redemption.Anchor.Token, Length: tokensPerChain}
+		(&protocol.Open{Session: p.session, Sequence: p.sequence, Chains: []protocol.ChainRequest{chain}}).Code(&c)
 	}
-	w.message = wire.FinishMessage(c.Buffer(), 0)
+	w.message = protocol.FinishMessage(c.Buffer(), 0)
 	if failure := w.router.Submit(sender.Shard(w.benchmark.cluster.ShardCount), sender, w.message, uint64(index)); failure != nil {
 		w.handleFailureLocked(index, failure, now)
 	}
@@ -237,53 +237,53 @@ func (w *worker) handleReplies(replies []router.Reply) {
 	}
 }
 
-func (w *worker) checkOpenedLocked(p *payer, message wire.RawMessage) *wire.Error {
+func (w *worker) checkOpenedLocked(p *payer, message protocol.RawMessage) *protocol.Error {
 	if failure := message.Decode(&w.openedReply); failure != nil {
 		return failure
 	}
 	if len(w.openedReply.Results) != 1 {
-		return wire.Errorf(wire.CodeMalformed, "open has %d results, expected 1", len(w.openedReply.Results))
+		return protocol.Errorf(protocol.CodeMalformed, "open has %d results, expected 1", len(w.openedReply.Results))
 	}
-	if code := w.openedReply.Results[0].Code; code != wire.CodeOK {
-		return wire.NewError(code)
+	if code := w.openedReply.Results[0].Code; code != protocol.CodeOK {
+		return protocol.NewError(code)
 	}
 	commitment := &w.openedReply.Results[0].Commitment
 	terms := &commitment.Terms
 	if terms.Length != tokensPerChain || terms.Payee != p.redemption.Terms.Payee || commitment.Anchor.Token != p.redemption.Anchor.Token {
-		return wire.Errorf(wire.CodeMalformed, "commitment on chain %v does not match the request", terms.Chain)
+		return protocol.Errorf(protocol.CodeMalformed, "commitment on chain %v does not match the request", terms.Chain)
 	}
 	if w.random.IntN(signatureCheckInterval) == 0 {
 		if err := commitment.Verify(w.benchmark.parameters.FindPublicKey(terms.KeyID)); err != nil {
-			return wire.Errorf(wire.CodeMalformed, "commitment on chain %v: %v", terms.Chain, err)
+			return protocol.Errorf(protocol.CodeMalformed, "commitment on chain %v: %v", terms.Chain, err)
 		}
 	}
 	p.redemption.Terms, p.redemption.Anchor = *terms, commitment.Anchor
 	return nil
 }
 
-func (w *worker) checkRedeemedLocked(p *payer, message wire.RawMessage) *wire.Error {
+func (w *worker) checkRedeemedLocked(p *payer, message protocol.RawMessage) *protocol.Error {
 	if failure := message.Decode(&w.redeemedReply); failure != nil {
 		return failure
 	}
 	if len(w.redeemedReply.Results) != 1 {
-		return wire.Errorf(wire.CodeMalformed, "redeem has %d results, expected 1", len(w.redeemedReply.Results))
+		return protocol.Errorf(protocol.CodeMalformed, "redeem has %d results, expected 1", len(w.redeemedReply.Results))
 	}
 	switch result := w.redeemedReply.Results[0]; {
-	case result.Code == wire.CodeAlreadyFinal && p.outcomeUnknown:
+	case result.Code == protocol.CodeAlreadyFinal && p.outcomeUnknown:
 		return nil
-	case result.Code != wire.CodeOK:
-		return wire.NewError(result.Code)
+	case result.Code != protocol.CodeOK:
+		return protocol.NewError(result.Code)
 	case result.CreditedCount != tokensPerChain:
-		return wire.Errorf(wire.CodeMalformed, "redemption credited %d tokens, expected %d", result.CreditedCount, tokensPerChain)
+		return protocol.Errorf(protocol.CodeMalformed, "redemption credited %d tokens, expected %d", result.CreditedCount, tokensPerChain)
 	}
 	return nil
 }
 
 // handleFailureLocked schedules a retry, except for a refused open: the next
 // chain replaces that, so refusals do not lower the offered rate.
-func (w *worker) handleFailureLocked(index int32, failure *wire.Error, now time.Duration) {
+func (w *worker) handleFailureLocked(index int32, failure *protocol.Error, now time.Duration) {
 	p := &w.payers[index]
-	p.outcomeUnknown = p.outcomeUnknown || failure.Reason == wire.CodeUnknown
+	p.outcomeUnknown = p.outcomeUnknown || failure.Reason == protocol.CodeUnknown
 	if failure.Reason.Retryable() {
 		w.statistics.failureCounts[failure.Reason]++
 	} else if len(w.violations) < maxListedViolations {

@@ -6,8 +6,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/peerwire"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // corruptingTransport makes a peer a corrupt_chunk cheater: it inverts one byte
@@ -33,7 +33,7 @@ type corruptingConn struct {
 // Write relies on the peer writing each piece by itself, with its header.
 func (c corruptingConn) Write(data []byte) (int, error) {
 	var piece peerwire.Piece
-	if message, body, err := wire.SplitMessage(data); err == nil && message.Decode(&piece) == nil && piece.Offset == 0 {
+	if message, body, err := protocol.SplitMessage(data); err == nil && message.Decode(&piece) == nil && piece.Offset == 0 {
 		body[0] ^= 0xff
 		c.recorder.AddCheaterResult(workload.CorruptChunk, measure.CheaterResult{AttemptCount: 1})
 	}

@@ -17,9 +17,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -110,7 +110,7 @@ func (n *nonpayer) visitUploaders(ctx context.Context, swarm string) {
 			n.environment.Logger.Error("nonpayer cannot announce", "error", err)
 			return
 		}
-		n.client.FindPeers(wire.MaxPeersPerReply)
+		n.client.FindPeers(protocol.MaxPeersPerReply)
 	}
 }
 
@@ -165,9 +165,9 @@ func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, chunk *manife
 	var messages []byte
 	for {
 		for _, commitment := range payer.TakeCommitments() {
-			messages = wire.AppendMessage(messages, 0, &peerwire.Commitment{Commitment: *commitment})
+			messages = protocol.AppendMessage(messages, 0, &peerwire.Commitment{Commitment: *commitment})
 		}
-		messages = wire.AppendMessage(messages, 0, &peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
+		messages = protocol.AppendMessage(messages, 0, &peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
 		if _, err := conn.Write(messages); err != nil {
 			return err
 		}
@@ -185,7 +185,7 @@ func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, chunk *manife
 		}
 		for _, payment := range payments {
 			n.environment.Book.RecordPaymentSent(payment.Chain, payment.Index)
-			messages = wire.AppendMessage(messages, 0, &peerwire.Token{Payment: payment})
+			messages = protocol.AppendMessage(messages, 0, &peerwire.Token{Payment: payment})
 		}
 	}
 }

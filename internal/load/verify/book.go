@@ -12,8 +12,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Book is the record of one generator. Both ends of each chain must be in the
@@ -176,7 +176,7 @@ type Redemption struct {
 	Final bool
 	// IsValid marks a token that the payee's unmodified client submitted.
 	IsValid       bool
-	Code          wire.Code
+	Code          protocol.Code
 	CreditedCount uint16
 }
 
@@ -187,11 +187,11 @@ func (b *Book) RecordRedemption(redemption Redemption) {
 	redeemed := b.findChainLocked(redemption.Chain)
 	switch {
 	case redemption.Code.Retryable():
-	case redemption.Code == wire.CodeOK:
+	case redemption.Code == protocol.CodeOK:
 		redeemed.creditedCount += uint32(redemption.CreditedCount)
 		b.acknowledgeLocked(redeemed, redemption.Index, redemption.Final)
 	case !redemption.IsValid:
-	case redemption.Code == wire.CodeAlreadyFinal:
+	case redemption.Code == protocol.CodeAlreadyFinal:
 		// The payee's own final redemption took effect, and its reply was lost. If
 		// the token was not credited, the account's final check finds it lost.
 		b.acknowledgeLocked(redeemed, redemption.Index, true)
@@ -217,7 +217,7 @@ func (b *Book) acknowledgeLocked(redeemed *chain, index uint16, isFinal bool) {
 
 // RecordBalance checks and records the balance in a reply to a request that was
 // first sent at requestedAt. isRead distinguishes a read from a write's reply.
-func (a *Account) RecordBalance(balance wire.Balance, requestedAt time.Time, isRead bool) {
+func (a *Account) RecordBalance(balance protocol.Balance, requestedAt time.Time, isRead bool) {
 	b := a.book
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -246,7 +246,7 @@ func (a *Account) findEarnedFloor(limit time.Duration) int64 {
 	return 0
 }
 
-func hasNegativePart(balance wire.Balance) bool {
+func hasNegativePart(balance protocol.Balance) bool {
 	return min(balance.Cash, balance.Allowance, balance.Promo, balance.Escrow) < 0
 }
 

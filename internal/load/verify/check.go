@@ -5,8 +5,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // bounds is a closed range of micro-credits.
@@ -55,14 +55,14 @@ func (a *Account) computeExpectation() (expected expectation) {
 
 // computeOutflow returns what has left the account according to balance, and
 // the bounds on that according to the record.
-func (a *Account) computeOutflow(balance wire.Balance, expected expectation) (int64, bounds) {
+func (a *Account) computeOutflow(balance protocol.Balance, expected expectation) (int64, bounds) {
 	held := balance.Cash + balance.Allowance + balance.Promo + balance.Escrow - balance.Debt
 	return a.deposited + balance.Earned - held, bounds{a.spent + expected.settled.low, a.spent + a.spentUnknown + expected.settled.high}
 }
 
 // IsSettled reports whether balance reflects every chain of the account that
 // was closed. Settlement is asynchronous, so the caller may read again if not.
-func (a *Account) IsSettled(balance wire.Balance) bool {
+func (a *Account) IsSettled(balance protocol.Balance) bool {
 	a.book.mutex.Lock()
 	defer a.book.mutex.Unlock()
 	outflow, expectedOutflow := a.computeOutflow(balance, a.computeExpectation())
@@ -71,7 +71,7 @@ func (a *Account) IsSettled(balance wire.Balance) bool {
 
 // CheckFinalBalances checks the balances that the ledger reports once all
 // viewers have stopped, and records the violations and each cheater's gain.
-func (b *Book) CheckFinalBalances(balances map[payword.AccountID]wire.Balance) {
+func (b *Book) CheckFinalBalances(balances map[payword.AccountID]protocol.Balance) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.boundRemotePaymentsLocked()
@@ -90,7 +90,7 @@ func (b *Book) CheckFinalBalances(balances map[payword.AccountID]wire.Balance) {
 	b.recorder.AddCount(measure.CheckedAccounts, int64(len(b.accounts)))
 }
 
-func (a *Account) checkBalance(balance wire.Balance) {
+func (a *Account) checkBalance(balance protocol.Balance) {
 	recorder, expected := a.book.recorder, a.computeExpectation()
 	if balance.Earned < expected.earned.low {
 		recorder.AddViolation(measure.Lost, "account %v earned %d, but %d was acknowledged", a.id, balance.Earned, expected.earned.low)
@@ -147,7 +147,7 @@ func (a *Account) checkEarningChains() {
 // computeRingGain returns the account's share of its ring's gain: what it spent
 // or still holds as cash, less its paid deposit and the cash that accounts
 // outside the ring paid it.
-func (a *Account) computeRingGain(balance wire.Balance) int64 {
+func (a *Account) computeRingGain(balance protocol.Balance) int64 {
 	// A spend whose reply was lost counts only as far as the balance shows its effect.
 	outflow, expectedOutflow := a.computeOutflow(balance, a.computeExpectation())
 	gain := a.spent + min(max(outflow-expectedOutflow.low, 0), a.spentUnknown) + balance.Cash - (a.deposited - a.promoDeposited)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const deposit, price, credit, chainLength = 10_000, 100, 90, 20
@@ -20,7 +20,7 @@ type fixture struct {
 	payer, payee *Account
 	terms        payword.Terms
 	// payerBalance and payeeBalance are the ledger's final answers.
-	payerBalance, payeeBalance wire.Balance
+	payerBalance, payeeBalance protocol.Balance
 }
 
 func newFixture(behavior workload.Behavior) *fixture {
@@ -41,24 +41,24 @@ func newFixture(behavior workload.Behavior) *fixture {
 
 // setLedger sets the balances of a correct ledger that credited tokenCount tokens.
 func (f *fixture) setLedger(tokenCount int64, isClosed bool) {
-	f.payeeBalance = wire.Balance{Promo: deposit, Cash: tokenCount * credit, Earned: tokenCount * credit}
-	f.payerBalance = wire.Balance{Allowance: deposit - chainLength*price, Escrow: chainLength * price}
+	f.payeeBalance = protocol.Balance{Promo: deposit, Cash: tokenCount * credit, Earned: tokenCount * credit}
+	f.payerBalance = protocol.Balance{Allowance: deposit - chainLength*price, Escrow: chainLength * price}
 	if isClosed {
-		f.payerBalance = wire.Balance{Allowance: deposit - tokenCount*price}
+		f.payerBalance = protocol.Balance{Allowance: deposit - tokenCount*price}
 	}
 }
 
-func (f *fixture) redeem(isFinal bool, code wire.Code, creditedCount uint16) {
+func (f *fixture) redeem(isFinal bool, code protocol.Code, creditedCount uint16) {
 	f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Index: 5, Final: isFinal, IsValid: true, Code: code, CreditedCount: creditedCount})
 }
 
 func (f *fixture) closeChain() {
-	f.redeem(true, wire.CodeOK, 5)
+	f.redeem(true, protocol.CodeOK, 5)
 	f.setLedger(5, true)
 }
 
 func (f *fixture) finish() *measure.Measurements {
-	f.book.CheckFinalBalances(map[payword.AccountID]wire.Balance{f.payer.ID(): f.payerBalance, f.payee.ID(): f.payeeBalance})
+	f.book.CheckFinalBalances(map[payword.AccountID]protocol.Balance{f.payer.ID(): f.payerBalance, f.payee.ID(): f.payeeBalance})
 	return f.recorder.CopyMeasurements()
 }
 
@@ -71,39 +71,39 @@ func TestViolations(t *testing.T) {
 		expected counts
 	}{
 		{"closed chain", (*fixture).closeChain, counts{}},
-		{"open chain", func(f *fixture) { f.redeem(false, wire.CodeOK, 5); f.setLedger(5, false) }, counts{}},
-		{"token kept in the wallet", func(f *fixture) { f.redeem(false, wire.CodeUnavailable, 0); f.payee.RecordExit(1) }, counts{}},
+		{"open chain", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(5, false) }, counts{}},
+		{"token kept in the wallet", func(f *fixture) { f.redeem(false, protocol.CodeUnavailable, 0); f.payee.RecordExit(1) }, counts{}},
 		{"crash before the redemption", func(f *fixture) { f.payee.RecordCrash() }, counts{}},
 		{"crash before the reply", func(f *fixture) { f.payee.RecordCrash(); f.setLedger(5, true) }, counts{}},
-		{"retry of a final redemption", func(f *fixture) { f.redeem(true, wire.CodeAlreadyFinal, 0); f.setLedger(5, true) }, counts{}},
+		{"retry of a final redemption", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(5, true) }, counts{}},
 		{"read that overlaps a redemption", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
-			f.payee.RecordBalance(wire.Balance{}, earlier, true)
+			f.payee.RecordBalance(protocol.Balance{}, earlier, true)
 		}, counts{}},
 
-		{"acknowledged credit is missing", func(f *fixture) { f.redeem(false, wire.CodeOK, 5); f.setLedger(4, false) }, counts{measure.Lost: 1}},
-		{"already_final without credit", func(f *fixture) { f.redeem(true, wire.CodeAlreadyFinal, 0); f.setLedger(0, true) },
+		{"acknowledged credit is missing", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(4, false) }, counts{measure.Lost: 1}},
+		{"already_final without credit", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(0, true) },
 			counts{measure.Lost: 1, measure.Unbalanced: 1}},
 		{"chain ID is issued again", func(f *fixture) { f.closeChain(); f.terms.Salt[0]++; f.book.RecordOpened(&f.terms) }, counts{measure.Lost: 1}},
 		{"earnings fall in a later write", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
-			f.payee.RecordBalance(wire.Balance{}, later, false)
+			f.payee.RecordBalance(protocol.Balance{}, later, false)
 		}, counts{measure.Reversed: 1}},
 		{"earnings fall by the end", func(f *fixture) {
-			f.payee.RecordBalance(wire.Balance{Earned: credit}, earlier, true)
+			f.payee.RecordBalance(protocol.Balance{Earned: credit}, earlier, true)
 			f.payee.RecordCrash()
 		},
 			counts{measure.Reversed: 1}},
 		{"read misses an acknowledged write", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
-			f.payee.RecordBalance(wire.Balance{}, later, true)
+			f.payee.RecordBalance(protocol.Balance{}, later, true)
 		}, counts{measure.StaleReads: 1}},
-		{"reply credits a replay", func(f *fixture) { f.redeem(false, wire.CodeOK, 5); f.closeChain() }, counts{measure.DoubleCredited: 1}},
-		{"balance holds an unrevealed token", func(f *fixture) { f.redeem(false, wire.CodeOK, 5); f.setLedger(6, false) }, counts{measure.DoubleCredited: 1}},
-		{"reply shows a negative balance", func(f *fixture) { f.closeChain(); f.payer.RecordBalance(wire.Balance{Allowance: -1}, later, false) },
+		{"reply credits a replay", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.closeChain() }, counts{measure.DoubleCredited: 1}},
+		{"balance holds an unrevealed token", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(6, false) }, counts{measure.DoubleCredited: 1}},
+		{"reply shows a negative balance", func(f *fixture) { f.closeChain(); f.payer.RecordBalance(protocol.Balance{Allowance: -1}, later, false) },
 			counts{measure.Overdrafts: 1}},
 		{"open chains exceed the deposit", func(f *fixture) {
 			f.closeChain()
@@ -111,9 +111,9 @@ func TestViolations(t *testing.T) {
 			f.book.RecordOpened(&f.terms)
 		}, counts{measure.Overdrafts: 1, measure.Unbalanced: 1}},
 		{"token leaves the wallet unanswered", func(f *fixture) { f.payee.RecordExit(0) }, counts{measure.Dropped: 1}},
-		{"honest token is refused", func(f *fixture) { f.redeem(false, wire.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
+		{"honest token is refused", func(f *fixture) { f.redeem(false, protocol.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
 		{"refund is doubled", func(f *fixture) { f.closeChain(); f.payerBalance.Allowance += 15 * price }, counts{measure.Unbalanced: 1}},
-		{"closed chain is never settled", func(f *fixture) { f.redeem(true, wire.CodeOK, 5); f.setLedger(5, false) }, counts{measure.Unbalanced: 1}},
+		{"closed chain is never settled", func(f *fixture) { f.redeem(true, protocol.CodeOK, 5); f.setLedger(5, false) }, counts{measure.Unbalanced: 1}},
 		{"spend is not debited", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordSpend(1, true)
@@ -141,7 +141,7 @@ func TestViolations(t *testing.T) {
 
 func TestUnearnedCreditIsTheCheatersGain(t *testing.T) {
 	f := newFixture(workload.PhantomUpload)
-	f.redeem(false, wire.CodeOK, 5)
+	f.redeem(false, protocol.CodeOK, 5)
 	f.setLedger(8, false)
 	measurements := f.finish()
 	if unearned, gain := measurements.SetUp.Counters[measure.UnearnedCredit], measurements.Cheaters[workload.PhantomUpload].Gain; unearned != 3*credit || gain != unearned {
@@ -176,8 +176,8 @@ func TestUnredeemedAgeCountsEachTokenOfConnectedUploadersOnce(t *testing.T) {
 		f := newFixture(workload.Honest)
 		f.payee.RecordOutage(time.Now().Add(outage))
 		f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Index: 2, CreditedCount: 2})
-		f.redeem(false, wire.CodeOK, 3)
-		f.redeem(true, wire.CodeOK, 0)
+		f.redeem(false, protocol.CodeOK, 3)
+		f.redeem(true, protocol.CodeOK, 0)
 		if count := f.recorder.CopyMeasurements().SetUp.Histograms[measure.UnredeemedAge].CountSamples(); count != expected {
 			t.Errorf("with an outage until %v from now, %d ages were recorded, expected %d", outage, count, expected)
 		}

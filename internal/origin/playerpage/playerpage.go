@@ -21,8 +21,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/httpserver"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -60,12 +60,12 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 	}
 	protection := http.NewCrossOriginProtection()
 	for pattern, handler := range map[string]http.Handler{
-		"GET /{$}":                         http.HandlerFunc(s.serveIndex),
-		"GET /player/":                     http.StripPrefix("/player/", http.FileServer(http.Dir(directory))),
-		"GET /player/catalog":              http.HandlerFunc(s.serveCatalog),
-		"POST /player/login":               http.HandlerFunc(s.serveLogin),
-		"GET /player" + wire.DirectoryPath: http.HandlerFunc(s.forwardToGateway),
-		"GET /player" + wire.ConnectPath:   http.HandlerFunc(s.forwardToGateway),
+		"GET /{$}":                             http.HandlerFunc(s.serveIndex),
+		"GET /player/":                         http.StripPrefix("/player/", http.FileServer(http.Dir(directory))),
+		"GET /player/catalog":                  http.HandlerFunc(s.serveCatalog),
+		"POST /player/login":                   http.HandlerFunc(s.serveLogin),
+		"GET /player" + protocol.DirectoryPath: http.HandlerFunc(s.forwardToGateway),
+		"GET /player" + protocol.ConnectPath:   http.HandlerFunc(s.forwardToGateway),
 	} {
 		mux.Handle(pattern, httpserver.RestrictToLoopback(protection.Handler(handler)))
 	}
@@ -116,7 +116,7 @@ func (s *server) serveLogin(writer http.ResponseWriter, request *http.Request) {
 	}
 	token, err := s.issuer.IssueToken(login.Account, loginLifetime, auth.Claims{})
 	if err != nil {
-		httpjson.WriteResponse(writer, nil, wire.Errorf(wire.CodeUnauthenticated, "account %q: %v", login.Account, err))
+		httpjson.WriteResponse(writer, nil, protocol.Errorf(protocol.CodeUnauthenticated, "account %q: %v", login.Account, err))
 		return
 	}
 	httpjson.WriteResponse(writer, map[string]string{"token": token}, nil)

@@ -1,5 +1,5 @@
-// Package wire defines the messages between viewers, gateways and brokers, and
-// the stable outcome codes.
+// Package protocol defines the messages between a viewer and a gateway, and the
+// stable outcome codes.
 //
 // A frame is one binary WebSocket message that holds any number of messages:
 //
@@ -11,7 +11,7 @@
 // The type selects the range: 1 is Error, 2 to 31 are handled by the gateway,
 // 32 to 63 are a viewer's ledger requests and their replies, which the gateway
 // forwards undecoded, and 64 and above pass between services only.
-package wire
+package protocol
 
 import (
 	"encoding/binary"
