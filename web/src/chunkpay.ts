@@ -1,5 +1,6 @@
 import type Hls from "hls.js";
 import type { FragmentLoaderContext, HlsConfig, Level, PlaylistLoaderContext } from "hls.js";
+import { Account, type AccountHost } from "./account.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
 import { convertError } from "./errors.js";
 import { createLoaderClass, type LoaderHost } from "./loader.js";
@@ -15,13 +16,10 @@ import {
   mergeSettings,
 } from "./settings.js";
 import { StartupReader } from "./startup.js";
-import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
 import { ChunkpayError } from "./types.js";
 import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./types.js";
 
 const TICK_INTERVAL_MS = 1000;
-/** The longest that playback waits for IndexedDB. */
-const STORAGE_TIMEOUT_MS = 2000;
 /** hls.js would buffer up to 600 s, all of which a seek or an exit wastes. The peer reads further ahead by itself. */
 const PLAYER_BUFFER_SECONDS = 10;
 /** A fragment that is due within this play time does not wait for the module. It is the peer's urgent window. */
@@ -41,9 +39,8 @@ export class Chunkpay {
   /** Aborts when `close` is called, which removes every listener of this object. */
   readonly #lifetime = new AbortController();
   readonly #timer: number;
-  readonly #walletLoading: Promise<Wallet | undefined>;
+  readonly #account: Account;
   #settings: Settings;
-  #storage: AccountStorage | undefined;
   /** The one start of the session that no caller needs. It never rejects. */
   #backgroundStart: Promise<unknown> | undefined;
   /** Undefined after a failed start, so that the next caller tries again. */
@@ -51,7 +48,6 @@ export class Chunkpay {
   /** Set from the start of the session until `close` is called. */
   #session: CoreSession | undefined;
   #closing: Promise<void> | undefined;
-  #balance: Balance | undefined;
   #hls: Hls | undefined;
   #monitor: PlaybackMonitor | undefined;
   #levelCap = -1;
@@ -86,7 +82,17 @@ export class Chunkpay {
       maxBufferLength: PLAYER_BUFFER_SECONDS,
       maxMaxBufferLength: PLAYER_BUFFER_SECONDS,
     };
-    this.#walletLoading = this.#loadWallet();
+    const accountHost: AccountHost = {
+      signal: this.#lifetime.signal,
+      getSession: () => this.#getSession(),
+      applyEntitlement: (entitlement) => {
+        this.#origin.entitlement = entitlement;
+        this.#updateLevelCap();
+      },
+      emit: (type, detail) => this.#emit(type, detail),
+      reportError: (error) => this.#reportError(error),
+    };
+    this.#account = new Account(accountHost, options, this.#swarm);
     this.#timer = setInterval(() => this.#runTick(), TICK_INTERVAL_MS);
     getNetworkInformation()?.addEventListener("change", () => this.updateSettings({}), this.#listenerOptions);
   }
@@ -144,36 +150,31 @@ export class Chunkpay {
   }
 
   /** Reads the account's current balance from the ledger. */
-  async getBalance(): Promise<Balance> {
-    return this.#recordBalance(await this.#callSession((session) => session.getBalance()));
+  getBalance(): Promise<Balance> {
+    return this.#account.getBalance();
   }
 
   /** Redeems the earned tokens now, rather than within a minute. */
   redeem(): Promise<void> {
-    return this.#callSession((session) => session.redeem());
+    return this.#account.redeem();
   }
 
   /**
    * Spends `amount` micro-credits of cash. After a rejection with the code `timeout` or `unknown`, the spend stays
    * in the wallet and takes effect at most once; `spend` rejects with `spend_pending` until `resumeSpend` succeeds.
    */
-  async spend(purpose: "quality" | "bill", amount: number): Promise<Spent> {
-    if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
-    const spent = await this.#callSession((session) => session.spend(purpose, amount));
-    await this.#recordSpent(spent);
-    return spent;
+  spend(purpose: "quality" | "bill", amount: number): Promise<Spent> {
+    return this.#account.spend(purpose, amount);
   }
 
   /** Completes a spend whose outcome is unknown, or returns null if there is none. Each session begins with this. */
-  async resumeSpend(): Promise<Spent | null> {
-    const spent = await this.#callSession((session) => session.resumeSpend());
-    await this.#recordSpent(spent);
-    return spent;
+  resumeSpend(): Promise<Spent | null> {
+    return this.#account.resumeSpend();
   }
 
   /** Applies and stores an entitlement, such as one bought on another device, unless the current one lasts longer. */
-  async setEntitlement(entitlement: Entitlement): Promise<void> {
-    await this.#callSession((session) => this.#applyEntitlement(session, entitlement));
+  setEntitlement(entitlement: Entitlement): Promise<void> {
+    return this.#account.setEntitlement(entitlement);
   }
 
   /** Pays for the chunks in transit, redeems the earnings and frees the cache. It never rejects. */
@@ -214,19 +215,11 @@ export class Chunkpay {
     if (this.#lifetime.signal.aborted) throw new ChunkpayError("closed", "this Chunkpay is closed");
   }
 
-  async #callSession<Result>(call: (session: CoreSession) => Promise<Result>): Promise<Result> {
-    try {
-      return await call(await this.#getSession());
-    } catch (error) {
-      throw convertError(error);
-    }
-  }
-
   async #startSession(): Promise<CoreSession> {
     const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
       throw convertError(error, "wasm_unavailable");
     });
-    const [core, wallet] = await Promise.all([coreLoading, this.#walletLoading]);
+    const [core, wallet] = await Promise.all([coreLoading, this.#account.getWallet()]);
     const session = await core.open({
       title: this.#options.title,
       publisherKeys: this.#publisherKeys,
@@ -241,14 +234,7 @@ export class Chunkpay {
     if (this.#lifetime.signal.aborted) return session;
     this.#session = session;
     this.updateSettings({});
-    if (this.entitlement) {
-      this.#runInBackground(session.setEntitlement(this.entitlement.token));
-      this.#emit("entitlement", this.entitlement);
-    }
-    if (this.#swarm) {
-      this.#runInBackground(this.resumeSpend());
-      this.#runInBackground(this.#drainFreeWallets(this.#swarm));
-    }
+    this.#account.start(session);
     return session;
   }
 
@@ -259,62 +245,7 @@ export class Chunkpay {
     // A failed start has been reported, and leaves nothing to close.
     const session = await this.#sessionStarting?.catch(() => undefined);
     if (session) this.#recordStatus(await session.close());
-    (await this.#walletLoading)?.unlock();
-    this.#storage?.close();
-  }
-
-  /** Opens the account's storage. It falls back to a wallet in memory, because playback never waits for money. */
-  async #loadWallet(): Promise<Wallet | undefined> {
-    if (!this.#options.swarm) return undefined;
-    const loading = AccountStorage.open(this.#options.swarm.account).then(async (storage) => {
-      this.#storage = storage;
-      this.#origin.entitlement ??= await storage.loadEntitlement();
-      return storage.acquireWallet();
-    });
-    const timeout = new Promise<never>((_, reject) => {
-      setTimeout(() => reject(new Error(`IndexedDB did not answer in ${STORAGE_TIMEOUT_MS} ms`)), STORAGE_TIMEOUT_MS);
-    });
-    try {
-      return await Promise.race([loading, timeout]);
-    } catch (error) {
-      this.#reportError(convertError(error, "wallet_unavailable"));
-      loading.then(
-        (wallet) => wallet.unlock(),
-        () => undefined,
-      );
-      return createMemoryWallet();
-    }
-  }
-
-  /** Redeems what closed tabs left in wallets other than the one that this session adopted. */
-  async #drainFreeWallets(swarm: CoreSwarm): Promise<void> {
-    const core = await loadCore();
-    for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
-      try {
-        const { spent, isEmpty } = await core.drainWallet(swarm, wallet);
-        await this.#recordSpent(spent);
-        if (isEmpty) await wallet.delete();
-      } finally {
-        wallet.unlock();
-      }
-    }
-  }
-
-  async #recordSpent(spent: Spent | null): Promise<void> {
-    if (spent) this.#recordBalance(spent.balance);
-    if (spent?.entitlement) await this.#applyEntitlement(this.#session, spent.entitlement);
-  }
-
-  async #applyEntitlement(session: CoreSession | undefined, entitlement: Entitlement): Promise<void> {
-    if (entitlement.expiresAtMs <= (this.#origin.entitlement?.expiresAtMs ?? 0)) return;
-    await session?.setEntitlement(entitlement.token);
-    this.#origin.entitlement = entitlement;
-    this.#updateLevelCap();
-    this.#emit("entitlement", entitlement);
-    // The purchase has succeeded even if it cannot be stored.
-    await this.#storage?.saveEntitlement(entitlement).catch((error: unknown) => {
-      this.#reportError(convertError(error, "wallet_unavailable"));
-    });
+    await this.#account.close();
   }
 
   #monitorMedia(): void {
@@ -359,13 +290,7 @@ export class Chunkpay {
 
   #recordStatus({ statistics, balance }: CoreStatus): void {
     this.#emit("statistics", statistics);
-    if (balance) this.#recordBalance(balance);
-  }
-
-  #recordBalance(balance: Balance): Balance {
-    const names = Object.keys(balance) as (keyof Balance)[];
-    if (names.some((name) => balance[name] !== this.#balance?.[name])) this.#emit("balance", balance);
-    return (this.#balance = balance);
+    if (balance) this.#account.recordBalance(balance);
   }
 
   #runInBackground(work: Promise<unknown> | undefined): void {
