@@ -24,7 +24,12 @@ type FileStore struct {
 }
 
 // NewFileStore returns the Store at path, whose directory must exist.
+// If path is a symbolic link, its target is locked and replaced.
 func NewFileStore(path string) *FileStore {
+	// Open reports a path that cannot be resolved.
+	if target, err := durable.ResolveLinks(path); err == nil {
+		path = target
+	}
 	return &FileStore{path: path, lock: flock.New(path + ".lock"), fileSystem: osFileSystem{}}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/novellastream/chunkpay/internal/durable"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/report"
 	"github.com/novellastream/chunkpay/internal/load/workload"
@@ -109,15 +110,10 @@ func checkReportPath(command *cobra.Command) error {
 	if path == "" {
 		return nil
 	}
-	_, statError := os.Lstat(path)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
-	if err != nil {
+	if err := durable.CheckOutput(path); err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}
-	if err := file.Close(); err != nil || statError == nil {
-		return err
-	}
-	return os.Remove(path) // A run that fails leaves no empty report.
+	return nil
 }
 
 // writeReport prints result and writes it to --report. It fails if result has violations.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -109,13 +110,17 @@ func newPeriodExportCommand() *cobra.Command {
 			return err
 		}
 		write := func(output io.Writer) error { return billcsv.Write(output, period, credits) }
-		if command.Flag("json").Changed {
+		if command.Flag("json").Value.String() == "true" {
 			write = func(output io.Writer) error { return json.NewEncoder(output).Encode(credits) }
 		}
 		if *path == "" {
 			return write(command.OutOrStdout())
 		}
-		return durable.ReplaceFile(*path, write)
+		var content bytes.Buffer
+		if err := write(&content); err != nil {
+			return err
+		}
+		return durable.WriteOutput(*path, content.Bytes(), 0o600)
 	})
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/durable"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 )
 
@@ -23,7 +24,7 @@ func (r *Report) WriteFile(path string) error {
 		return err
 	}
 	data := fmt.Appendf(bytes.TrimSuffix(head, []byte("\n}")), ",\n  \"measurements\": %s\n}\n", tail)
-	return os.WriteFile(path, data, 0o644)
+	return durable.WriteOutput(path, data, 0o644)
 }
 
 // ReadFile reads a report that WriteFile wrote.
