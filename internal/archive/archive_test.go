@@ -205,7 +205,7 @@ func TestEventsResumeAtACursor(t *testing.T) {
 		resumed = append(resumed, events...)
 	}
 	all, _ := listEvents(Cursor{})
-	if !slices.Equal(resumed, all) || !slices.ContainsFunc(all, func(event ledger.Event) bool { return event.Kind == EventGap }) {
+	if !reflect.DeepEqual(resumed, all) || !slices.ContainsFunc(all, func(event ledger.Event) bool { return event.Kind == EventGap }) {
 		t.Fatalf("resuming gave %d events, expected the same %d as one pass, with a gap", len(resumed), len(all))
 	}
 }

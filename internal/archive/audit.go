@@ -78,40 +78,9 @@ func auditShards(replayers []*replayer) ledger.AuditResult {
 	return ledger.Audit(reports, reports)
 }
 
-func selectClass(balance *protocol.Balance, class payword.Class) *int64 {
-	switch class {
-	case payword.Allowance:
-		return &balance.Allowance
-	case payword.Promo:
-		return &balance.Promo
-	default:
-		return &balance.Cash
-	}
-}
-
 func (a *shardAuditor) applyEvent(event *ledger.Event) {
 	balance := a.balances[event.Account]
-	available := selectClass(&balance, event.Class)
-	switch event.Kind {
-	case ledger.EventDeposited:
-		*available += event.Amount
-	case ledger.EventEscrowed:
-		*available -= event.Amount
-		balance.Escrow += event.Amount
-	case ledger.EventSettled:
-		*available += event.Refund
-		balance.Escrow -= event.Amount + event.Refund
-	case ledger.EventEarned:
-		*selectClass(&balance, event.Class.Earned()) += event.Amount
-		balance.Earned += event.Amount
-	case ledger.EventSpentQuality, ledger.EventSpentBill, ledger.EventChargedBack:
-		*available -= event.Amount
-	case ledger.EventDebtIncurred:
-		balance.Debt += event.Amount
-	case ledger.EventDebtRepaid:
-		*available -= event.Amount
-		balance.Debt -= event.Amount
-	}
+	event.ApplyTo(&balance)
 	if min(balance.Allowance, balance.Promo, balance.Cash, balance.Escrow, balance.Debt) < 0 {
 		a.addViolation("account %v is overdrawn after a %s event: %+v", event.Account, event.Kind, balance)
 	}

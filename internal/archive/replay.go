@@ -123,7 +123,7 @@ func (r *replayer) applyUnmatched(reconciler *ledger.Reconciler) error {
 		return err
 	}
 	r.pending, r.cursor.EntryCount = rest, record.Position.EntryCount
-	return reconciler.ApplyUnmatched(r.state, record.Entry)
+	return reconciler.ApplyUnmatched(r.state, func() error { return r.state.Apply(record.Entry, nil) })
 }
 
 // readMore fills pending or crosses a gap, and reports whether it did either.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -119,6 +120,7 @@ func (r *Restored) startGeneration() error {
 		defer batch.Reset()
 		return shard.Apply(batch.Finish(time.Now(), ledger.DefaultTariff()), results)
 	}
+	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
 	for _, shard := range r.Shards {
 		if r.Consistent {
 			batch.StartConsistentGeneration(r.Generation)
@@ -128,6 +130,7 @@ func (r *Restored) startGeneration() error {
 		if err := applyBatch(shard); err != nil {
 			return err
 		}
+		shard.SetIncarnation(incarnation)
 	}
 	for _, source := range r.Shards {
 		for id, destination := range r.Shards {

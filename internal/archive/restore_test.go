@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -206,4 +207,25 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 	if sum.UnfundedCredit == 0 || sum.RefundedCredit == 0 {
 		t.Errorf("the restores reconciled %+v, expected both kinds of difference", sum)
 	}
+}
+
+func TestRestoresFromTwoCopiesShareNoChain(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.backUp(directory)
+	copied := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+
+	c.restore(directory, RestoreOptions{})
+	afterRestore, _ := c.openChain(testPayer, testPayee)
+	c.applyBatch(0, func(b *ledger.Batch) { b.StartGeneration(2) })
+	afterOverride, _ := c.openChain(testPayer, testPayee)
+	testutil.RequireEqual(t, "tokens credited after an override", c.redeemChain(afterOverride, 3, false).TokenCount, 3)
+
+	c.restore(copied, RestoreOptions{})
+	funded, _ := c.openChain(testPayer, testPayee)
+	for _, lost := range []payword.Terms{afterRestore, afterOverride} {
+		testutil.RequireEqual(t, "code of a chain of the first restore", c.redeemChain(lost, 50, false).Code, protocol.CodeChainLost)
+	}
+	testutil.RequireEqual(t, "tokens credited from a new chain", c.redeemChain(funded, 7, true).TokenCount, 7)
+	c.expectExactConservation()
 }

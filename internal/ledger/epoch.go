@@ -105,7 +105,7 @@ func (s *Shard) startGeneration(op *operation, result *Result) protocol.Code {
 		s.sendItem(payeeShard, settlementItem{
 			kind: itemSuperseded, generation: s.generation, sequence: peer.currentIssued().next, value: uint32(op.generation),
 		})
-		peer.issued = append(peer.issued, newIssuedChains(op.generation))
+		peer.startIssuing(op.generation)
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !op.flag
 	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0

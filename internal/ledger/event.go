@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/novellastream/chunkpay/payword"
+import (
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 // EventKind names a movement of credit.
 type EventKind string
@@ -38,13 +41,52 @@ type Event struct {
 	Refund     int64             `json:"refund,omitempty"`
 	Fee        int64             `json:"fee,omitempty"`
 	Chain      payword.ChainID   `json:"chain,omitzero"`
+	// Reference is the digest of the billing reference that caused the event, if any.
+	Reference Reference `json:"-"`
+	// Note is the sealed free text of the operation, if any. It aliases the entry.
+	Note []byte `json:"-"`
 	// price is that of one token, in EventEarned and EventSettled.
 	price uint32
 }
 
+// ApplyTo makes the change to balance that e describes.
+func (e *Event) ApplyTo(balance *protocol.Balance) {
+	available := selectClass(balance, e.Class)
+	switch e.Kind {
+	case EventDeposited:
+		*available += e.Amount
+	case EventEscrowed:
+		*available -= e.Amount
+		balance.Escrow += e.Amount
+	case EventSettled:
+		*available += e.Refund
+		balance.Escrow -= e.Amount + e.Refund
+	case EventEarned:
+		*selectClass(balance, e.Class.Earned()) += e.Amount
+		balance.Earned += e.Amount
+	case EventSpentQuality, EventSpentBill, EventChargedBack:
+		*available -= e.Amount
+	case EventDebtIncurred:
+		balance.Debt += e.Amount
+	case EventDebtRepaid:
+		*available -= e.Amount
+		balance.Debt -= e.Amount
+	}
+}
+
+func selectClass(balance *protocol.Balance, class payword.Class) *int64 {
+	switch class {
+	case payword.Allowance:
+		return &balance.Allowance
+	case payword.Promo:
+		return &balance.Promo
+	default:
+		return &balance.Cash
+	}
+}
+
 // SetObserver makes Apply call observer for each event, in order. The observer
-// must neither keep its argument nor call the shard. Brokers set none: events
-// are derived by replaying archived entries.
+// must neither keep its argument nor call the shard.
 func (s *Shard) SetObserver(observer func(*Event)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

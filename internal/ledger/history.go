@@ -12,10 +12,23 @@ import (
 // Position identifies a shard's state by the entries that led to it. The zero
 // value is the position of a new shard.
 type Position struct {
-	Generation uint16
-	EntryCount uint64
+	Generation uint16 `json:"generation"`
+	EntryCount uint64 `json:"entry_count"`
 	// Hash chains all entries, so it tells apart histories that forked.
-	Hash uint64
+	Hash uint64 `json:"hash,string"`
+}
+
+// Code implements the binary encoding.
+func (p *Position) Code(c *codec.Codec) {
+	c.Fields(18).Uint16(&p.Generation).Uint64(&p.EntryCount).Uint64(&p.Hash).End()
+}
+
+// ReadEntryTime returns the wall time of entry, in Unix milliseconds.
+func ReadEntryTime(entry []byte) (int64, error) {
+	var header entryHeader
+	c := codec.NewDecoder(entry)
+	header.code(&c)
+	return header.wallMillis, c.Err()
 }
 
 // HashEntry returns the Position.Hash after entry, given the one before it.

@@ -28,11 +28,17 @@ type Reconciliation struct {
 // NewReconciler returns a Reconciler of shards, which is indexed by ID.
 func NewReconciler(shards []*Shard) *Reconciler { return &Reconciler{shards: shards} }
 
-// ApplyUnmatched applies entry to shard, and removes that shard's observer.
-func (r *Reconciler) ApplyUnmatched(shard *Shard, entry []byte) error {
-	shard.observer, shard.retainsOutbox = r.recordEvent, true
-	defer func() { shard.observer, shard.retainsOutbox = nil, false }()
-	return shard.Apply(entry, nil)
+// ApplyUnmatched calls apply, which must apply one entry to shard.
+func (r *Reconciler) ApplyUnmatched(shard *Shard, apply func() error) error {
+	observer := shard.observer
+	defer func() { shard.observer, shard.retainsOutbox = observer, false }()
+	shard.retainsOutbox = true
+	shard.observer = func(event *Event) {
+		if r.recordEvent(event); observer != nil {
+			observer(event)
+		}
+	}
+	return apply()
 }
 
 func (r *Reconciler) recordEvent(event *Event) {
@@ -114,6 +120,11 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	flows.Refunded += refund
 	*s.totals.Settled.Of(event.Class) -= refund
 	_, payer := s.ensureAccount(&event.Account)
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
+	if s.observer != nil {
+		s.emitEvent(Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
+	}
 	s.addCredit(payer, event.Class, refund)
 	return refund
 }

@@ -29,7 +29,7 @@ func (s *Shard) redeemClaim(payee *accountRow, claim *tokenClaim) Credit {
 		return Credit{Code: protocol.CodeInvalidArgument}
 	}
 	peer := &s.peers[claim.payerShard]
-	if peer.isLost(claim.generation, claim.sequence) {
+	if peer.isLost(claim.generation, claim.sequence) || !s.matchesIncarnation(claim.generation, claim.sequence) {
 		return Credit{Code: protocol.CodeChainLost}
 	}
 	received := peer.ensureReceived(claim.generation)
