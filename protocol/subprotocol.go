@@ -1,0 +1,40 @@
+package protocol
+
+import (
+	"encoding/base64"
+	"strings"
+)
+
+// A viewer may send its first frame in the WebSocket upgrade request, which saves a
+// round trip. It offers two subprotocols, Subprotocol and the encoded frame, and the
+// gateway selects Subprotocol. A browser can set no other header, and a URL would
+// put the login token in the logs of every proxy.
+const (
+	Subprotocol = "chunkpay.1"
+	// MaxUpgradeFrameSize is the limit on such a frame, in bytes. Its encoding fits the
+	// 8 KiB that nginx allows a header by default.
+	MaxUpgradeFrameSize = 5632
+
+	upgradeFramePrefix = "frame."
+)
+
+// EncodeUpgradeFrame returns the subprotocols of an upgrade request that carries frame.
+func EncodeUpgradeFrame(frame []byte) []string {
+	return []string{Subprotocol, upgradeFramePrefix + base64.RawURLEncoding.EncodeToString(frame)}
+}
+
+// DecodeUpgradeFrame returns the frame in one offered subprotocol, or nil if it has none.
+func DecodeUpgradeFrame(subprotocol string) ([]byte, *Error) {
+	encoded, found := strings.CutPrefix(subprotocol, upgradeFramePrefix)
+	if !found {
+		return nil, nil
+	}
+	if size := base64.RawURLEncoding.DecodedLen(len(encoded)); size > MaxUpgradeFrameSize {
+		return nil, Errorf(CodeTooLarge, "frame in the upgrade request has %d bytes, maximum %d", size, MaxUpgradeFrameSize)
+	}
+	frame, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, Errorf(CodeMalformed, "frame in the upgrade request: %v", err)
+	}
+	return frame, nil
+}
