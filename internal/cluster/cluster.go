@@ -43,6 +43,8 @@ type Options struct {
 	Partitionable bool
 	// Configure changes the settings of a new cluster.
 	Configure func(*config.Cluster)
+	// Initialize, if set, replaces the function [Initialize] for a new cluster.
+	Initialize func(settings *config.Cluster, directory string) error
 }
 
 // Cluster is a set of running processes. Its methods are safe for concurrent use.
@@ -121,8 +123,15 @@ func (c *Cluster) create() error {
 	if c.options.Configure != nil {
 		c.options.Configure(settings)
 	}
-	c.Config = settings
-	return Initialize(settings, c.options.Directory)
+	initialize := c.options.Initialize
+	if initialize == nil {
+		initialize = Initialize
+	}
+	if err := initialize(settings, c.options.Directory); err != nil {
+		return err
+	}
+	c.Config, err = config.Load(c.options.Directory)
+	return err
 }
 
 // Initialize writes the configuration and keys of a new cluster to directory,

@@ -42,11 +42,16 @@ type harness struct {
 
 func startCluster(t *testing.T) *harness {
 	t.Helper()
-	h := &harness{Cluster: clustertest.Start(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+	return startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
 		settings.ShardCount = 4
 		settings.Payments.Price, settings.Payments.Fee = price, fee
 		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
-	}})}
+	}})
+}
+
+func startClusterWith(t *testing.T, options cluster.Options) *harness {
+	t.Helper()
+	h := &harness{Cluster: clustertest.Start(t, options)}
 	var err error
 	h.admin, err = admin.NewClient(h.Config, "")
 	testutil.RequireNoError(t, err)

@@ -84,9 +84,14 @@ func (h *harness) newCaller(role config.Role, token string, reusesConnections bo
 // newPaymentCycle returns a function that opens a chain to its own account and
 // redeems it, through the gateways' HTTP API.
 func (h *harness) newPaymentCycle(reusesConnections bool) func() error {
-	owner := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
-	caller := h.newCaller(config.RoleGateway, h.issueToken(owner.subject, time.Hour), reusesConnections)
-	session, handle, sequence := h.startSession(owner), owner.Handle(), uint32(0)
+	caller := h.newCaller(config.RoleGateway, h.issueToken(h.createAccount(payword.Allowance, ampleFunds), time.Hour), reusesConnections)
+	var owner struct {
+		Account payword.AccountID `json:"account"`
+	}
+	var started protocol.SessionStarted
+	testutil.RequireNoError(h.t, caller.call(http.MethodGet, "/v1/account", nil, &owner))
+	testutil.RequireNoError(h.t, caller.call(http.MethodPost, "/v1/session", nil, &started))
+	session, handle, sequence := started.Session, payword.NewHandle(owner.Account), uint32(0)
 	return func() error {
 		sequence++
 		chain := buildChain(session, sequence, handle, 4)

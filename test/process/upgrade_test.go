@@ -1,17 +1,28 @@
 package process_test
 
 import (
-	"cmp"
-	"flag"
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
 )
-
-var otherRelease = flag.String("other-release", "", "chunkpay `binary` to change to and back from (default: this build)")
 
 // restartInTurn restarts each of nodes with executable, as the runbook describes.
 func (h *harness) restartInTurn(executable string, nodes []config.Identity) {
@@ -23,12 +34,145 @@ func (h *harness) restartInTurn(executable string, nodes []config.Identity) {
 	}
 }
 
-func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	h, thisRelease := startCluster(t), clustertest.BuildExecutable(t)
-	nodes := slices.Concat(h.ListRole(config.RoleBroker), h.ListRole(config.RoleGateway))
+func runExecutable(executable, directory, line string) error {
+	if output, err := exec.Command(executable, append(strings.Fields(line), "--dir", directory)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", executable, line, err, output)
+	}
+	return nil
+}
+
+// startReleasedCluster starts a cluster whose every file the previous release wrote.
+func startReleasedCluster(t *testing.T, release string) *harness {
+	return startClusterWith(t, cluster.Options{Executable: release, Initialize: func(settings *config.Cluster, directory string) error {
+		if err := runExecutable(release, directory, "init --shards 4 --origin "+settings.Origin.Address); err != nil {
+			return err
+		}
+		replacements := []string{"per_minute = 1200", "per_minute = 60000"}
+		for firstPort, nodes := range map[int][]config.Node{7100: settings.Brokers, 7200: settings.Gateways} {
+			for index, node := range nodes {
+				replacements = append(replacements,
+					fmt.Sprint("127.0.0.1:", firstPort+2*index), node.Address, fmt.Sprint("127.0.0.1:", firstPort+2*index+1), node.AdminAddress)
+			}
+		}
+		path := filepath.Join(directory, config.FileName)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(text))), 0o644)
+	}})
+}
+
+const segmentCount = 24
+
+func generateSegment(index int) string {
+	return publishtest.GenerateBytes(byte(index), manifest.ChunkSize)
+}
+
+func writeTitle(t *testing.T) string {
+	files, playlist := map[string]string{}, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n"
+	for index := range segmentCount {
+		files[fmt.Sprint(index, ".ts")] = generateSegment(index)
+		playlist += fmt.Sprintf("#EXTINF:2,\n%d.ts\n", index)
+	}
+	files["index.m3u8"] = playlist + "#EXT-X-ENDLIST\n"
+	return publishtest.WriteFiles(t, files)
+}
+
+type watchStatus struct {
+	URL       string `json:"url"`
+	Connected bool   `json:"connected"`
+	Earned    int64  `json:"earned"`
+}
+
+// watchProcess is a running `chunkpay watch`.
+type watchProcess struct {
+	command *exec.Cmd
+	status  atomic.Pointer[watchStatus]
+	exited  chan struct{}
+}
+
+func (h *harness) startWatch(executable, account string) *watchProcess {
+	process := &watchProcess{exited: make(chan struct{})}
+	process.command = exec.CommandContext(h.ctx, executable, "watch", "title", "--account", account, "--json", "--loopback-peers", "--dir", h.Config.Directory)
+	process.command.Stderr = h.t.Output()
+	output := testutil.Must(process.command.StdoutPipe())
+	testutil.RequireNoError(h.t, process.command.Start())
+	go func() {
+		defer close(process.exited)
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			if status := new(watchStatus); json.Unmarshal(lines.Bytes(), status) == nil {
+				process.status.Store(status)
+			}
+		}
+		_ = process.command.Wait() // The ledger's balances show whether it stopped cleanly.
+	}()
+	h.t.Cleanup(process.stop)
+	h.waitUntil(account+" is connected", func() bool { return process.status.Load() != nil && process.status.Load().Connected })
+	return process
+}
+
+func (p *watchProcess) stop() {
+	_ = p.command.Process.Signal(os.Interrupt) // The process may have exited.
+	<-p.exited
+}
+
+func (p *watchProcess) playSegment(t *testing.T, index int) {
+	t.Helper()
+	response, err := http.Get(strings.TrimSuffix(p.status.Load().URL, "index.m3u8") + fmt.Sprint(index, ".ts"))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if string(testutil.Must(io.ReadAll(response.Body))) != generateSegment(index) {
+		t.Fatalf("segment %d has status %d and differs from the published one", index, response.StatusCode)
+	}
+}
+
+// requirePaidUpload has one viewer of executable download from another, and
+// checks that the ledger credits the uploader.
+func (h *harness) requirePaidUpload(executable string) {
+	payer, payee := h.createAccount(payword.Allowance, ampleFunds), h.createAccount(payword.Allowance, ampleFunds)
+	uploader := h.startWatch(executable, payee)
+	for index := range segmentCount {
+		uploader.playSegment(h.t, index)
+	}
+	downloader := h.startWatch(executable, payer)
+	for index := 0; index < segmentCount && uploader.status.Load().Earned == 0; index++ {
+		downloader.playSegment(h.t, index)
+		time.Sleep(2 * time.Second) // The duration of the segment.
+	}
+	downloader.stop()
+	uploader.stop()
+	earned := uploader.status.Load().Earned
+	if account := testutil.Must(h.admin.GetAccount(h.ctx, payee)); earned == 0 || account.Balance.Earned != earned {
+		h.t.Errorf("the uploader shows %d earned and the ledger %d, expected equal amounts above 0", earned, account.Balance.Earned)
+	}
+}
+
+func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
+	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+	h := startReleasedCluster(t, release)
+	for _, line := range []string{
+		"deposit alice 900000 --reference r1", "spend alice 500000 --on quality", "settings --quality-price 400000",
+		"publish --name title " + writeTitle(t), "backup",
+	} {
+		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
+	}
+	h.runUnderTraffic(func() { h.restartInTurn(current, h.ListNodes()) })
+	h.requireBalancedAudit()
+
+	h.requireOutput("deposit alice 900000 --reference r1", true, "nothing changed")
+	h.requireOutput("balance alice", true, "400000")
+	h.requireOutput("settings", true, "400000")
+	h.requireOutput("backup", true, "")
+	h.requireOutput("audit --offline", true, "")
+	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(release) })
+	h.runSubtest("current viewers play a released title", func(_ *testing.T, h *harness) { h.requirePaidUpload(current) })
+}
+
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	h := startCluster(t)
 	h.runUnderTraffic(func() {
-		h.restartInTurn(cmp.Or(*otherRelease, thisRelease), nodes)
-		h.restartInTurn(thisRelease, nodes)
+		h.restartInTurn(clustertest.BuildExecutable(t), slices.Concat(h.ListRole(config.RoleBroker), h.ListRole(config.RoleGateway)))
 	})
 	h.requireBalancedAudit()
 }

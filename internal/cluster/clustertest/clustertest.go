@@ -17,17 +17,23 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 )
 
-// buildExecutable builds into the module's bin directory, so that test packages
-// share one binary.
 var buildExecutable = sync.OnceValues(func() (string, error) {
+	info, exists := debug.ReadBuildInfo()
+	race := exists && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return buildOnce(fmt.Sprintf("test-race-%t", race), func(moduleDirectory, outputDirectory string) error {
+		return runCommand(moduleDirectory, "go", "build", fmt.Sprintf("-race=%t", race), "-o", outputDirectory, "./cmd/chunkpay")
+	})
+})
+
+// buildOnce calls build under a lock, and returns the path of the binary in the
+// module's directory bin/name, so that test packages share it.
+func buildOnce(name string, build func(moduleDirectory, outputDirectory string) error) (string, error) {
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	moduleDirectory := filepath.Dir(strings.TrimSpace(string(moduleFile)))
-	info, exists := debug.ReadBuildInfo()
-	race := exists && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	outputDirectory := filepath.Join(moduleDirectory, "bin", fmt.Sprintf("test-race-%t", race))
+	outputDirectory := filepath.Join(moduleDirectory, "bin", name)
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return "", err
 	}
@@ -36,13 +42,20 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	command := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", outputDirectory, "./cmd/chunkpay")
-	command.Dir = moduleDirectory
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build chunkpay: %w\n%s", err, output)
+	if err := build(moduleDirectory, outputDirectory); err != nil {
+		return "", err
 	}
 	return exec.LookPath(filepath.Join(outputDirectory, "chunkpay"))
-})
+}
+
+func runCommand(directory, name string, arguments ...string) error {
+	command := exec.Command(name, arguments...)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
+	}
+	return nil
+}
 
 // BuildExecutable returns the path of the chunkpay binary. The binary has the
 // race detector if the test has it.
@@ -59,7 +72,9 @@ func BuildExecutable(t testing.TB) string {
 // process crashed or reported a data race, and a failed test prints the logs.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
-	options.Executable = BuildExecutable(t)
+	if options.Executable == "" {
+		options.Executable = BuildExecutable(t)
+	}
 	running, err := cluster.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
