@@ -143,8 +143,8 @@ func (h *harness) requirePaidUpload(executable string) {
 	downloader.stop()
 	uploader.stop()
 	earned := uploader.status.Load().Earned
-	if account := testutil.Must(h.admin.GetAccount(h.ctx, payee)); earned == 0 || account.Balance.Earned != earned {
-		h.t.Errorf("the uploader shows %d earned and the ledger %d, expected equal amounts above 0", earned, account.Balance.Earned)
+	if account := testutil.Must(h.admin.GetAccount(h.ctx, payee)); earned == 0 || account.Earned != earned {
+		h.t.Errorf("the uploader shows %d earned and the ledger %d, expected equal amounts above 0", earned, account.Earned)
 	}
 }
 
