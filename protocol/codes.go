@@ -55,6 +55,8 @@ const (
 	CodePeerGone
 	CodeNotEntitled
 	CodeDisabled
+	CodePriceChanged
+	CodeAlreadyPurchased
 )
 
 var codeTexts = [256]struct{ name, description string }{
@@ -92,6 +94,8 @@ var codeTexts = [256]struct{ name, description string }{
 	CodePeerGone:           {"peer_gone", "the peer is not connected to this gateway"},
 	CodeNotEntitled:        {"not_entitled", "the rendition requires a valid entitlement"},
 	CodeDisabled:           {"disabled", "peer delivery is switched off for the account"},
+	CodePriceChanged:       {"price_changed", "the price differs from the one in the purchase"},
+	CodeAlreadyPurchased:   {"already_purchased", "the account has made another purchase since the state was read"},
 }
 
 // Retryable reports whether the same request may succeed later.

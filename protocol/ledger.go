@@ -19,6 +19,10 @@ const (
 	TypeBalance
 	TypeSpend
 	TypeSpent
+	TypeGetEntitlement
+	TypeEntitlementState
+	TypePurchase
+	TypePurchased
 )
 
 // Limits on the lists of ledger messages.

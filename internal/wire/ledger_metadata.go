@@ -52,7 +52,7 @@ func (m *Metadata) PeersEnabled(account payword.AccountID) bool {
 // refuses every other type of message.
 func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardCount uint16) (uint16, *protocol.Error) {
 	switch message.Type() {
-	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend:
+	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend, protocol.TypeGetEntitlement, protocol.TypePurchase:
 		return account.Shard(shardCount), nil
 	case protocol.TypeRedeem:
 		if len(message.Body()) < 2 {

@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// GetEntitlement asks for a linearizable read of what the sender has bought, and of the current price.
+type GetEntitlement struct{}
+
+// Type implements Message.
+func (*GetEntitlement) Type() Type { return TypeGetEntitlement }
+
+// Code implements Message.
+func (*GetEntitlement) Code(*codec.Codec) {}
+
+// EntitlementState answers GetEntitlement. Amounts are in micro-credits.
+type EntitlementState struct {
+	// Entitlement is zero unless ExpiresAt is in the future by the service's clock.
+	Entitlement payword.Entitlement `json:"entitlement,omitzero"`
+	// ExpiresAt is the end of the account's last entitlement in Unix seconds, or 0.
+	ExpiresAt int64 `json:"expires_at"`
+	// QualityPrice is the price of one hour of premium quality.
+	QualityPrice uint32 `json:"quality_price"`
+	// BillAmount is the most that the account may spend on its bill in the open
+	// period, and BillSpent is what it has spent.
+	BillAmount int64   `json:"bill_amount"`
+	BillSpent  int64   `json:"bill_spent"`
+	Balance    Balance `json:"balance"`
+}
+
+// Type implements Message.
+func (*EntitlementState) Type() Type { return TypeEntitlementState }
+
+// Code implements Message.
+func (m *EntitlementState) Code(c *codec.Codec) {
+	m.Entitlement.Code(c)
+	c.Fields(28).Int64(&m.ExpiresAt).Uint32(&m.QualityPrice).Int64(&m.BillAmount).Int64(&m.BillSpent).End()
+	m.Balance.Code(c)
+}
+
+// BuildPurchase returns a Purchase that succeeds only while m still describes
+// the account. The caller sets its Session and Sequence.
+func (m *EntitlementState) BuildPurchase(purpose Purpose, amount int64) Purchase {
+	return Purchase{Purpose: purpose, Amount: amount, QualityPrice: m.QualityPrice, ExpiresAt: m.ExpiresAt, BillSpent: m.BillSpent}
+}
+
+// Purchase is a Spend that repeats the EntitlementState that the viewer saw, so
+// that it pays the price shown, and two devices that saw one state pay once.
+type Purchase struct {
+	Session  payword.SessionID `json:"session"`
+	Sequence uint32            `json:"sequence"`
+	Purpose  Purpose           `json:"purpose"`
+	Amount   int64             `json:"amount"`
+	// For PurposeQuality, another QualityPrice yields CodePriceChanged, and
+	// another ExpiresAt yields CodeAlreadyPurchased.
+	QualityPrice uint32 `json:"quality_price"`
+	ExpiresAt    int64  `json:"expires_at"`
+	// For PurposeBill, another BillSpent yields CodeAlreadyPurchased.
+	BillSpent int64 `json:"bill_spent"`
+}
+
+// Type implements Message.
+func (*Purchase) Type() Type { return TypePurchase }
+
+// Code implements Message.
+func (m *Purchase) Code(c *codec.Codec) {
+	m.Session.Code(c)
+	c.Fields(33).Uint32(&m.Sequence).Uint8((*uint8)(&m.Purpose)).Int64(&m.Amount).
+		Uint32(&m.QualityPrice).Int64(&m.ExpiresAt).Int64(&m.BillSpent).End()
+}
+
+// Purchased answers Purchase. Entitlement is zero unless the purpose was quality.
+type Purchased Spent
+
+// Type implements Message.
+func (*Purchased) Type() Type { return TypePurchased }
+
+// Code implements Message.
+func (m *Purchased) Code(c *codec.Codec) { (*Spent)(m).Code(c) }
