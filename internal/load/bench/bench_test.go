@@ -48,6 +48,12 @@ func checkReport(t *testing.T, result *report.Report) {
 	if result.Service.CoresPerMillionViewers == nil {
 		t.Error("the key number was not measured")
 	}
+	if frames, imbalance := result.Service.FramesPerViewerSecond, result.Service.GatewayImbalance; frames == nil || *frames <= 0 || imbalance == nil || *imbalance < 1 {
+		t.Error("the gateways' frames and imbalance were not measured")
+	}
+	if share := result.Load.TopUploaderShare; share == nil || *share < 0.01 || *share > 1 {
+		t.Error("the top uploaders' share is not between 1% and 100%")
+	}
 	if *result.Economy.UnearnedCredit != 0 || *result.Economy.MaxRingGain > 0 {
 		t.Errorf("unearned credit is %d and ring gain %d, expected no gain", *result.Economy.UnearnedCredit, *result.Economy.MaxRingGain)
 	}

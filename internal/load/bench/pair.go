@@ -123,6 +123,10 @@ func (p *pair) passCommitments(now time.Time) {
 		p.slot.isDue = false
 		d.Recorder.AddCountAt(now, measure.PairsFormed, 1)
 	}
+	if emptiedAt := p.slot.emptiedAt; p.isFormed && !emptiedAt.IsZero() {
+		p.slot.emptiedAt = time.Time{}
+		d.Recorder.AddSample(emptiedAt, measure.ReplacementLatency, now.Sub(emptiedAt))
+	}
 	if p.isFormed && p.slot.isInitial {
 		p.slot.isInitial = false
 		d.unpairedCount.Add(-1)
@@ -185,6 +189,9 @@ func (p *pair) stealChunks(now time.Time) bool {
 // close ends the pair on both sides and empties its slot.
 func (p *pair) close() {
 	p.slot.pair = nil
+	if p.isFormed && p.downloader.countsAsLoad() {
+		p.slot.emptiedAt = time.Now()
+	}
 	delete(p.downloader.loop.offers, p.offerID)
 	delete(p.uploader.uploads, p)
 	if p.isUploaderGone {

@@ -74,6 +74,8 @@ type slot struct {
 	// answerDeadline is set while pair waits for its answer. It is here so that a
 	// tick need not load each pair.
 	answerDeadline time.Time
+	// emptiedAt is when the slot's last formed pair ended, until the next one forms.
+	emptiedAt time.Time
 	// isDue is set from when the slot counts in measure.PairsDue until a pair forms.
 	isDue bool
 	// isInitial is set until an initial viewer's slot has formed a pair.

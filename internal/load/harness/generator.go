@@ -128,6 +128,7 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 	g.driver.BeginRun()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.sampleViewers(ctx, start, reportSecond) })
+	tasks.Go(func() { g.recordUploaderPayments(runContext) })
 	tasks.Go(func() { g.runCheaters(runContext, start) })
 	if err := g.playActions(drainContext, start); err != nil {
 		return err
@@ -217,4 +218,21 @@ func (g *generator) sampleViewers(ctx context.Context, start time.Time, reportSe
 			reportSecond(second-1, g.Recorder.CopySecond(second-1))
 		}
 	}
+}
+
+// recordUploaderPayments records how many payments each account that can upload
+// accepts from now until ctx ends.
+func (g *generator) recordUploaderPayments(ctx context.Context) {
+	initialCounts := map[*account]int64{}
+	for _, a := range g.accounts {
+		if g.Workload.UploadClasses[a.Class].UploadMbps > 0 {
+			initialCounts[a] = a.record.CountAcceptedPayments()
+		}
+	}
+	<-ctx.Done()
+	uploaderCounts := map[int64]int64{}
+	for a, initialCount := range initialCounts {
+		uploaderCounts[a.record.CountAcceptedPayments()-initialCount]++
+	}
+	g.Recorder.Merge(&measure.Measurements{UploaderCounts: uploaderCounts})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -129,7 +130,12 @@ func SampleService(ctx context.Context, settings *config.Cluster, start time.Tim
 	}
 	recorder, monotonicStart := measure.NewRecorder(secondCount), convertToMonotonic(start)
 	recorder.SetStart(monotonicStart)
-	if err := sampleUsage(ctx, recorder, monotonicStart, secondCount, listProcesses); err != nil {
+	var samplers errgroup.Group
+	samplers.Go(func() error { return sampleUsage(ctx, recorder, monotonicStart, secondCount, listProcesses) })
+	samplers.Go(func() error {
+		return sampleGateways(ctx, recorder, settings, listProcesses(), monotonicStart, secondCount)
+	})
+	if err := samplers.Wait(); err != nil {
 		return nil, err
 	}
 	return report.Build(run, recorder.CopyMeasurements()), nil

@@ -220,6 +220,10 @@ func (w *worker) runGenerators(ctx context.Context) (start time.Time, err error)
 			return processes
 		})
 	})
+	serviceProcesses := w.listServiceProcesses()
+	group.Go(func() error {
+		return sampleGateways(ctx, w.recorder, w.Cluster, serviceProcesses, monotonicStart, w.Workload.SecondCount())
+	})
 	for _, event := range w.Workload.Events {
 		if event.Type == workload.Fault {
 			group.Go(func() error { return w.injectFault(ctx, event, monotonicStart.Add(event.At.Duration())) })

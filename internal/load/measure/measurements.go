@@ -67,6 +67,10 @@ type Measurements struct {
 	Drain   Interval   `json:"drain"`
 
 	Cheaters map[workload.Behavior]CheaterResult `json:"cheaters,omitempty"`
+	// GatewayConnections sums the samples of each gateway's connections, by its name.
+	GatewayConnections map[string]int64 `json:"gateway_connections,omitempty"`
+	// UploaderCounts holds the number of uploaders by the number of payments that they accepted.
+	UploaderCounts map[int64]int64 `json:"uploader_counts,omitempty"`
 	// MaxRingGain and AccountCount merge by their maximum; nil is not measured.
 	MaxRingGain       *int64   `json:"max_ring_gain,omitempty"`
 	AccountCount      *int64   `json:"account_count,omitempty"`
@@ -90,10 +94,21 @@ func (m *Measurements) Merge(other *Measurements) {
 		sum := m.Cheaters[behavior]
 		m.Cheaters[behavior] = CheaterResult{sum.Count + result.Count, sum.AttemptCount + result.AttemptCount, sum.Gain + result.Gain}
 	}
+	addSums(&m.GatewayConnections, other.GatewayConnections)
+	addSums(&m.UploaderCounts, other.UploaderCounts)
 	m.MaxRingGain = findMaximum(m.MaxRingGain, other.MaxRingGain)
 	m.AccountCount = findMaximum(m.AccountCount, other.AccountCount)
 	m.ViolationExamples = append(m.ViolationExamples, other.ViolationExamples...)
 	m.ViolationExamples = m.ViolationExamples[:min(len(m.ViolationExamples), maxExampleCount)]
+}
+
+func addSums[Key comparable](sums *map[Key]int64, other map[Key]int64) {
+	for key, amount := range other {
+		if *sums == nil {
+			*sums = map[Key]int64{}
+		}
+		(*sums)[key] += amount
+	}
 }
 
 func findMaximum(a, b *int64) *int64 {

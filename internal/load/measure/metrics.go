@@ -34,6 +34,9 @@ const (
 	EscrowRefusedViewers    Counter = "escrow_refused_viewers"
 	CheckedAccounts         Counter = "checked_accounts"
 	UnearnedCredit          Counter = "unearned_credit"
+	// GatewayFrames counts the WebSocket frames that gateways received. It is exact
+	// for the whole run, but not for each second.
+	GatewayFrames Counter = "gateway_frames"
 )
 
 // Counters of both drivers.
@@ -42,6 +45,8 @@ const (
 	// delivered, paid for or not, from set-up on.
 	HonestBytesServed Counter = "honest_bytes_served"
 	HonestBanned      Counter = "honest_banned"
+	// PairsRelayed is the part of PairsFormed that was signalled through a neighbour.
+	PairsRelayed Counter = "pairs_relayed"
 )
 
 // Counters of the bench driver, for funded and connected viewers. The sim driver
@@ -100,6 +105,9 @@ const (
 	// UndisturbedLatency repeats the samples of the viewers that a disconnect event
 	// left connected, while the others return.
 	UndisturbedLatency Distribution = "undisturbed"
+	// ReplacementLatency runs from the end of a slot's pair until a funded, connected
+	// uploader has granted the slot.
+	ReplacementLatency Distribution = "replacement"
 	UnredeemedAge      Distribution = "unredeemed_age"
 	GeneratorLag       Distribution = "generator_lag"
 	StartupTime        Distribution = "startup"
@@ -108,4 +116,5 @@ const (
 // Latencies lists the distributions of request latency.
 var Latencies = []Distribution{
 	FirstCommitmentLatency, OpenLatency, RedeemLatency, BalanceLatency, ReconnectLatency, DeferredLatency, UndisturbedLatency,
+	ReplacementLatency,
 }

@@ -31,6 +31,8 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Accounts.Checked = findCount(whole, measure.CheckedAccounts)
 	r.Load.PaymentFraction = computeRatio(during, measure.PaymentsMade, measure.PaymentsDue)
 	r.Load.PairFraction = computeRatio(during, measure.PairsFormed, measure.PairsDue)
+	r.Load.RelayedFraction = divideCount(during, measure.PairsRelayed, float64(during.Counters[measure.PairsFormed]))
+	r.Load.TopUploaderShare = computeTopShare(measurements.UploaderCounts)
 
 	r.Service.CPUSeconds = divideCount(during, measure.ServiceCPU, 1e6)
 	r.Service.PeakRSSBytes = findPeak(seconds, measure.ServiceRSSBytes)
@@ -38,6 +40,8 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Service.CoresPerMillionViewers = divideCount(during, measure.ServiceCPU, float64(during.Counters[measure.ConnectedViewers]))
 	r.Service.GatewayCPUSeconds = divideCount(during, measure.GatewayCPU, 1e6)
 	r.Service.GatewayPeakRSSBytes = findPeak(seconds, measure.GatewayRSSBytes)
+	r.Service.FramesPerViewerSecond = divideCount(during, measure.GatewayFrames, float64(during.Counters[measure.ConnectedViewers]))
+	r.Service.GatewayImbalance = computeImbalance(measurements.GatewayConnections)
 	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
 	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
 	r.Generator.PeakRSSBytes = findPeak(seconds, measure.GeneratorRSSBytes)

@@ -110,6 +110,16 @@ func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring
 // ID returns the account's ID.
 func (a *Account) ID() payword.AccountID { return a.id }
 
+// CountAcceptedPayments returns the number of tokens that the account has accepted so far.
+func (a *Account) CountAcceptedPayments() (count int64) {
+	a.book.mutex.Lock()
+	defer a.book.mutex.Unlock()
+	for _, earning := range a.payeeChains {
+		count += int64(earning.acceptedIndex)
+	}
+	return count
+}
+
 // findChainLocked returns the record of a chain, whose length is 0 until
 // RecordOpened supplies its terms.
 func (b *Book) findChainLocked(id payword.ChainID) *chain {
