@@ -2,6 +2,8 @@ package peer
 
 import (
 	"container/list"
+	"maps"
+	"slices"
 
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -97,4 +99,16 @@ func (c *cacheIndex) measureRun(id manifest.ChunkID) (behind, ahead uint32) {
 		ahead++
 	}
 	return behind, ahead
+}
+
+// listRanges returns the maximal ranges of cached chunks, in order of track and index.
+func (c *cacheIndex) listRanges() (ranges []Range) {
+	for _, key := range slices.Sorted(maps.Keys(c.entries)) {
+		if last := len(ranges) - 1; last >= 0 && packID(ranges[last].First)+cacheKey(ranges[last].Count) == key {
+			ranges[last].Count++
+		} else {
+			ranges = append(ranges, Range{First: c.entries[key].Value.(*cacheEntry).id, Count: 1})
+		}
+	}
+	return ranges
 }

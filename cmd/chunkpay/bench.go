@@ -14,10 +14,13 @@ import (
 func init() { registerCommand(newBenchCommand) }
 
 func newBenchCommand() *cobra.Command {
-	command := newLoadCommand(bench.Definition,
+	var options bench.Options
+	command := newLoadCommand(bench.NewDefinition(&options),
 		"Load the gateways and brokers with a workload, and check every account",
 		"  chunkpay bench finale.json --scale 0.01 --report finale-report.json\n"+
 			"  chunkpay bench finale.json --dir cluster --worker-count 25 --worker-index 0 --start-at 2027-01-08T20:00:00Z --report worker-0.json")
+	command.Flags().DurationVar(&options.ViewerRoundTrip, "viewer-rtt", 0, "round trip between viewers and everything else, handshakes included")
+	addPairFlags(command.Flags(), &options.Pairs)
 	command.AddCommand(newBenchLedgerCommand(), newBenchSampleCommand(), newBenchMergeCommand())
 	return command
 }

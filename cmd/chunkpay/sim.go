@@ -2,7 +2,9 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/sim"
 )
 
@@ -16,8 +18,7 @@ func newSimCommand() *cobra.Command {
 			"  chunkpay sim finale.json --scale 0.0005 --unreachable-pairs 0.2 --connect-delay 700ms")
 	flags := command.Flags()
 	flags.IPVar(&options.PeerIP, "peer-ip", nil, "IP on which this host accepts peers; swarms then span all workers")
-	flags.Float64Var(&options.UnreachableFraction, "unreachable-pairs", 0, "fraction of pairs that cannot connect, as behind NAT")
-	flags.DurationVar(&options.ConnectDelay, "connect-delay", 0, "time to set up a peer connection after signalling")
+	addPairFlags(flags, &options.Pairs)
 	flags.DurationVar(&options.ReadAhead, "read-ahead", 0, "play time bought ahead from peers (0: the peer's default, as for the flags below)")
 	flags.DurationVar(&options.Policy.UrgentWindow, "urgent-window", 0, "play time ahead that comes from the origin")
 	flags.IntVar(&options.Policy.MinSources, "min-sources", 0, "uploaders that a viewer keeps")
@@ -26,4 +27,9 @@ func newSimCommand() *cobra.Command {
 	flags.DurationVar(&options.Policy.IdleTimeout, "idle-timeout", 0, "time after which an uploader that delivers nothing is dropped")
 	flags.DurationVar(&options.Policy.MaxQueueDelay, "max-queue-delay", 0, "longest wait of a request before the answer is busy")
 	return command
+}
+
+func addPairFlags(flags *pflag.FlagSet, pairs *network.Pairs) {
+	flags.Float64Var(&pairs.UnreachableFraction, "unreachable-pairs", 0, "fraction of pairs that cannot connect, as behind NAT")
+	flags.DurationVar(&pairs.ConnectDelay, "connect-delay", 0, "time to set up a peer connection after signalling")
 }

@@ -31,7 +31,7 @@ func newOptions(t *testing.T, duration workload.Seconds, events ...workload.Even
 	source.Viewers.InitialCount, source.Viewers.MeanSession, source.Viewers.MeanReturn = 100, 60, 1
 	source.Viewers.AbruptExitFraction, source.Cheaters.Nonpayer = 0.5, 0.1
 	return harness.Options{
-		Driver: bench.Definition, Workload: source, OnEvent: func(message string) { t.Log(message) },
+		Driver: bench.NewDefinition(new(bench.Options)), Workload: source, OnEvent: func(message string) { t.Log(message) },
 		Launch: cluster.Options{Executable: clustertest.BuildExecutable(t)},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 )
 
@@ -38,11 +40,26 @@ const (
 	setUpStallTimeout = 5 * time.Second
 )
 
-// Definition describes the bench driver to the harness.
-var Definition = harness.Definition{Name: "bench", FilesPerViewer: 1, NewDriver: newDriver}
+// Options describes the viewers' network. The zero value adds no delay.
+type Options struct {
+	network.Pairs
+	// ViewerRoundTrip is added between viewers and everything else.
+	ViewerRoundTrip time.Duration
+}
+
+// NewDefinition returns the bench driver. It reads options when a run starts.
+func NewDefinition(options *Options) harness.Definition {
+	return harness.Definition{
+		Name: "bench", FilesPerViewer: 1,
+		NewDriver: func(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
+			return newDriver(environment, *options)
+		},
+	}
+}
 
 type driver struct {
 	*harness.Environment
+	options       Options
 	loops         []*eventLoop
 	loopsByTitle  map[int32]*eventLoop
 	uploaderRanks *schedule.Zipf
@@ -50,12 +67,19 @@ type driver struct {
 	unpairedCount atomic.Int64
 }
 
-func newDriver(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
+func newDriver(environment *harness.Environment, options Options) (harness.Driver, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if options.ViewerRoundTrip < 0 {
+		return nil, fmt.Errorf("the viewers' round trip is %v, expected at least 0", options.ViewerRoundTrip)
+	}
+	environment.RoundTrip = options.ViewerRoundTrip
 	peering := environment.Workload.Peering
 	if peering.UploadersPerViewer == 0 {
 		return nil, errors.New(`the workload has no "peering" section, which bench requires`)
 	}
-	d := &driver{Environment: environment, uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent)}
+	d := &driver{Environment: environment, options: options, uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent)}
 	d.startLoops(max(runtime.GOMAXPROCS(0), minLoopCount))
 	return d, nil
 }

@@ -82,9 +82,8 @@ func (v *viewer) handleSignal(signal client.Signal, p *pair, now time.Time) {
 		}
 	case client.SignalAnswer:
 		if p != nil {
-			p.isAnswered, p.slot.answerDeadline = true, time.Time{}
 			delete(v.loop.offers, p.offerID)
-			p.passCommitments(now)
+			p.connect(now)
 		}
 	default:
 		for _, current := range v.slots {
@@ -99,6 +98,26 @@ func (v *viewer) answerOffer(offer client.Signal, p *pair, now time.Time) {
 	p.payee = v.client.NewPayee(offer.Account)
 	if err := v.client.SendSignal(offer.Peer, client.SignalAnswer, encodeSignal(p.offerID)); err == nil {
 		v.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
+	}
+}
+
+// connect completes an answered pair after the connect delay, and the round trip in
+// which the commitment is shown. An unreachable pair is left to time out.
+func (p *pair) connect(now time.Time) {
+	options := &p.downloader.driver.options
+	if !options.CanConnect(p.downloader.session.Index, p.uploader.session.Index) {
+		p.slot.unreachable = p.uploader
+		return
+	}
+	p.slot.answerDeadline = time.Time{}
+	complete := func(now time.Time) {
+		p.isAnswered = true
+		p.passCommitments(now)
+	}
+	if delay := options.ConnectDelay + options.ViewerRoundTrip; delay > 0 {
+		time.AfterFunc(delay, func() { p.downloader.post(complete) })
+	} else {
+		complete(now)
 	}
 }
 

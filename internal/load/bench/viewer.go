@@ -71,11 +71,13 @@ type viewer struct {
 type slot struct {
 	pair      *pair
 	replaceAt time.Time
-	// answerDeadline is set while pair waits for its answer. It is here so that a
+	// answerDeadline is set until pair is connected. It is here so that a
 	// tick need not load each pair.
 	answerDeadline time.Time
 	// emptiedAt is when the slot's last formed pair ended, until the next one forms.
 	emptiedAt time.Time
+	// unreachable is the last uploader to which the slot could not connect.
+	unreachable *viewer
 	// isDue is set from when the slot counts in measure.PairsDue until a pair forms.
 	isDue bool
 	// isInitial is set until an initial viewer's slot has formed a pair.
@@ -133,7 +135,7 @@ func (v *viewer) countsAsLoad() bool {
 }
 
 func (v *viewer) hasPairWith(uploader *viewer) bool {
-	return slices.ContainsFunc(v.slots, func(s slot) bool { return s.pair != nil && s.pair.uploader == uploader })
+	return slices.ContainsFunc(v.slots, func(s slot) bool { return s.unreachable == uploader || s.pair != nil && s.pair.uploader == uploader })
 }
 
 func (v *viewer) announce(now time.Time) {

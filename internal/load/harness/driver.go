@@ -26,6 +26,9 @@ type Definition struct {
 	Name string
 	// FilesPerViewer is the number of open files that a generator needs for each viewer.
 	FilesPerViewer int
+	// SupportsLinger is set if Viewer.Leave waits for Session.Linger. Otherwise the
+	// workload's mean_linger_s is ignored.
+	SupportsLinger bool
 	// NewDriver returns the driver of one generator.
 	NewDriver func(context.Context, *Environment) (Driver, error)
 }
@@ -43,6 +46,8 @@ type Environment struct {
 	// Book must be told of every payment: see RecordPaymentSent and RecordPaymentAccepted.
 	Book   *verify.Book
 	Logger *slog.Logger
+	// RoundTrip is added to the gateway connection of every session. NewDriver may set it.
+	RoundTrip time.Duration
 }
 
 // Driver runs the viewers of one generator. The harness calls StartViewer for
@@ -82,7 +87,9 @@ type Session struct {
 	Swarm string
 	// Position is the first chunk to play.
 	Position uint32
-	// Kind is schedule.Resume, schedule.Arrive or schedule.Return.
+	// Played is the time that a schedule.Linger has played up to Position.
+	Played time.Duration
+	// Kind is schedule.Resume, schedule.Linger, schedule.Arrive or schedule.Return.
 	Kind schedule.Kind
 	// DueAt is when the session should have begun.
 	DueAt time.Time

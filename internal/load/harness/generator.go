@@ -86,12 +86,12 @@ func newAdminClient(settings *config.Cluster) (*admin.Client, error) {
 	return adminClient, err
 }
 
-// connectInitialViewers starts the Resume actions and waits for their logins.
+// connectInitialViewers starts the initial actions and waits for their logins.
 func (g *generator) connectInitialViewers(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
 	for _, action := range g.Part.Actions {
-		if action.Kind != schedule.Resume || ctx.Err() != nil {
+		if !action.Kind.IsInitial() || ctx.Err() != nil {
 			continue
 		}
 		group.Go(func() error {
@@ -165,7 +165,7 @@ func (g *generator) markMeasured(start time.Time) {
 
 func (g *generator) playActions(ctx context.Context, start time.Time) error {
 	for _, action := range g.Part.Actions {
-		if action.Kind == schedule.Resume {
+		if action.Kind.IsInitial() {
 			continue
 		}
 		dueAt := start.Add(action.At)

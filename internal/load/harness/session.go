@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
@@ -53,7 +54,7 @@ func (g *generator) newClientConfig(a *account) client.Config {
 	}
 }
 
-// startSession performs a Resume, Arrive or Return.
+// startSession performs a Resume, Linger, Arrive or Return.
 func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*session, error) {
 	a := g.accounts[action.Viewer]
 	if a.wallet == nil {
@@ -62,7 +63,11 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind == schedule.Arrive}
 	configuration := g.newClientConfig(a)
 	configuration.Title, configuration.Wallet = g.getSwarmName(a.Title), a.wallet
-	configuration.Dialer = &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
+	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
+	if g.RoundTrip > 0 {
+		dialer = network.DelayDialer(dialer, g.RoundTrip)
+	}
+	configuration.Dialer = dialer
 	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
 	if !a.reloadsWallet {
 		// Background saves are invisible unless the wallet is read again.
@@ -72,7 +77,7 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	var err error
 	s.viewer, err = g.driver.StartViewer(&Session{
 		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: configuration.Title,
-		Position: action.Position, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
+		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
 		Client: configuration, GetGateway: func() string { return *s.gateway.Load() },
 	})
 	if err != nil {
@@ -82,12 +87,12 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	return s, nil
 }
 
-func (s *session) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
 	s.gateway.Store(&address)
 	// The protocol has its own heartbeat, so TCP keep-alive would only add load.
 	dialer := &net.Dialer{KeepAlive: -1}
 	spreadSourceAddress(dialer, address)
-	return dialer.DialContext(ctx, network, address)
+	return dialer.DialContext(ctx, networkName, address)
 }
 
 // leave ends the session in order, and records what remains in its wallet.

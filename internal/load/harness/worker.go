@@ -113,6 +113,11 @@ func (w *worker) applyDefaults() (err error) {
 	if w.Workload, err = w.Workload.Scale(w.Scale); err != nil {
 		return err
 	}
+	if !w.Driver.SupportsLinger {
+		for index := range w.Workload.UploadClasses {
+			w.Workload.UploadClasses[index].MeanLinger = 0
+		}
+	}
 	switch {
 	case w.WorkerIndex < 0 || w.WorkerIndex >= w.WorkerCount:
 		return fmt.Errorf("worker index is %d, expected 0 to the worker count %d minus 1", w.WorkerIndex, w.WorkerCount)

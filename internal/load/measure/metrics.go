@@ -65,6 +65,9 @@ const (
 	PeerBytes    Counter = "peer_bytes"
 	FetchedBytes Counter = "fetched_bytes"
 	WastedBytes  Counter = "wasted_bytes"
+	// OriginBytes counts what the origin sent for playback, and SeedBytes what it sent for seeding.
+	OriginBytes Counter = "origin_bytes"
+	SeedBytes   Counter = "seed_bytes"
 	// WatchMillis includes StallMillis, and neither includes start-up.
 	WatchMillis Counter = "watch_ms"
 	StallMillis Counter = "stall_ms"

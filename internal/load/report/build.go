@@ -12,6 +12,8 @@ import (
 const (
 	// peerShareStartSecond is the first second that counts towards the peer share.
 	peerShareStartSecond = 30
+	// offloadStartSecond is the first second whose playback counts towards the offload.
+	offloadStartSecond = 60
 	// faultRecoverySeconds extends the span of a Fault, to cover the node's return.
 	faultRecoverySeconds = 5
 	streamKbps           = workload.ChunksPerSecond * payword.ChunkSize * 8 / 1000.0
@@ -65,8 +67,13 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		Cheaters:                     measurements.Cheaters,
 	}
 	r.Playback = buildPlayback(seconds, during, withDrain)
+	r.Playback.Offload = computeOffload(seconds, whole)
 	for index, second := range seconds {
-		r.Timeline = append(r.Timeline, BuildSecond(index, second))
+		row := BuildSecond(index, second)
+		r.Timeline = append(r.Timeline, row)
+		if peak := r.Playback.OriginPeakMbps; peak == nil || row.OriginMbps != nil && *row.OriginMbps > *peak {
+			r.Playback.OriginPeakMbps = row.OriginMbps
+		}
 	}
 	if run.Workload != nil {
 		for _, event := range run.Workload.Events {
@@ -90,6 +97,9 @@ func BuildSecond(index int, second measure.Interval) Second {
 		ServiceCores: divideCount(second, measure.ServiceCPU, 1e6),
 		PeerShare:    computeRatio(second, measure.PeerBytes, measure.PlayedBytes),
 	}
+	if second.Counters[measure.PlayedBytes] > 0 {
+		row.OriginMbps = new(float64(second.Counters[measure.OriginBytes]+second.Counters[measure.SeedBytes]) * 8 / 1e6)
+	}
 	for _, distribution := range measure.Latencies {
 		row.P99Millis[distribution] = findQuantile(second.Histograms[distribution], 0.99, time.Millisecond)
 	}
@@ -111,6 +121,15 @@ func buildPlayback(seconds []measure.Interval, during, withDrain measure.Interva
 		playback.PeerShareBound = new(min(*bound, 1))
 	}
 	return playback
+}
+
+// computeOffload counts the bytes for seeding over the whole run, set-up included.
+func computeOffload(seconds []measure.Interval, whole measure.Interval) *float64 {
+	steady := measure.SumIntervals(seconds[min(offloadStartSecond, len(seconds)):]...).Counters
+	if steady[measure.PlayedBytes] == 0 {
+		return nil
+	}
+	return new(1 - float64(steady[measure.OriginBytes]+whole.Counters[measure.SeedBytes])/float64(steady[measure.PlayedBytes]))
 }
 
 func buildFault(event workload.Event, seconds []measure.Interval) Fault {

@@ -99,6 +99,8 @@ type Economy struct {
 // Playback holds the figures of the sim driver.
 type Playback struct {
 	PeerShare         *float64 `json:"peer_share"`
+	Offload           *float64 `json:"offload"`
+	OriginPeakMbps    *float64 `json:"origin_peak_mbit_s"`
 	PeerShareBound    *float64 `json:"peer_share_bound"`
 	StartupP95Seconds *float64 `json:"startup_p95_s"`
 	RebufferFraction  *float64 `json:"rebuffer_fraction"`
@@ -127,6 +129,7 @@ type Second struct {
 	P99Millis    map[measure.Distribution]*float64 `json:"p99_ms"`
 	ServiceCores *float64                          `json:"service_cores"`
 	PeerShare    *float64                          `json:"peer_share"`
+	OriginMbps   *float64                          `json:"origin_mbit_s"`
 }
 
 // CountViolations returns the sum of all violations.

@@ -105,3 +105,17 @@ func TestMergeRefusesMismatchedReports(t *testing.T) {
 		}
 	}
 }
+
+func TestOffloadCountsSeedingAtAnyTime(t *testing.T) {
+	recorder := measure.NewRecorder(offloadStartSecond + 1)
+	recorder.AddCount(measure.SeedBytes, 10) // During set-up.
+	recorder.SetStart(start)
+	for _, at := range []time.Time{start, start.Add(offloadStartSecond * time.Second)} {
+		recorder.AddCountAt(at, measure.PlayedBytes, 100)
+		recorder.AddCountAt(at, measure.OriginBytes, 30)
+		recorder.AddCountAt(at, measure.SeedBytes, 5)
+	}
+	if offload := Build(Run{}, recorder.CopyMeasurements()).Playback.Offload; *offload != 0.5 {
+		t.Errorf("offload is %v, expected 1 - (30 + 20) / 100", *offload)
+	}
+}

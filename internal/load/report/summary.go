@@ -59,6 +59,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printRow("playback", "peer share %s (bound %s), start-up p95 %s, rebuffering %s, waste %s",
 			formatPercent(playback.PeerShare), formatPercent(playback.PeerShareBound), formatValue("%.2f s", playback.StartupP95Seconds, 1),
 			formatPercent(playback.RebufferFraction), formatPercent(playback.WastedFraction))
+		printRow("origin", "offload %s, peak %s", formatPercent(playback.Offload), formatValue("%.0f Mbit/s", playback.OriginPeakMbps, 1))
 		printRow("pairs", "%s uploaders per viewer, for %s each",
 			formatValue("%.1f", playback.UploadersPerViewer, 1), formatSeconds(playback.MeanPairLifetimeSeconds))
 	}

@@ -117,7 +117,7 @@ func (s *simulation) drawPosition() workload.Seconds {
 }
 
 func (s *simulation) drawTime(meanDelay workload.Seconds) workload.Seconds {
-	return s.now + workload.Seconds(s.random.ExpFloat64())*meanDelay
+	return s.now + drawExponential(s.random, meanDelay)
 }
 
 func (s *simulation) runStep(current step) {

@@ -27,6 +27,8 @@ type Viewer struct {
 	// LowBalance marks an honest viewer that is funded for about 30 s.
 	LowBalance bool
 	Behavior   workload.Behavior
+	// Linger is how long the device stays online after a Leave.
+	Linger time.Duration
 }
 
 // Kind is the type of an Action.
@@ -47,12 +49,18 @@ const (
 	Abort
 	// Disconnect cuts a session off from all gateways.
 	Disconnect
+	// Linger connects, before second 0, a device whose playback has already ended.
+	// Its Leave is at second 0.
+	Linger
 )
+
+// IsInitial reports whether an action of this kind precedes second 0.
+func (k Kind) IsInitial() bool { return k == Resume || k == Linger }
 
 // Action is one step of one viewer.
 type Action struct {
 	At time.Duration
-	// For is the length of a Disconnect.
+	// For is the length of a Disconnect, or the time that a Linger has played up to Position.
 	For time.Duration
 	// Viewer indexes the Viewers of the same Schedule or Part.
 	Viewer int32
@@ -93,6 +101,7 @@ func countAudiences(viewers []Viewer) map[int32]int {
 const (
 	audienceStream = iota
 	roleStream
+	lingerStream
 )
 
 func newRandom(seed int64, stream uint64) *rand.Rand {
@@ -102,7 +111,7 @@ func newRandom(seed int64, stream uint64) *rand.Rand {
 // ExtractPart returns part partIndex of partCount, with classes and behaviors assigned.
 func (s *Schedule) ExtractPart(partIndex, partCount int) *Part {
 	partOf := s.assignParts(partCount)
-	viewers := s.assignRoles(partOf, partCount)
+	viewers, partOf, lingerActions := s.addLinger(s.assignRoles(partOf, partCount), partOf)
 	part := new(Part)
 	localIndexes := make([]int32, len(viewers))
 	for index, viewer := range viewers {
@@ -111,10 +120,12 @@ func (s *Schedule) ExtractPart(partIndex, partCount int) *Part {
 			part.Viewers = append(part.Viewers, viewer)
 		}
 	}
-	for _, action := range s.Actions {
-		if int(partOf[action.Viewer]) == partIndex {
-			action.Viewer = localIndexes[action.Viewer]
-			part.Actions = append(part.Actions, action)
+	for _, actions := range [][]Action{lingerActions, s.Actions} {
+		for _, action := range actions {
+			if int(partOf[action.Viewer]) == partIndex {
+				action.Viewer = localIndexes[action.Viewer]
+				part.Actions = append(part.Actions, action)
+			}
 		}
 	}
 	return part

@@ -55,12 +55,12 @@ func TestActionsFormValidSessions(t *testing.T) {
 			previous := states[action.Viewer]
 			isValid := previous != unseen && previous != Leave && previous != Abort
 			switch action.Kind {
-			case Resume, Arrive:
+			case Resume, Linger, Arrive:
 				isValid = previous == unseen
 			case Return:
 				isValid = previous == Abort
 			}
-			if !isValid || action.At >= source.Duration.Duration() || action.Position >= source.Catalog.ChunkCount() {
+			if !isValid || action.At >= source.Duration.Duration() || action.Position >= source.Catalog.ChunkCount() && action.Kind != Linger {
 				t.Fatalf("%s: action %+v follows kind %d", name, action, previous)
 			}
 			states[action.Viewer] = action.Kind
@@ -174,5 +174,28 @@ func BenchmarkBuildFinale(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		Build(source).ExtractPart(0, 200)
+	}
+}
+
+// Over several session lengths, the audience forgets its uniform initial positions.
+func TestInitialLingeringDevicesAreInSteadyState(t *testing.T) {
+	source := loadScaled(t, "realistic", 0.01)
+	source.Duration, source.Viewers.ReturnFraction = 12000, 0
+	part := Build(source).ExtractPart(0, 1)
+	var initialCount, finalCount float64
+	for _, action := range part.Actions {
+		viewer := part.Viewers[action.Viewer]
+		if action.Kind == Linger {
+			initialCount++
+			if action.For.Seconds()*workload.ChunksPerSecond > float64(action.Position)+1 || source.UploadClasses[viewer.Class].MeanLinger == 0 {
+				t.Fatalf("action %+v of viewer %+v holds more than it played, or its class does not linger", action, viewer)
+			}
+		}
+		if action.Kind == Leave && action.At+viewer.Linger > source.Duration.Duration() {
+			finalCount++
+		}
+	}
+	if initialCount == 0 || math.Abs(initialCount/finalCount-1) > 0.15 {
+		t.Errorf("%v devices linger at second 0 and %v at the end, expected equal counts within 15%%", initialCount, finalCount)
 	}
 }

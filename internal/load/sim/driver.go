@@ -20,6 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
@@ -47,11 +48,8 @@ const (
 type Options struct {
 	Policy    peer.Policy
 	ReadAhead time.Duration
-	// UnreachableFraction of all pairs of viewers cannot connect.
-	UnreachableFraction float64
-	// ConnectDelay is the time from an answer to a connection, if it exceeds that
-	// of the TCP and TLS handshakes.
-	ConnectDelay time.Duration
+	// Pairs.ConnectDelay applies if it exceeds that of the TCP and TLS handshakes.
+	network.Pairs
 	// PeerIP, if set, is where this host accepts peers. Swarms then span all
 	// generators and hosts, at the cost of weaker checks: see
 	// verify.Book.AllowRemoteParties. Bans of honest peers are not measured.
@@ -61,7 +59,7 @@ type Options struct {
 // NewDefinition returns the sim driver. It reads options when a run starts.
 func NewDefinition(options *Options) harness.Definition {
 	return harness.Definition{
-		Name: "sim", FilesPerViewer: filesPerViewer,
+		Name: "sim", FilesPerViewer: filesPerViewer, SupportsLinger: true,
 		NewDriver: func(ctx context.Context, environment *harness.Environment) (harness.Driver, error) {
 			return newDriver(ctx, environment, *options)
 		},
@@ -76,11 +74,11 @@ type driver struct {
 	transport   *tlstcp.Transport
 	originURL   string
 	httpClient  *http.Client
-	// begun is closed at second 0.
-	begun      chan struct{}
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	// begun is closed at second 0, and finished after the last second.
+	begun, finished chan struct{}
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
 
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
@@ -88,9 +86,10 @@ type driver struct {
 }
 
 func newDriver(ctx context.Context, environment *harness.Environment, options Options) (*driver, error) {
-	if options.UnreachableFraction < 0 || options.UnreachableFraction > 1 {
-		return nil, fmt.Errorf("the fraction of unreachable pairs is %v, expected 0 to 1", options.UnreachableFraction)
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
+	environment.RoundTrip = roundTrip
 	titleCount := 1
 	for _, viewer := range environment.Part.Viewers {
 		titleCount = max(titleCount, int(viewer.Title)+1)
@@ -119,7 +118,7 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 		environment: environment, options: options, catalog: catalog, transport: transport,
 		originURL:  "http://" + listener.Addr().String(),
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxIdleOriginSockets}},
-		begun:      make(chan struct{}), viewers: make(map[*viewer]struct{}),
+		begun:      make(chan struct{}), finished: make(chan struct{}), viewers: make(map[*viewer]struct{}),
 	}
 	d.ctx, d.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	d.goroutines.Go(func() {
@@ -134,13 +133,15 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 }
 
 // openTitle returns a title whose pages and chunks come from the origin, through link.
-func (d *driver) openTitle(index int, link *downlink) (*manifest.Title, error) {
+// The origin's bytes are added to counter.
+func (d *driver) openTitle(index int, link *downlink, counter measure.Counter) (*manifest.Title, error) {
 	name := synthetic.FormatName(index)
 	source, err := httpsource.New(d.httpClient, origin.FormatTitleURL(d.originURL, name), nil)
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Open(d.ctx, shapedSource{source, link, d.catalog.NewSource(index)}, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
+	recordSent := func(size int) { d.environment.Recorder.AddCount(counter, int64(size)) }
+	return manifest.Open(d.ctx, shapedSource{source, link, d.catalog.NewSource(index), recordSent}, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
 }
 
 // StartViewer implements harness.Driver.
@@ -185,8 +186,12 @@ func (d *driver) isHonest(account payword.AccountID) bool {
 // fraction of viewers that have an uploader. Calls must not be concurrent.
 func (d *driver) samplePairs() (pairedFraction float64) {
 	viewers := d.listViewers()
-	var pairedCount, pairCount, newPairCount int64
+	var pairedCount, pairCount, newPairCount, lingeringCount, lingeringKbps int64
 	for _, v := range viewers {
+		if v.isLingering.Load() {
+			lingeringCount++
+			lingeringKbps += int64(v.session.Upload.UploadMbps * 1000)
+		}
 		statistics := v.peer.Statistics()
 		pairedCount += int64(min(statistics.UploaderCount, 1))
 		pairCount += int64(statistics.UploaderCount)
@@ -195,7 +200,8 @@ func (d *driver) samplePairs() (pairedFraction float64) {
 	}
 	d.environment.Recorder.AddCount(measure.UploaderSeconds, pairCount)
 	d.environment.Recorder.AddCount(measure.PairsFormed, newPairCount)
-	return float64(pairedCount) / float64(max(len(viewers), 1))
+	d.environment.Recorder.AddCount(measure.UploadCapacityKbps, lingeringKbps)
+	return float64(pairedCount) / float64(max(int64(len(viewers))-lingeringCount, 1))
 }
 
 // WaitReady implements harness.Driver. Some viewers have no uploader ahead of
@@ -229,6 +235,7 @@ func (d *driver) EndRun() {
 		viewers.Go(v.endRun)
 	}
 	viewers.Wait()
+	close(d.finished)
 }
 
 // Close implements harness.Driver.

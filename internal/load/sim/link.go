@@ -4,13 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
-	"math/rand/v2"
-	"net"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
@@ -22,8 +19,6 @@ const (
 	downlinkBitsPerSecond = 50_000_000
 	// minSleep is the shortest wait for the downlink; a shorter one is carried over.
 	minSleep = 5 * time.Millisecond
-	// maxDelayedWrites limits the writes of one connection that are in transit.
-	maxDelayedWrites = 32
 )
 
 // downlink is the capacity that all of one viewer's downloads share.
@@ -55,6 +50,8 @@ type shapedSource struct {
 	// memory supplies the manifest's root, so that starting a viewer does not block.
 	// The player waits for that round trip instead.
 	memory manifest.Source
+	// recordSent receives the size of each of the origin's responses.
+	recordSent func(size int)
 }
 
 func (s shapedSource) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
@@ -65,94 +62,19 @@ func (s shapedSource) ReadRange(ctx context.Context, path string, offset int64, 
 		return 0, err
 	}
 	start := time.Now()
-	size, err := s.Source.ReadRange(ctx, path, offset, buffer)
+	// A request that has reached the origin is answered in full, even if it is cancelled.
+	size, err := s.Source.ReadRange(context.WithoutCancel(ctx), path, offset, buffer)
+	s.recordSent(size)
 	if err != nil {
 		return size, err
 	}
 	return size, sleep.Until(ctx, s.downlink.reserve(start, size))
 }
 
-// delayedWriter delivers each write one round trip later. Delaying only the
-// direction of small messages lengthens every exchange by the same time as
-// delaying both, and copies no chunk.
-type delayedWriter struct {
-	writes chan delayedWrite
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
-type delayedWrite struct {
-	data  []byte
-	dueAt time.Time
-}
-
-// newDelayedWriter returns a writer to output, which it closes if a write fails.
-func newDelayedWriter(output io.WriteCloser) *delayedWriter {
-	w := &delayedWriter{writes: make(chan delayedWrite, maxDelayedWrites)}
-	w.ctx, w.cancel = context.WithCancel(context.Background())
-	go func() {
-		defer w.cancel()
-		for {
-			select {
-			case <-w.ctx.Done():
-				return
-			case write := <-w.writes:
-				time.Sleep(time.Until(write.dueAt))
-				if _, err := output.Write(write.data); err != nil {
-					_ = output.Close()
-					return
-				}
-			}
-		}
-	}()
-	return w
-}
-
-func (w *delayedWriter) Write(data []byte) (int, error) {
-	select {
-	case w.writes <- delayedWrite{slices.Clone(data), time.Now().Add(roundTrip)}:
-		return len(data), nil
-	case <-w.ctx.Done():
-		return 0, net.ErrClosed
-	}
-}
-
-// shapedSocket is a connection to a gateway behind the round trip.
-type shapedSocket struct {
-	net.Conn
-	writer *delayedWriter
-}
-
-func (s shapedSocket) Write(data []byte) (int, error) { return s.writer.Write(data) }
-
-func (s shapedSocket) Close() error {
-	s.writer.cancel()
-	return s.Conn.Close()
-}
-
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
-// shapeDial adds the round trip to dial, or to the default dialer if it is nil.
-func shapeDial(dial dialFunc) dialFunc {
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if err := sleep.For(ctx, roundTrip); err != nil {
-			return nil, err
-		}
-		socket, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return shapedSocket{socket, newDelayedWriter(socket)}, nil
-	}
-}
-
 // shapedConn is a downloader's end of a pair.
 type shapedConn struct {
 	peer.Conn
-	writer   *delayedWriter
+	writer   *network.DelayedWriter
 	downlink *downlink
 }
 
@@ -170,7 +92,7 @@ func (c shapedConn) Read(buffer []byte) (int, error) {
 func (c shapedConn) Write(data []byte) (int, error) { return c.writer.Write(data) }
 
 func (c shapedConn) Close() error {
-	c.writer.cancel()
+	_ = c.writer.Close() // Closing the connection next discards the pending writes, as a reset does.
 	return c.Conn.Close()
 }
 
@@ -186,18 +108,13 @@ type shapedTransport struct {
 
 const viewerIndexSize = 4
 
-func (t shapedTransport) canReach(other int32) bool {
-	generator := rand.NewPCG(uint64(min(t.viewerIndex, other)), uint64(max(t.viewerIndex, other)))
-	return rand.New(generator).Float64() >= t.options.UnreachableFraction
-}
-
 func (t shapedTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
 	offer, connect, err := t.Transport.Offer(ctx)
 	return offer, func(answer []byte) (peer.Conn, error) {
 		if len(answer) < viewerIndexSize {
 			return nil, errors.New("answer has no viewer index")
 		}
-		if !t.canReach(int32(binary.LittleEndian.Uint32(answer))) {
+		if !t.options.CanConnect(t.viewerIndex, int32(binary.LittleEndian.Uint32(answer))) {
 			<-ctx.Done() // Behind a NAT, the failure shows only as a timeout.
 			return nil, ctx.Err()
 		}
@@ -209,7 +126,7 @@ func (t shapedTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.
 		if err != nil {
 			return nil, err
 		}
-		return shapedConn{conn, newDelayedWriter(conn), t.downlink}, nil
+		return shapedConn{conn, network.NewDelayedWriter(conn, roundTrip), t.downlink}, nil
 	}, err
 }
 

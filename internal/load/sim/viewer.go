@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -38,6 +39,8 @@ type viewer struct {
 
 	// sampledPairCount is the peer's PairCount at the driver's last sample.
 	sampledPairCount int64
+	// isLingering is set once playback has ended and the device only uploads.
+	isLingering atomic.Bool
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -59,14 +62,11 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		ReadAhead:           d.options.ReadAhead,
 	}}
 	link := new(downlink)
-	title, err := d.openTitle(int(session.Title), link)
+	title, err := d.openTitle(int(session.Title), link, measure.OriginBytes)
 	if err != nil {
 		return nil, err
 	}
 	clientConfig := session.Client
-	if dialer, isTLS := clientConfig.Dialer.(*client.TLSDialer); isTLS {
-		clientConfig.Dialer = &client.TLSDialer{TLS: dialer.TLS, DialTCP: shapeDial(dialer.DialTCP)}
-	}
 	var transport peer.Transport = shapedTransport{d.transport, &d.options, session.Index, link}
 	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
 	config := peer.Config{
@@ -89,12 +89,20 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		store.initialEnd = min(session.Position+uint32(initialReadAhead/synthetic.ChunkDuration), d.catalog.ChunkCount())
 		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize))
 	}
+	if session.Kind == schedule.Linger {
+		store.initialEnd = min(session.Position, d.catalog.ChunkCount())
+		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize, int64(session.Played/synthetic.ChunkDuration)))
+	}
 	if v.peer, err = peer.New(config); err != nil {
 		return nil, fmt.Errorf("viewer %d: %w", session.Index, err)
 	}
-	if session.Kind == schedule.Resume {
+	switch session.Kind {
+	case schedule.Resume:
 		v.startPlayer(v.resume)
-	} else {
+	case schedule.Linger:
+		v.stopPlayer = func() {}
+		v.beginLinger()
+	default:
 		v.startPlayer(func(ctx context.Context) {
 			if sleep.For(ctx, roundTrip) == nil { // The fetch of the manifest's root.
 				v.play(ctx, session.Position, session.DueAt)
@@ -212,9 +220,23 @@ func (v *viewer) recordExit() {
 	v.driver.removeViewer(v)
 }
 
+func (v *viewer) beginLinger() {
+	v.isLingering.Store(true)
+	v.recordPlayback(false)
+	v.peer.StopPlayback()
+}
+
 // Leave implements harness.Viewer.
 func (v *viewer) Leave(ctx context.Context) error {
 	v.stopPlayback()
+	if v.session.Linger > 0 && v.nonpayer == nil {
+		v.beginLinger()
+		select {
+		case <-time.After(v.session.Linger):
+		case <-v.driver.finished:
+		case <-ctx.Done():
+		}
+	}
 	defer v.recordExit()
 	if v.nonpayer != nil {
 		return errors.Join(v.peer.Close(ctx), v.nonpayer.client.Close(ctx))

@@ -78,6 +78,7 @@ func (w *Workload) validateUploadClasses(v *validator) {
 		checkRange(v, prefix+"fraction", class.Fraction, 0, 1)
 		checkRange(v, prefix+"upload_mbit_s", class.UploadMbps, 0, 100_000)
 		checkRange(v, prefix+"cache_mib", class.CacheMiB, 0, 1<<20)
+		checkRange(v, prefix+"mean_linger_s", class.MeanLinger, 0, maxDuration)
 		sum += class.Fraction
 	}
 	checkRange(v, "the length of upload_classes", len(w.UploadClasses), 1, math.MaxUint8)

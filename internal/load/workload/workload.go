@@ -61,6 +61,9 @@ type UploadClass struct {
 	// UploadMbps is 0 for viewers that never upload.
 	UploadMbps float64 `json:"upload_mbit_s"`
 	CacheMiB   float64 `json:"cache_mib"`
+	// MeanLinger is the mean time for which a device stays online, able to upload,
+	// after an orderly end of its session.
+	MeanLinger Seconds `json:"mean_linger_s,omitempty"`
 }
 
 // Peering tells the bench driver who pays whom and for how long.
@@ -170,7 +173,7 @@ func (w *Workload) Scale(factor float64) (*Workload, error) {
 		}
 	}
 	scaled := *w
-	scaled.Events = slices.Clone(w.Events)
+	scaled.UploadClasses, scaled.Events = slices.Clone(w.UploadClasses), slices.Clone(w.Events)
 	scaleCount(&scaled.Viewers.InitialCount)
 	scaleCount(&scaled.Catalog.TitleCount)
 	for index := range scaled.Events {
