@@ -113,7 +113,11 @@ func newWriteHandler[Item write](s *Server) handler {
 			return nil, failure
 		}
 		commands, requests := make([]wire.Command, len(items)), make([]router.Request, len(items))
+		numberClaims := map[int]router.Request{}
 		for index, item := range items {
+			if claim, exists := s.buildNumberClaim(item); exists {
+				numberClaims[index] = claim
+			}
 			var subject string
 			subject, commands[index] = item.buildCommand()
 			requests[index] = s.buildRequest(subject, &commands[index])
@@ -123,7 +127,7 @@ func newWriteHandler[Item write](s *Server) handler {
 		} else {
 			log.recordStart("item_count", len(items), "first", items[0], "last", items[len(items)-1], "digest", hashRequests(requests))
 		}
-		results, failure := s.executeWrites(request.Context(), requests)
+		results, failure := s.executeWrites(request.Context(), requests, numberClaims)
 		return resultList[Result]{results}, failure
 	}
 }
@@ -140,9 +144,9 @@ func hashRequests(requests []router.Request) string {
 }
 
 // executeWrites returns a final result for every request, or a retryable failure.
-func (s *Server) executeWrites(ctx context.Context, requests []router.Request) ([]Result, *protocol.Error) {
+func (s *Server) executeWrites(ctx context.Context, requests []router.Request, numberClaims map[int]router.Request) ([]Result, *protocol.Error) {
 	results := make([]Result, len(requests))
-	if failure := s.claimReferences(ctx, requests, results); failure != nil {
+	if failure := s.claimReferences(ctx, requests, numberClaims, results); failure != nil {
 		return nil, failure
 	}
 	var accepted []router.Request
@@ -170,15 +174,15 @@ func (s *Server) executeWrites(ctx context.Context, requests []router.Request) (
 // claimReferences binds the reference of each deposit to its account, on the
 // reference's own shard, so that no reference credits two accounts. It sets the
 // code of the deposits whose claim is refused.
-func (s *Server) claimReferences(ctx context.Context, requests []router.Request, results []Result) *protocol.Error {
+func (s *Server) claimReferences(ctx context.Context, requests []router.Request, numberClaims map[int]router.Request, results []Result) *protocol.Error {
 	var claims []router.Request
 	var positions []int
 	for index, request := range requests {
 		if command := request.Message.(*wire.Command); command.Kind == wire.CommandDeposit {
-			claims, positions = append(claims, router.Request{
-				Shard: ledger.Reference(command.Reference).Shard(s.options.Cluster.ShardCount), Account: request.Account,
-				Message: &wire.Command{Kind: wire.CommandClaimReference, Reference: command.Reference},
-			}), append(positions, index)
+			claims, positions = append(claims, s.buildClaim(command.Reference, request.Account)), append(positions, index)
+		}
+		if claim, exists := numberClaims[index]; exists {
+			claims, positions = append(claims, claim), append(positions, index)
 		}
 	}
 	replies, failure := s.callUntilFinal(ctx, claims)

@@ -1,6 +1,12 @@
 package depositcsv_test
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -9,10 +15,26 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/depositcsv"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
 
 const cleanFile = "account,amount,class,reference\nzoé,1500,cash,r1\nb,20,promo,r2\n"
+
+func readDeposits(text string, disputable bool) (deposits []admin.Deposit, err error) {
+	file, err := depositcsv.Open(strings.NewReader(text), disputable)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for row, err := range file.ReadRows() {
+		if err != nil {
+			panic(err)
+		}
+		deposits = append(deposits, row.Deposit)
+	}
+	return deposits, nil
+}
 
 func TestReadSavedForms(t *testing.T) {
 	expected := []admin.Deposit{
@@ -27,10 +49,11 @@ func TestReadSavedForms(t *testing.T) {
 		"semicolons":          "sep=;\n" + strings.ReplaceAll(cleanFile, ",", ";"),
 		"UTF-16 with tabs":    utf16File,
 		"title and empty row": "March top-ups\n\n" + cleanFile + ",,,\n \n",
+		"quoted title":        "Export of \"March\",2027-03-01\n" + cleanFile,
 		"edited columns":      "Reference, Note, CLASS ,Amount,Account,\nr1,\"a, b\",Cash, 1500 ,zoé,\nr2,,promo,20,b",
 	} {
-		if file, err := depositcsv.Read(strings.NewReader(text), false); err != nil || !slices.Equal(file.Deposits, expected) {
-			t.Errorf("%s: Read = (%+v, %v), expected %+v", name, file, err, expected)
+		if deposits, err := readDeposits(text, false); err != nil || !slices.Equal(deposits, expected) {
+			t.Errorf("%s: Read = (%+v, %v), expected %+v", name, deposits, err, expected)
 		}
 	}
 }
@@ -43,21 +66,75 @@ func TestReadNamesTheInvalidRow(t *testing.T) {
 		"c,0,cash,r3":                   "line 4: amount 0 is not between",
 		"c,1000000000000001,cash,r3":    "line 4: amount 1000000000000001 is not between",
 		"1.23457E+11,5,cash,r3":         `line 4: account "1.23457E+11" was rounded`,
-		"c,1,000,cash,r3":               "line 4 has 5 fields",
+		"c,1,000,cash,r3":               "line 4: the row has 5 fields",
 		"c,5,gold,r3":                   `line 4: credit class "gold"`,
 		"c,5,cash,r1":                   `line 4: reference "r1" repeats line 2`,
 		"Total,1520,,":                  "line 4: class is empty",
 		"zo\xe9,5,cash,r3":              `line 4: account "zo\xe9" is not UTF-8`,
 		`c,5,cash,"r3`:                  "line 4",
 	} {
-		if _, err := depositcsv.Read(strings.NewReader(cleanFile+row), false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
+		if _, err := readDeposits(cleanFile+row, false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("row %q: Read = %v, expected an error with %q", row, err, expectedMessage)
 		}
 	}
 }
 
+func TestReadRefusesAnAmbiguousFile(t *testing.T) {
+	const noteHeader = "account,class,reference,amount,note\n"
+	for text, expectedMessage := range map[string]string{
+		"a1,100,cash,r0\n" + cleanFile:                            "line 1 holds a deposit",
+		"Title\na1,1.5,cash,r\"0\n" + cleanFile:                   "line 2 holds a deposit",
+		"a1,100,csah,r0\n" + cleanFile:                            "line 1 holds a deposit",
+		noteHeader + "x,cash,r,5,000":                             "line 2: 5,000 may be one amount",
+		noteHeader + "x,cash,r,5,000.00,":                         "line 2: 5,000.00 may be one amount",
+		"account,class,amount,reference,note\nx,cash,5,000,r":     "line 2: 5,000 may be one amount",
+		"account,class,reference,amount,\nx,cash,r,5,000":         "line 2: the row has 5 fields",
+		cleanFile + "c,5,cash,000123\nc,5,cash,123":               `line 5: reference "123" repeats line 4`,
+		cleanFile + `c,5,cash,"=""0123"""`:                        "line 4: reference",
+		"Title\n" + cleanFile + `c,5,cash,r"3`:                    "line 5: bare",
+		"account,amount,class,reference,disputable\nx,5,cash,r,?": `line 2: disputable is "?"`,
+		cleanFile + `"` + strings.Repeat("c,5,cash,r\n", 200_000): "after line 3: the row exceeds",
+	} {
+		if _, err := readDeposits(text, false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("file %.100q: Open = %v, expected an error with %q", text, err, expectedMessage)
+		}
+	}
+}
+
+func TestReadTheDisputableColumn(t *testing.T) {
+	const text = "account,class,amount,reference,Disputable\na,cash,5000,100,TRUE\na,cash,5,101,\na,promo,5,r,no\n"
+	deposits := testutil.Must(readDeposits(text, false))
+	testutil.RequireEqual(t, "flags", [3]bool{deposits[0].Disputable, deposits[1].Disputable, deposits[2].Disputable}, [3]bool{true, false, false})
+	if _, err := readDeposits(text, true); err == nil || !strings.Contains(err.Error(), "line 4: disputable") {
+		t.Errorf("Open = %v, expected it to refuse line 4", err)
+	}
+}
+
+func TestLargeFileIsCheckedWholeAndNotHeldInMemory(t *testing.T) {
+	const rowCount = 200_000
+	rows := testutil.Must(os.Create(filepath.Join(t.TempDir(), "rows.csv")))
+	defer rows.Close()
+	output := bufio.NewWriter(rows)
+	fmt.Fprintln(output, "account,amount,class,reference")
+	for index := range rowCount {
+		fmt.Fprintf(output, "viewer-%080d,5000,cash,r%d\n", index, index)
+	}
+	testutil.RequireNoError(t, output.Flush())
+	size := testutil.Must(rows.Stat()).Size()
+
+	file := testutil.Must(depositcsv.Open(io.NewSectionReader(rows, 0, size), false))
+	defer file.Close()
+	var memory runtime.MemStats
+	runtime.GC()
+	if runtime.ReadMemStats(&memory); int64(memory.HeapAlloc) > size/2 {
+		t.Errorf("the heap holds %d bytes for a file of %d", memory.HeapAlloc, size)
+	}
+	_, err := depositcsv.Open(io.MultiReader(io.NewSectionReader(rows, 0, size), strings.NewReader("a,1,cash,r9\na,1,cash,r3\n")), false)
+	testutil.RequireEqual(t, "error", fmt.Sprint(err), `line 200002: reference "r9" repeats line 11`)
+}
+
 func TestReadRefusesADisputablePromo(t *testing.T) {
-	if _, err := depositcsv.Read(strings.NewReader(cleanFile), true); err == nil || !strings.Contains(err.Error(), "line 3: a promo deposit") {
+	if _, err := readDeposits(cleanFile, true); err == nil || !strings.Contains(err.Error(), "line 3: a promo deposit") {
 		t.Errorf("Read = %v, expected it to refuse line 3", err)
 	}
 }
@@ -65,11 +142,11 @@ func TestReadRefusesADisputablePromo(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(cleanFile)
 	f.Fuzz(func(t *testing.T, text string) {
-		file, err := depositcsv.Read(strings.NewReader(text), false)
+		deposits, err := readDeposits(text, false)
 		if err != nil {
 			return
 		}
-		for _, deposit := range file.Deposits {
+		for _, deposit := range deposits {
 			if err := deposit.Validate(); err != nil {
 				t.Errorf("Read accepted %+v, which a broker refuses: %v", deposit, err)
 			}

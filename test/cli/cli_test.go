@@ -137,6 +137,19 @@ func TestAccountCommandsAcrossARestart(t *testing.T) {
 	})
 }
 
+func TestReferenceThatASpreadsheetRewroteIsCreditedOnce(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.writeFile("exported.csv", "account,amount,class,reference\nbob,100,cash,000123\nbob,20,cash,77\n")
+	s.writeFile("saved.csv", "account,amount,class,reference\nbob,100,cash,123\nbob,20,cash,77.0\n")
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit --csv exported.csv", "Applied 2 deposits")
+		s.expectFailure("deposit --csv saved.csv", "refused 2 rows")
+		s.expectFailure("deposit bob 100 --reference 0123", "conflict")
+		s.expectSuccess("deposit --csv exported.csv", "2 were deposited before")
+		s.expectBalance("bob", balance{Cash: 120})
+	})
+}
+
 func TestInitRefusesAnExistingCluster(t *testing.T) {
 	s := shell{t, t.TempDir()}
 	s.expectFailure("init --brokers a,b", "only 2 brokers")

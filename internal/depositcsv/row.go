@@ -1,0 +1,170 @@
+package depositcsv
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// The indexes of columnNames. The required columns come first.
+const (
+	accountColumn = iota
+	amountColumn
+	classColumn
+	referenceColumn
+	disputableColumn
+
+	requiredColumnCount = disputableColumn
+)
+
+var columnNames = [...]string{"account", "amount", "class", "reference", "disputable"}
+
+var (
+	// roundedNumber matches what a spreadsheet saves for a number of 12 digits or more.
+	roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+	// digitGroup matches what follows a comma inside a number.
+	digitGroup = regexp.MustCompile(`^\d{2,3}(\.\d+)?$`)
+)
+
+// layout is what a header says about the rows below it.
+type layout struct {
+	// positions holds the field index of each of columnNames, or -1.
+	positions  [len(columnNames)]int
+	fieldCount int
+	delimiter  rune
+}
+
+func normalizeNames(header []string) (names []string) {
+	for _, name := range header {
+		names = append(names, strings.ToLower(strings.TrimSpace(name)))
+	}
+	return names
+}
+
+func hasRequiredColumns(header []string) bool {
+	names := normalizeNames(header)
+	return !slices.ContainsFunc(columnNames[:requiredColumnCount], func(name string) bool { return !slices.Contains(names, name) })
+}
+
+func parseHeader(header []string, delimiter rune) (layout, error) {
+	names, result := normalizeNames(header), layout{fieldCount: len(header), delimiter: delimiter}
+	for column, name := range columnNames {
+		result.positions[column] = slices.Index(names, name)
+		if slices.Contains(names[result.positions[column]+1:], name) {
+			return result, fmt.Errorf("the header has the column %s twice", name)
+		}
+	}
+	return result, nil
+}
+
+func (l *layout) getField(fields []string, column int) string {
+	if position := l.positions[column]; position >= 0 && position < len(fields) {
+		return strings.TrimSpace(fields[position])
+	}
+	return ""
+}
+
+func parseClass(text string) (class payword.Class, err error) {
+	err = class.UnmarshalText([]byte(strings.ToLower(strings.TrimSpace(text))))
+	return class, err
+}
+
+// resemblesDeposit tells a deposit, even an invalid one, from a title.
+func (l *layout) resemblesDeposit(fields []string) bool {
+	hasClass := slices.ContainsFunc(fields, func(field string) bool {
+		_, err := parseClass(field)
+		return err == nil
+	})
+	_, amountErr := ParseAmount(l.getField(fields, amountColumn))
+	return len(fields) >= requiredColumnCount-1 && (hasClass || amountErr == nil)
+}
+
+func (l *layout) parseRow(fields []string, disputable bool) (admin.Deposit, error) {
+	if len(fields) > l.fieldCount {
+		return admin.Deposit{}, fmt.Errorf("the row has %d fields, but the header has %d; write amounts without separators", len(fields), l.fieldCount)
+	}
+	deposit, err := l.parseDeposit(fields, disputable)
+	if err == nil {
+		err = l.checkAmountIsWhole(fields, disputable)
+	}
+	return deposit, err
+}
+
+// checkAmountIsWhole refuses a row that is also valid if its amount continues in
+// the next field, as 5,000 does.
+func (l *layout) checkAmountIsWhole(fields []string, disputable bool) error {
+	amount, next := l.getField(fields, amountColumn), l.positions[amountColumn]+1
+	if l.delimiter != ',' || len(amount) > 3 || next == len(fields) || !digitGroup.MatchString(strings.TrimSpace(fields[next])) {
+		return nil
+	}
+	if _, err := l.parseDeposit(slices.Concat(fields[:next], fields[next+1:]), disputable); err != nil {
+		return nil
+	}
+	return fmt.Errorf("%s,%s may be one amount or two fields; write amounts without separators, or put the column class after amount", amount, fields[next])
+}
+
+func (l *layout) parseDeposit(fields []string, disputable bool) (deposit admin.Deposit, err error) {
+	for column, name := range columnNames[:requiredColumnCount] {
+		if err := checkText(l.getField(fields, column)); err != nil {
+			return deposit, fmt.Errorf("%s %w", name, err)
+		}
+	}
+	deposit.Account, deposit.Reference = l.getField(fields, accountColumn), l.getField(fields, referenceColumn)
+	if deposit.Amount, err = ParseAmount(l.getField(fields, amountColumn)); err != nil {
+		return deposit, err
+	}
+	if deposit.Class, err = parseClass(l.getField(fields, classColumn)); err != nil {
+		return deposit, err
+	}
+	if deposit.Disputable, err = parseDisputable(l.getField(fields, disputableColumn), disputable); err != nil {
+		return deposit, err
+	}
+	return deposit, deposit.Validate()
+}
+
+// checkText returns an error whose text follows the name of the column.
+func checkText(text string) error {
+	switch {
+	case text == "":
+		return errors.New("is empty")
+	case !utf8.ValidString(text):
+		return fmt.Errorf(`%q is not UTF-8; save the file as "CSV UTF-8"`, text)
+	case strings.Contains(text, "E+") && roundedNumber.MatchString(text):
+		return fmt.Errorf("%q was rounded by a spreadsheet; format the column as text", text)
+	case strings.HasPrefix(text, `="`):
+		return fmt.Errorf("%q is a spreadsheet formula; save its value instead", text)
+	}
+	return nil
+}
+
+func parseDisputable(text string, allDisputable bool) (bool, error) {
+	switch strings.ToLower(text) {
+	case "":
+		return allDisputable, nil
+	case "true", "t", "yes", "y", "1":
+		return true, nil
+	case "false", "f", "no", "n", "0":
+		if allDisputable {
+			return false, fmt.Errorf("disputable is %q, which contradicts --disputable", text)
+		}
+		return false, nil
+	}
+	return false, fmt.Errorf("disputable is %q, expected true, false or nothing", text)
+}
+
+// ParseAmount parses a number of micro-credits. It accepts no separators,
+// because "1.000" is one or one thousand, depending on the locale.
+func ParseAmount(text string) (int64, error) {
+	amount, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("amount %q is not a whole number of micro-credits from 0 to 2^63-1, written without separators", text)
+	}
+	return int64(amount), nil
+}

@@ -1,0 +1,142 @@
+package depositcsv
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+const (
+	maxHeaderLine = 20
+	// maxRowSize limits a row, and the text through the header, in bytes.
+	maxRowSize = 1 << 20
+)
+
+// table reads the rows below a header.
+type table struct {
+	layout
+	reader *csv.Reader
+	limit  *rowLimiter
+	// skippedLineCount counts the lines above the header.
+	skippedLineCount int
+	lastLine         int
+}
+
+var errRowTooLong = fmt.Errorf("the row exceeds %d bytes; a closing quote may be missing", maxRowSize)
+
+// rowLimiter fails once the current row has read maxRowSize bytes.
+type rowLimiter struct {
+	input   io.Reader
+	rowSize int
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.rowSize > maxRowSize {
+		return 0, errRowTooLong
+	}
+	size, err := l.input.Read(buffer)
+	l.rowSize += size
+	return size, err
+}
+
+func openTable(text io.Reader) (*table, error) {
+	input := bufio.NewReaderSize(text, maxRowSize)
+	start, err := input.Peek(maxRowSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if !bytes.Contains(start, []byte("\n")) && bytes.Contains(start, []byte("\r")) {
+		// Excel's format "CSV (Macintosh)" ends lines with a carriage return alone.
+		return openTable(lineFeedReader{input})
+	}
+	lines := strings.SplitAfterN(string(start), "\n", maxHeaderLine+1)
+	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
+		for _, delimiter := range ",;\t" {
+			if hasRequiredColumns(splitLine(line, delimiter)) {
+				return startTable(input, lines[:index], delimiter)
+			}
+		}
+	}
+	return nil, fmt.Errorf("none of the first %d lines is a header with the columns %s", maxHeaderLine, strings.Join(columnNames[:requiredColumnCount], ", "))
+}
+
+// lineFeedReader replaces each carriage return by a line feed.
+type lineFeedReader struct{ input io.Reader }
+
+func (r lineFeedReader) Read(buffer []byte) (int, error) {
+	size, err := r.input.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("\r"), []byte("\n")))
+	return size, err
+}
+
+func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t'
+	return reader
+}
+
+// splitLine returns the fields of a line that may be free text, such as a title.
+func splitLine(line string, delimiter rune) []string {
+	reader := newCSVReader(strings.NewReader(line), delimiter)
+	reader.LazyQuotes = true
+	fields, _ := reader.Read() // With LazyQuotes, only an empty line fails.
+	return fields
+}
+
+// startTable reads input through the header, which follows titleLines.
+func startTable(input *bufio.Reader, titleLines []string, delimiter rune) (*table, error) {
+	if _, err := input.Discard(len(strings.Join(titleLines, ""))); err != nil {
+		return nil, err
+	}
+	t := &table{limit: &rowLimiter{input: input}, skippedLineCount: len(titleLines)}
+	t.reader = newCSVReader(t.limit, delimiter)
+	header, headerLine, err := t.readFields()
+	if err != nil {
+		return nil, err
+	}
+	if t.layout, err = parseHeader(header, delimiter); err != nil {
+		return nil, fmt.Errorf("line %d: %w", headerLine, err)
+	}
+	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.resemblesDeposit(splitLine(line, delimiter)) }); index >= 0 {
+		return nil, fmt.Errorf("line %d holds a deposit, but the header is below it, on line %d; move the header to the top", index+1, headerLine)
+	}
+	return t, nil
+}
+
+// readFields returns the next row that is not empty, without its trailing empty fields.
+func (t *table) readFields() (fields []string, line int, err error) {
+	for len(fields) == 0 {
+		t.limit.rowSize = 0
+		fields, err = t.reader.Read()
+		if syntax, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
+			return nil, 0, fmt.Errorf("line %d: %w", t.skippedLineCount+syntax.StartLine, syntax.Err)
+		} else if errors.Is(err, errRowTooLong) {
+			return nil, 0, fmt.Errorf("after line %d: %w", t.lastLine, err)
+		} else if err != nil {
+			return nil, 0, err
+		}
+		line, _ = t.reader.FieldPos(0)
+		t.lastLine = t.skippedLineCount + line
+		for len(fields) > 0 && strings.TrimSpace(fields[len(fields)-1]) == "" {
+			fields = fields[:len(fields)-1]
+		}
+	}
+	return fields, t.lastLine, nil
+}
+
+func (t *table) readRow(disputable bool) (row Row, err error) {
+	var fields []string
+	if fields, row.Line, err = t.readFields(); err != nil {
+		return row, err
+	}
+	if row.Deposit, err = t.parseRow(fields, disputable); err != nil {
+		return row, fmt.Errorf("line %d: %w", row.Line, err)
+	}
+	return row, nil
+}
