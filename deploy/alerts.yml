@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: No broker reaches a leader of some shard.
           runbook: docs/monitoring.md#shardunserved
+      - alert: ShardAtMinimumQuorum
+        expr: max(chunkpay_replica_at_minimum_quorum) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: One more reboot of a broker would stop a shard.
+          runbook: docs/monitoring.md#shardatminimumquorum
       - alert: LedgerSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(chunkpay_broker_entry_latency_seconds_bucket[5m]))) > 0.25
         for: 5m

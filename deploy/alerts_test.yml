@@ -127,3 +127,15 @@ tests:
             exp_annotations:
               summary: The backup is more than 5 s behind the ledger, or is not running.
               runbook: docs/monitoring.md#archivebehind
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_replica_at_minimum_quorum{group="0"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ShardAtMinimumQuorum}
+      - eval_time: 25m
+        alertname: ShardAtMinimumQuorum
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: One more reboot of a broker would stop a shard.
+              runbook: docs/monitoring.md#shardatminimumquorum

@@ -58,7 +58,11 @@ func printStatus(output io.Writer, status *admin.Status) {
 			replicas = append(replicas, fmt.Sprintf("%d:%s", replica.Broker, replica.Role))
 		}
 		if shard.Serving {
-			fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\tserving\n", shard.Shard, shard.Leader, strings.Join(replicas, " "), shard.AccountCount, shard.OpenChainCount)
+			state := "serving"
+			if shard.AtMinimumQuorum {
+				state += ", but one more reboot would stop it"
+			}
+			fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\t%s\n", shard.Shard, shard.Leader, strings.Join(replicas, " "), shard.AccountCount, shard.OpenChainCount, state)
 		} else {
 			fmt.Fprintf(table, "%d\t-\t%s\t-\t-\twaiting: %s\n", shard.Shard, strings.Join(replicas, " "), shard.WaitReason)
 		}

@@ -405,6 +405,7 @@ components:
         leader: {type: integer, format: int64, description: 'A broker ID, or 0.'}
         wait_reason: {type: string}
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
+        at_minimum_quorum: {type: boolean, description: One more reboot or failure would stop the shard.}
         generation: {type: integer, format: int64}
         period: {type: integer, format: int64}
         account_count: {type: integer, format: int64}

@@ -152,10 +152,12 @@ type ShardStatus struct {
 	WaitReason string          `json:"wait_reason,omitempty"`
 	Replicas   []ReplicaStatus `json:"replicas"`
 	// The remaining fields come from the leader.
-	Generation     uint16 `json:"generation"`
-	Period         uint32 `json:"period"`
-	AccountCount   int    `json:"account_count"`
-	OpenChainCount int    `json:"open_chain_count"`
+	// AtMinimumQuorum reports that one more reboot or failure would stop the shard.
+	AtMinimumQuorum bool   `json:"at_minimum_quorum,omitempty"`
+	Generation      uint16 `json:"generation"`
+	Period          uint32 `json:"period"`
+	AccountCount    int    `json:"account_count"`
+	OpenChainCount  int    `json:"open_chain_count"`
 	// OutboxLength counts the settlement items that are not yet acknowledged.
 	OutboxLength int `json:"outbox_length"`
 }

@@ -93,6 +93,7 @@ func buildShardStatus(answers []controlAnswer[Description], shard uint16) admin.
 		if authority = group; group.Serving {
 			state := answer.result.Ledgers[shard]
 			status.Serving, status.Leader, status.Generation, status.Period = true, answer.node.ID, state.Generation, state.Period
+			status.AtMinimumQuorum = group.AtMinimumQuorum
 			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
 		}
 	}

@@ -12,8 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,7 +60,7 @@ type Config struct {
 	// Directory holds the log and the snapshots. If it is missing or empty,
 	// the node treats its disk as lost and rebuilds its replicas.
 	Directory string
-	// RuntimeDirectory is on a tmpfs, such as /dev/shm, and may be shared by
+	// RuntimeDirectory must be on a tmpfs, such as /dev/shm, and may be shared by
 	// nodes and clusters. With "", every start needs the recovery protocol.
 	RuntimeDirectory string
 	// NewStateMachine is called once per group, before Start returns.
@@ -111,7 +109,7 @@ func FormatWithState(directory string, id NodeID, layout Layout, getState func(G
 // DefaultRuntimeDirectory returns the system's tmpfs, or "" if it has none.
 func DefaultRuntimeDirectory() string {
 	const directory = "/dev/shm"
-	if _, err := os.Stat(directory); runtime.GOOS != "linux" || err != nil {
+	if store.CheckRuntimeDirectory(directory, "") != nil {
 		return ""
 	}
 	return directory

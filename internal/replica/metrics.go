@@ -42,6 +42,12 @@ func newGroupGauge(name, help string, getValue func(*GroupStatus) uint64) groupG
 var groupGauges = []groupGauge{
 	newGroupGauge("leader", "ID of the node that leads the group, or 0.", func(s *GroupStatus) uint64 { return uint64(s.Leader) }),
 	newGroupGauge("voters", "Number of voting replicas.", func(s *GroupStatus) uint64 { return uint64(len(s.Voters)) }),
+	newGroupGauge("at_minimum_quorum", "1 on a leader whose group stops if one more voter reboots or fails.", func(s *GroupStatus) uint64 {
+		if s.AtMinimumQuorum {
+			return 1
+		}
+		return 0
+	}),
 	newGroupGauge("term", "Raft term of the local replica.", func(s *GroupStatus) uint64 { return s.Term }),
 	newGroupGauge("commit_index", "Last entry known to be committed.", func(s *GroupStatus) uint64 { return s.CommitIndex }),
 	newGroupGauge("applied_index", "Last entry applied locally.", func(s *GroupStatus) uint64 { return s.AppliedIndex }),

@@ -55,7 +55,14 @@ type Node struct {
 }
 
 // Start opens the data directory and joins the cluster. Snapshots load in the background.
-func Start(config Config) (*Node, error) { return startOnFS(config, vfs.Default) }
+func Start(config Config) (*Node, error) {
+	if config.RuntimeDirectory != "" {
+		if err := store.CheckRuntimeDirectory(config.RuntimeDirectory, config.Directory); err != nil {
+			return nil, fmt.Errorf(`runtime_directory %w, so it could roll back with the data and hide a loss; choose a tmpfs, or "none"`, err)
+		}
+	}
+	return startOnFS(config, vfs.Default)
+}
 
 func startOnFS(config Config, files vfs.FS) (*Node, error) {
 	if config.ID == 0 {

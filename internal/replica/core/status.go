@@ -15,6 +15,9 @@ type GroupStatus struct {
 	Leader NodeID `json:"leader"`
 	// Serving reports whether this node accepts proposals for the group.
 	Serving bool `json:"serving"`
+	// AtMinimumQuorum is set by a leader that has no voter to spare. If another
+	// voter's host then reboots, the group stops until every replica answers.
+	AtMinimumQuorum bool `json:"at_minimum_quorum"`
 	// WaitReason says why this replica cannot take part, or is empty.
 	WaitReason    string   `json:"wait_reason,omitempty"`
 	Voters        []NodeID `json:"voters"`
@@ -56,9 +59,24 @@ func (g *group) getStatus() GroupStatus {
 		return status
 	}
 	status.Role, status.Serving, status.WaitReason = r.getRole(), r.leadership.isServing(), r.getWaitReason()
+	status.AtMinimumQuorum = status.Serving && r.isAtMinimumQuorum(len(status.Voters))
 	status.Term, status.LastTerm, status.LastIndex = r.state.Term, r.log.lastPosition().Term, r.state.LastIndex
 	status.CommitIndex, status.AppliedIndex, status.SnapshotIndex = r.state.CommitIndex, r.applier.appliedIndex, r.state.Snapshot.Index
 	return status
+}
+
+// isAtMinimumQuorum is false in a cluster that is not replicated at all.
+func (r *replica) isAtMinimumQuorum(voterCount int) bool {
+	followerCount := 0
+	for _, other := range r.group.membership.Replicas {
+		if other.Learner || other.ID == r.state.ID {
+			continue
+		}
+		if report := r.core.getLiveReport(other.ID.Node()); report != nil && report.groups[r.group.id].replica == other.ID && report.groups[r.group.id].current {
+			followerCount++
+		}
+	}
+	return r.core.config.Layout.ReplicaCount > 1 && followerCount <= voterCount/2
 }
 
 func (r *replica) getRole() string {

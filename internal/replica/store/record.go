@@ -31,6 +31,33 @@ func getRecordPath(runtimeDirectory string, clusterID uint64, node core.NodeID) 
 	return filepath.Join(runtimeDirectory, fmt.Sprintf("chunkpay-%d", os.Getuid()), fmt.Sprintf("%016x-%d", clusterID, node))
 }
 
+// CheckRuntimeDirectory returns an error if a copy of dataDirectory, or a snapshot
+// of a disk, could include the records in runtimeDirectory. A record that is rolled
+// back with the data would vouch for an old disk.
+func CheckRuntimeDirectory(runtimeDirectory, dataDirectory string) error {
+	path, err := filepath.Abs(filepath.Dir(getRecordPath(runtimeDirectory, 0, 0)))
+	if err != nil {
+		return err
+	}
+	// OpenRecord creates the missing directories on the file system of their parent.
+	resolved, err := filepath.EvalSymlinks(path)
+	for err != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		resolved, err = filepath.EvalSymlinks(path)
+	}
+	data, _ := os.Stat(dataDirectory) // A missing directory contains nothing.
+	for ancestor := resolved; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
+		if info, err := os.Stat(ancestor); err == nil && os.SameFile(info, data) {
+			return fmt.Errorf("%s is inside the data directory %s", runtimeDirectory, dataDirectory)
+		}
+	}
+	inMemory, err := isInMemory(resolved)
+	if err == nil && !inMemory {
+		err = fmt.Errorf("%s is not on a tmpfs", runtimeDirectory)
+	}
+	return err
+}
+
 // OpenRecord opens or creates a record. The stamp is zero unless the record was intact.
 func OpenRecord(runtimeDirectory string, clusterID uint64, node core.NodeID) (*Record, core.Stamp, error) {
 	path := getRecordPath(runtimeDirectory, clusterID, node)
