@@ -58,6 +58,3 @@ func ValidateSubject(subject string) error {
 	}
 	return nil
 }
-
-// Validate implements jwt.ClaimsValidator.
-func (c *Claims) Validate() error { return ValidateSubject(c.Subject) }

@@ -1,77 +1,153 @@
 package auth
 
 import (
-	"context"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/novellastream/chunkpay/internal/reload"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Verifier checks tokens against a JSON Web Key Set. It accepts RS256, ES256
-// and EdDSA, and is safe for concurrent use.
+// maxClockSkew is how far the issuer's clock may run ahead.
+const maxClockSkew = 2 * time.Minute
+
+// Rules describe the tokens that a Verifier accepts.
+type Rules struct {
+	Issuer, Audience string
+	// SubjectClaim names the claim that identifies the account. The default is "sub".
+	SubjectClaim string
+	// TitlesClaim names the claim that lists the allowed titles; a token without it
+	// then allows none. By default, "titles" and every claim that ends in ":titles" or
+	// "/titles" restrict the titles, because hosted issuers put custom claims in a namespace.
+	TitlesClaim string
+}
+
+// Verifier checks tokens against a key set. It accepts RS256, ES256 and EdDSA, and
+// is safe for concurrent use.
 type Verifier struct {
-	findKey jwt.Keyfunc
-	parser  *jwt.Parser
+	KeySet
+	rules  Rules
+	parser *jwt.Parser
 }
 
-// NewFileVerifier returns a Verifier for the key set in the file at path, whose
-// changes it follows.
-func NewFileVerifier(path, issuer, audience string) (*Verifier, error) {
-	keys, err := reload.New(func() (keyfunc.Keyfunc, error) {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		keys, err := keyfunc.NewJWKSetJSON(data)
-		if err != nil {
-			return nil, fmt.Errorf("key set %s: %w", path, err)
-		}
-		return keys, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return newVerifier(func(token *jwt.Token) (any, error) { return keys.Get().Keyfunc(token) }, issuer, audience), nil
-}
-
-// NewRemoteVerifier returns a Verifier for the key set at url, which it
-// refreshes every minute until ctx ends.
-func NewRemoteVerifier(ctx context.Context, url, issuer, audience string) (*Verifier, error) {
-	// With the default RateLimitWaitMax, a token with an unknown key ID would block for up to a minute.
-	keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{url},
-		keyfunc.Override{RefreshInterval: time.Minute, RateLimitWaitMax: time.Second})
-	if err != nil {
-		return nil, fmt.Errorf("key set %s: %w", url, err)
-	}
-	return newVerifier(keys.Keyfunc, issuer, audience), nil
-}
-
-func newVerifier(findKey jwt.Keyfunc, issuer, audience string) *Verifier {
-	return &Verifier{findKey: findKey, parser: jwt.NewParser(
+// NewVerifier returns a Verifier for the tokens that keys have signed.
+func NewVerifier(keys KeySet, rules Rules) *Verifier {
+	return &Verifier{KeySet: keys, rules: rules, parser: jwt.NewParser(
 		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
-		jwt.WithIssuer(issuer), jwt.WithAudience(audience),
+		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(rules.Audience),
 	)}
 }
 
-// VerifyToken returns the claims of token, or a refusal that names the cause.
+// payload holds all claims of a token, whatever their names and types.
+type payload struct{ jwt.MapClaims }
+
+func (p *payload) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &p.MapClaims) }
+
+// GetNotBefore applies maxClockSkew. The parser's own leeway would also extend the expiry.
+func (p *payload) GetNotBefore() (*jwt.NumericDate, error) {
+	notBefore, err := p.MapClaims.GetNotBefore()
+	if notBefore == nil {
+		return nil, err
+	}
+	return jwt.NewNumericDate(notBefore.Add(-maxClockSkew)), nil
+}
+
+// VerifyToken returns the claims of token, or a refusal that names the cause. With a
+// remote key set, it may wait for a few seconds.
 func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	if len(token) > protocol.MaxLoginTokenSize {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
 	}
+	var content payload
+	_, err := v.parser.ParseWithClaims(token, &content, v.findKey)
 	claims := new(Claims)
-	_, err := v.parser.ParseWithClaims(token, claims, v.findKey)
+	// The parser has reported an invalid expiry in err.
+	claims.ExpiresAt, _ = content.GetExpirationTime()
+	if err == nil {
+		err = v.readClaims(content.MapClaims, claims)
+	}
 	switch {
+	case err == nil:
+		return claims, nil
+	case errors.Is(err, errKeysUnavailable):
+		return nil, &protocol.Error{
+			Reason: protocol.CodeUnavailable, RetryAfterMillis: uint32(minFetchInterval.Milliseconds()),
+			Message: "the token's key cannot be fetched from its issuer",
+		}
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, protocol.Errorf(protocol.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
-	case err != nil:
+	case errors.Is(err, jwt.ErrTokenNotValidYet):
+		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "token's nbf is more than %v after the service's time, %s",
+			maxClockSkew, time.Now().UTC().Format(time.RFC3339))
+	default:
 		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "%v", err)
 	}
-	return claims, nil
+}
+
+func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
+	subjectClaim := cmp.Or(v.rules.SubjectClaim, "sub")
+	claims.Subject, _ = content[subjectClaim].(string)
+	if err := ValidateSubject(claims.Subject); err != nil {
+		return fmt.Errorf("claim %q must be a string: %w", subjectClaim, err)
+	}
+	// Issuers use this name for their own purposes. A value of another form grants no role.
+	roleNames, _ := readList(content["roles"])
+	for _, name := range roleNames {
+		claims.Roles = append(claims.Roles, Role(name))
+	}
+	for name, value := range content {
+		if value == nil || !v.isTitlesClaim(name) {
+			continue
+		}
+		titles, err := readList(value)
+		if err != nil {
+			return fmt.Errorf("claim %q: %w", name, err)
+		}
+		claims.Titles = slices.DeleteFunc(titles, func(title string) bool { return !claims.AllowsTitle(title) })
+	}
+	if claims.Titles == nil && v.rules.TitlesClaim != "" {
+		claims.Titles = []string{}
+	}
+	return nil
+}
+
+func (v *Verifier) isTitlesClaim(name string) bool {
+	if v.rules.TitlesClaim != "" {
+		return name == v.rules.TitlesClaim
+	}
+	return name[strings.LastIndexAny(name, ":/")+1:] == "titles"
+}
+
+// readList returns the strings of an array. Some issuers allow only strings as custom
+// claims, so it also reads a JSON array or a comma-separated list from a string.
+// Without an error, the result is not nil.
+func readList(value any) ([]string, error) {
+	items := []string{}
+	switch value := value.(type) {
+	case []any:
+		for index, element := range value {
+			item, isString := element.(string)
+			if !isString {
+				return nil, fmt.Errorf("element %d is not a string", index)
+			}
+			items = append(items, item)
+		}
+	case string:
+		if strings.HasPrefix(strings.TrimSpace(value), "[") {
+			err := json.Unmarshal([]byte(value), &items)
+			return items, err
+		}
+		for item := range strings.SplitSeq(value, ",") {
+			items = append(items, strings.TrimSpace(item))
+		}
+	default:
+		return nil, errors.New("the value is neither an array nor a string")
+	}
+	return items, nil
 }

@@ -22,13 +22,15 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func createVerifier(t *testing.T, keySet []byte) *auth.Verifier {
+var testRules = auth.Rules{Issuer: "issuer", Audience: "audience"}
+
+func createVerifier(t *testing.T, keySet []byte, rules auth.Rules) *auth.Verifier {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "keys.jwks")
 	if err := os.WriteFile(path, keySet, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return testutil.Must(auth.NewFileVerifier(path, "issuer", "audience"))
+	return auth.NewVerifier(testutil.Must(auth.LoadKeySet(path)), rules)
 }
 
 func TestVerifyToken(t *testing.T) {
@@ -39,7 +41,7 @@ func TestVerifyToken(t *testing.T) {
 		options := jwkset.JWKOptions{Metadata: jwkset.JWKMetadataOptions{KID: keyID}}
 		keySet.Keys = append(keySet.Keys, testutil.Must(jwkset.NewJWKFromKey(key.Public(), options)).Marshal())
 	}
-	verifier := createVerifier(t, testutil.Must(json.Marshal(keySet)))
+	verifier := createVerifier(t, testutil.Must(json.Marshal(keySet)), testRules)
 	signToken := func(method jwt.SigningMethod, keyID string, key any, claim string, value any) string {
 		claims := jwt.MapClaims{"iss": "issuer", "aud": "audience", "sub": "viewer", "exp": time.Now().Add(time.Hour).Unix()}
 		if claims[claim] = value; value == nil {
@@ -60,6 +62,13 @@ func TestVerifyToken(t *testing.T) {
 		{"ES256", signToken(jwt.SigningMethodES256, "ec", ecKey, "", nil), protocol.CodeOK},
 		{"RS256", signToken(jwt.SigningMethodRS256, "rsa", rsaKey, "", nil), protocol.CodeOK},
 		{"expired", signWithClaim("exp", 1), protocol.CodeLoginExpired},
+		{"just expired", signWithClaim("exp", time.Now().Unix()-1), protocol.CodeLoginExpired},
+		{"issuer's clock is ahead", signWithClaim("nbf", time.Now().Unix()+30), protocol.CodeOK},
+		{"not valid for an hour", signWithClaim("nbf", time.Now().Unix()+3600), protocol.CodeUnauthenticated},
+		{"roles is a string", signWithClaim("roles", "subscriber"), protocol.CodeOK},
+		{"roles is an object", signWithClaim("roles", map[string]int{"plan": 1}), protocol.CodeOK},
+		{"jti is a number", signWithClaim("jti", 7), protocol.CodeOK},
+		{"titles is a number", signWithClaim("titles", 7), protocol.CodeUnauthenticated},
 		{"no expiry", signWithClaim("exp", nil), protocol.CodeUnauthenticated},
 		{"no subject", signWithClaim("sub", nil), protocol.CodeUnauthenticated},
 		{"other issuer", signWithClaim("iss", "other"), protocol.CodeUnauthenticated},
@@ -79,17 +88,39 @@ func TestVerifyToken(t *testing.T) {
 	}
 }
 
-func TestTitleClaim(t *testing.T) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	verifier := createVerifier(t, testutil.Must(auth.MarshalKeySet(key.Public().(ed25519.PublicKey))))
+var testKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func marshalKeySet(key ed25519.PrivateKey) []byte {
+	return testutil.Must(auth.MarshalKeySet(key.Public().(ed25519.PublicKey)))
+}
+
+func TestClaimNamesAndForms(t *testing.T) {
+	renamed := auth.Rules{Issuer: "issuer", Audience: "audience", SubjectClaim: "uid", TitlesClaim: "catalogue"}
 	for _, testCase := range []struct {
-		titles   []string
-		expected bool
-	}{{nil, true}, {[]string{}, false}, {[]string{"pilot"}, false}, {[]string{"pilot", "finale"}, true}} {
-		token := testutil.Must(auth.NewIssuer(key, "issuer", "audience").IssueToken("viewer", time.Hour, auth.Claims{Titles: testCase.titles}))
-		claims, refusal := verifier.VerifyToken(token)
-		if refusal != nil || claims.AllowsTitle("finale") != testCase.expected {
-			t.Errorf("titles %#v: (%+v, %v), expected AllowsTitle = %t", testCase.titles, claims, refusal, testCase.expected)
+		rules           auth.Rules
+		claims          string
+		expectedAllowed bool
+	}{
+		{testRules, `{}`, true},
+		{testRules, `{"titles": null, "subtitles": "en"}`, true},
+		{testRules, `{"titles": []}`, false},
+		{testRules, `{"titles": ["pilot"]}`, false},
+		{testRules, `{"titles": ["pilot", "finale"]}`, true},
+		{testRules, `{"custom:titles": "pilot"}`, false},
+		{testRules, `{"custom:titles": ""}`, false},
+		{testRules, `{"custom:titles": "pilot, finale"}`, true},
+		{testRules, `{"custom:titles": "[\"finale\"]"}`, true},
+		{testRules, `{"https://novella.example/titles": ["pilot"]}`, false},
+		{testRules, `{"titles": ["finale"], "custom:titles": "pilot"}`, false},
+		{renamed, `{"uid": "viewer", "sub": "other", "catalogue": ["finale"]}`, true},
+		{renamed, `{"uid": "viewer", "titles": ["finale"]}`, false},
+	} {
+		content := jwt.MapClaims{"iss": "issuer", "aud": "audience", "sub": "viewer", "exp": time.Now().Add(time.Hour).Unix()}
+		testutil.RequireNoError(t, json.Unmarshal([]byte(testCase.claims), &content))
+		token := testutil.Must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, content).SignedString(testKey))
+		claims, refusal := createVerifier(t, marshalKeySet(testKey), testCase.rules).VerifyToken(token)
+		if refusal != nil || claims.Subject != "viewer" || claims.AllowsTitle("finale") != testCase.expectedAllowed {
+			t.Errorf("%s: (%+v, %v), expected subject \"viewer\" and AllowsTitle = %t", testCase.claims, claims, refusal, testCase.expectedAllowed)
 		}
 	}
 }

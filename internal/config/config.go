@@ -62,6 +62,9 @@ type Login struct {
 	Audience string `toml:"audience"`
 	// JWKS is an https URL, or a path relative to the cluster directory.
 	JWKS string `toml:"jwks"`
+	// SubjectClaim and TitlesClaim override the names of those claims; see auth.Rules.
+	SubjectClaim string `toml:"subject_claim,omitempty"`
+	TitlesClaim  string `toml:"titles_claim,omitempty"`
 }
 
 // Origin describes the bundled origin server.

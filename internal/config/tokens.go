@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 
@@ -19,10 +20,19 @@ const (
 // LoadLoginVerifier returns the verifier of viewers' login tokens. If the key
 // set is a URL, it is refreshed until ctx ends.
 func (c *Cluster) LoadLoginVerifier(ctx context.Context) (*auth.Verifier, error) {
+	rules := auth.Rules{Issuer: c.Login.Issuer, Audience: c.Login.Audience, SubjectClaim: c.Login.SubjectClaim, TitlesClaim: c.Login.TitlesClaim}
 	if strings.HasPrefix(c.Login.JWKS, "https://") {
-		return auth.NewRemoteVerifier(ctx, c.Login.JWKS, c.Login.Issuer, c.Login.Audience)
+		return auth.NewVerifier(auth.FollowKeySet(ctx, http.DefaultClient, c.Login.JWKS), rules), nil
 	}
-	return auth.NewFileVerifier(c.ResolvePath(c.Login.JWKS), c.Login.Issuer, c.Login.Audience)
+	return loadVerifier(c.ResolvePath(c.Login.JWKS), rules)
+}
+
+func loadVerifier(keySetPath string, rules auth.Rules) (*auth.Verifier, error) {
+	keys, err := auth.LoadKeySet(keySetPath)
+	if err != nil {
+		return nil, err
+	}
+	return auth.NewVerifier(keys, rules), nil
 }
 
 // LoadLoginIssuer returns an issuer of login tokens for tests and benchmarks. In
@@ -33,7 +43,7 @@ func (c *Cluster) LoadLoginIssuer() (*auth.Issuer, error) {
 
 // LoadAdminVerifier returns the verifier of admin tokens.
 func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
-	return auth.NewFileVerifier(c.resolveKeyPath(adminKeySetName), c.ID, adminAudience)
+	return loadVerifier(c.resolveKeyPath(adminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience})
 }
 
 // LoadAdminIssuer returns the issuer of admin tokens.
