@@ -16,6 +16,8 @@ import (
 type Config struct {
 	// Title is the verified manifest, and its Source is the origin.
 	Title *manifest.Title
+	// ExternalOrigin leaves the loads of chunks from the origin to the caller; see ErrNeedsOrigin.
+	ExternalOrigin bool
 	// Client configures the gateway connection and the wallet. The Peer sets its
 	// Title and its Peers and Signal handlers. With nil, the origin serves all.
 	Client *client.Config

@@ -25,6 +25,7 @@ const (
 type originState struct {
 	fetches     map[manifest.ChunkID]context.CancelFunc
 	loadingPage bool
+	isExternal  bool
 	// fetchedAt is the start of the last fetch within the window.
 	fetchedAt    time.Time
 	backoffUntil time.Time
@@ -63,6 +64,10 @@ func (p *Peer) peekChunkLocked(id manifest.ChunkID, now time.Time) *manifest.Chu
 // one is in progress.
 func (p *Peer) fetchFromOriginLocked(id manifest.ChunkID) {
 	if p.origin.fetches[id] != nil {
+		return
+	}
+	if p.origin.isExternal {
+		p.deferToCallerLocked(id)
 		return
 	}
 	ctx, cancel := context.WithCancel(p.ctx)

@@ -89,7 +89,7 @@ func New(config Config) (*Peer, error) {
 		policy: policy, network: config.Network, observer: config.Observer, swarm: cmp.Or(config.Swarm, config.Title.Name()),
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		settings: config.Settings, peersEnabled: true, cache: newCacheIndex(stored),
-		origin:     originState{fetches: make(map[manifest.ChunkID]context.CancelFunc)},
+		origin:     originState{fetches: make(map[manifest.ChunkID]context.CancelFunc), isExternal: config.ExternalOrigin},
 		waiters:    make(map[manifest.ChunkID][]chan<- error),
 		exclusions: make(exclusionList),
 		pinCounts:  make(map[manifest.ChunkID]int),
