@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,15 +20,13 @@ var (
 // Client is one viewer process of one account. It runs one goroutine, which
 // connects and reads, and one timer, which sends frames and saves the wallet.
 //
-// Lock order: saveMutex, then mutex. Unless its comment says otherwise, an
-// unexported method of Client, Payer or Payee requires mutex.
+// Unless its comment says otherwise, an unexported method of Client, Payer or Payee
+// requires mutex.
 type Client struct {
 	config Config
 	// lifetime ends when the client stops; its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
-	// saveMutex serializes calls of config.Wallet.
-	saveMutex sync.Mutex
 
 	mutex sync.Mutex
 	timer *time.Timer
@@ -41,12 +38,14 @@ type Client struct {
 	dispatching bool
 	// closing refuses new pairs and makes all pending work due.
 	closing bool
+	// suspended means that Resume may clear closing.
+	suspended bool
 
 	// welcome.Account is known from the wallet or from the first login.
 	welcome    Welcome
 	balance    Balance
 	hasBalance bool
-	// stats is current, except for PendingRedemptions.
+	// stats lacks the fields that the redeemer keeps.
 	stats Stats
 
 	connectionState
@@ -54,9 +53,7 @@ type Client struct {
 	requestState
 	swarmState
 	payingState
-	earningState
-	redeemState
-	walletState
+	moneyState
 }
 
 // New loads the wallet and starts to connect in the background. Calls that
@@ -67,11 +64,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config}
 	c.title, c.gatewaySeed = config.Title, rand.Uint64()
-	// Clients that start together would otherwise redeem together in every period.
-	c.maxTokenAge = config.Policy.MaxTokenAge - rand.N(config.Policy.MaxTokenAge/16+1)
-	now := time.Now()
-	c.handles = []*handleState{newHandleState(now)}
-	if err := c.loadWallet(now); err != nil {
+	if err := c.initializeMoney(time.Now()); err != nil {
 		return nil, err
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
@@ -129,55 +122,30 @@ func (c *Client) Stats() Stats {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stats := c.stats
-	for _, claim := range c.claims {
-		if !claim.findOldest().IsZero() {
-			stats.PendingRedemptions++
-		}
-	}
+	c.redeemer.fillStats(&stats)
 	return stats
-}
-
-// Flush redeems every token that the client holds at the time of the call, and
-// waits until each is acknowledged or permanently refused.
-func (c *Client) Flush(ctx context.Context) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	c.flushedAt = now
-	c.schedule(now)
-	return c.waitUntil(ctx, func() bool {
-		return !c.hasCallbacks() && !slices.ContainsFunc(c.claims, func(claim *claim) bool {
-			oldest := claim.findOldest()
-			return !oldest.IsZero() && !oldest.After(now)
-		})
-	})
 }
 
 // Close closes every pair, redeems and finalizes all chains, saves the wallet
 // and disconnects. If ctx ends first, Close returns its error, and the remaining
-// tokens stay in the wallet for the next process.
+// tokens stay in the wallet for the next process. Like Flush, it reports ErrEarningsLost.
 func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
 	now := time.Now()
-	c.closing, c.flushedAt = true, now
-	for len(c.payers) > 0 {
-		c.payers[0].close(now, false)
-	}
-	for len(c.payees) > 0 {
-		c.payees[0].close(now)
-	}
+	c.suspended = false
+	c.closePairs(now, false)
 	c.schedule(now)
-	err := c.waitUntil(ctx, c.isDrained)
+	err := errors.Join(c.waitUntil(ctx, c.isDrained), c.redeemer.takeLoss())
 	c.stop(ErrClosed)
 	c.mutex.Unlock()
-	return errors.Join(err, c.saveWallet(), c.closeWallet())
+	return errors.Join(err, c.wallet.save(), c.wallet.close())
 }
 
 // isDrained reports whether Close has nothing left to wait for. Releases are not
 // acknowledged, so they are not worth a reconnection.
 func (c *Client) isDrained() bool {
 	canRelease := c.link != nil && (c.link.writing || len(c.releases) > 0)
-	return len(c.claims) == 0 && !c.openInFlight && !canRelease && !c.hasCallbacks()
+	return c.redeemer.isEmpty() && !c.openInFlight && !canRelease && !c.hasCallbacks()
 }
 
 // Abort stops the client as a crash would: it sends nothing more, and leaves the
@@ -186,14 +154,14 @@ func (c *Client) Abort() {
 	c.mutex.Lock()
 	c.stop(ErrClosed)
 	c.mutex.Unlock()
-	if err := c.closeWallet(); err != nil {
+	if err := c.wallet.close(); err != nil {
 		c.config.Logger.Warn("closing the wallet failed", "error", err)
 	}
 }
 
 func (c *Client) stop(cause error) {
 	c.cancel(cause)
-	c.closing = true
+	c.closing, c.suspended = true, false
 	c.timer.Stop()
 	c.dropLink(cause)
 }

@@ -53,7 +53,8 @@ type Handlers struct {
 	// HandleChanged is called when the client rotates its handle. Send the new
 	// handle to every connected payer, for Payer.SetPayee.
 	HandleChanged func(payword.Handle)
-	// Refused receives the refusal of an announcement, a signal or a report.
+	// Refused receives the refusal of a login, an announcement, a signal or a report,
+	// and each permanent refusal of earned tokens.
 	Refused func(*Error)
 }
 

@@ -32,8 +32,8 @@ var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.
 var outageBackoff = backoff{initial: 40 * time.Second, limit: 10 * time.Minute}
 
 var (
-	errTitleMoved = errors.New("client: the title is on another gateway")
-	errSuspended  = errors.New("client: Disconnect was called")
+	errTitleMoved       = errors.New("client: the title is on another gateway")
+	errDisconnectCalled = errors.New("client: Disconnect was called")
 )
 
 // Dialer opens the WebSocket of the gateway at a host:port address.
@@ -102,7 +102,7 @@ func (c *Client) Disconnect(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.connectNotBefore = time.Now().Add(duration)
-	c.dropLink(errSuspended)
+	c.dropLink(errDisconnectCalled)
 }
 
 func (c *Client) isLoggedIn() bool { return c.link != nil && c.link.loggedIn }
@@ -123,7 +123,7 @@ func (c *Client) maintainConnection() {
 			}
 		}
 		c.dispatch()
-		if err := c.connectionErr; !errors.Is(err, errTitleMoved) && !errors.Is(err, errSuspended) {
+		if err := c.connectionErr; !errors.Is(err, errTitleMoved) && !errors.Is(err, errDisconnectCalled) {
 			c.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
 			failureCount++
 			var retryAfter time.Duration
@@ -167,7 +167,7 @@ func (c *Client) connect(failureCount int) *link {
 	c.link = link
 	switch {
 	case c.isStopped() || now.Before(c.connectNotBefore):
-		c.dropLink(errSuspended)
+		c.dropLink(errDisconnectCalled)
 	case c.title != attempt.title && !c.servesTitle(link):
 		c.dropLink(errTitleMoved)
 	default:

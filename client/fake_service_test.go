@@ -33,6 +33,7 @@ type fakeService struct {
 	sessions      map[payword.SessionID]*fakeSession
 	chains        []*fakeChain
 	sessionCount  uint64
+	billSpent     int64
 	frames        []sentFrame
 	dials         []dialRecord
 
@@ -238,6 +239,17 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 			}
 			balance.Cash -= spend.Amount
 			return &Spent{Balance: *balance}
+		})
+	case protocol.TypeGetEntitlement:
+		return &protocol.EntitlementState{BillSpent: s.billSpent, Balance: *balance}
+	case protocol.TypePurchase:
+		purchase := decodeMessage[protocol.Purchase](message)
+		return s.applyOnce(purchase.Session, purchase.Sequence, message, func() Message {
+			if purchase.BillSpent != s.billSpent {
+				return protocol.NewError(protocol.CodeAlreadyPurchased)
+			}
+			balance.Cash, s.billSpent = balance.Cash-purchase.Amount, s.billSpent+purchase.Amount
+			return &protocol.Purchased{Balance: *balance}
 		})
 	case protocol.TypeRedeem:
 		reply := new(protocol.Redeemed)

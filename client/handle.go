@@ -35,58 +35,40 @@ func (h *handleState) measureAge(now time.Time) time.Duration {
 	return max(now.Sub(h.createdAt), now.Sub(h.createdAtWall))
 }
 
-// Handle returns the handle under which payers should open chains. Its account
-// may be zero before the first login.
-func (c *Client) Handle() payword.Handle {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.rotateHandles(time.Now())
-	return payword.Handle{Account: c.welcome.Account, Nonce: c.findCurrentHandle().nonce}
-}
+// handleList holds the live handles of a process, oldest first. It is never empty.
+type handleList []*handleState
 
-func (c *Client) findCurrentHandle() *handleState { return c.handles[len(c.handles)-1] }
+func (l handleList) getCurrent() *handleState { return l[len(l)-1] }
 
-// findHandle returns the state of a live handle of this process, or nil.
-func (c *Client) findHandle(handle payword.Handle) *handleState {
-	for _, state := range c.handles {
-		if state.nonce == handle.Nonce && handle.Account == c.welcome.Account {
-			return state
-		}
+// findHandle returns the live handle with nonce, or nil.
+func (l handleList) findHandle(nonce payword.Nonce) *handleState {
+	if index := slices.IndexFunc(l, func(state *handleState) bool { return state.nonce == nonce }); index >= 0 {
+		return l[index]
 	}
 	return nil
 }
 
-func (c *Client) findSpendWindow() time.Duration {
-	if seconds := c.welcome.Parameters.SpendWindowSeconds; seconds > 0 {
+// findDeadline returns the next rotation or expiry by the monotonic clock.
+func (l handleList) findDeadline(spendWindow time.Duration) time.Time {
+	return findEarliest(l[0].createdAt.Add(spendWindow), l.getCurrent().createdAt.Add(spendWindow/rotationsPerWindow))
+}
+
+// rotate creates the next handle if it is due, and removes those that have expired.
+func (l *handleList) rotate(spendWindow time.Duration, now time.Time) (created bool, expired []payword.Nonce) {
+	if created = l.getCurrent().measureAge(now) >= spendWindow/rotationsPerWindow; created {
+		*l = append(*l, newHandleState(now))
+	}
+	for (*l)[0].measureAge(now) >= spendWindow {
+		expired = append(expired, (*l)[0].nonce)
+		*l = slices.Delete(*l, 0, 1)
+	}
+	return created, expired
+}
+
+// getSpendWindow returns the time for which a handle accepts chains and tokens.
+func getSpendWindow(parameters *Parameters) time.Duration {
+	if seconds := parameters.SpendWindowSeconds; seconds > 0 {
 		return time.Duration(seconds) * time.Second
 	}
 	return defaultSpendWindow
-}
-
-// findHandleDeadline returns the next rotation or expiry by the monotonic clock.
-func (c *Client) findHandleDeadline() time.Time {
-	window := c.findSpendWindow()
-	return findEarliest(c.handles[0].createdAt.Add(window), c.findCurrentHandle().createdAt.Add(window/rotationsPerWindow))
-}
-
-// rotateHandles creates the next handle and expires old ones when their time has
-// come. No timer follows the wall clock, so every use of a handle calls it first.
-func (c *Client) rotateHandles(now time.Time) {
-	window, changed := c.findSpendWindow(), false
-	if c.findCurrentHandle().measureAge(now) >= window/rotationsPerWindow {
-		c.handles, changed = append(c.handles, newHandleState(now)), true
-		c.announceAgain(now.Add(window / rotationsPerWindow / 4))
-		queueCallback(c, c.config.Handlers.HandleChanged, payword.Handle{Account: c.welcome.Account, Nonce: c.findCurrentHandle().nonce})
-	}
-	for c.handles[0].measureAge(now) >= window {
-		for _, claim := range c.claims {
-			if claim.handle == c.handles[0] {
-				claim.finalize(now)
-			}
-		}
-		c.handles, changed = slices.Delete(c.handles, 0, 1), true
-	}
-	if changed {
-		c.schedule(now)
-	}
 }

@@ -96,8 +96,12 @@ type Stats struct {
 	SignalsSent, SignalsReceived int64
 	// TokensPaid were revealed, at a cost of CreditPaid micro-credits.
 	TokensPaid, CreditPaid int64
-	// TokensEarned were accepted, and are worth CreditEarned after fees.
+	// TokensEarned were accepted. CreditEarned is their value after fees, without
+	// those that are lost.
 	TokensEarned, CreditEarned int64
+	// TokensLost, worth CreditLost after fees, were accepted by this process or found
+	// in its wallet, and then refused permanently.
+	TokensLost, CreditLost int64
 	// UnredeemedTokens counts earned tokens that are not acknowledged.
 	UnredeemedTokens int
 	// PendingRedemptions counts chains with a redemption that is not acknowledged.

@@ -61,7 +61,7 @@ func TestHandleExpiresByTheWallClock(t *testing.T) {
 		pair.transferChunks(3)
 		// The device sleeps for an hour, which the monotonic clock does not count.
 		uploader.mutex.Lock()
-		uploader.handles[0].createdAtWall = uploader.handles[0].createdAtWall.Add(-time.Hour)
+		uploader.earner.handles[0].createdAtWall = uploader.earner.handles[0].createdAtWall.Add(-time.Hour)
 		uploader.mutex.Unlock()
 
 		_, err := pair.payee.AcceptPayment(pair.revealTokens(chunkSize)[0])
@@ -169,7 +169,7 @@ func TestNewPayersShareOneLimit(t *testing.T) {
 		requireError(t, newPair.payee.Reserve(chunkSize), ErrNewPayerLimit)
 		requireError(t, returned.payee.Reserve(chunkSize), ErrPayerInDefault)
 		established.transferChunks(1)
-		advanceTime(defaultRetention)
+		advanceTime(nonpaymentRetention)
 		newPair.transferChunks(1)
 		returned.transferChunks(1)
 	})

@@ -230,7 +230,7 @@ func (p *Payer) SetPayee(handle payword.Handle) {
 	// Honest handles change once in a rotation period. Following faster changes
 	// would let a payee move ever more of the payer's funds into escrow.
 	now := time.Now()
-	if now.Sub(p.replacedAt) >= p.client.findSpendWindow()/rotationsPerWindow/2 {
+	if now.Sub(p.replacedAt) >= getSpendWindow(&p.client.welcome.Parameters)/rotationsPerWindow/2 {
 		for _, chain := range p.chains {
 			if chain.commitment.Terms.Payee != p.payee {
 				chain.expiring, p.replacedAt = true, now
@@ -266,13 +266,14 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
 			c.releaseCommitment(p.peer, chain.commitment, now)
 		} else if abandoned {
-			c.addPayerClaim(payword.Redemption{
+			c.redeemer.addPayerClaim(payword.Redemption{
 				Terms: chain.commitment.Terms, Anchor: chain.commitment.Anchor,
 				Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
 			}, now)
 		}
 	}
-	if abandoned {
+	// A payee that never received a commitment has left no chain open, and after Suspend the fault is the payer's.
+	if abandoned && !c.closing && (p.paidTokenCount > 0 || len(p.chains) > 0 && p.chains[0].taken) {
 		c.recordAbandonedPayee(p.payee.Account)
 	}
 	p.closed, p.chains, p.retiredChains, p.prepaidBytes = true, nil, nil, 0

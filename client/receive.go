@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -102,6 +103,11 @@ func (c *Client) handleRefusal(message protocol.RawMessage, now time.Time) error
 			c.loginToken = ""
 		} else {
 			c.avoidedAddress = c.link.address
+		}
+		// The client continues to try, so only the first of equal refusals is reported.
+		if previous, _ := errors.AsType[*Error](c.connectionErr); !refusal.Reason.Retryable() && (previous == nil || previous.Reason != refusal.Reason) {
+			c.config.Logger.Warn("the gateway refused the login", "error", refusal)
+			queueCallback(c, c.config.Handlers.Refused, refusal)
 		}
 		return refusal
 	case id != 0:

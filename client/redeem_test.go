@@ -143,7 +143,7 @@ func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 				uploader := f.startClient("uploader")
 				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 				f.interceptNext(3, protocol.TypeRedeem, protocol.NewError(code), false)
-				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				testutil.RequireEqual(t, "Flush reports a loss", uploader.Flush(t.Context()) != nil, expectedCount == 0)
 				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
 				testutil.RequireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
 				testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
@@ -175,7 +175,7 @@ func TestCloseWithoutAGatewayKeepsTheTokens(t *testing.T) {
 		requireError(t, uploader.Close(ctx), context.Canceled)
 		testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 5)
 		f.startClient("uploader", withWallet(wallet))
-		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 5, false})
+		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 5, true})
 	})
 }
 

@@ -29,6 +29,9 @@ type request struct {
 	attemptAt time.Time
 }
 
+// isInFlight reports whether an attempt has left on the current connection and has no reply.
+func (r *request) isInFlight() bool { return r.id != 0 }
+
 type requestState struct {
 	requests      []*request
 	lastRequestID uint32
@@ -55,10 +58,7 @@ func (c *Client) GetBalance(ctx context.Context) (Balance, error) {
 	if err != nil {
 		return Balance{}, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.recordBalance(BalanceEvent{Timing: timing, Balance: balance, Read: true})
-	c.schedule(time.Now())
+	c.spender.recordBalance(BalanceEvent{Timing: timing, Balance: balance, Read: true})
 	return balance, nil
 }
 
@@ -81,7 +81,7 @@ func (c *Client) call(ctx context.Context, message, reply Message, once bool) (T
 	pending.once = once
 	c.schedule(now)
 	if err := c.waitUntil(ctx, func() bool { return done }); err != nil {
-		return Timing{}, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
+		return pending.Timing, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
 	}
 	if refusal != nil {
 		return pending.Timing, refusal

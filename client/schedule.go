@@ -37,7 +37,7 @@ func (b backoff) drawDelay(failureCount int, retryAfter time.Duration) time.Dura
 // Every change of state that can create a deadline ends with this call, or with
 // scheduleAt.
 func (c *Client) schedule(now time.Time) {
-	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.findHandleDeadline(), c.findSaveDeadline(), c.findProbeDeadline())
+	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.earner.findDeadline(), c.wallet.findDeadline(), c.findProbeDeadline())
 	if len(c.callbacks) > 0 && !c.dispatching {
 		deadline = now
 	}
@@ -67,8 +67,8 @@ func (c *Client) runTimer() {
 		return
 	}
 	now := time.Now()
-	c.rotateHandles(now)
-	c.startDueSave(now)
+	c.earner.rotateHandles(now)
+	c.wallet.startDueSave(now)
 	c.startDueProbe(now)
 	c.dropSilentLink(now)
 	c.sendDueFrame(now)
@@ -84,7 +84,7 @@ func (c *Client) findFrameDeadline(now time.Time) time.Time {
 	if link.helloDue || link.pongDue || link.leaving || len(link.signals) > 0 {
 		return now
 	}
-	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), c.findRedeemDeadline(), c.findKeepAliveDeadline())
+	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), c.redeemer.findDeadline(), c.findKeepAliveDeadline())
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -126,7 +126,7 @@ func (c *Client) buildFrame(now time.Time) []byte {
 	}
 	frame = c.appendSwarmMessages(frame, now)
 	opening := c.startOpen(now)
-	c.startRedemptions(now, opening)
+	c.redeemer.startRedemptions(now, opening)
 	frame = c.appendRequests(frame, now)
 	if len(frame) == 0 && (link.pongDue || isDue(c.findKeepAliveDeadline(), now)) {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})

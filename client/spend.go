@@ -1,90 +1,180 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Errors of Spend and ResumeSpend.
+// Errors of Spend, Purchase and ResumeSpend.
 var (
 	ErrSpendPending   = errors.New("client: the outcome of an earlier spend is pending; call ResumeSpend")
 	ErrNoPendingSpend = errors.New("client: no spend is pending")
+	// ErrNotSpent reports a spend that ended before its request left. The error that
+	// wraps it also wraps an *Error with CodeUnavailable.
+	ErrNotSpent = errors.New("client: nothing was spent")
 )
 
-// Spend pays amount micro-credits of cash for purpose. The request is saved in
-// the wallet before it is sent. If ctx or the process ends before the reply, it
+// GetEntitlement reads from the ledger what the account has bought, on any device,
+// and the current price.
+func (c *Client) GetEntitlement(ctx context.Context) (protocol.EntitlementState, error) {
+	var state protocol.EntitlementState
+	timing, err := c.call(ctx, &protocol.GetEntitlement{}, &state, false)
+	if err != nil {
+		return protocol.EntitlementState{}, err
+	}
+	c.spender.recordBalance(BalanceEvent{Timing: timing, Balance: state.Balance, Read: true})
+	return state, nil
+}
+
+// Purchase is like Spend, for a purchase that EntitlementState.BuildPurchase returned.
+// If that state no longer holds, it charges nothing and fails with CodePriceChanged or
+// CodeAlreadyPurchased. Use it whenever a person has been shown a price.
+func (c *Client) Purchase(ctx context.Context, purchase protocol.Purchase) (Spent, error) {
+	return c.spender.startSpend(ctx, &spendRequest{purchase: purchase, conditional: true})
+}
+
+// Spend pays amount micro-credits of cash for purpose, at the current price. The request
+// is saved in the wallet before it is sent. If ctx or the process ends after it left, it
 // stays pending, and Spend returns ErrSpendPending until ResumeSpend completes it.
 func (c *Client) Spend(ctx context.Context, purpose Purpose, amount int64) (Spent, error) {
-	if _, err := c.lockSpend(false); err != nil {
-		return Spent{}, err
+	return c.spender.startSpend(ctx, &spendRequest{purchase: protocol.Purchase{Purpose: purpose, Amount: amount}})
+}
+
+// PendingSpend returns the spend or purchase whose outcome is unknown, if there is one.
+func (c *Client) PendingSpend() (purpose Purpose, amount int64, isPending bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending := c.spender.pending; pending != nil {
+		return pending.purchase.Purpose, pending.purchase.Amount, true
 	}
-	defer c.unlockSpend()
-	// In a session of its own, no later open overwrites the stored result.
-	var started protocol.SessionStarted
-	if err := c.Call(ctx, &protocol.StartSession{}, &started); err != nil {
-		return Spent{}, err
-	}
-	spend := &protocol.Spend{Session: started.Session, Sequence: 1, Purpose: purpose, Amount: amount}
-	if err := c.savePendingSpend(spend); err != nil {
-		return Spent{}, errors.Join(err, c.savePendingSpend(nil))
-	}
-	return c.completeSpend(ctx, spend, false)
+	return 0, 0, false
 }
 
 // ResumeSpend repeats the pending spend, which takes effect at most once, and
 // returns its result. It returns ErrNoPendingSpend if there is none.
-func (c *Client) ResumeSpend(ctx context.Context) (Spent, error) {
-	spend, err := c.lockSpend(true)
+func (c *Client) ResumeSpend(ctx context.Context) (Spent, error) { return c.spender.resumeSpend(ctx) }
+
+// spendRequest is a protocol.Purchase if it is conditional, and otherwise a protocol.Spend.
+type spendRequest struct {
+	purchase    protocol.Purchase
+	conditional bool
+}
+
+// buildMessages returns the request, and a reply that decodes into spent.
+func (r *spendRequest) buildMessages(spent *Spent) (request, reply Message) {
+	p := r.purchase
+	if r.conditional {
+		return &p, (*protocol.Purchased)(spent)
+	}
+	return &protocol.Spend{Session: p.Session, Sequence: p.Sequence, Purpose: p.Purpose, Amount: p.Amount}, spent
+}
+
+// spenderHost is what a spender needs from its Client.
+type spenderHost interface {
+	scheduler
+	caller
+	recordBalance(event BalanceEvent)
+}
+
+// spender makes one spend at a time, each with at most one effect across restarts.
+// Its methods acquire the lock.
+type spender struct {
+	host       spenderHost
+	saveWallet func() error
+	logger     *slog.Logger
+	// pending is a request whose outcome is unknown, or nil.
+	pending *spendRequest
+	// busy is set during startSpend and resumeSpend.
+	busy bool
+}
+
+func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, error) {
+	if _, err := s.acquire(false); err != nil {
+		return Spent{}, err
+	}
+	defer s.release()
+	// In a session of its own, no later open overwrites the stored result.
+	var started protocol.SessionStarted
+	if _, err := s.host.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
+		if refusal, _ := errors.AsType[*Error](err); refusal.Reason != CodeUnknown {
+			return Spent{}, err
+		}
+		return Spent{}, newNotSpentError(ctx)
+	}
+	spend.purchase.Session, spend.purchase.Sequence = started.Session, 1
+	if err := s.savePending(spend); err != nil {
+		return Spent{}, errors.Join(err, s.savePending(nil))
+	}
+	return s.completeSpend(ctx, spend, false)
+}
+
+func (s *spender) resumeSpend(ctx context.Context) (Spent, error) {
+	spend, err := s.acquire(true)
 	if err != nil {
 		return Spent{}, err
 	}
-	defer c.unlockSpend()
-	return c.completeSpend(ctx, spend, true)
+	defer s.release()
+	return s.completeSpend(ctx, spend, true)
 }
 
-// lockSpend excludes other spends and returns the pending one. It acquires mutex.
-func (c *Client) lockSpend(expectPending bool) (*protocol.Spend, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func newNotSpentError(ctx context.Context) error {
+	refusal := protocol.Errorf(protocol.CodeUnavailable, "the ledger was not reached")
+	return fmt.Errorf("%w: %w: %w", ErrNotSpent, refusal, cmp.Or(ctx.Err(), ErrClosed))
+}
+
+// acquire excludes other spends and returns the pending one.
+func (s *spender) acquire(expectPending bool) (*spendRequest, error) {
+	s.host.lock()
+	defer s.host.unlock()
 	switch {
-	case c.spending || !expectPending && c.pendingSpend != nil:
+	case s.busy || !expectPending && s.pending != nil:
 		return nil, ErrSpendPending
-	case expectPending && c.pendingSpend == nil:
+	case expectPending && s.pending == nil:
 		return nil, ErrNoPendingSpend
 	}
-	c.spending = true
-	return c.pendingSpend, nil
+	s.busy = true
+	return s.pending, nil
 }
 
-// unlockSpend acquires mutex.
-func (c *Client) unlockSpend() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.spending = false
+func (s *spender) release() {
+	s.host.lock()
+	defer s.host.unlock()
+	s.busy = false
 }
 
-// savePendingSpend durably records spend, which may be nil. It acquires mutex.
-func (c *Client) savePendingSpend(spend *protocol.Spend) error {
-	c.mutex.Lock()
-	c.pendingSpend = spend
-	c.mutex.Unlock()
-	return c.saveWallet()
+// savePending durably records spend, which may be nil.
+func (s *spender) savePending(spend *spendRequest) error {
+	s.host.lock()
+	s.pending = spend
+	s.host.unlock()
+	return s.saveWallet()
 }
 
-// completeSpend sends spend until its outcome is known. It acquires mutex.
-func (c *Client) completeSpend(ctx context.Context, spend *protocol.Spend, resumed bool) (Spent, error) {
+// completeSpend sends spend until its outcome is known.
+func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resumed bool) (Spent, error) {
 	var spent Spent
-	timing, err := c.call(ctx, spend, &spent, false)
+	request, reply := spend.buildMessages(&spent)
+	timing, err := s.host.call(ctx, request, reply, false)
 	refusal, refused := errors.AsType[*Error](err)
 	if refused && refusal.Reason.Retryable() {
+		// While the wallet holds the request, a later process would send it.
+		if !resumed && timing.AttemptCount == 0 {
+			if s.savePending(nil) == nil {
+				return Spent{}, newNotSpentError(ctx)
+			}
+			_ = s.savePending(spend) // The wallet holds spend whether or not this succeeds.
+		}
 		return Spent{}, err
 	}
-	if saveErr := c.savePendingSpend(nil); saveErr != nil {
+	if saveErr := s.savePending(nil); saveErr != nil {
 		// The stored request is harmless: repeating it returns this result again.
-		c.config.Logger.Warn("saving the wallet failed", "error", saveErr)
+		s.logger.Warn("saving the wallet failed", "error", saveErr)
 	}
 	if refused && isSessionRefusal(refusal.Reason) && (resumed || timing.AttemptCount > 1) {
 		return Spent{}, protocol.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
@@ -92,9 +182,13 @@ func (c *Client) completeSpend(ctx context.Context, spend *protocol.Spend, resum
 	if refused {
 		return Spent{}, refusal
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.recordBalance(BalanceEvent{Timing: timing, Balance: spent.Balance})
-	c.schedule(time.Now())
+	s.recordBalance(BalanceEvent{Timing: timing, Balance: spent.Balance})
 	return spent, nil
+}
+
+func (s *spender) recordBalance(event BalanceEvent) {
+	s.host.lock()
+	defer s.host.unlock()
+	s.host.recordBalance(event)
+	s.host.schedule(time.Now())
 }

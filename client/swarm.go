@@ -189,7 +189,7 @@ func (c *Client) appendSwarmMessages(frame []byte, now time.Time) []byte {
 	if c.announceChanged {
 		c.published = timedAnnounce{c.announce.Announce, now}
 		c.published.Position = c.announce.extrapolatePosition(now)
-		c.published.Nonce = c.findCurrentHandle().nonce
+		c.published.Nonce = c.earner.getHandle().Nonce
 		c.announceChanged, c.announceDeadline = false, time.Time{}
 		frame = protocol.AppendMessage(frame, 0, &c.published.Announce)
 	}
@@ -217,10 +217,10 @@ func (c *Client) handleSignal(message protocol.RawMessage, now time.Time) error 
 		return err
 	}
 	c.stats.SignalsReceived++
-	if signal.Kind == protocol.SignalRelease {
-		c.handleRelease(&signal, now)
-	} else {
+	if signal.Kind != protocol.SignalRelease {
 		queueCallback(c, c.config.Handlers.Signal, signal)
+	} else if err := c.earner.acceptRelease(signal.Payload, signal.Account, now); err != nil {
+		c.config.Logger.Debug("ignored a release", "payer", signal.Account, "error", err)
 	}
 	return nil
 }

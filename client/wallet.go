@@ -3,116 +3,119 @@ package client
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync"
 	"time"
-
-	"github.com/novellastream/chunkpay/protocol"
 )
 
-type walletState struct {
-	// pendingSpend is a request whose outcome is unknown, or nil.
-	pendingSpend *protocol.Spend
-	// spending is set during Spend and ResumeSpend.
-	spending bool
-	// saveDueAt is when the next background save starts, or zero if nothing changed.
-	saveDueAt, savedAt time.Time
-	saving             bool
-	// walletClosed is guarded by saveMutex.
-	walletClosed bool
+// walletHost is what a wallet needs from its Client.
+type walletHost interface {
+	scheduler
+	// collectWalletContents returns the state to save. It requires the lock.
+	collectWalletContents() walletContents
 }
 
-// loadWallet locks the store and takes over its redemptions. The process that
-// accepted them may still run, from another copy, so they are never finalized.
-func (c *Client) loadWallet(now time.Time) error {
-	data, err := c.config.Wallet.Open()
+// wallet keeps a Store current, with at most one background save in each interval.
+// Unless its comment says otherwise, a method requires the lock.
+type wallet struct {
+	host     walletHost
+	store    Store
+	interval time.Duration
+	logger   *slog.Logger
+
+	// dueAt is when the next background save starts, or zero if nothing changed.
+	dueAt, savedAt time.Time
+	saving         bool
+
+	// storeMutex serializes the calls of store, and guards closed. It is acquired before the lock.
+	storeMutex sync.Mutex
+	closed     bool
+}
+
+// open locks the store and returns its contents. It needs no lock.
+func (w *wallet) open() (*walletContents, error) {
+	data, err := w.store.Open()
 	if err != nil || data == nil {
-		return err
+		return new(walletContents), err
 	}
 	contents, err := decodeWallet(data)
 	if err != nil {
-		return errors.Join(err, c.config.Wallet.Close())
+		return nil, errors.Join(err, w.store.Close())
 	}
-	c.welcome.Account, c.pendingSpend = contents.account, contents.pendingSpend
-	for _, redemption := range contents.redemptions {
-		loaded := &claim{redemption: redemption, source: SourceWallet, acknowledgedIndex: redemption.Anchor.Index, unsentSince: now}
-		if redemption.Terms.Payee.Account != contents.account {
-			loaded.source = SourcePayer
-		} else {
-			c.stats.UnredeemedTokens += loaded.countUnredeemed()
-		}
-		c.claims = append(c.claims, loaded)
-	}
-	return nil
+	return contents, nil
 }
 
-// markWalletChanged arranges a save. The first change after a quiet interval is
-// saved at once, without the timer, which browsers throttle in hidden tabs.
-func (c *Client) markWalletChanged(now time.Time) {
-	if c.saveDueAt.IsZero() {
-		c.saveDueAt = now.Add(c.config.Policy.SaveInterval - min(now.Sub(c.savedAt), c.config.Policy.SaveInterval))
+// markChanged arranges a save. The first change after a quiet interval is saved
+// at once, without the timer, which browsers throttle in hidden tabs.
+func (w *wallet) markChanged(now time.Time) {
+	if w.dueAt.IsZero() {
+		w.dueAt = now.Add(w.interval - min(now.Sub(w.savedAt), w.interval))
 	}
-	c.startDueSave(now)
+	w.startDueSave(now)
+	w.host.scheduleAt(w.findDeadline(), now)
 }
 
-func (c *Client) findSaveDeadline() time.Time {
-	if c.saving {
+// saveSoon starts a save now, or as soon as the one in progress has ended.
+func (w *wallet) saveSoon(now time.Time) {
+	w.dueAt = now
+	w.startDueSave(now)
+}
+
+// findDeadline returns when startDueSave next has work, or zero.
+func (w *wallet) findDeadline() time.Time {
+	if w.saving {
 		return time.Time{}
 	}
-	return c.saveDueAt
+	return w.dueAt
 }
 
-func (c *Client) startDueSave(now time.Time) {
-	if !isDue(c.findSaveDeadline(), now) || c.isStopped() {
+func (w *wallet) startDueSave(now time.Time) {
+	if !isDue(w.findDeadline(), now) || w.host.isStopped() {
 		return
 	}
-	c.saving = true
+	w.saving = true
 	go func() {
-		err := c.saveWallet()
+		err := w.save()
 		if err != nil && !errors.Is(err, ErrClosed) {
-			c.config.Logger.Warn("saving the wallet failed", "error", err)
+			w.logger.Warn("saving the wallet failed", "error", err)
 		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.saving = false
-		c.schedule(time.Now())
+		w.host.lock()
+		defer w.host.unlock()
+		w.saving = false
+		w.host.schedule(time.Now())
 	}()
 }
 
-// saveWallet writes the current state, and arranges another save if that fails.
-// It acquires saveMutex and mutex.
-func (c *Client) saveWallet() error {
-	c.saveMutex.Lock()
-	defer c.saveMutex.Unlock()
-	if c.walletClosed {
+// save writes the current state, and arranges another save if that fails. It acquires the lock.
+func (w *wallet) save() error {
+	w.storeMutex.Lock()
+	defer w.storeMutex.Unlock()
+	if w.closed {
 		return ErrClosed
 	}
-	c.mutex.Lock()
-	contents := walletContents{account: c.welcome.Account, pendingSpend: c.pendingSpend}
-	for _, claim := range c.claims {
-		if claim.countUnredeemed() > 0 {
-			contents.redemptions = append(contents.redemptions, claim.redemption)
-		}
-	}
-	c.saveDueAt, c.savedAt = time.Time{}, time.Now()
-	c.mutex.Unlock()
-	err := c.config.Wallet.Save(contents.encode())
+	w.host.lock()
+	contents := w.host.collectWalletContents()
+	w.dueAt, w.savedAt = time.Time{}, time.Now()
+	w.host.unlock()
+	err := w.store.Save(contents.encode())
 	if err == nil {
 		return nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	w.host.lock()
+	defer w.host.unlock()
 	now := time.Now()
-	c.saveDueAt = now.Add(c.config.Policy.SaveInterval)
-	c.schedule(now)
+	w.dueAt = now.Add(w.interval)
+	w.host.schedule(now)
 	return fmt.Errorf("client: save wallet: %w", err)
 }
 
-// closeWallet unlocks the store. It acquires saveMutex.
-func (c *Client) closeWallet() error {
-	c.saveMutex.Lock()
-	defer c.saveMutex.Unlock()
-	if c.walletClosed {
+// close unlocks the store. Its caller must not hold the lock.
+func (w *wallet) close() error {
+	w.storeMutex.Lock()
+	defer w.storeMutex.Unlock()
+	if w.closed {
 		return nil
 	}
-	c.walletClosed = true
-	return c.config.Wallet.Close()
+	w.closed = true
+	return w.store.Close()
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Errors of a stored wallet. The client never overwrites a wallet that it refuses.
@@ -24,11 +23,11 @@ var (
 //
 //	magic     8 bytes
 //	version   2 bytes
-//	contents  see walletContents.Code
+//	contents  see walletContents.Code; version 1 lacks conditional spends and the flags of claims
 //	checksum  4 bytes, CRC-32 (IEEE) of all preceding bytes
 const (
 	walletMagic        = "CPWALLET"
-	walletVersion      = 1
+	walletVersion      = 2
 	walletHeaderSize   = len(walletMagic) + 2
 	walletChecksumSize = 4
 )
@@ -36,10 +35,19 @@ const (
 // walletContents holds only requests that are safe to repeat at any later time,
 // so an old copy of a wallet can do no harm.
 type walletContents struct {
+	version      uint16
 	account      payword.AccountID
-	pendingSpend *protocol.Spend
-	// redemptions are stored without Final.
-	redemptions []payword.Redemption
+	pendingSpend *spendRequest
+	claims       []storedClaim
+}
+
+// storedClaim is a redemption that the ledger has not acknowledged.
+type storedClaim struct {
+	// redemption is Final only if the writer had irrevocably stopped accepting tokens
+	// of the chain. Then no copy of the wallet holds a higher one, and any may finalize.
+	redemption payword.Redemption
+	// sent is true if the writer had sent redemption and was waiting for the reply.
+	sent bool
 }
 
 // Code implements the binary encoding.
@@ -48,26 +56,44 @@ func (w *walletContents) Code(c *codec.Codec) {
 	hasSpend := w.pendingSpend != nil
 	if c.Bool(&hasSpend); hasSpend {
 		if c.Decoding() {
-			w.pendingSpend = new(protocol.Spend)
+			w.pendingSpend = new(spendRequest)
 		}
-		w.pendingSpend.Code(c)
+		w.codePendingSpend(c)
 	}
-	for index := range codec.List(c, "redemptions", &w.redemptions, maxClaims) {
-		redemption := &w.redemptions[index]
+	for index := range codec.List(c, "claims", &w.claims, maxClaims) {
+		redemption := &w.claims[index].redemption
 		redemption.Terms.Code(c)
 		redemption.Anchor.Code(c)
 		c.Uint16(&redemption.Index)
 		c.Array(redemption.Token[:])
+		if w.version >= 2 {
+			c.Bool(&redemption.Final)
+			c.Bool(&w.claims[index].sent)
+		}
 		if redemption.Index < redemption.Anchor.Index {
 			c.Fail(fmt.Errorf("%w: token index %d is below anchor index %d", codec.ErrInvalid, redemption.Index, redemption.Anchor.Index))
 		}
 	}
 }
 
+func (w *walletContents) codePendingSpend(c *codec.Codec) {
+	purchase := &w.pendingSpend.purchase
+	purchase.Session.Code(c)
+	c.Uint32(&purchase.Sequence)
+	c.Uint8((*uint8)(&purchase.Purpose))
+	c.Int64(&purchase.Amount)
+	if w.version >= 2 {
+		c.Bool(&w.pendingSpend.conditional)
+		c.Uint32(&purchase.QualityPrice)
+		c.Int64(&purchase.ExpiresAt)
+		c.Int64(&purchase.BillSpent)
+	}
+}
+
 func (w *walletContents) encode() []byte {
-	const approximateRecordSize = 168
-	data := append(make([]byte, 0, (1+len(w.redemptions))*approximateRecordSize), walletMagic...)
-	data = codec.Append(binary.LittleEndian.AppendUint16(data, walletVersion), w)
+	const approximateRecordSize = 170
+	data := append(make([]byte, 0, (1+len(w.claims))*approximateRecordSize), walletMagic...)
+	data = codec.Append(binary.LittleEndian.AppendUint16(data, w.version), w)
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
@@ -75,14 +101,15 @@ func decodeWallet(data []byte) (*walletContents, error) {
 	if len(data) < walletHeaderSize+walletChecksumSize || !bytes.HasPrefix(data, []byte(walletMagic)) {
 		return nil, fmt.Errorf("%w: its %d bytes do not begin with a header", ErrWalletCorrupt, len(data))
 	}
-	if version := binary.LittleEndian.Uint16(data[len(walletMagic):]); version != walletVersion {
-		return nil, fmt.Errorf("%w: version %d, expected %d", ErrWalletVersion, version, walletVersion)
+	version := binary.LittleEndian.Uint16(data[len(walletMagic):])
+	if version < 1 || version > walletVersion {
+		return nil, fmt.Errorf("%w: version %d, expected 1 to %d", ErrWalletVersion, version, walletVersion)
 	}
 	end := len(data) - walletChecksumSize
 	if stored, computed := binary.LittleEndian.Uint32(data[end:]), crc32.ChecksumIEEE(data[:end]); stored != computed {
 		return nil, fmt.Errorf("%w: checksum %08x, expected %08x", ErrWalletCorrupt, computed, stored)
 	}
-	contents := new(walletContents)
+	contents := &walletContents{version: version}
 	if err := codec.Decode(data[walletHeaderSize:end], contents); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrWalletCorrupt, err)
 	}

@@ -170,9 +170,10 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 
 // fixtureContents is what testdata/wallet-v1.bin holds.
 var fixtureContents = walletContents{
+	version:      1,
 	account:      payword.AccountID{1},
-	pendingSpend: &protocol.Spend{Session: payword.SessionID{Shard: 2, Generation: 3, Number: 4}, Sequence: 1, Purpose: PurposeBill, Amount: 5},
-	redemptions: []payword.Redemption{{
+	pendingSpend: &spendRequest{purchase: protocol.Purchase{Session: payword.SessionID{Shard: 2, Generation: 3, Number: 4}, Sequence: 1, Purpose: PurposeBill, Amount: 5}},
+	claims: []storedClaim{{redemption: payword.Redemption{
 		Terms: payword.Terms{
 			Chain: payword.ChainID{PayerShard: 6, Generation: 7, PayeeShard: 8, Sequence: 9}, Salt: payword.Salt{10},
 			Length: 256, Price: 12, Fee: 1, Class: payword.Promo, Payer: payword.AccountID{13},
@@ -180,7 +181,7 @@ var fixtureContents = walletContents{
 		},
 		Anchor: payword.Anchor{Index: 16, Token: payword.Token{17}, Tag: payword.Tag{18}},
 		Index:  19, Token: payword.Token{20},
-	}},
+	}}},
 }
 
 func TestVersion1WalletStaysReadable(t *testing.T) {
@@ -190,6 +191,19 @@ func TestVersion1WalletStaysReadable(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if !reflect.DeepEqual(*contents, fixtureContents) {
 		t.Errorf("contents are %+v, expected %+v", *contents, fixtureContents)
+	}
+}
+
+func TestVersion2WalletStaysReadable(t *testing.T) {
+	expected := fixtureContents
+	expected.version, expected.pendingSpend = 2, &spendRequest{purchase: fixtureContents.pendingSpend.purchase, conditional: true}
+	purchase := &expected.pendingSpend.purchase
+	purchase.QualityPrice, purchase.ExpiresAt, purchase.BillSpent = 21, 22, 23
+	expected.claims = []storedClaim{{redemption: fixtureContents.claims[0].redemption, sent: true}}
+	expected.claims[0].redemption.Final = true
+	contents, err := decodeWallet(testutil.Must(os.ReadFile("testdata/wallet-v2.bin")))
+	if err != nil || !reflect.DeepEqual(*contents, expected) {
+		t.Errorf("contents are %+v with error %v, expected %+v", contents, err, expected)
 	}
 }
 

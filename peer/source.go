@@ -228,7 +228,7 @@ func (s *source) release(cause error) {
 	}
 	switch {
 	case s.payer == nil:
-	case orderly || !s.hasDelivered:
+	case orderly:
 		s.payer.Close()
 	default:
 		s.payer.Abandon()

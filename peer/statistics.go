@@ -31,8 +31,11 @@ type Statistics struct {
 	// TokensOwed is the price of UploadedBytes, and TokensReceived what has been paid.
 	TokensOwed, TokensReceived int64
 	// Spent is the price of the tokens paid, and Earned the value of
-	// TokensReceived after fees, in micro-credits.
+	// TokensReceived after fees and losses, in micro-credits.
 	Spent, Earned uint64
+	// Lost is the value of the earned tokens, this Peer's or its wallet's, that the
+	// ledger refused permanently.
+	Lost uint64
 	// UploaderCount is the number of connected peers that this one downloads from,
 	// and DownloaderCount the number that download from it.
 	UploaderCount, DownloaderCount int
@@ -52,6 +55,7 @@ func (p *Peer) Statistics() Statistics {
 	if p.client != nil {
 		wallet := p.client.Stats()
 		statistics.TokensReceived, statistics.Spent, statistics.Earned = wallet.TokensEarned, uint64(wallet.CreditPaid), uint64(wallet.CreditEarned)
+		statistics.Lost = uint64(wallet.CreditLost)
 	}
 	statistics.CacheBytes = p.cache.size
 	statistics.BufferedTime = p.measureBufferLocked(time.Now())

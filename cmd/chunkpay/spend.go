@@ -25,7 +25,7 @@ func newSpendCommand() *cobra.Command {
 		GroupID: groupMoney,
 		Short:   "Spend an account's cash on premium quality or on its bill",
 		Long: "Spend an account's cash, in micro-credits, on premium quality or on its bill.\n\n" +
-			"If the outcome is unknown, the next run for that account completes the same spend instead of\n" +
+			"If the outcome is unknown, run the same command again: it completes that spend instead of\n" +
 			"starting another, so a retry never pays twice.",
 		Example: "  chunkpay spend alice 500000 --on quality\n  chunkpay spend alice 2000000 --on bill",
 		Args:    cobra.ExactArgs(2),
@@ -73,13 +73,18 @@ func spendCash(command *cobra.Command, viewerConfig client.Config, purpose clien
 	if err := viewer.WaitConnected(ctx); err != nil {
 		return spent, fmt.Errorf("connect to a gateway (nothing was spent): %w", err)
 	}
-	if spent, err = viewer.Spend(ctx, purpose, amount); !errors.Is(err, client.ErrSpendPending) {
-		return spent, err
+	pendingPurpose, pendingAmount, isPending := viewer.PendingSpend()
+	if !isPending {
+		return viewer.Spend(ctx, purpose, amount)
 	}
-	if _, err = viewer.ResumeSpend(ctx); err != nil {
-		return spent, fmt.Errorf("complete the previous spend: %w", err)
+	if spent, err = viewer.ResumeSpend(ctx); err != nil {
+		return spent, fmt.Errorf("complete the previous spend of %d on %v: %w", pendingAmount, pendingPurpose, err)
 	}
-	return spent, errors.New("the previous spend, whose outcome was unknown, is now acknowledged; no second spend was made")
+	if pendingPurpose != purpose || pendingAmount != amount {
+		return spent, fmt.Errorf("the previous spend of %d on %v, whose outcome was unknown, is now acknowledged; nothing was spent on this request", pendingAmount, pendingPurpose)
+	}
+	command.PrintErrln("This completes the previous, equal spend, whose outcome was unknown.")
+	return spent, nil
 }
 
 func printSpent(output io.Writer, spent client.Spent) {

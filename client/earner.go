@@ -1,0 +1,159 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// nonpaymentRetention is how long an unpaid pair counts against its payer and
+	// against the limit on new payers.
+	nonpaymentRetention = 2 * time.Minute
+	maxNonpayments      = 64
+)
+
+// earnerHost is what an earner needs from its Client.
+type earnerHost interface {
+	scheduler
+	// publishHandle tells the tracker, by deadline, and the application of a new handle.
+	publishHandle(handle payword.Handle, deadline time.Time)
+}
+
+// earner is what the payees of a Client share: the handles under which they accept
+// chains, and the limits on unpaid service. Its methods require the lock.
+type earner struct {
+	host     earnerHost
+	policy   *Policy
+	welcome  *Welcome
+	redeemer *redeemer
+	handles  handleList
+	payees   []*Payee
+	// nonpayments is ordered by age, oldest first.
+	nonpayments []nonpayment
+}
+
+// nonpayment records a pair that ended with unpaid bytes.
+type nonpayment struct {
+	payer payword.AccountID
+	// newPayerBytes is the unpaid amount if the payer never paid, else 0.
+	newPayerBytes int64
+	at            time.Time
+}
+
+func (e *earner) getSpendWindow() time.Duration { return getSpendWindow(&e.welcome.Parameters) }
+
+// getHandle returns the handle under which payers should open chains.
+func (e *earner) getHandle() payword.Handle {
+	return payword.Handle{Account: e.welcome.Account, Nonce: e.handles.getCurrent().nonce}
+}
+
+// findDeadline returns when rotateHandles next has work.
+func (e *earner) findDeadline() time.Time { return e.handles.findDeadline(e.getSpendWindow()) }
+
+// rotateHandles creates the next handle and expires old ones when their time has
+// come. No timer follows the wall clock, so every use of a handle calls it first.
+func (e *earner) rotateHandles(now time.Time) {
+	window := e.getSpendWindow()
+	created, expired := e.handles.rotate(window, now)
+	if created {
+		e.host.publishHandle(e.getHandle(), now.Add(window/rotationsPerWindow/4))
+	}
+	for _, nonce := range expired {
+		e.redeemer.finalizeHandle(nonce, now)
+	}
+	if created || len(expired) > 0 {
+		e.host.schedule(now)
+	}
+}
+
+func (e *earner) newPayee(payer payword.AccountID) *Payee {
+	payee := &Payee{earner: e, payer: payer, closed: e.host.isClosing()}
+	if !payee.closed {
+		e.payees = append(e.payees, payee)
+	}
+	return payee
+}
+
+func (e *earner) closePayees(now time.Time) {
+	for len(e.payees) > 0 {
+		e.payees[0].close(now)
+	}
+}
+
+// admitCommitment returns a new claim if commitment is genuine, is from payer to
+// a live handle of this process, and has not been shown before.
+func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.AccountID, now time.Time) (*claim, error) {
+	e.rotateHandles(now)
+	terms := &commitment.Terms
+	handle, publicKey := e.handles.findHandle(terms.Payee.Nonce), e.welcome.Parameters.FindPublicKey(terms.KeyID)
+	switch {
+	case e.host.isStopped():
+		return nil, ErrClosed
+	case terms.Payer != payer:
+		return nil, fmt.Errorf("%w: %v, expected %v", ErrWrongPayer, terms.Payer, payer)
+	case handle == nil || terms.Payee.Account != e.welcome.Account:
+		return nil, fmt.Errorf("%w: chain %v", ErrUnknownHandle, terms.Chain)
+	case publicKey == nil:
+		return nil, fmt.Errorf("%w: %d", ErrUnknownKey, terms.KeyID)
+	case e.redeemer.isFull():
+		return nil, fmt.Errorf("%w: %d are unfinished", ErrTooManyChains, maxClaims)
+	case len(handle.seenChains) >= maxChainsPerHandle:
+		return nil, fmt.Errorf("%w: %d under the handle", ErrTooManyChains, maxChainsPerHandle)
+	}
+	if _, seen := handle.seenChains[terms.Chain]; seen {
+		return nil, fmt.Errorf("%w: chain %v", ErrReplay, terms.Chain)
+	}
+	if err := commitment.Verify(publicKey); err != nil {
+		return nil, fmt.Errorf("client: commitment on chain %v: %w", terms.Chain, err)
+	}
+	if handle.seenChains == nil {
+		handle.seenChains = make(map[payword.ChainID]struct{})
+	}
+	handle.seenChains[terms.Chain] = struct{}{}
+	return e.redeemer.addEarnedClaim(commitment), nil
+}
+
+// acceptRelease finalizes the chain of an encoded commitment that payer will not use.
+// A chain that belongs to a pair is left to that pair, whose tokens may still be in transit.
+func (e *earner) acceptRelease(encoded []byte, payer payword.AccountID, now time.Time) error {
+	var commitment payword.Commitment
+	if err := commitment.UnmarshalBinary(encoded); err != nil {
+		return err
+	}
+	released, err := e.admitCommitment(&commitment, payer, now)
+	if err == nil {
+		e.redeemer.finalizeClaim(released, now)
+	}
+	return err
+}
+
+func (e *earner) recordNonpayment(added nonpayment) {
+	if len(e.nonpayments) == maxNonpayments {
+		e.nonpayments = slices.Delete(e.nonpayments, 0, 1)
+	}
+	e.nonpayments = append(e.nonpayments, added)
+}
+
+func (e *earner) expireNonpayments(now time.Time) {
+	for len(e.nonpayments) > 0 && now.Sub(e.nonpayments[0].at) >= nonpaymentRetention {
+		e.nonpayments = slices.Delete(e.nonpayments, 0, 1)
+	}
+}
+
+func (e *earner) hasNonpayment(payer payword.AccountID) bool {
+	return slices.ContainsFunc(e.nonpayments, func(entry nonpayment) bool { return entry.payer == payer })
+}
+
+// countNewPayerBytes returns the unpaid bytes of all payers that have never paid.
+func (e *earner) countNewPayerBytes() (byteCount int64) {
+	for _, payee := range e.payees {
+		byteCount += payee.countNewPayerBytes()
+	}
+	for _, entry := range e.nonpayments {
+		byteCount += entry.newPayerBytes
+	}
+	return byteCount
+}

@@ -1,0 +1,50 @@
+package client
+
+import "time"
+
+// Suspend settles everything without waiting for a reply or a timer, for a process
+// that may be ended or frozen as soon as the call returns, such as a page in its
+// pagehide event. It ends every pair irrevocably, writes the final redemptions to the
+// connection, and starts to save the wallet, from which a later process repeats them.
+// The client refuses new pairs until Resume.
+func (c *Client) Suspend() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closing {
+		return
+	}
+	now := time.Now()
+	c.suspended = true
+	c.closePairs(now, true)
+	c.redeemer.cancelRequests()
+	// Each turn sends one frame. If another goroutine is writing, the timer sends the rest.
+	for !c.isStopped() && isDue(c.findFrameDeadline(now), now) {
+		sentCount := c.stats.FramesSent
+		if c.sendDueFrame(now); c.stats.FramesSent == sentCount {
+			break
+		}
+	}
+	c.wallet.saveSoon(now)
+	c.schedule(now)
+}
+
+// Resume allows new pairs after Suspend.
+func (c *Client) Resume() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.suspended {
+		c.suspended, c.closing = false, false
+		c.schedule(time.Now())
+	}
+}
+
+// closePairs refuses new pairs, ends the current ones and makes all redemptions due.
+// With abandoned, the payees may not have received the last commitments and tokens.
+func (c *Client) closePairs(now time.Time, abandoned bool) {
+	c.closing = true
+	for len(c.payers) > 0 {
+		c.payers[0].close(now, abandoned)
+	}
+	c.earner.closePayees(now)
+	c.redeemer.flush(now)
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// closePage ends a client as a browser does: no timer fires after Suspend.
+func closePage(client *Client) {
+	client.Suspend()
+	synctest.Wait()
+	client.Abort()
+}
+
+func (f *fixture) requireSettlement(tokenCount int) {
+	f.t.Helper()
+	testutil.RequireEqual(f.t, "credited tokens", f.countCreditedTokens("uploader"), tokenCount)
+	testutil.RequireEqual(f.t, "payer's balance", f.readBalance("downloader"), Balance{Allowance: testFunds - int64(tokenCount)*testPrice})
+}
+
+func TestSuspendSettlesWithoutAReplyOrATimer(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"idle":                     func(*fixture) {},
+		"redemption without reply": func(f *fixture) { f.interceptNext(1, protocol.TypeRedeem, nil, true) },
+		"redemption in back-off": func(f *fixture) {
+			f.interceptNext(1, protocol.TypeRedeem, &Error{Reason: CodeUnknown, RetryAfterMillis: 60_000}, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				// More chains than one frame holds.
+				const pairCount = 4 * protocol.MaxRedemptionsPerRedeem
+				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+				var pair *testPair
+				for range pairCount {
+					pair = f.startPair(downloader, uploader)
+				}
+				pair.transferChunks(5)
+				prepare(f)
+				advanceTime(time.Minute)
+				pair.transferChunks(2)
+				closePage(downloader)
+				closePage(uploader)
+				f.requireSettlement(7)
+			})
+		})
+	}
+}
+
+func TestSuspendedPayerPaysAndReleases(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		// Neither these tokens nor this commitment reach the payee over the pair's link.
+		pair.revealTokens(3 * chunkSize)
+		f.openChain(downloader, uploader)
+		closePage(downloader)
+		pair.payee.Close()
+		advanceTime(time.Minute)
+		f.requireSettlement(3)
+	})
+}
+
+func TestResumedClientAcceptsOnlyNewChains(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		pair.transferChunks(5)
+		uploader.Suspend()
+		requireError(t, uploader.NewPayee(downloader.Account()).Reserve(1), ErrClosed)
+		uploader.Resume()
+		_, err := pair.payee.AcceptPayment(pair.revealTokens(chunkSize)[0])
+		requireError(t, err, ErrClosed)
+		f.startPair(downloader, uploader).transferChunks(2)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		f.requireSettlement(7)
+		uploader.Resume()
+		requireError(t, uploader.NewPayee(downloader.Account()).Reserve(1), ErrClosed)
+	})
+}
+
+func TestReturningWalletFinalizesWhatItsWriterEnded(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := new(MemoryStore)
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader", withWallet(wallet))
+		f.startPair(downloader, uploader).transferChunks(5)
+		f.startPair(downloader, uploader)
+		uploader.Disconnect(time.Hour)
+		closePage(uploader)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 0)
+		f.startClient("uploader", withWallet(wallet))
+		f.requireSettlement(5)
+	})
+}
+
+func TestExpiredTokensAreReported(t *testing.T) {
+	const lostCredit = 5 * (testPrice - testFee)
+	for name, restart := range map[string]bool{"same process": false, "returning wallet": true} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				var refusals []*Error
+				recordRefusals := func(config *Config) {
+					config.Handlers.Refused = func(refusal *Error) { refusals = append(refusals, refusal) }
+				}
+				wallet := new(MemoryStore)
+				uploader := f.startClient("uploader", withWallet(wallet), recordRefusals)
+				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
+				uploader.Disconnect(time.Minute)
+				f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(CodeExpired), false)
+				if restart {
+					closePage(uploader)
+					uploader = f.startClient("uploader", withWallet(wallet), recordRefusals)
+				}
+				err := uploader.Close(t.Context())
+				requireError(t, err, ErrEarningsLost)
+				requireCode(t, err, CodeExpired)
+				if stats := uploader.Stats(); stats.CreditEarned != 0 || stats.TokensLost != 5 || stats.CreditLost != lostCredit || len(refusals) != 1 {
+					t.Errorf("Stats() = %+v with refusals %v, expected no earnings, %d lost and one refusal", stats, refusals, lostCredit)
+				}
+			})
+		})
+	}
+}
+
+func TestLateReturnAfterAClosedPageReportsNoLoss(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := new(MemoryStore)
+		uploader := f.startClient("uploader", withWallet(wallet))
+		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
+		f.interceptNext(1, protocol.TypeRedeem, nil, true)
+		closePage(uploader)
+		f.requireSettlement(5)
+		f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(CodeExpired), false)
+		testutil.RequireNoError(t, f.startClient("uploader", withWallet(wallet)).Close(t.Context()))
+	})
+}
+
+func TestRefusedLoginIsReportedOnce(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		refusals := make(chan *Error, 100)
+		f.startClient("invalid", func(config *Config) { config.Handlers.Refused = func(refusal *Error) { refusals <- refusal } })
+		advanceTime(time.Minute)
+		testutil.RequireEqual(t, "refusal count", len(refusals), 1)
+		requireCode(t, <-refusals, CodeUnauthenticated)
+	})
+}
