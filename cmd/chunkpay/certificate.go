@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/authority"
 )
 
 func init() {
@@ -30,7 +30,7 @@ func newRenewCertificateCommand() *cobra.Command {
 				return err
 			}
 			for _, name := range names {
-				if err := settings.RenewCertificate(name); err != nil {
+				if err := authority.RenewCertificate(settings, name); err != nil {
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Renewed keys/%s.*\n", name)
@@ -40,12 +40,12 @@ func newRenewCertificateCommand() *cobra.Command {
 	}
 }
 
-var authorityInstructions = map[config.AuthorityStep]string{
-	config.AuthorityAdded: "Step 1 of 3: keys/ca.crt now holds the old and the new authority.\n" +
+var authorityInstructions = map[authority.Step]string{
+	authority.AuthorityAdded: "Step 1 of 3: keys/ca.crt now holds the old and the new authority.\n" +
 		"Copy it to every node and to every client that has it, restart those clients, and run this command again.",
-	config.CertificatesReissued: "Step 2 of 3: the new authority has issued all certificates again.\n" +
+	authority.CertificatesReissued: "Step 2 of 3: the new authority has issued all certificates again.\n" +
 		"Copy keys/broker-ID.*, keys/gateway-ID.* and keys/public.* to their nodes, and run this command again.",
-	config.AuthorityRetired: "Step 3 of 3: keys/ca.crt now holds only the new authority.\n" +
+	authority.AuthorityRetired: "Step 3 of 3: keys/ca.crt now holds only the new authority.\n" +
 		"Copy it to every node and client. To end connections made with old certificates, restart the brokers in turn.",
 }
 
@@ -66,7 +66,7 @@ func newRotateAuthorityCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		step, err := settings.RotateAuthority(command.Context(), *force)
+		step, err := authority.Rotate(command.Context(), settings, *force)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), authorityInstructions[step])
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
@@ -54,7 +55,7 @@ func newBrokerAddCommand() *cobra.Command {
 	spare := command.Flags().Bool("spare", false, "host replicas only while too few other brokers are available")
 	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
-		if err := settings.AddNode(config.RoleBroker, node); err != nil {
+		if err := authority.AddNode(settings, config.RoleBroker, node); err != nil {
 			return "", err
 		}
 		change := admin.BrokerChange{Address: node.Address, Member: admin.Member{Zone: node.Zone, Spare: *spare}}
@@ -105,7 +106,7 @@ func newGatewayAddCommand() *cobra.Command {
 	addAddressFlags(command, &node)
 	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
-		if err := settings.AddNode(config.RoleGateway, node); err != nil {
+		if err := authority.AddNode(settings, config.RoleGateway, node); err != nil {
 			return "", err
 		}
 		_, err := client.UpdateSettings(command.Context(), func(s *admin.Settings) { s.SetGatewayListed(node.Address, true) })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -95,7 +96,7 @@ func prepareKey(cluster *config.Cluster, activeID uint16) (protocol.PublicKey, e
 	if err != nil {
 		return protocol.PublicKey{}, err
 	}
-	newest := slices.MaxFunc(keys, func(a, b config.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
+	newest := slices.MaxFunc(keys, func(a, b keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
 	if newest.ID > activeID {
 		return protocol.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, nil
 	}

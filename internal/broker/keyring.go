@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 type keyring struct {
 	cluster *config.Cluster
 	// keys is sorted by ID, and is replaced as a whole.
-	keys atomic.Pointer[[]config.LedgerKey]
+	keys atomic.Pointer[[]keystore.LedgerKey]
 }
 
 func loadKeyring(cluster *config.Cluster) (*keyring, error) {
@@ -26,14 +27,14 @@ func loadKeyring(cluster *config.Cluster) (*keyring, error) {
 func (k *keyring) reload() error {
 	keys, err := k.cluster.LoadLedgerKeys()
 	if err == nil {
-		slices.SortFunc(keys, func(a, b config.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
+		slices.SortFunc(keys, func(a, b keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
 		k.keys.Store(&keys)
 	}
 	return err
 }
 
 // findKey returns the key with the given ID, or nil.
-func (k *keyring) findKey(id uint16) *config.LedgerKey {
+func (k *keyring) findKey(id uint16) *keystore.LedgerKey {
 	keys := *k.keys.Load()
 	for index := range keys {
 		if keys[index].ID == id {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -17,7 +18,7 @@ import (
 func newOfflineBroker() *broker {
 	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shard{newShard(0, 1)}, keys: new(keyring)}
 	b.cluster.ShardCount = 1
-	b.keys.keys.Store(&[]config.LedgerKey{{MACKey: []byte("key")}})
+	b.keys.keys.Store(&[]keystore.LedgerKey{{MACKey: []byte("key")}})
 	b.shards[0].setServing(true)
 	b.pipeline = newPipeline(b)
 	return b

@@ -3,7 +3,7 @@ package broker
 import (
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,7 +20,7 @@ type worker struct {
 
 // keyWork collects the cryptographic work under one key, so that it is done in bulk.
 type keyWork struct {
-	key           *config.LedgerKey
+	key           *keystore.LedgerKey
 	authenticator *payword.BatchAuthenticator
 
 	checks []payword.Check

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/config"
 )
@@ -138,7 +139,7 @@ func (c *Cluster) create() error {
 // and formats the disk directory of each broker.
 func Initialize(settings *config.Cluster, directory string) error {
 	settings.RecordFounders()
-	if err := settings.Create(directory); err != nil {
+	if err := authority.CreateCluster(settings, directory); err != nil {
 		return err
 	}
 	for _, founder := range settings.Broker.Founders {

@@ -1,6 +1,5 @@
-// Package config reads a cluster directory: the file chunkpay.toml and the key
-// files beside it. Keys are read on demand, so each host needs only the files
-// of its own services.
+// Package config reads, validates and writes chunkpay.toml, the configuration in a
+// cluster directory.
 package config
 
 import (
@@ -14,6 +13,9 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/keystore"
 )
 
 const (
@@ -27,8 +29,8 @@ const (
 
 // Cluster is the content of chunkpay.toml.
 type Cluster struct {
-	// Directory is the absolute path of the cluster directory.
-	Directory string `toml:"-"`
+	// Store has the cluster directory, and the key files in it.
+	keystore.Store `toml:"-"`
 
 	Version int `toml:"version"`
 	// ID is random, and tells the disks and messages of clusters apart.
@@ -112,7 +114,7 @@ func NewCluster() *Cluster {
 			Price: 100, Fee: 10, QualityPricePerHour: 500_000,
 			SpendWindow: time.Hour, RedemptionWindow: 24 * time.Hour, EpochLength: 10 * time.Minute,
 		},
-		Login:   Login{Issuer: "novella", Audience: "chunkpay", JWKS: keyDirectory + "/" + loginKeyName + ".jwks"},
+		Login:   Login{Issuer: "novella", Audience: "chunkpay", JWKS: keystore.DirectoryName + "/" + keystore.LoginName + ".jwks"},
 		Broker:  newBrokerSettings(),
 		Gateway: newGatewaySettings(),
 	}
@@ -142,7 +144,7 @@ func Load(directory string) (*Cluster, error) {
 // Save validates the configuration and replaces its file atomically, so a crash
 // or a concurrent Load never sees part of it.
 func (c *Cluster) Save() error {
-	if err := c.validate(nil); err != nil {
+	if err := c.Validate(); err != nil {
 		return err
 	}
 	data, err := toml.Marshal(c)
@@ -150,7 +152,7 @@ func (c *Cluster) Save() error {
 		return err
 	}
 	path := c.ResolvePath(FileName)
-	if err := replaceFile(path, data); err != nil {
+	if err := durable.WriteFile(path, data); err != nil {
 		return err
 	}
 	// The file holds no secret, and the services may run as another user.

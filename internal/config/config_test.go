@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
 )
@@ -20,7 +21,7 @@ func createCluster(t *testing.T) *config.Cluster {
 	cluster.Origin.Address = "127.0.0.1:1"
 	cluster.Brokers = []config.Node{{ID: 1, Address: "127.0.0.1:2", AdminAddress: "127.0.0.1:3"}}
 	cluster.Gateways = []config.Node{{ID: 1, Address: "127.0.0.1:4", AdminAddress: "127.0.0.1:5"}}
-	if err := cluster.Create(t.TempDir()); err != nil {
+	if err := authority.CreateCluster(cluster, t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
 	return cluster
@@ -91,7 +92,7 @@ func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 			t.Errorf("%s: (%v, %v), expected mode 0600", path, info, err)
 		}
 	}
-	if cluster.CreateLedgerKey(1) == nil || cluster.Create(cluster.Directory) == nil {
+	if cluster.CreateLedgerKey(1) == nil || authority.CreateCluster(cluster, cluster.Directory) == nil {
 		t.Error("existing keys were replaced")
 	}
 	if err := os.Chmod(cluster.ResolvePath("keys/ledger-1.key"), 0o644); err != nil {

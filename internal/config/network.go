@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -23,36 +21,6 @@ const ProxyVariable = "CHUNKPAY_SOCKS_PROXY"
 
 const handshakeTimeout = 10 * time.Second
 
-// Role is the kind of a service.
-type Role string
-
-// The roles that hold a node certificate.
-const (
-	RoleBroker  Role = "broker"
-	RoleGateway Role = "gateway"
-)
-
-// Identity names a node. Its text form, such as "broker-2", is the common name
-// of the node's certificate.
-type Identity struct {
-	Role Role
-	ID   uint16
-}
-
-func (i Identity) String() string { return fmt.Sprintf("%s-%d", i.Role, i.ID) }
-
-func (i Identity) formatServerName() string { return i.String() + ".chunkpay.internal" }
-
-// ParseIdentity parses the text form of an Identity.
-func ParseIdentity(text string) (Identity, error) {
-	role, number, _ := strings.Cut(text, "-")
-	id, err := strconv.ParseUint(number, 10, 16)
-	if err != nil || (Role(role) != RoleBroker && Role(role) != RoleGateway) {
-		return Identity{}, fmt.Errorf("node name %q is not broker-ID or gateway-ID", text)
-	}
-	return Identity{Role(role), uint16(id)}, nil
-}
-
 // Network makes the mutual-TLS connections of one node.
 type Network struct {
 	Identity Identity
@@ -63,7 +31,7 @@ type Network struct {
 }
 
 func (c *Cluster) loadNodeTLS(identity Identity) (*tls.Config, error) {
-	certificate, err := c.loadCertificate(identity.String())
+	certificate, err := c.KeyFiles().LoadKeyPair(identity.String())
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +77,7 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 		raw = n.WrapSocket(raw)
 	}
 	settings := n.tls.Get().Clone()
-	settings.ServerName, settings.NextProtos = identity.formatServerName(), []string{protocol}
+	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{protocol}
 	connection := tls.Client(coalesce.Wrap(raw), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
@@ -144,7 +112,7 @@ func (n *Network) AdminServerTLS() *tls.Config {
 		// Only probeNode uses the internal name. The request for a certificate
 		// tells it which authorities the node trusts.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if hello.ServerName != n.Identity.formatServerName() {
+			if hello.ServerName != n.Identity.FormatServerName() {
 				return nil, nil
 			}
 			settings := n.tls.Get().Clone()

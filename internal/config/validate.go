@@ -10,6 +10,9 @@ import (
 	"github.com/BurntSushi/toml"
 )
 
+// Validate returns an error that names each invalid setting.
+func (c *Cluster) Validate() error { return c.validate(nil) }
+
 func (c *Cluster) validate(unknownKeys []toml.Key) error {
 	switch {
 	case c.Version != fileVersion:

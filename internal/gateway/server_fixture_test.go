@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -53,7 +54,7 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 	f.cluster.ReplicaCount, f.cluster.Origin.Address = 1, newAddress()
 	f.cluster.Brokers, f.cluster.Gateways = []config.Node{newNode(1)}, []config.Node{newNode(1), newNode(2)}
 	configure(&f.cluster.Gateway)
-	if err := f.cluster.Create(t.TempDir()); err != nil {
+	if err := authority.CreateCluster(f.cluster, t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
 	go runFakeBroker(t.Context(), f.cluster, listeners[f.cluster.Brokers[0].Address])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
@@ -89,15 +90,15 @@ func (n *injector) restartEitherRelease(target config.Identity) error {
 // rotateAuthority replaces the certificate authority, and kills a broker after each step.
 func (n *injector) rotateAuthority() {
 	settings := n.cluster.Config
-	for step := config.AuthorityStep(0); step != config.AuthorityRetired && n.err == nil; {
+	for step := authority.Step(0); step != authority.AuthorityRetired && n.err == nil; {
 		n.waitUntil("the authority's rotation takes a step", func(ctx context.Context) (err error) {
-			if step, err = settings.RotateAuthority(ctx, false); err == nil {
+			if step, err = authority.Rotate(ctx, settings, false); err == nil {
 				n.admin, err = admin.NewClient(settings, "")
 				err = errors.Join(err, n.loadAuthorities(n.ctx, settings))
 			}
 			return err
 		})
-		if step == config.CertificatesReissued {
+		if step == authority.CertificatesReissued {
 			// A gateway reads the viewers' certificate only once a minute.
 			n.apply(n.cluster.ListRole(config.RoleGateway), n.cluster.Terminate, n.cluster.Restart)
 		}

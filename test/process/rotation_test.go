@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -52,8 +53,8 @@ func TestAuthorityRotationRefusesALeakedCertificate(t *testing.T) {
 	h := startCluster(t)
 	// Nodes that lack the files of a step stop the next one.
 	undistributed := h.copyConfiguration()
-	testutil.RequireEqual(t, "first step", testutil.Must(undistributed.RotateAuthority(h.ctx, false)), config.AuthorityAdded)
-	if _, err := undistributed.RotateAuthority(h.ctx, false); err == nil || !strings.Contains(err.Error(), "does not have the new keys/ca.crt") {
+	testutil.RequireEqual(t, "first step", testutil.Must(authority.Rotate(h.ctx, undistributed, false)), authority.AuthorityAdded)
+	if _, err := authority.Rotate(h.ctx, undistributed, false); err == nil || !strings.Contains(err.Error(), "does not have the new keys/ca.crt") {
 		t.Fatalf("RotateAuthority returned %v, expected a node without the new authority", err)
 	}
 

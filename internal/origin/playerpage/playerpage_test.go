@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/origin/playerpage"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
@@ -18,7 +19,7 @@ func createCluster(t *testing.T) *config.Cluster {
 	cluster.ReplicaCount, cluster.Origin.Address = 1, "127.0.0.1:1"
 	cluster.Brokers = []config.Node{{ID: 1, Address: "127.0.0.1:2", AdminAddress: "127.0.0.1:3"}}
 	cluster.Gateways = []config.Node{{ID: 1, Address: "127.0.0.1:4", AdminAddress: "127.0.0.1:5"}}
-	if err := cluster.Create(t.TempDir()); err != nil {
+	if err := authority.CreateCluster(cluster, t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
 	return cluster

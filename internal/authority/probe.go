@@ -1,4 +1,4 @@
-package config
+package authority
 
 import (
 	"bytes"
@@ -9,7 +9,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/keystore"
 )
+
+const probeTimeout = 10 * time.Second
 
 // nodeProbe is what TLS handshakes reveal of the files of a running node.
 type nodeProbe struct {
@@ -35,13 +41,13 @@ func (p *nodeProbe) checkIssuerIsNot(old *x509.Certificate) error {
 }
 
 // checkNodes probes every node and returns the joined errors of check, unless skip is set.
-func (c *Cluster) checkNodes(ctx context.Context, skip bool, check func(*nodeProbe) error) error {
+func checkNodes(ctx context.Context, cluster *config.Cluster, skip bool, check func(*nodeProbe) error) error {
 	if skip {
 		return nil
 	}
 	var errs []error
-	for _, identity := range c.listIdentities() {
-		probe, err := c.probeNode(ctx, identity)
+	for _, identity := range cluster.ListIdentities() {
+		probe, err := probeNode(ctx, cluster, identity)
 		if err == nil {
 			err = check(probe)
 		}
@@ -52,9 +58,9 @@ func (c *Cluster) checkNodes(ctx context.Context, skip bool, check func(*nodePro
 	return errors.Join(errs...)
 }
 
-func (c *Cluster) probeNode(ctx context.Context, identity Identity) (*nodeProbe, error) {
-	node, nodeErr := c.FindNode(identity)
-	settings, err := c.LoadViewerTLS()
+func probeNode(ctx context.Context, cluster *config.Cluster, identity config.Identity) (*nodeProbe, error) {
+	node, nodeErr := cluster.FindNode(identity)
+	settings, err := cluster.LoadViewerTLS()
 	if err := errors.Join(nodeErr, err); err != nil {
 		return nil, err
 	}
@@ -65,7 +71,7 @@ func (c *Cluster) probeNode(ctx context.Context, identity Identity) (*nodeProbe,
 	}
 	readCertificate := func(name, address, serverName string) error {
 		settings.ServerName = serverName
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: settings}
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: probeTimeout}, Config: settings}
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err != nil {
 			return err
@@ -74,9 +80,9 @@ func (c *Cluster) probeNode(ctx context.Context, identity Identity) (*nodeProbe,
 		_ = connection.Close() // The node may have closed first.
 		return nil
 	}
-	err = readCertificate(identity.String(), node.AdminAddress, identity.formatServerName())
-	if err == nil && identity.Role == RoleGateway {
-		err = readCertificate(publicKeyName, node.Address, parseHost(node.Address))
+	err = readCertificate(identity.String(), node.AdminAddress, identity.FormatServerName())
+	if err == nil && identity.Role == config.RoleGateway {
+		err = readCertificate(keystore.PublicName, node.Address, parseHost(node.Address))
 	}
 	return probe, err
 }
