@@ -10,11 +10,12 @@ import "time"
 func (c *Client) Suspend() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closing {
+	if c.isStopped() {
 		return
 	}
 	now := time.Now()
-	c.suspended = true
+	// A Close in progress is hurried, and Resume does not undo it.
+	c.suspended = c.suspended || !c.closing
 	c.closePairs(now, true)
 	c.redeemer.cancelRequests()
 	// Each turn sends one frame. If another goroutine is writing, the timer sends the rest.

@@ -45,6 +45,8 @@ type Statistics struct {
 	// BusyCount is the number of this Peer's requests that were answered as busy.
 	BusyCount int64
 	BanCount  int
+	// PeersEnabled is false if the operator has switched peers off for the account.
+	PeersEnabled bool
 }
 
 // Statistics returns the current statistics. It also works after Close.
@@ -57,7 +59,7 @@ func (p *Peer) Statistics() Statistics {
 		statistics.TokensReceived, statistics.Spent, statistics.Earned = wallet.TokensEarned, uint64(wallet.CreditPaid), uint64(wallet.CreditEarned)
 		statistics.Lost = uint64(wallet.CreditLost)
 	}
-	statistics.CacheBytes = p.cache.size
+	statistics.CacheBytes, statistics.PeersEnabled = p.cache.size, p.peersEnabled
 	statistics.BufferedTime = p.measureBufferLocked(time.Now())
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {
 		if entry := p.cache.find(id); entry != nil && entry.unread {
