@@ -223,7 +223,7 @@ func (s *source) release(cause error) {
 	orderly := errors.Is(cause, errStopped) || errors.Is(cause, errDeclined)
 	s.state = pairDraining
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
-	if s.payer != nil && (!orderly || !s.stoppedBySeek) {
+	if s.payer != nil && (!orderly || !s.stoppedBySeek) && !errors.Is(cause, errSuspended) {
 		p.exclusions.recordPairEnd(s.account, orderly, s.hasDelivered, now)
 	}
 	switch {

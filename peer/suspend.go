@@ -1,0 +1,42 @@
+package peer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+)
+
+var errSuspended = errors.New("the peer is suspended")
+
+// Suspend ends every pair and settles its chains without waiting for the network,
+// for a process that may be ended or frozen at once: see [client.Client.Suspend].
+// Until Resume, the Peer plays from the origin.
+func (p *Peer) Suspend() {
+	if p.client == nil {
+		return
+	}
+	p.mutex.Lock()
+	for _, s := range p.sources {
+		s.cancel(errSuspended)
+	}
+	for _, s := range p.sinks {
+		s.cancel(errSuspended)
+	}
+	// Leaving the swarm shares the frame of the final redemptions.
+	p.discovery.announced = client.Announce{}
+	p.sendAnnounceLocked()
+	p.mutex.Unlock()
+	p.client.Suspend()
+}
+
+// Resume joins the swarm again after Suspend.
+func (p *Peer) Resume() {
+	if p.client != nil {
+		p.client.Resume()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.discovery.restart()
+	p.maintainLocked(time.Now())
+}
