@@ -8,7 +8,9 @@ package playerpage
 
 import (
 	"crypto/ed25519"
+	"embed"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
@@ -30,6 +32,20 @@ const (
 	maxLoginSize  = 4096
 )
 
+// embeddedFiles holds the page if scripts/embed-player.sh ran before the build. It
+// is not committed, since it is 7 MB of compiler output.
+//
+//go:embed all:built
+var embeddedFiles embed.FS
+
+const missingPageText = `This chunkpay binary was built without the player page, which needs Node.js 20 to build.
+
+To install one with the page, run this in the source checkout, and then start the cluster again:
+
+    scripts/install.sh
+
+The binaries of a release include the page.`
+
 type server struct {
 	cluster      *config.Cluster
 	directory    string
@@ -38,8 +54,9 @@ type server struct {
 	transport    *http.Transport
 }
 
-// Register adds the page, whose built files are in directory, to mux. It returns
-// an error if the cluster is not local or lacks the login key.
+// Register adds the page to mux. Its files are those of directory if that holds a
+// built page, and otherwise the embedded ones. It returns an error if the cluster is
+// not local or lacks the login key.
 func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (err error) {
 	addresses := []string{cluster.Origin.Address}
 	for _, gateway := range cluster.Gateways {
@@ -60,8 +77,8 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 	}
 	protection := http.NewCrossOriginProtection()
 	for pattern, handler := range map[string]http.Handler{
-		"GET /{$}":                             http.HandlerFunc(s.serveIndex),
-		"GET /player/":                         http.StripPrefix("/player/", http.FileServer(http.Dir(directory))),
+		"GET /{$}":                             http.HandlerFunc(s.serveFile),
+		"GET /player/":                         http.StripPrefix("/player/", http.HandlerFunc(s.serveFile)),
 		"GET /player/catalog":                  http.HandlerFunc(s.serveCatalog),
 		"POST /player/login":                   http.HandlerFunc(s.serveLogin),
 		"GET /player" + protocol.DirectoryPath: http.HandlerFunc(s.forwardToGateway),
@@ -72,14 +89,16 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 	return nil
 }
 
-func (s *server) serveIndex(writer http.ResponseWriter, request *http.Request) {
-	path := filepath.Join(s.directory, "index.html")
-	if _, err := os.Stat(path); err != nil {
-		http.Error(writer, fmt.Sprintf("The player page is not built: %v.\nRun `npm ci && npm run build` in web/, and start the cluster "+
-			"in the repository's root or with CHUNKPAY_PLAYER_DIR set.", err), http.StatusNotFound)
-		return
+// serveFile serves a file of the page, or says how to get them.
+func (s *server) serveFile(writer http.ResponseWriter, request *http.Request) {
+	embedded, _ := fs.Sub(embeddedFiles, "built") // The path is valid.
+	for _, files := range []fs.FS{os.DirFS(s.directory), embedded} {
+		if _, err := fs.Stat(files, "index.html"); err == nil {
+			http.FileServerFS(files).ServeHTTP(writer, request)
+			return
+		}
 	}
-	http.ServeFile(writer, request, path)
+	http.Error(writer, missingPageText, http.StatusNotFound)
 }
 
 type catalog struct {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 
@@ -66,6 +67,28 @@ func TestOnlyLocalPageCanLogIn(t *testing.T) {
 			if claims, failure := verifier.VerifyToken(login.Token); failure != nil || claims.Subject != "alice" {
 				t.Errorf("%s: token has claims %+v and failure %v, expected the subject alice", name, claims, failure)
 			}
+		}
+	}
+}
+
+func TestPageIsServedOrExplained(t *testing.T) {
+	// Whether this binary embeds a page depends on what ran before its build.
+	withoutDirectory := "scripts/install.sh"
+	if _, err := os.Stat("built/index.html"); err == nil {
+		withoutDirectory = "<title>chunkpay player</title>"
+	}
+	for directory, expected := range map[string]string{
+		publishtest.WriteFiles(t, map[string]string{"index.html": "page in the directory"}): "page in the directory",
+		"missing": withoutDirectory,
+	} {
+		mux := http.NewServeMux()
+		if err := playerpage.Register(mux, createCluster(t), directory); err != nil {
+			t.Fatal(err)
+		}
+		request, response := httptest.NewRequest(http.MethodGet, "http://localhost/?account=alice", nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:9"
+		if mux.ServeHTTP(response, request); !strings.Contains(response.Body.String(), expected) {
+			t.Errorf("with directory %s, the page is %q, expected it to contain %q", directory, response.Body, expected)
 		}
 	}
 }
