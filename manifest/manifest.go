@@ -79,7 +79,7 @@ func (k Kind) String() string {
 
 // Track describes an ordered list of chunks, such as one HLS media playlist.
 type Track struct {
-	// Name is for display; for HLS it is the path of the media playlist.
+	// Name is the path of an HLS media playlist, or a result of FormatRepresentationName.
 	Name string
 	Kind Kind
 	// Premium tracks need an entitlement, at the origin and from peers.

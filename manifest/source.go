@@ -8,9 +8,17 @@ import (
 	"io/fs"
 )
 
-// EntitlementParameter is the query parameter in which a viewer sends the text
-// form of its entitlement to an HTTP origin.
-const EntitlementParameter = "entitlement"
+// A viewer sends the text form of its entitlement to an HTTP origin in one of
+// these, and only with requests for premium files.
+const (
+	EntitlementParameter = "entitlement"
+	EntitlementHeader    = "Chunkpay-Entitlement"
+	EntitlementCookie    = "chunkpay_entitlement"
+)
+
+// ErrUnavailable is wrapped by the error of a Source whose origin is unreachable
+// or overloaded. The same read may succeed later.
+var ErrUnavailable = errors.New("origin is unavailable")
 
 // ErrForbidden is wrapped by the error of a Source whose origin denies access,
 // as it does for a premium track without an entitlement. Like fs.ErrNotExist,
@@ -49,6 +57,9 @@ func CheckHTTPStatus(status int) error {
 		return fmt.Errorf("HTTP status %d: %w", status, ErrForbidden)
 	case 404, 410:
 		return fmt.Errorf("HTTP status %d: %w", status, fs.ErrNotExist)
+	}
+	if status == 408 || status == 429 || status >= 502 {
+		return fmt.Errorf("HTTP status %d: %w", status, ErrUnavailable)
 	}
 	return fmt.Errorf("HTTP status %d", status)
 }

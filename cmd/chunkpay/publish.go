@@ -4,7 +4,10 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,15 +22,19 @@ import (
 func init() { registerCommand(newPublishCommand) }
 
 type publishFlags struct {
-	name, playlist string
-	premium        []string
-	signOnly       bool
+	publish.Options
+	name, keys string
+	signOnly   bool
 }
 
 type publishResult struct {
 	Name string `json:"name"`
 	// URL is the top playlist on the cluster's origin.
-	URL          string            `json:"url,omitempty"`
+	URL string `json:"url,omitempty"`
+	// URLs lists every top playlist and MPD there.
+	URLs []string `json:"urls,omitempty"`
+	// External lists the directories of what players load unverified.
+	External     []string          `json:"external,omitempty"`
 	PublisherKey ed25519.PublicKey `json:"publisher_key"`
 	Tracks       []publishedTrack  `json:"tracks"`
 }
@@ -45,8 +52,8 @@ func newPublishCommand() *cobra.Command {
 	var flags publishFlags
 	command := &cobra.Command{
 		Use:   "publish TITLE_DIR --name NAME",
-		Short: "Sign a manifest for an HLS title and put the title on the origin",
-		Long: "Sign a manifest for an HLS title and put the title on the cluster's origin.\n\n" +
+		Short: "Sign a manifest for an HLS or DASH title and put the title on the origin",
+		Long: "Sign a manifest for an HLS or DASH title and put the title on the cluster's origin.\n\n" +
 			"The manifest is written to TITLE_DIR as chunkpay.manifest and chunkpay.pages/. No other file changes.",
 		Example: "  chunkpay publish ./sample --name sample --premium 1080p/index.m3u8\n" +
 			"  chunkpay publish ./finale --name finale --sign-only   # then upload ./finale to a CDN",
@@ -61,8 +68,10 @@ func newPublishCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&flags.name, "name", "", "name of the title in URLs and login tokens (required)")
-	command.Flags().StringVar(&flags.playlist, "playlist", "", "top playlist, relative to TITLE_DIR (default: the only candidate)")
-	command.Flags().StringArrayVar(&flags.premium, "premium", nil, "media playlist that needs an entitlement, relative to TITLE_DIR (repeatable)")
+	command.Flags().StringArrayVar(&flags.Entries, "playlist", nil, "top playlist or MPD, relative to TITLE_DIR (repeatable; default: the only one of each)")
+	command.Flags().StringArrayVar(&flags.Premium, "premium", nil, "media playlist, or MPD#REPRESENTATION_ID, that needs an entitlement (repeatable)")
+	command.Flags().StringArrayVar(&flags.BaseURLs, "base-url", nil, "URL under which absolute URIs name TITLE_DIR (repeatable; default: inferred from the files)")
+	command.Flags().StringVar(&flags.keys, "keys", "", "for decryption keys with a relative URI: public (copy them to the origin, where anyone can read them) or external (another server answers for them)")
 	command.Flags().BoolVar(&flags.signOnly, "sign-only", false, "do not copy the title to the cluster's origin")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	addJSONFlag(command)
@@ -78,7 +87,14 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 	if err != nil {
 		return nil, err
 	}
-	layout, err := publish.ScanTitle(directory, flags.playlist, flags.premium)
+	keyPolicy := publish.KeyPolicy(flags.keys)
+	if !slices.Contains([]publish.KeyPolicy{"", publish.KeysPublic, publish.KeysExternal}, keyPolicy) {
+		return nil, fmt.Errorf("--keys is %q, expected %s or %s", flags.keys, publish.KeysPublic, publish.KeysExternal)
+	}
+	layout, err := publish.ScanTitle(directory, flags.Options)
+	if err == nil && !flags.signOnly {
+		err = layout.CheckInstall(flags.name, keyPolicy)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +113,7 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 	if err != nil {
 		return nil, err
 	}
-	result := &publishResult{Name: flags.name, PublisherKey: privateKey.Public().(ed25519.PublicKey)}
+	result := &publishResult{Name: flags.name, External: layout.ListExternalURLs(), PublisherKey: privateKey.Public().(ed25519.PublicKey)}
 	for _, track := range publication.Tracks {
 		result.Tracks = append(result.Tracks, publishedTrack{track.Name, track.Kind.String(), track.Premium, track.ChunkCount, track.ByteCount, track.Duration.Seconds()})
 	}
@@ -105,8 +121,11 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 		return result, nil
 	}
 	bar.Describe("copying")
-	result.URL = origin.FormatTitleURL(cluster.OriginURL(), flags.name) + publication.Entry
-	return result, publication.Install(command.Context(), cluster.OriginDirectory(), reportProgress)
+	for _, entry := range publication.Entries {
+		result.URLs = append(result.URLs, origin.FormatTitleURL(cluster.OriginURL(), flags.name)+(&url.URL{Path: entry}).EscapedPath())
+	}
+	result.URL = result.URLs[0]
+	return result, publication.Install(command.Context(), cluster.OriginDirectory(), keyPolicy, reportProgress)
 }
 
 func (r *publishResult) print(output io.Writer) {
@@ -116,9 +135,12 @@ func (r *publishResult) print(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%d\t%.1f\n", track.Name, track.Kind, track.Premium, track.ChunkCount, track.ByteCount, track.Seconds)
 	}
 	table.Flush()
+	for _, directory := range r.External {
+		fmt.Fprintf(output, "Players load files under %s directly and unverified.\n", directory)
+	}
 	if r.URL == "" {
 		fmt.Fprintf(output, "Signed %s.\n", r.Name)
 	} else {
-		fmt.Fprintf(output, "Published %s at %s\n", r.Name, r.URL)
+		fmt.Fprintf(output, "Published %s at %s\n", r.Name, strings.Join(r.URLs, " and "))
 	}
 }

@@ -49,7 +49,7 @@ func NewHandler(options Options) *http.ServeMux {
 	mux.HandleFunc("GET "+TitlesPath+"{title}/{path...}", s.serveFile)
 	mux.HandleFunc("OPTIONS "+TitlesPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Access-Control-Allow-Headers", "Range")
+		writer.Header().Set("Access-Control-Allow-Headers", "Range, "+manifest.EntitlementHeader)
 		writer.Header().Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})
@@ -127,6 +127,7 @@ func serveContent(writer http.ResponseWriter, request *http.Request, path string
 }
 
 var contentTypes = map[string]string{
+	".mpd": "application/dash+xml", ".webm": "video/webm", ".json": "application/json", ".ttml": "application/ttml+xml",
 	".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".mp4": "video/mp4", ".m4s": "video/iso.segment",
 	".m4a": "audio/mp4", ".aac": "audio/aac", ".vtt": "text/vtt",
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -79,7 +80,7 @@ func TestAccessControl(t *testing.T) {
 	}{
 		"premium playlist is public": {"/titles/title/hd.m3u8", "", 200},
 		"entitlement in the query":   {premium + valid, "", 200},
-		"entitlement in a cookie":    {premium, origin.EntitlementCookie + "=" + valid, 200},
+		"entitlement in a cookie":    {premium, manifest.EntitlementCookie + "=" + valid, 200},
 		"no entitlement":             {premium, "", 403},
 		"expired":                    {premium + formatEntitlement(1, -time.Second, publishtest.Key), "", 403},
 		"other signer":               {premium + formatEntitlement(1, time.Hour, otherKey), "", 403},
@@ -95,6 +96,9 @@ func TestAccessControl(t *testing.T) {
 		if response := sendRequest(handler, testCase.target, "Cookie", testCase.cookie); response.Code != testCase.expectedStatus {
 			t.Errorf("%s: status %d %q, expected %d", name, response.Code, response.Body, testCase.expectedStatus)
 		}
+	}
+	if response := sendRequest(handler, premium, manifest.EntitlementHeader, valid); response.Code != http.StatusOK {
+		t.Errorf("entitlement in a header: status %d %q, expected 200", response.Code, response.Body)
 	}
 }
 

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +15,6 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 )
-
-// EntitlementCookie is the cookie that may carry the entitlement instead of the
-// query parameter manifest.EntitlementParameter.
-const EntitlementCookie = "chunkpay_entitlement"
 
 var errNotEntitled = errors.New("a premium rendition requires a valid entitlement")
 
@@ -34,8 +31,8 @@ func (s *server) authorizeRequest(request *http.Request, root *os.Root, name, pa
 	if err != nil || !index.paths[strings.ToLower(path)] {
 		return err
 	}
-	text := request.URL.Query().Get(manifest.EntitlementParameter)
-	if cookie, err := request.Cookie(EntitlementCookie); text == "" && err == nil {
+	text := cmp.Or(request.URL.Query().Get(manifest.EntitlementParameter), request.Header.Get(manifest.EntitlementHeader))
+	if cookie, err := request.Cookie(manifest.EntitlementCookie); text == "" && err == nil {
 		text = cookie.Value
 	}
 	if text == "" || s.LoadEntitlementKey == nil {

@@ -6,48 +6,100 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/durable"
+)
+
+const (
+	// The origin does not serve a name that starts with a dot.
+	workDirectoryPrefix = ".install-"
+	lockFileName        = ".publish.lock"
+	lockPollInterval    = 100 * time.Millisecond
+	// copyWorkerCount lets the file system commit the syncs of many files together.
+	copyWorkerCount = 32
 )
 
 // Install copies the title to originDirectory/Name, replacing an earlier version
-// only once the copy is complete. reportProgress receives each number of bytes copied.
-func (p *Publication) Install(ctx context.Context, originDirectory string, reportProgress func(byteCount int64)) error {
+// only once the copy is complete and durable. reportProgress receives each number
+// of bytes copied. Calls for one originDirectory wait for each other.
+func (p *Publication) Install(ctx context.Context, originDirectory string, keyPolicy KeyPolicy, reportProgress func(byteCount int64)) error {
+	paths, err := p.layout.listCompanions(p.Name, keyPolicy)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(originDirectory, 0o755); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(originDirectory, lockFileName), flock.SetPermissions(0o644))
+	if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := removeWorkDirectories(originDirectory); err != nil {
 		return err
 	}
 	destination := filepath.Join(originDirectory, p.Name)
 	if isInPlace, err := p.checkDestination(destination); err != nil || isInPlace {
 		return err
 	}
-	// The origin does not serve a name that starts with a dot.
-	workDirectory, err := os.MkdirTemp(originDirectory, ".install-")
-	if err != nil {
-		return err
+	workDirectory := filepath.Join(originDirectory, workDirectoryPrefix+p.Name)
+	paths = slices.AppendSeq(append(paths, p.manifestPaths...), maps.Keys(p.layout.fileSizes))
+	slices.Sort(paths)
+	err = p.copyFiles(ctx, slices.Compact(paths), filepath.Join(workDirectory, "new"), reportProgress)
+	if err == nil {
+		err = replaceDirectory(workDirectory, destination)
 	}
-	defer os.RemoveAll(workDirectory)
-	staged, replaced := filepath.Join(workDirectory, "new"), filepath.Join(workDirectory, "old")
-	for _, path := range p.listFiles() {
-		byteCount, err := copyFile(p.layout.resolvePath(path), filepath.Join(staged, filepath.FromSlash(path)))
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	return errors.Join(err, removeWorkDirectories(originDirectory))
+}
+
+// replaceDirectory moves "new" from workDirectory to destination, and the earlier version into workDirectory.
+func replaceDirectory(workDirectory, destination string) error {
+	staged := filepath.Join(workDirectory, "new")
+	if exchangePaths(staged, destination) != nil {
+		if err := os.Rename(destination, filepath.Join(workDirectory, "previous")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		reportProgress(byteCount)
+		if err := os.Rename(staged, destination); err != nil {
+			return err
+		}
 	}
-	if err := os.Rename(destination, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return durable.SyncDirectory(filepath.Dir(destination))
+}
+
+// removeWorkDirectories also removes those of processes that were killed. If one
+// was killed between two renames, the earlier version of its title returns.
+func removeWorkDirectories(originDirectory string) error {
+	entries, err := os.ReadDir(originDirectory)
+	for _, entry := range entries {
+		name, found := strings.CutPrefix(entry.Name(), workDirectoryPrefix)
+		if !found {
+			continue
+		}
+		workDirectory, destination := filepath.Join(originDirectory, entry.Name()), filepath.Join(originDirectory, name)
+		if _, statErr := os.Lstat(destination); errors.Is(statErr, fs.ErrNotExist) {
+			if err := os.Rename(filepath.Join(workDirectory, "previous"), destination); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		err = errors.Join(err, os.RemoveAll(workDirectory))
 	}
-	return os.Rename(staged, destination)
+	return err
 }
 
 // checkDestination reports whether the title's directory is destination itself.
 // It refuses a directory below destination, which Install would delete.
 func (p *Publication) checkDestination(destination string) (isInPlace bool, err error) {
-	source, err := resolveRealPath(p.layout.directory)
-	if err != nil {
-		return false, err
-	}
+	source := string(p.layout.directory)
 	destination, err = resolveRealPath(destination)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -58,16 +110,35 @@ func (p *Publication) checkDestination(destination string) (isInPlace bool, err 
 	return source == destination, err
 }
 
-func resolveRealPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+func (p *Publication) copyFiles(ctx context.Context, paths []string, directory string, reportProgress func(byteCount int64)) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(copyWorkerCount)
+	var progressMutex sync.Mutex
+	for _, path := range paths {
+		group.Go(func() error {
+			if err := groupCtx.Err(); err != nil {
+				return err
+			}
+			byteCount, err := p.copyFile(path, filepath.Join(directory, filepath.FromSlash(path)))
+			progressMutex.Lock()
+			defer progressMutex.Unlock()
+			reportProgress(byteCount)
+			return err
+		})
 	}
-	return filepath.EvalSymlinks(path)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return durable.SyncDirectory(path)
+	})
 }
 
-func copyFile(sourcePath, destinationPath string) (int64, error) {
-	source, err := os.Open(sourcePath)
+func (p *Publication) copyFile(titlePath, destinationPath string) (int64, error) {
+	source, err := p.layout.directory.openFile(titlePath)
 	if err != nil {
 		return 0, err
 	}
@@ -80,5 +151,8 @@ func copyFile(sourcePath, destinationPath string) (int64, error) {
 		return 0, err
 	}
 	byteCount, err := io.Copy(destination, source)
-	return byteCount, errors.Join(err, destination.Close())
+	if signedSize, isListed := p.layout.fileSizes[titlePath]; err == nil && isListed && byteCount != signedSize {
+		err = fmt.Errorf("%s changed from %d to %d bytes while it was being published", titlePath, signedSize, byteCount)
+	}
+	return byteCount, errors.Join(err, destination.Sync(), destination.Close())
 }

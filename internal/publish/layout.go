@@ -2,17 +2,15 @@ package publish
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
 // auxiliaryTrackName names the track of playlists, init sections and any other
@@ -23,13 +21,17 @@ const auxiliaryTrackName = "(playlists and init sections)"
 // Layout assigns every byte of a title's files to a track. Its size grows with
 // the number of segments, not with their bytes.
 type Layout struct {
-	directory string
-	entry     string
-	tracks    []trackLayout
-	// auxiliary becomes the last track.
-	auxiliary []span
-	fileSizes map[string]int64
-	keyPaths  []string
+	directory titleDirectory
+	entries   []string
+	// tracks holds one track for each rendition until assignTracks has run.
+	tracks       []*trackLayout
+	auxiliary    []span
+	auxiliarySet map[byteRange]bool
+	fileSizes    map[string]int64
+
+	baseURLs            []baseURL
+	hasExplicitBaseURLs bool
+	externals           []externalReference
 }
 
 type trackLayout struct {
@@ -37,39 +39,17 @@ type trackLayout struct {
 	kind    manifest.Kind
 	premium bool
 	spans   []span
+	// entry is the index of the top playlist or MPD that lists the rendition.
+	entry int
 }
 
-// ScanTitle reads the playlists under directory and checks that every byte they
-// refer to exists. entry is the path of the top playlist; if it is empty, the
-// directory must have exactly one candidate. premiumPlaylists lists the paths of
-// the media playlists that need an entitlement.
-func ScanTitle(directory, entry string, premiumPlaylists []string) (*Layout, error) {
-	layout := &Layout{directory: directory, fileSizes: map[string]int64{}}
-	entryFile, err := layout.findEntry(entry)
-	if err != nil {
-		return nil, err
-	}
-	layout.entry = entryFile.path
-	references := []playlistReference{{entryFile.path, manifest.Video}}
-	if entryFile.isMultivariant() {
-		if references, err = entryFile.listMediaPlaylists(); err != nil {
-			return nil, err
-		}
-		if err := layout.addAuxiliary(span{path: entryFile.path, size: wholeFile, origin: directory}); err != nil {
-			return nil, err
-		}
-	}
-	for _, reference := range references {
-		if err := layout.addMediaPlaylist(reference); err != nil {
-			return nil, err
-		}
-	}
-	if err := layout.markPremium(premiumPlaylists); err != nil {
-		return nil, err
-	}
-	layout.addAuxiliaryTrack()
-	return layout, nil
+// byteRange identifies a span without its play time.
+type byteRange struct {
+	path         string
+	offset, size int64
 }
+
+func (s span) getRange() byteRange { return byteRange{s.path, s.offset, s.size} }
 
 // CountBytes returns the number of bytes that Sign hashes.
 func (l *Layout) CountBytes() (byteCount int64) {
@@ -81,145 +61,173 @@ func (l *Layout) CountBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (l *Layout) resolvePath(titlePath string) string {
-	return filepath.Join(l.directory, filepath.FromSlash(titlePath))
+func (l *Layout) addAuxiliary(added span) {
+	if !l.auxiliarySet[added.getRange()] {
+		l.auxiliarySet[added.getRange()] = true
+		l.auxiliary = append(l.auxiliary, span{path: added.path, offset: added.offset, size: added.size})
+	}
 }
 
-func (l *Layout) findEntry(entry string) (*playlistFile, error) {
-	if entry != "" {
-		entry = path.Clean(filepath.ToSlash(entry))
-		if err := manifest.ValidatePath(entry); err != nil {
-			return nil, fmt.Errorf("top playlist: %w", err)
-		}
-		return readPlaylistFile(l.resolvePath(entry), entry)
+// addSegment appends to the rendition name. If isIndexed is true, it appends the file's subsegments.
+func (l *Layout) addSegment(name string, kind manifest.Kind, segment span, isIndexed bool) (err error) {
+	index := slices.IndexFunc(l.tracks, func(track *trackLayout) bool { return track.name == name && track.kind == kind })
+	if index < 0 && len(l.tracks) == 2*manifest.MaxTracks {
+		return fmt.Errorf("rendition %s exceeds the maximum of %d tracks", name, manifest.MaxTracks)
 	}
-	entries, err := os.ReadDir(l.directory)
-	if err != nil {
-		return nil, err
+	if index < 0 {
+		index, l.tracks = len(l.tracks), append(l.tracks, &trackLayout{name: name, kind: kind, entry: len(l.entries) - 1})
 	}
-	var all, multivariant []string
-	for _, candidate := range entries {
-		name := candidate.Name()
-		// macOS writes "._NAME" metadata files beside the real ones on some volumes.
-		if candidate.IsDir() || name[0] == '.' || !strings.EqualFold(path.Ext(name), ".m3u8") {
-			continue
+	track, spans := l.tracks[index], []span{segment}
+	if isIndexed {
+		// Several periods may each play a part of one file.
+		if slices.ContainsFunc(track.spans, func(other span) bool { return other.path == segment.path }) {
+			return nil
 		}
-		file, err := readPlaylistFile(l.resolvePath(name), name)
-		if err != nil {
-			return nil, err
-		}
-		if all = append(all, name); file.isMultivariant() {
-			multivariant = append(multivariant, name)
+		if spans, err = l.listSubsegments(segment); err != nil {
+			return fmt.Errorf("index of %s: %w", segment.path, err)
 		}
 	}
-	if len(multivariant) > 0 {
-		all = multivariant
-	}
-	if len(all) != 1 {
-		return nil, fmt.Errorf("%s has %d candidates %q for the top playlist, expected 1; name it with --playlist", l.directory, len(all), all)
-	}
-	return l.findEntry(all[0])
-}
-
-func (l *Layout) addMediaPlaylist(reference playlistReference) error {
-	if err := l.addAuxiliary(span{path: reference.path, size: wholeFile, origin: l.entry}); err != nil {
-		return err
-	}
-	file, err := readPlaylistFile(l.resolvePath(reference.path), reference.path)
-	if err != nil {
-		return err
-	}
-	media, err := file.parseMediaPlaylist()
-	if err != nil {
-		return err
-	}
-	l.keyPaths = append(l.keyPaths, media.keyPaths...)
-	for _, section := range media.initSections {
-		if err := l.addAuxiliary(section); err != nil {
-			return err
+	for _, added := range spans {
+		// A period may end before its last segment starts.
+		if len(track.spans) > 0 {
+			added.start = max(added.start, track.spans[len(track.spans)-1].start)
 		}
-	}
-	for index := range media.segments {
-		if err := l.measureSpan(&media.segments[index]); err != nil {
-			return err
-		}
-	}
-	// An I-frame playlist repeats bytes of other tracks. Any bytes that it alone
-	// lists are added by addAuxiliaryTrack.
-	if reference.kind != manifest.Auxiliary {
-		l.tracks = append(l.tracks, trackLayout{name: reference.path, kind: reference.kind, spans: media.segments})
+		track.spans = append(track.spans, added)
 	}
 	return nil
 }
 
-func (l *Layout) addAuxiliary(added span) error {
-	if err := l.measureSpan(&added); err != nil {
+// assignTracks turns the renditions into the tracks of the manifest.
+func (l *Layout) assignTracks(premiumNames []string) error {
+	if len(l.tracks) == 0 {
+		for _, external := range l.externals {
+			if external.role.IsMedia() {
+				return fmt.Errorf("%v: %s is not a file in %s, and no other segment is; %s", external.source, httpsource.DescribeURL(external.url), l.directory, baseURLAdvice)
+			}
+		}
+		return fmt.Errorf("%s lists no segments", l.entries[0])
+	}
+	if err := l.markPremium(premiumNames); err != nil {
 		return err
 	}
-	added.origin = ""
-	if !slices.Contains(l.auxiliary, added) {
-		l.auxiliary = append(l.auxiliary, added)
+	labels := l.mergeEntries()
+	if err := l.separatePremiumFiles(); err != nil {
+		return err
+	}
+	l.addUnlistedRanges()
+	l.tracks = append(l.tracks, &trackLayout{name: auxiliaryTrackName, kind: manifest.Auxiliary, spans: l.auxiliary})
+	for _, label := range labels {
+		l.addLabel(label.name, true, label.twin.spans[0])
+	}
+	for _, base := range l.baseURLs {
+		l.addLabel(manifest.BaseLabelPrefix+base.text, false, l.auxiliary[0])
 	}
 	return nil
 }
 
-// measureSpan records the size of the span's file, and checks the span against it.
-func (l *Layout) measureSpan(measured *span) error {
-	fileSize, found := l.fileSizes[measured.path]
-	if !found {
-		info, err := os.Stat(l.resolvePath(measured.path))
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("%s: %s is missing from %s", measured.origin, measured.path, l.directory)
-		case err != nil:
-			return fmt.Errorf("%s: %w", measured.origin, err)
-		case !info.Mode().IsRegular() || info.Size() == 0:
-			return fmt.Errorf("%s: %s is empty or is not a regular file", measured.origin, measured.path)
-		}
-		fileSize = info.Size()
-		l.fileSizes[measured.path] = fileSize
-	}
-	if measured.size == wholeFile {
-		measured.size = fileSize
-	}
-	if measured.offset > fileSize-measured.size {
-		return fmt.Errorf("%s: byte range %d@%d ends after %s, which has %d bytes", measured.origin, measured.size, measured.offset, measured.path, fileSize)
-	}
-	return nil
+// addLabel adds a track whose chunk is the first byte of repeated.
+func (l *Layout) addLabel(name string, premium bool, repeated span) {
+	l.tracks = append(l.tracks, &trackLayout{name: name, kind: manifest.Auxiliary, premium: premium, spans: []span{{path: repeated.path, offset: repeated.offset, size: 1}}})
 }
 
-func (l *Layout) markPremium(playlistPaths []string) error {
+func (l *Layout) markPremium(premiumNames []string) error {
 	var names []string
 	for _, track := range l.tracks {
 		names = append(names, track.name)
 	}
-	premiumTracks := map[string]string{}
-	for _, playlistPath := range playlistPaths {
-		index := slices.Index(names, path.Clean(filepath.ToSlash(playlistPath)))
-		if index < 0 {
-			return fmt.Errorf("premium playlist %q is not one of the media playlists %q", playlistPath, names)
+	for _, name := range premiumNames {
+		if !slices.Contains(names, name) {
+			filePath, id, hasID := strings.Cut(name, "#")
+			if name = path.Clean(filepath.ToSlash(filePath)); hasID {
+				name = manifest.FormatRepresentationName(name, id)
+			}
 		}
-		l.tracks[index].premium = true
-		for _, span := range l.tracks[index].spans {
-			premiumTracks[span.path] = names[index]
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("premium rendition %q is not one of the renditions %q", name, names)
+		}
+		for _, track := range l.tracks {
+			track.premium = track.premium || track.name == name
+		}
+	}
+	return nil
+}
+
+// premiumLabel names a premium rendition whose chunks are all in the track twin.
+type premiumLabel struct {
+	name string
+	twin *trackLayout
+}
+
+// mergeEntries leaves each file to the first entry that lists it, so that viewers
+// of HLS and of DASH exchange the same chunks. Two renditions with mostly the same
+// files are both premium if either is.
+func (l *Layout) mergeEntries() (labels []premiumLabel) {
+	listers, twins := map[string][]*trackLayout{}, map[*trackLayout]*trackLayout{}
+	for _, track := range l.tracks {
+		sharedCounts, spanCount := map[*trackLayout]int{}, len(track.spans)
+		track.spans = slices.DeleteFunc(track.spans, func(listed span) bool {
+			others := listers[listed.path]
+			if len(others) > 0 && others[0].entry != track.entry {
+				for _, other := range others {
+					sharedCounts[other]++
+				}
+				return true
+			}
+			if !slices.Contains(others, track) {
+				listers[listed.path] = append(others, track)
+			}
+			return false
+		})
+		closest := slices.MaxFunc(l.tracks, func(a, b *trackLayout) int { return cmp.Compare(sharedCounts[a], sharedCounts[b]) })
+		if 2*sharedCounts[closest] > spanCount || len(track.spans) == 0 {
+			twins[track], closest.premium = closest, closest.premium || track.premium
+		}
+	}
+	l.tracks = slices.DeleteFunc(l.tracks, func(track *trackLayout) bool {
+		if twin := twins[track]; twin != nil && twin.premium {
+			if track.premium = true; len(track.spans) == 0 {
+				labels = append(labels, premiumLabel{track.name, twin})
+			}
+		}
+		return len(track.spans) == 0
+	})
+	return labels
+}
+
+// separatePremiumFiles removes from premium tracks the segments that a free track
+// also lists, such as adverts. An origin restricts whole files, so any other file
+// that both list is an error.
+func (l *Layout) separatePremiumFiles() error {
+	freeRanges, freeFiles := map[byteRange]bool{}, map[string]location{}
+	for _, track := range l.tracks {
+		for _, listed := range track.spans {
+			if !track.premium {
+				freeRanges[listed.getRange()], freeFiles[listed.path] = true, listed.source
+			}
 		}
 	}
 	for _, track := range l.tracks {
-		for _, span := range track.spans {
-			if premiumTrack, found := premiumTracks[span.path]; found && !track.premium {
-				return fmt.Errorf("%s: %s is also in the premium playlist %s; an origin restricts whole files", span.origin, span.path, premiumTrack)
+		if !track.premium {
+			continue
+		}
+		remaining := slices.DeleteFunc(slices.Clone(track.spans), func(listed span) bool { return freeRanges[listed.getRange()] })
+		if len(remaining) > 0 {
+			track.spans = remaining
+		}
+		for _, listed := range track.spans {
+			if source, found := freeFiles[listed.path]; found {
+				return fmt.Errorf("%v: %s is also in the premium rendition %s; an origin restricts whole files", source, listed.path, track.name)
 			}
 		}
 	}
 	return nil
 }
 
-// addAuxiliaryTrack appends the auxiliary track, with every byte that no span
-// covers, such as the index at the end of a single-file rendition. A player may
-// read any range of a file.
-func (l *Layout) addAuxiliaryTrack() {
+// addUnlistedRanges adds to the auxiliary track every byte that no span covers,
+// such as the index of a single-file rendition. A player may read any range of a file.
+func (l *Layout) addUnlistedRanges() {
 	spansByPath := map[string][]span{}
-	for _, track := range append(slices.Clip(l.tracks), trackLayout{spans: l.auxiliary}) {
+	for _, track := range append(slices.Clip(l.tracks), &trackLayout{spans: l.auxiliary}) {
 		for _, span := range track.spans {
 			spansByPath[span.path] = append(spansByPath[span.path], span)
 		}
@@ -235,5 +243,4 @@ func (l *Layout) addAuxiliaryTrack() {
 			coveredSize = max(coveredSize, next.offset+next.size)
 		}
 	}
-	l.tracks = append(l.tracks, trackLayout{name: auxiliaryTrackName, kind: manifest.Auxiliary, spans: l.auxiliary})
 }

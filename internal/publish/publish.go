@@ -1,4 +1,4 @@
-// Package publish builds the signed manifest of an existing HLS title, and
+// Package publish builds the signed manifest of an existing HLS or DASH title, and
 // installs the title on the bundled origin. It never changes the title's files.
 package publish
 
@@ -8,12 +8,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
-	"maps"
-	"os"
-	"path/filepath"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +22,10 @@ const maxHashWorkers = 8
 
 // Publication is a title whose manifest has been written.
 type Publication struct {
-	Name   string
-	Entry  string
-	Tracks []manifest.Track
+	Name string
+	// Entries lists the top playlists and MPDs. The manifest names the first.
+	Entries []string
+	Tracks  []manifest.Track
 
 	layout        *Layout
 	manifestPaths []string
@@ -36,10 +34,10 @@ type Publication struct {
 // Sign hashes the title and writes its manifest into the title's directory.
 // reportProgress receives each number of bytes hashed.
 func (l *Layout) Sign(ctx context.Context, name string, privateKey ed25519.PrivateKey, reportProgress func(byteCount int64)) (*Publication, error) {
-	publication := &Publication{Name: name, Entry: l.entry, layout: l}
-	builder, err := manifest.NewBuilder(name, l.entry, func(path string, data []byte) error {
+	publication := &Publication{Name: name, Entries: l.entries, layout: l}
+	builder, err := manifest.NewBuilder(name, l.entries[0], func(path string, data []byte) error {
 		publication.manifestPaths = append(publication.manifestPaths, path)
-		return replaceFile(l.resolvePath(path), data)
+		return l.directory.writeFile(path, data)
 	})
 	if err != nil {
 		return nil, err
@@ -71,7 +69,7 @@ func (l *Layout) Sign(ctx context.Context, name string, privateKey ed25519.Priva
 
 // splitTrack yields the track's chunks, without hashes, in batches of at most a
 // page. A span is cut into equal chunks, so that none is a tiny remainder.
-func (l *Layout) splitTrack(track trackLayout) iter.Seq[[]manifest.Chunk] {
+func (l *Layout) splitTrack(track *trackLayout) iter.Seq[[]manifest.Chunk] {
 	return func(yield func([]manifest.Chunk) bool) {
 		batch := make([]manifest.Chunk, 0, manifest.PageLength)
 		for _, span := range track.spans {
@@ -98,50 +96,37 @@ func (l *Layout) splitTrack(track trackLayout) iter.Seq[[]manifest.Chunk] {
 // hashChunks sets the hash of each chunk. Each buffer's worker reads one
 // contiguous part of chunks, which keeps the system's read-ahead effective.
 func (l *Layout) hashChunks(ctx context.Context, chunks []manifest.Chunk, buffers [][manifest.ChunkSize]byte) error {
-	source := manifest.FileSource{FS: os.DirFS(l.directory)}
 	group, ctx := errgroup.WithContext(ctx)
 	for worker := range buffers {
 		part := chunks[len(chunks)*worker/len(buffers) : len(chunks)*(worker+1)/len(buffers)]
-		group.Go(func() error {
-			for index := range part {
-				chunk := &part[index]
-				data := buffers[worker][:chunk.Size]
-				size, err := source.ReadRange(ctx, chunk.Path, chunk.Offset, data)
-				if err = errors.Join(err, ctx.Err()); err != nil {
-					return err
-				}
-				if size < chunk.Size {
-					return fmt.Errorf("%s was truncated to %d bytes while it was being published", chunk.Path, chunk.Offset+int64(size))
-				}
-				chunk.Hash = sha256.Sum256(data)
+		group.Go(func() (err error) {
+			for len(part) > 0 && err == nil {
+				part, err = l.hashFirstFile(ctx, part, buffers[worker][:])
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()
 }
 
-// replaceFile writes a file under a temporary name and renames it, so that an
-// origin that serves the directory never sends part of it.
-func replaceFile(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
+// hashFirstFile hashes the leading chunks that are in one file, and returns the rest.
+func (l *Layout) hashFirstFile(ctx context.Context, chunks []manifest.Chunk, buffer []byte) ([]manifest.Chunk, error) {
+	path := chunks[0].Path
+	file, err := l.directory.openFile(path)
+	if err != nil {
+		return nil, err
 	}
-	if err := os.WriteFile(path+".tmp", data, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
-}
-
-// listFiles returns the paths that an origin needs: media, playlists, the
-// manifest, and the decryption keys that are in the title's directory.
-func (p *Publication) listFiles() []string {
-	paths := slices.AppendSeq(slices.Clone(p.manifestPaths), maps.Keys(p.layout.fileSizes))
-	for _, keyPath := range p.layout.keyPaths {
-		if _, err := os.Stat(p.layout.resolvePath(keyPath)); err == nil {
-			paths = append(paths, keyPath)
+	defer file.Close()
+	for ; len(chunks) > 0 && chunks[0].Path == path; chunks = chunks[1:] {
+		data := buffer[:chunks[0].Size]
+		size, err := file.ReadAt(data, chunks[0].Offset)
+		if errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%s was truncated to %d bytes while it was being published", path, chunks[0].Offset+int64(size))
 		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		chunks[0].Hash = sha256.Sum256(data)
 	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
+	return chunks, nil
 }

@@ -4,22 +4,39 @@
 package httpsource
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/novellastream/chunkpay/manifest"
 )
 
-// Source implements manifest.Source with range requests.
+// Source implements manifest.Source with range requests. It obeys Retry-After,
+// and sends about one request a second to a host that is unavailable.
+// Set its exported fields before the first read.
 type Source struct {
+	// Locate, if not nil, returns the URLs of the file path. The first is used unless
+	// its host has just failed. With none, the file is read from the title's URL.
+	Locate func(path string) []*url.URL
+	// Authorize, if not nil, may add credentials that depend on the file to a request.
+	Authorize func(request *http.Request, path string) error
+	// SpoolDirectory holds temporary copies of the files that are being read from a
+	// server that ignores Range. The default is os.TempDir.
+	SpoolDirectory string
+
 	client   *http.Client
-	titleURL url.URL
+	titleURL *url.URL
 	prepare  func(*http.Request)
+	// hosts maps the Host of a URL to its *host.
+	hosts  sync.Map
+	spools spoolSet
 }
 
 // New returns the source of the title whose directory is at titleURL. The query
@@ -27,68 +44,168 @@ type Source struct {
 // means http.DefaultClient. If prepare is not nil, it may add credentials to
 // each request.
 func New(client *http.Client, titleURL string, prepare func(*http.Request)) (*Source, error) {
-	parsed, err := url.Parse(titleURL)
+	parsed, err := ParseDirectoryURL(titleURL)
 	if err != nil {
 		return nil, fmt.Errorf("title URL: %w", err)
 	}
-	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
-		return nil, fmt.Errorf("title URL %q is not an absolute http or https URL", parsed.Redacted())
-	}
-	if client == nil {
-		client = http.DefaultClient
-	}
-	parsed.Path, parsed.RawPath = strings.TrimSuffix(parsed.Path, "/")+"/", ""
-	return &Source{client: client, titleURL: *parsed, prepare: prepare}, nil
+	return &Source{client: cmp.Or(client, http.DefaultClient), titleURL: parsed, prepare: prepare}, nil
 }
 
-// ReadRange implements manifest.Source. It also accepts an origin that ignores
-// the Range header.
-func (s *Source) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
-	size, err := s.requestRange(ctx, path, offset, buffer)
-	if err != nil {
-		// A url.Error prints the query, which may hold credentials.
-		if urlErr, ok := errors.AsType[*url.Error](err); ok {
-			err = urlErr.Err
-		}
-		return 0, fmt.Errorf("GET %s%s%s: %w", s.titleURL.Host, s.titleURL.Path, path, err)
+// Close releases the temporary files and their connections. Call it after the last read.
+func (s *Source) Close() { s.spools.trim(0) }
+
+func (s *Source) getHost(target *url.URL) *host {
+	found, exists := s.hosts.Load(target.Host)
+	if !exists {
+		found, _ = s.hosts.LoadOrStore(target.Host, new(host))
 	}
-	return size, nil
+	return found.(*host)
 }
 
-func (s *Source) requestRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
-	fileURL := s.titleURL
-	fileURL.Path += path
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fileURL.String(), nil)
-	if err != nil {
-		return 0, err
+// Do sends request once its host may be contacted. If there is no response, or its
+// status asks for a later attempt, the error wraps manifest.ErrUnavailable.
+func (s *Source) Do(request *http.Request) (*http.Response, error) {
+	ctx, host := request.Context(), s.getHost(request.URL)
+	if err := host.waitForTurn(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
 	}
-	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1))
 	if s.prepare != nil {
 		s.prepare(request)
 	}
 	response, err := s.client.Do(request)
 	if err != nil {
-		return 0, err
+		if !errors.Is(context.Cause(ctx), context.Canceled) {
+			host.recordFailure(nil)
+		}
+		// A url.Error prints the query, which may hold credentials.
+		return nil, fmt.Errorf("%w: %w", manifest.ErrUnavailable, cmp.Or(errors.Unwrap(err), err))
 	}
-	defer response.Body.Close()
-	if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
-		return 0, err
+	if err := manifest.CheckHTTPStatus(response.StatusCode); errors.Is(err, manifest.ErrUnavailable) {
+		host.recordFailure(response.Header)
+		response.Body.Close()
+		return nil, err
 	}
-	if response.StatusCode == http.StatusOK {
-		if _, err := io.CopyN(io.Discard, response.Body, offset); err != nil {
-			return 0, fmt.Errorf("skip to offset %d: %w", offset, err)
+	host.recordSuccess()
+	return response, nil
+}
+
+// ChooseURL returns the first of candidates whose host has not just failed, or
+// the one that failed longest ago.
+func (s *Source) ChooseURL(candidates []*url.URL) *url.URL {
+	return slices.MinFunc(candidates, func(a, b *url.URL) int {
+		return cmp.Compare(s.getHost(a).computePenalty(), s.getHost(b).computePenalty())
+	})
+}
+
+// ReadRange implements manifest.Source. It also accepts an origin that ignores
+// the Range header, or sends only the start of a range.
+func (s *Source) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
+	var candidates []*url.URL
+	if s.Locate != nil {
+		candidates = s.Locate(path)
+	}
+	if len(candidates) == 0 {
+		candidates = []*url.URL{JoinPath(s.titleURL, path)}
+	}
+	target := s.ChooseURL(candidates)
+	size, err := s.readFrom(ctx, target, path, offset, buffer)
+	if err == nil {
+		return size, nil
+	}
+	if target != candidates[0] && !errors.Is(err, manifest.ErrUnavailable) {
+		// The refusal of an alternative says nothing about the file.
+		s.getHost(target).recordFailure(nil)
+		err = fmt.Errorf("%w, and its alternative failed: %s", manifest.ErrUnavailable, err.Error())
+	}
+	return 0, fmt.Errorf("GET %s: %w", DescribeURL(target), err)
+}
+
+func (s *Source) readFrom(ctx context.Context, target *url.URL, path string, offset int64, buffer []byte) (size int, err error) {
+	// Reads of one file from a host that ignores Range are serialized, so that they share one response.
+	spool, err := s.spools.acquire(ctx, path, s.getHost(target).ignoresRange.Load())
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
+	}
+	if spool != nil {
+		defer s.spools.release(spool)
+		if spool.servedOffsets[offset] {
+			spool.discard()
+		}
+		if spool.body != nil {
+			return spool.readRange(ctx, offset, buffer)
 		}
 	}
-	// Unlike io.ReadFull, this loop distinguishes the end of the file (io.EOF)
+	for isAtEnd := false; size < len(buffer) && !isAtEnd && err == nil; {
+		var partSize int
+		partSize, isAtEnd, err = s.requestRange(ctx, target, path, offset+int64(size), buffer[size:], spool)
+		size += partSize
+	}
+	return size, err
+}
+
+// requestRange sends one request. isAtEnd is false if the server sent only the
+// start of the range. If it sends the whole file, spool takes the response unless it is nil.
+func (s *Source) requestRange(ctx context.Context, target *url.URL, path string, offset int64, buffer []byte, spool *spool) (size int, isAtEnd bool, err error) {
+	// The response may outlive ctx, in the spool.
+	requestCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	detach := context.AfterFunc(ctx, func() { cancel(ctx.Err()) })
+	request, err := http.NewRequestWithContext(requestCtx, http.MethodGet, target.String(), nil)
+	if err == nil && s.Authorize != nil {
+		err = s.Authorize(request, path)
+	}
+	var response *http.Response
+	if err == nil {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1))
+		response, err = s.Do(request)
+	}
+	if err == nil && response.StatusCode/100 == 2 {
+		s.getHost(target).ignoresRange.Store(response.StatusCode == http.StatusOK)
+	}
+	isLonger := err == nil && response.StatusCode == http.StatusOK && (response.ContentLength < 0 || response.ContentLength > int64(len(buffer)))
+	if isLonger && spool != nil && detach() {
+		if err = spool.adopt(s.SpoolDirectory, response.Body, func() { cancel(nil) }); err == nil {
+			size, err = spool.readRange(ctx, offset, buffer)
+		}
+		return size, true, err
+	}
+	defer cancel(nil)
+	defer detach()
+	if err != nil {
+		return 0, false, err
+	}
+	defer response.Body.Close()
+	return readResponse(response, offset, buffer)
+}
+
+// readResponse fills buffer with the bytes of the file from offset on.
+func readResponse(response *http.Response, offset int64, buffer []byte) (size int, isAtEnd bool, err error) {
+	if response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return 0, true, nil
+	}
+	if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
+		return 0, false, err
+	}
+	var first, last, fileSize int64
+	isPartial := response.StatusCode == http.StatusPartialContent
+	if isPartial {
+		text := response.Header.Get("Content-Range")
+		if _, err := fmt.Sscanf(strings.Replace(text, "/*", "/-1", 1), "bytes %d-%d/%d", &first, &last, &fileSize); err != nil || first > offset || last < offset {
+			return 0, false, fmt.Errorf("Content-Range %q does not contain the requested offset %d", text, offset)
+		}
+	}
+	// Unlike io.ReadFull, this loop distinguishes the end of the body (io.EOF)
 	// from a truncated response (io.ErrUnexpectedEOF).
-	size := 0
+	_, err = io.CopyN(io.Discard, response.Body, offset-first)
 	for size < len(buffer) && err == nil {
 		var count int
 		count, err = response.Body.Read(buffer[size:])
 		size += count
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if errors.Is(err, io.EOF) && isPartial && size == 0 {
+		err = io.ErrUnexpectedEOF
 	}
-	return size, err
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, false, fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
+	}
+	return size, !isPartial || offset+int64(size) == fileSize, nil
 }

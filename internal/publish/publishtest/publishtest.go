@@ -41,21 +41,27 @@ func GenerateBytes(seed byte, size int) string {
 	return string(data)
 }
 
-// Publish signs the title in directory with Key and installs it in originDirectory.
+// Publish signs the title in directory with Key and installs it, with its decryption keys, in originDirectory.
 func Publish(t testing.TB, directory, name, originDirectory string, premiumPlaylists ...string) {
 	t.Helper()
-	layout, err := publish.ScanTitle(directory, "", premiumPlaylists)
+	publication := Sign(t, directory, name, publish.Options{Premium: premiumPlaylists})
+	if err := publication.Install(t.Context(), originDirectory, publish.KeysPublic, func(int64) {}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Sign signs the title in directory with Key.
+func Sign(t testing.TB, directory, name string, options publish.Options) *publish.Publication {
+	t.Helper()
+	layout, err := publish.ScanTitle(directory, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ignoreProgress := func(int64) {}
-	publication, err := layout.Sign(t.Context(), name, Key, ignoreProgress)
+	publication, err := layout.Sign(t.Context(), name, Key, func(int64) {})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := publication.Install(t.Context(), originDirectory, ignoreProgress); err != nil {
-		t.Fatal(err)
-	}
+	return publication
 }
 
 // RequireProgram returns the path of a program. If it is not installed, the test

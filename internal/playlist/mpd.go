@@ -1,0 +1,210 @@
+package playlist
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/novellastream/chunkpay/manifest"
+)
+
+const (
+	// maxReferenceCount bounds the expansion of templates, whose text can be tiny.
+	maxReferenceCount = 1 << 20
+	// maxBaseCount bounds the combinations of BaseURL elements for one Representation.
+	maxBaseCount = 64
+)
+
+// mpdText is the text of an MPD, and its root element.
+type mpdText struct {
+	data []byte
+	root *element
+}
+
+// mpdParser keeps the first error, so that reading an attribute is an expression.
+type mpdParser struct {
+	*Document
+	name string
+	err  error
+}
+
+// period is the play time of a Period element. duration is negative if it is unknown.
+type period struct{ start, duration time.Duration }
+
+func parseMPD(name string, data []byte) (*Document, error) {
+	root, err := parseXML(name, data)
+	if err != nil {
+		return nil, err
+	}
+	if root.Name.Local != "MPD" {
+		return nil, fmt.Errorf("%s:%d: root element is <%s>, expected <MPD>", name, root.line, root.Name.Local)
+	}
+	p := &mpdParser{Document: &Document{IsLive: root.getAttribute("type") == "dynamic", mpd: &mpdText{data, root}}, name: name}
+	for _, steering := range root.listChildren("ContentSteering") {
+		p.addReference(steering, new(url.URL), steering.text, Reference{Role: Steering, Size: WholeFile})
+	}
+	// The segments of a live MPD depend on the clock.
+	if !p.IsLive {
+		p.addPeriods(root)
+	}
+	return p.Document, p.err
+}
+
+func (p *mpdParser) fail(cause *element, format string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf("%s:%d: %s", p.name, cause.line, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// readInteger returns an attribute that is at least minimum, or defaultValue if it is absent.
+func (p *mpdParser) readInteger(elements inheritance, name string, minimum, defaultValue int64) int64 {
+	text, found := elements.findAttribute(name)
+	if !found {
+		return defaultValue
+	}
+	value, err := strconv.ParseInt(text, 10, 63)
+	if err != nil || value < minimum {
+		p.fail(elements[len(elements)-1], "%s=%q is not an integer of at least %d", name, text, minimum)
+		return defaultValue
+	}
+	return value
+}
+
+var (
+	durationPattern = regexp.MustCompile(`^P(?:(\d+)Y)?(?:(\d+)M)?(?:(\d+)D)?(?:T(?:(\d+)H)?(?:(\d+)M)?(?:(\d+\.?\d*|\.\d+)S)?)?$`)
+	// durationUnits holds the seconds in each group of durationPattern.
+	durationUnits = []float64{365 * 86400, 30 * 86400, 86400, 3600, 60, 1}
+)
+
+// readDuration returns an xs:duration attribute, or -1 if it is absent. owner may be nil.
+func (p *mpdParser) readDuration(owner *element, name string) time.Duration {
+	text, found := owner.findAttribute(name)
+	if !found {
+		return -1
+	}
+	var seconds float64
+	groups := durationPattern.FindStringSubmatch(text)
+	for index := 1; index < len(groups); index++ {
+		count, _ := strconv.ParseFloat(groups[index], 64) // An absent group is 0.
+		seconds += count * durationUnits[index-1]
+	}
+	duration, err := convertSeconds(seconds)
+	if groups == nil || err != nil {
+		p.fail(owner, "%s=%q is not a duration such as PT1H2M3.5S, of at most %v", name, text, manifest.MaxPlayTime)
+	}
+	return duration
+}
+
+func (p *mpdParser) addPeriods(root *element) {
+	periods := root.listChildren("Period")
+	rootBases := p.resolveBases([]*url.URL{{}}, root)
+	var current period
+	for index, periodElement := range periods {
+		start := p.readDuration(periodElement, "start")
+		if start < 0 {
+			start = current.start + max(0, current.duration)
+		}
+		end := p.readDuration(root, "mediaPresentationDuration")
+		if index+1 < len(periods) {
+			end = p.readDuration(periods[index+1], "start")
+		}
+		if current = (period{start, p.readDuration(periodElement, "duration")}); current.duration < 0 {
+			current.duration = end - start
+		}
+		p.addRemoteElement(periodElement)
+		periodBases := p.resolveBases(rootBases, periodElement)
+		for _, set := range periodElement.listChildren("AdaptationSet") {
+			p.addRemoteElement(set)
+			setBases := p.resolveBases(periodBases, set)
+			for _, representation := range set.listChildren("Representation") {
+				if p.err == nil {
+					p.addRepresentation(inheritance{periodElement, set, representation}, p.resolveBases(setBases, representation), current)
+				}
+			}
+		}
+	}
+}
+
+// addRemoteElement adds the target of an xlink:href attribute.
+func (p *mpdParser) addRemoteElement(owner *element) {
+	if uri, found := owner.findAttribute("href"); found {
+		p.addReference(owner, new(url.URL), uri, Reference{Role: Asset, Size: WholeFile})
+	}
+}
+
+// resolveBases returns the base URLs inside owner, given those outside it. The first is the default.
+func (p *mpdParser) resolveBases(outer []*url.URL, owner *element) (bases []*url.URL) {
+	for _, baseElement := range owner.listChildren("BaseURL") {
+		reference, err := parseURI(cmp.Or(baseElement.text, "./"))
+		if err != nil {
+			p.fail(baseElement, "%v", err)
+			return outer
+		}
+		for _, base := range outer {
+			resolved := Resolve(base, reference)
+			if !slices.ContainsFunc(bases, func(other *url.URL) bool { return *other == *resolved }) {
+				bases = append(bases, resolved)
+			}
+		}
+		if len(bases) > maxBaseCount {
+			p.fail(baseElement, "BaseURL elements have more than %d combinations", maxBaseCount)
+			return outer
+		}
+	}
+	if bases == nil {
+		return outer
+	}
+	return bases
+}
+
+// addReference adds uri, or base itself if uri is empty.
+func (p *mpdParser) addReference(cause *element, base *url.URL, uri string, reference Reference) {
+	reference.URL, reference.Line = p.resolveURI(cause, base, uri), cause.line
+	if len(p.References) == maxReferenceCount {
+		p.fail(cause, "the MPD lists more than %d segments", maxReferenceCount)
+	}
+	if p.err == nil {
+		p.References = append(p.References, reference)
+	}
+}
+
+func (p *mpdParser) resolveURI(cause *element, base *url.URL, uri string) *url.URL {
+	if uri == "" {
+		if _, name := path.Split(base.Path); name == "" {
+			p.fail(cause, "<%s> has no URL, and no BaseURL names a file", cause.Name.Local)
+		}
+		return base
+	}
+	reference, err := parseURI(uri)
+	if err != nil {
+		p.fail(cause, "%v", err)
+		return base
+	}
+	return Resolve(base, reference)
+}
+
+// classifyContent returns the kind of the Representation that ends levels.
+func classifyContent(levels inheritance) manifest.Kind {
+	for _, property := range levels.listChildren("EssentialProperty") {
+		if strings.HasSuffix(property.getAttribute("schemeIdUri"), "/trickmode") {
+			return manifest.Auxiliary
+		}
+	}
+	mimeType, _ := levels.findAttribute("mimeType")
+	contentType, _ := levels.findAttribute("contentType")
+	switch topType, _, _ := strings.Cut(cmp.Or(contentType, mimeType), "/"); topType {
+	case "video", "":
+		return manifest.Video
+	case "audio":
+		return manifest.Audio
+	case "text", "application":
+		return manifest.Subtitles
+	}
+	return manifest.Auxiliary
+}

@@ -1,0 +1,26 @@
+package manifest
+
+import "strings"
+
+// A label is an auxiliary track whose name carries information, and whose one
+// chunk repeats a byte of another track. Readers that do not know a label ignore
+// it, so labels need no new version of the format.
+
+// BaseLabelPrefix starts the name of a label that holds a base URL.
+const BaseLabelPrefix = "base:"
+
+// FormatRepresentationName returns the name of the track of a DASH Representation.
+// If an HLS track already holds its chunks, a track has this name only if the
+// Representation is premium, and it is a label.
+func FormatRepresentationName(mpdPath, id string) string { return mpdPath + "#" + id }
+
+// ListBaseURLs returns the URL references under which the title's playlists name
+// its directory. Each ends with "/", and may lack a scheme or a host.
+func (t *Title) ListBaseURLs() (baseURLs []string) {
+	for _, track := range t.tracks {
+		if baseURL, found := strings.CutPrefix(track.Name, BaseLabelPrefix); found && track.Kind == Auxiliary {
+			baseURLs = append(baseURLs, baseURL)
+		}
+	}
+	return baseURLs
+}
