@@ -27,8 +27,9 @@ const (
 	// LoginTimeout is the time from accept to a valid Hello.
 	LoginTimeout = 10 * time.Second
 	// HeartbeatInterval is the silence, in either direction, after which the
-	// gateway sends a Ping. A connection with regular requests sees none.
-	HeartbeatInterval = 60 * time.Second
+	// gateway sends a Ping. A connection with regular requests sees none. Proxies
+	// close a connection that is silent for 60 s.
+	HeartbeatInterval = 57 * time.Second
 	// IdleTimeout is the time without a received frame after which either side
 	// closes the connection.
 	IdleTimeout = 90 * time.Second

@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,6 +21,7 @@ func (s *Server) newPublicHandler() http.Handler {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			closeAfterResponse(writer)
 			switch request.Method {
 			case method:
 				if refusal := handle(writer, request); refusal != nil {
@@ -44,6 +46,7 @@ func (s *Server) newPublicHandler() http.Handler {
 	addRoute(http.MethodPost, "/v1/redeem", newLedgerHandler[protocol.Redeem, protocol.Redeemed](s))
 	addRoute(http.MethodPost, "/v1/spend", newLedgerHandler[protocol.Spend, protocol.Spent](s))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		closeAfterResponse(writer)
 		s.writeRefusal(writer, protocol.Errorf(protocol.CodeNotFound, "path %q does not exist", request.URL.Path))
 	})
 	return mux
@@ -65,7 +68,7 @@ func newLedgerHandler[Request, Reply any, RequestPointer messagePointer[Request]
 }
 
 func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Request, message, reply protocol.Message) *protocol.Error {
-	verified, refusal := s.authenticateRequest(request)
+	verified, refusal := s.authenticateRequest(writer, request)
 	if refusal != nil {
 		return refusal
 	}
@@ -75,8 +78,12 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	encoded := protocol.AppendMessage(nil, 0, message)
 	s.metrics.messages[message.Type()].Inc()
 	s.hub.lock()
-	shard, refusal := s.hub.admitLedgerRequest(s.hub.accounts.findAccount(verified.account), encoded)
+	refusal = s.hub.chargeMessage(s.hub.accounts.findAccount(verified.account), encoded)
 	s.hub.unlock()
+	if refusal != nil {
+		return refusal
+	}
+	shard, refusal := wire.RouteRequest(encoded, verified.account, s.shardCount)
 	if refusal == nil {
 		refusal = s.router.Call(request.Context(), shard, verified.account, message, reply)
 	}
@@ -84,14 +91,6 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 		httpjson.WriteResponse(writer, reply, nil)
 	}
 	return refusal
-}
-
-func (s *Server) authenticateRequest(request *http.Request) (login, *protocol.Error) {
-	token, refusal := httpjson.ReadBearerToken(request)
-	if refusal != nil {
-		return login{}, refusal
-	}
-	return s.hub.verifyLogin(token)
 }
 
 // decodeRequestBody decodes the JSON body of request, if it has one, into message,
@@ -110,7 +109,7 @@ func decodeRequestBody(request *http.Request, message protocol.Message) *protoco
 
 // serveAccount returns what Welcome tells a WebSocket client.
 func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request) *protocol.Error {
-	verified, refusal := s.authenticateRequest(request)
+	verified, refusal := s.authenticateRequest(writer, request)
 	if refusal != nil {
 		return refusal
 	}

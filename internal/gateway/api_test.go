@@ -78,7 +78,7 @@ func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 	}
 }
 
-func TestDirectoryIsServedInBothFormatsAndItsConnectionIsReused(t *testing.T) {
+func TestDirectoryIsServedInBothFormats(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		var fromJSON, fromBinary protocol.Directory
 		_, header, text := f.callAPI(f.cluster.Gateways[0].Address, "GET "+protocol.DirectoryPath, "", "")
@@ -91,8 +91,37 @@ func TestDirectoryIsServedInBothFormatsAndItsConnectionIsReused(t *testing.T) {
 		if control := header.Get("Cache-Control"); !strings.Contains(control, "public") {
 			t.Errorf("Cache-Control = %q, expected a public response", control)
 		}
-		f.joinSwarm(0, "alice").send(&protocol.Pong{})
 	})
+}
+
+func TestOnlyAnAuthenticatedHTTPConnectionStaysOpen(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		listener, address := f.servers[0].listener, f.cluster.Gateways[0].Address
+		for _, route := range []string{"GET /v1/directory", "GET /v1/balance", "GET /missing"} {
+			f.callAPI(address, route, "forged", "")
+			testutil.WaitUntil(t, httpIdleTimeout/2, route+" has ended its connection", func() bool { return listener.openCount.Load() == 0 })
+		}
+		c, token := f.dialRawClient(), f.issueToken("alice", time.Hour)
+		c.sendSegment(c.encryptRecords([]byte("GET /v1/account HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer " + token + "\r\n\r\n")))
+		c.expectStatus(http.StatusOK)
+		testutil.RequireEqual(t, "anonymous state", listener.countAnonymousState(), 0)
+		c.logIn(token)
+		testutil.RequireEqual(t, "connections after an upgrade of the same one", listener.openCount.Load(), 1)
+	})
+}
+
+func TestGatewayWithoutLoginKeysIsNotReady(t *testing.T) {
+	f := startClusterFixture(t, func(cluster *config.Cluster) {
+		unused := listenOnLoopback(t)
+		unused.Close()
+		cluster.Login.JWKS = "https://" + unused.Addr().String() + "/keys"
+	})
+	node := f.cluster.Gateways[0]
+	for address, route := range map[string]string{node.AdminAddress: "GET /readyz", node.Address: "GET /v1/balance"} {
+		if status, _, reply := f.callAPI(address, route, f.issueToken("alice", time.Hour), ""); status != http.StatusServiceUnavailable {
+			t.Errorf("%s = %d %s, expected 503", route, status, reply)
+		}
+	}
 }
 
 func TestAdminAddressServesHealthAndMetrics(t *testing.T) {

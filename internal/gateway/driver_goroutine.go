@@ -32,11 +32,11 @@ func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return so
 
 func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }
 
-func (d *goroutineDriver) attach(connection *tlsrecord.Conn, input []byte) {
+func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	c := &goroutineStream{connection: connection}
 	d.hub.update(func() {
 		c.webSocket.attach(d.hub, &d.scratch, c)
-		c.webSocket.receiveBytes(input)
+		c.webSocket.receiveUpgrade(start)
 		if !c.webSocket.viewer.closed {
 			d.goroutines.Go(c.readInput)
 		}
@@ -66,7 +66,9 @@ func (c *goroutineStream) readInput() {
 		size, err := c.connection.Read(buffer)
 		open = err == nil
 		h.update(func() {
-			c.webSocket.receiveBytes(buffer[:size])
+			if h.chargeInput(&c.webSocket.viewer, parseCost+findSocket(c.connection).takeUnchargedCost()) {
+				c.webSocket.receiveBytes(buffer[:size])
+			}
 			if !open {
 				h.removeViewer(&c.webSocket.viewer, causeDisconnected)
 			}
@@ -93,6 +95,8 @@ func (c *goroutineStream) countQueuedBytes() int {
 }
 
 func (c *goroutineStream) prefetchWrite() {}
+
+func (c *goroutineStream) endAnonymity() { findSocket(c.connection).endAnonymity() }
 
 func (c *goroutineStream) close(lastData []byte) {
 	c.write(lastData)

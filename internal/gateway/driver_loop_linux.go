@@ -93,16 +93,20 @@ func (d *loopDriver) scheduleFlush() {
 	}
 }
 
-func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
-	socket := connection.Conn.(*acceptedConn)
-	s := &loopStream{driver: d, listener: socket.listener}
+func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
+	socket := findSocket(connection)
+	s := &loopStream{driver: d, listener: socket.listener, anonymousSocket: socket}
 	var err error
 	if s.fd, err = duplicateSocket(socket.Conn.(*net.TCPConn)); err != nil {
 		socket.Close()
 		return
 	}
 	// The duplicate keeps the socket open, and takes over its slot.
-	_ = socket.Conn.Close()
+	if _ = socket.Conn.Close(); socket.slotReleased.Swap(true) {
+		// An eviction has released the slot.
+		_ = unix.Close(s.fd)
+		return
+	}
 	data, records := connection.Detach(&s.session)
 	d.hub.update(func() {
 		if s.fd >= len(d.streams) {
@@ -110,10 +114,12 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
 		}
 		d.streams[s.fd] = s
 		s.webSocket.attach(d.hub, &d.scratch, s)
-		if !s.webSocket.viewer.closed && d.poller.watchSocket(unix.EPOLL_CTL_ADD, s.fd, streamEvents) != nil {
-			d.hub.removeViewer(&s.webSocket.viewer, causeDisconnected)
+		removeViewer := func() { d.hub.removeViewer(&s.webSocket.viewer, causeDisconnected) }
+		if !socket.setCloseHandler(func() { d.hub.update(removeViewer) }) ||
+			!s.webSocket.viewer.closed && d.poller.watchSocket(unix.EPOLL_CTL_ADD, s.fd, streamEvents) != nil {
+			removeViewer()
 		}
-		s.webSocket.receiveBytes(input)
+		s.webSocket.receiveUpgrade(start)
 		s.webSocket.receiveBytes(data)
 		s.receiveRecords(records)
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ type hubOptions struct {
 	settings   *config.GatewaySettings
 	shardCount uint16
 	metrics    *metrics
+	// peerTicketKey signs each protocol.Ticket.
+	peerTicketKey ed25519.PrivateKey
 	// verifyLogin may block. The hub calls it without its mutex.
 	verifyLogin func(token string) (login, *protocol.Error)
 	// submitRequest has the contract of [router.Router.Submit].
@@ -62,6 +65,8 @@ type hub struct {
 	dueViewers  []*viewer
 	freeBuffers [][]byte
 	sweepCount  int
+	// duePings holds, for each phase of the sweep, the viewers that may then need a Ping.
+	duePings [sweepsPerCycle][]*viewer
 	// candidates is reused between FindPeers requests.
 	candidates []protocol.Candidate
 }
@@ -70,7 +75,6 @@ func newHub(options hubOptions) *hub {
 	return &hub{
 		hubOptions: options,
 		startTime:  time.Now(),
-		viewers:    viewerTable{counter: rand.Uint64()},
 		accounts:   newAccountTable(options.settings),
 		tracker:    tracker.New(rand.Uint64()),
 	}
@@ -148,7 +152,7 @@ func (h *hub) receiveFrame(v *viewer, frame []byte) {
 }
 
 func (h *hub) handleMessages(v *viewer, input []byte) {
-	for len(input) > 0 && !v.closed {
+	for len(input) > 0 && h.chargeInput(v, parseCost) {
 		message, rest, refusal := protocol.SplitMessage(input)
 		switch {
 		case refusal != nil:
@@ -167,7 +171,11 @@ func (h *hub) handleMessages(v *viewer, input []byte) {
 func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	h.metrics.messages[message.Type()].Inc()
 	var refusal *protocol.Error
+	if v.account != nil {
+		refusal = h.chargeMessage(v.account, message)
+	}
 	switch {
+	case refusal != nil:
 	case message.Type() == protocol.TypeHello:
 		refusal = h.handleHello(v, message)
 	case v.account == nil:
@@ -175,40 +183,30 @@ func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	case message.Type() == protocol.TypePong:
 	case h.hasLoginExpired(v):
 		refusal = protocol.NewError(protocol.CodeLoginExpired)
-	case message.Type() < protocol.TypeStartSession:
-		refusal = h.handleSwarmMessage(v, message)
-	default:
+	case isLedgerRequest(message):
 		refusal = h.forwardLedgerRequest(v, message)
+	default:
+		refusal = h.handleSwarmMessage(v, message)
 	}
 	if refusal != nil {
 		h.refuseRequest(v, message.RequestID(), refusal)
 	}
 }
 
-// refuseRequest sends refusal. It also ends a connection that has no login, or
-// that keeps sending requests regardless of refusals.
+// refuseRequest sends refusal. It also ends a connection that has no login.
 func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *protocol.Error) {
-	if v.account == nil || v.exceedsUnmeteredLimit() {
+	if v.account == nil {
 		h.rejectViewer(v, requestID, refusal)
-	} else {
+	} else if h.chargeInput(v, replyCost) {
 		h.sendRefusal(v, requestID, refusal)
 	}
-}
-
-// admitLedgerRequest applies the checks that WebSocket and HTTP requests share,
-// and returns the shard of the request.
-func (h *hub) admitLedgerRequest(sender *account, message protocol.RawMessage) (uint16, *protocol.Error) {
-	if refusal := h.accounts.takeTokens(sender, ledgerLimit, 1, h.now); refusal != nil {
-		return 0, refusal
-	}
-	return wire.RouteRequest(message, sender.id, h.shardCount)
 }
 
 func (h *hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *protocol.Error {
 	if v.pendingLedgerCount >= maxPendingLedgerRequests {
 		return protocol.Errorf(protocol.CodeOverloaded, "the connection has %d unanswered ledger requests", maxPendingLedgerRequests)
 	}
-	shard, refusal := h.admitLedgerRequest(v.account, message)
+	shard, refusal := wire.RouteRequest(message, v.account.id, h.shardCount)
 	if refusal == nil {
 		refusal = h.submitRequest(shard, v.account.id, message, uint64(v.member.Peer))
 	}

@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -73,7 +75,7 @@ func newHubFixture(t *testing.T) *hubFixture {
 	f := &hubFixture{t: t}
 	f.hub = newHub(hubOptions{
 		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: newMetrics(prometheus.NewRegistry()),
-		verifyLogin: verifyTestLogin,
+		verifyLogin: verifyTestLogin, peerTicketKey: testutil.Must(derivePeerTicketKey([]byte("secret"))),
 		submitRequest: func(shard uint16, account payword.AccountID, message protocol.RawMessage, tag uint64) *protocol.Error {
 			f.submissions = append(f.submissions, submission{shard, account, bytes.Clone(message), tag})
 			return nil
@@ -134,6 +136,8 @@ func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }
 
 func (v *fakeViewer) prefetchWrite() {}
 
+func (v *fakeViewer) endAnonymity() {}
+
 func (v *fakeViewer) close() { v.closed = true }
 
 func splitFrame(t testing.TB, frame []byte) (messages []protocol.RawMessage) {
@@ -166,6 +170,12 @@ func newAnnounce(title string) *protocol.Announce {
 
 func newOffer(receiver *fakeViewer) *protocol.Signal {
 	return &protocol.Signal{Peer: receiver.viewer.member.Peer, Kind: protocol.SignalOffer, Payload: []byte("offer")}
+}
+
+// newRelease returns the signal with which payer returns a commitment to payee at peer.
+func newRelease(peer protocol.PeerID, payer, payee payword.AccountID) *protocol.Signal {
+	commitment := payword.Commitment{Terms: payword.Terms{Payer: payer, Payee: payword.Handle{Account: payee}}}
+	return &protocol.Signal{Peer: peer, Kind: protocol.SignalRelease, Payload: codec.Append(nil, &commitment)}
 }
 
 func (f *hubFixture) connect() *fakeViewer {
@@ -251,3 +261,5 @@ func (v *fakeViewer) expectCandidateCount(expected int) {
 		v.fixture.t.Fatalf("received %d candidates, expected %d", len(peers.Candidates), expected)
 	}
 }
+
+func (v *fakeViewer) findPeerID() protocol.PeerID { return v.viewer.member.Peer }

@@ -91,7 +91,7 @@ func TestInvalidMessageIsRefusedAndTheConnectionContinues(t *testing.T) {
 		if len(f.submissions) > 0 {
 			t.Errorf("%d requests reached the ledger, expected none", len(f.submissions))
 		}
-		v.sendBytes(bytes.Repeat(protocol.BeginMessage(nil, 255, 9), maxUnmeteredRequests))
+		v.sendBytes(bytes.Repeat(protocol.BeginMessage(nil, 255, 9), 4000))
 		v.expectClosed(true)
 	})
 }
@@ -172,11 +172,11 @@ func TestTimeouts(t *testing.T) {
 		anonymous.expectRefusal(protocol.CodeUnauthenticated)
 		silent.expectNothing()
 
-		f.advanceClock(10 * time.Second)
+		f.advanceClock(2 * time.Second)
 		silent.expect(&protocol.Ping{})
 		responsive.expect(&protocol.Ping{})
 		responsive.send(&protocol.Pong{})
-		f.advanceClock(30 * time.Second)
+		f.advanceClock(41 * time.Second)
 		silent.expectNothing()
 		silent.expectClosed(true)
 		responsive.expectClosed(false)

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"errors"
+	"log/slog"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -15,11 +18,23 @@ const (
 	// reservedFileCount is the part of the open-file limit that is kept for brokers,
 	// the admin address and key files.
 	reservedFileCount = 256
-	// handshakeLeaseCount limits the handshakes that wait for their clients, at about
-	// 50 KB each. It keeps one core busy while a login takes up to a third of a second.
-	handshakeLeaseCount = 768
-	// handshakeLeaseTime ends a lease, so that stalled clients cannot block all others.
-	handshakeLeaseTime = time.Second
+	// acceptRetryDelay is the pause after accept fails, for example for lack of files.
+	acceptRetryDelay = 100 * time.Millisecond
+	// acceptsPerYield keeps a flood of connections from delaying the established ones.
+	acceptsPerYield = 16
+
+	// leaseCount is the capacity of a pool for each thread, at about 50 KB a lease. It
+	// keeps a core busy while a login takes up to a quarter of a second.
+	leaseCount = 384
+	// minLoginTime is the least time that a connection has for its handshake and login.
+	minLoginTime = 2 * time.Second
+	// minHelloTime is the least time that a busy source has for the rest of a ClientHello.
+	minHelloTime = 500 * time.Millisecond
+	// maxQuietSourceCount is the number of connections without a login above which a
+	// source is busy.
+	maxQuietSourceCount = 16
+	// ipv6SourceBits is the prefix that one subscriber usually controls.
+	ipv6SourceBits = 56
 )
 
 // findConnectionLimit returns the number of viewer connections that this process accepts.
@@ -32,7 +47,8 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 	return min(configuredLimit, fileLimit-min(reservedFileCount, fileLimit/2))
 }
 
-// limitListener admits connections to the public address.
+// limitListener admits connections to the public address, and decides when each may
+// start its handshake. See journal/viewer-budgets.md.
 type limitListener struct {
 	*net.TCPListener
 	metrics   *metrics
@@ -42,50 +58,104 @@ type limitListener struct {
 	// a burst of handshakes fills the scheduler's queue, and the goroutines that
 	// serve established connections wait behind them for seconds.
 	handshakePermits chan struct{}
-	// handshakeLeases has one element for each lease of a handshake.
-	handshakeLeases chan struct{}
+	// Busy sources have their own pools, so a flood delays only those who share its
+	// address. No source is refused, since a proxy is a busy source too. In helloPool,
+	// their connections wait for a complete ClientHello, with no buffer.
+	quietPool, busyPool, helloPool *leasePool
+
+	sourceMutex sync.Mutex
+	// anonymousCounts holds the number of connections without a login, by source.
+	anonymousCounts map[netip.Addr]int
 }
 
-func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics) *limitListener {
-	return &limitListener{
+// newLimitListener returns a listener that calls serve in a new goroutine for each connection.
+func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, serve func(*acceptedConn)) *limitListener {
+	threadCount := runtime.GOMAXPROCS(0)
+	l := &limitListener{
 		TCPListener: listener, metrics: metrics, limit: int64(limit),
-		handshakePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		handshakeLeases:  make(chan struct{}, handshakeLeaseCount*runtime.GOMAXPROCS(0)),
+		handshakePermits: make(chan struct{}, threadCount), anonymousCounts: make(map[netip.Addr]int),
+	}
+	// A handshake starts once those before it have released their permits.
+	startHandshake := func(c *acceptedConn) {
+		go serve(c)
+		l.acquirePermit()
+		l.releasePermit()
+	}
+	l.quietPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
+	l.busyPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
+	l.helloPool = newLeasePool(leaseCount*threadCount, minHelloTime, func(c *acceptedConn) { go l.awaitHello(c) })
+	return l
+}
+
+// acceptConnections returns when the listener is closed.
+func (l *limitListener) acceptConnections(logger *slog.Logger) {
+	for count := 1; ; count++ {
+		connection, err := l.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		} else {
+			l.admitConnection(connection)
+		}
+		if count%acceptsPerYield == 0 {
+			runtime.Gosched()
+		}
 	}
 }
 
-// acceptWithinLimit returns the next connection. It resets those beyond the limit
-// before they cost a TLS handshake, so their viewers try another gateway at once.
-func (l *limitListener) acceptWithinLimit() (*acceptedConn, error) {
-	for {
-		connection, err := l.AcceptTCP()
-		if err != nil {
-			return nil, err
-		}
-		if l.openCount.Load() < l.limit {
-			l.openCount.Add(1)
-			return &acceptedConn{Conn: connection, listener: l}, nil
-		}
+// admitConnection queues connection for its handshake. At the limit, it replaces a
+// waiting connection of a busy source, or is reset so that its viewer tries again at once.
+func (l *limitListener) admitConnection(connection *net.TCPConn) {
+	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() {
 		l.metrics.refusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
 		_ = connection.SetLinger(0)
 		connection.Close()
+		return
 	}
+	l.openCount.Add(1)
+	c := newAcceptedConn(connection, l, findSource(connection.RemoteAddr()))
+	switch {
+	case l.addAnonymousCount(c.source, 1) <= maxQuietSourceCount:
+		l.quietPool.enqueue(c)
+	case waitForClientHello(connection, false):
+		l.busyPool.enqueue(c)
+	default:
+		l.helloPool.enqueue(c)
+	}
+}
+
+func (l *limitListener) awaitHello(c *acceptedConn) {
+	if c.SetReadDeadline(time.Now().Add(maxLeaseWait)) == nil && waitForClientHello(c.Conn.(*net.TCPConn), true) && l.helloPool.release(c) {
+		l.busyPool.enqueue(c)
+	} else {
+		c.Close()
+	}
+}
+
+// findSource returns the address under which the connections from address are counted.
+func findSource(address net.Addr) netip.Addr {
+	source := address.(*net.TCPAddr).AddrPort().Addr().Unmap()
+	if source.Is6() {
+		return netip.PrefixFrom(source, ipv6SourceBits).Masked().Addr()
+	}
+	return source
+}
+
+// addAnonymousCount returns the new count of source.
+func (l *limitListener) addAnonymousCount(source netip.Addr, difference int) int {
+	l.sourceMutex.Lock()
+	defer l.sourceMutex.Unlock()
+	count := l.anonymousCounts[source] + difference
+	if l.anonymousCounts[source] = count; count == 0 {
+		delete(l.anonymousCounts, source)
+	}
+	return count
 }
 
 func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }
-
-// acquireLease waits until another handshake may start. The lease ends with release,
-// or after handshakeLeaseTime.
-func (l *limitListener) acquireLease() (release func()) {
-	l.handshakeLeases <- struct{}{}
-	end := sync.OnceFunc(func() { <-l.handshakeLeases })
-	timer := time.AfterFunc(handshakeLeaseTime, end)
-	return func() {
-		timer.Stop()
-		end()
-	}
-}
 
 func (l *limitListener) acquirePermit() {
 	l.handshakePermits <- struct{}{}
@@ -94,44 +164,3 @@ func (l *limitListener) acquirePermit() {
 }
 
 func (l *limitListener) releasePermit() { <-l.handshakePermits }
-
-// acceptedConn is the socket under a viewer's TLS connection. It occupies one slot
-// of listener until it is closed.
-type acceptedConn struct {
-	net.Conn
-	listener *limitListener
-	released atomic.Bool
-	// holdsPermit is true only during the handshake, which one goroutine performs.
-	holdsPermit bool
-}
-
-func (c *acceptedConn) acquirePermit() {
-	c.listener.acquirePermit()
-	c.holdsPermit = true
-}
-
-func (c *acceptedConn) releasePermit() {
-	if c.holdsPermit {
-		c.holdsPermit = false
-		c.listener.releasePermit()
-	}
-}
-
-// Read and Write release the permit first, so that no client can hold it by stalling.
-
-func (c *acceptedConn) Read(buffer []byte) (int, error) {
-	c.releasePermit()
-	return c.Conn.Read(buffer)
-}
-
-func (c *acceptedConn) Write(data []byte) (int, error) {
-	c.releasePermit()
-	return c.Conn.Write(data)
-}
-
-func (c *acceptedConn) Close() error {
-	if !c.released.Swap(true) {
-		defer c.listener.releaseSlot()
-	}
-	return c.Conn.Close()
-}

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -15,6 +18,26 @@ import (
 type login struct {
 	account payword.AccountID
 	claims  *auth.Claims
+}
+
+// loginVerifier turns tokens into logins.
+type loginVerifier struct {
+	*auth.Verifier
+	accountKey []byte
+}
+
+func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (*loginVerifier, error) {
+	accountKey, keyErr := cluster.LoadAccountKey()
+	verifier, verifierErr := cluster.LoadLoginVerifier(ctx)
+	return &loginVerifier{verifier, accountKey}, errors.Join(keyErr, verifierErr)
+}
+
+func (l *loginVerifier) verifyLogin(token string) (login, *protocol.Error) {
+	claims, refusal := l.VerifyToken(token)
+	if refusal != nil {
+		return login{}, refusal
+	}
+	return login{account: payword.DeriveAccountID(l.accountKey, claims.Subject), claims: claims}, nil
 }
 
 func newNoMetadataError() *protocol.Error {
@@ -31,11 +54,6 @@ func (h *hub) handleHello(v *viewer, message protocol.RawMessage) *protocol.Erro
 	var hello protocol.Hello
 	if refusal := message.Decode(&hello); refusal != nil {
 		return refusal
-	}
-	if v.account != nil {
-		if refusal := h.accounts.takeTokens(v.account, swarmLimit, signatureCost, h.now); refusal != nil {
-			return refusal
-		}
 	}
 	v.verifying = true
 	go h.completeHello(v, message.RequestID(), hello.LoginToken)
@@ -60,7 +78,10 @@ func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
 		}
 		input := v.deferredInput
 		v.verifying, v.deferredInput = false, nil
-		h.handleMessages(v, input)
+		if h.handleMessages(v, input); !v.awaitsReplies() {
+			// A joiner does not wait for a tick.
+			h.writeOutput(v)
+		}
 	})
 }
 
@@ -91,7 +112,11 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	if entry.connectionCount >= h.settings.MaxAccountConnections {
 		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.connectionCount)
 	}
+	if refusal := h.charge(entry, inputResource, requestAllowance+int(v.anonymousCost)); refusal != nil {
+		return refusal
+	}
 	h.accounts.addConnection(entry)
+	v.link.endAnonymity()
 	v.account, v.member.Handle.Account = entry, id
 	v.peersEnabled = h.metadata.PeersEnabled(id)
 	return nil

@@ -1,7 +1,7 @@
 // Package gateway terminates the connections of viewers. It authenticates them,
 // tracks their swarms, relays their signalling, and forwards their ledger requests
 // to the brokers in batches, without decoding them. It holds no money state and no
-// signing key, so losing a gateway loses nothing.
+// key of the ledger, so losing a gateway loses nothing.
 //
 // The package has three layers. A driver moves bytes between sockets and webSocket
 // values; webSocket converts them to and from frames; and the hub holds all message
@@ -26,7 +26,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -42,8 +41,8 @@ const (
 type driver interface {
 	// start begins to serve. brokers receives the requests that the hub submits.
 	start(brokers *router.Router)
-	// attach takes over an upgraded connection, from which input has already been read.
-	attach(connection *tlsrecord.Conn, input []byte)
+	// attach takes over a connection whose upgrade has been accepted.
+	attach(connection *tlsrecord.Conn, start upgrade)
 	// wrapBrokerSocket implements [config.Network.WrapSocket].
 	wrapBrokerSocket(socket net.Conn) net.Conn
 	// scheduleFlush implements hubOptions.scheduleFlush.
@@ -62,6 +61,7 @@ type Server struct {
 	driver      driver
 	router      *router.Router
 	credentials *credentials
+	logins      *loginVerifier
 
 	listener *limitListener
 	// httpListener carries the connections of listener that are not WebSockets.
@@ -102,21 +102,25 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 ) (*Server, error) {
 	network, networkErr := cluster.LoadNetwork(identity)
 	credentials, credentialsErr := loadCredentials(cluster)
-	verifyLogin, loginErr := loadLoginVerifier(ctx, cluster)
+	logins, loginErr := loadLoginVerifier(ctx, cluster)
 	connectionLimit, limitErr := findConnectionLimit(&cluster.Gateway)
 	if err := errors.Join(networkErr, credentialsErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
+	peerTicketKey, err := derivePeerTicketKey(credentials.ticketSecret)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
-		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), credentials: credentials,
+		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), credentials: credentials, logins: logins,
 		adminListener: tls.NewListener(adminListener, network.AdminServerTLS()),
 	}
 	s.metrics = newMetrics(s.registry)
-	s.listener = newLimitListener(listener, connectionLimit, s.metrics)
+	s.listener = newLimitListener(listener, connectionLimit, s.metrics, s.serveConnection)
 	s.httpListener = newHandoffListener(listener.Addr())
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
-		verifyLogin: verifyLogin,
+		verifyLogin: logins.verifyLogin, peerTicketKey: peerTicketKey,
 	})
 	flushDelay, err := s.selectDriver(&cluster.Gateway)
 	if err != nil {
@@ -142,24 +146,6 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 	}
 	s.driver = &goroutineDriver{hub: s.hub}
 	return goroutineFlushDelay, nil
-}
-
-func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (func(token string) (login, *protocol.Error), error) {
-	accountKey, err := cluster.LoadAccountKey()
-	if err != nil {
-		return nil, err
-	}
-	verifier, err := cluster.LoadLoginVerifier(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return func(token string) (login, *protocol.Error) {
-		claims, refusal := verifier.VerifyToken(token)
-		if refusal != nil {
-			return login{}, refusal
-		}
-		return login{account: payword.DeriveAccountID(accountKey, claims.Subject), claims: claims}, nil
-	}, nil
 }
 
 func (s *Server) addGauges() {
@@ -191,6 +177,9 @@ func (s *Server) checkReadiness() (string, error) {
 	if s.router.Metadata() == nil {
 		return "", errors.New(newNoMetadataError().Message)
 	}
+	if err := s.logins.CheckLoaded(); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("ok: %d of %d shards have a leader", s.router.CountServedShards(), s.shardCount), nil
 }
 
@@ -208,10 +197,11 @@ func (s *Server) serve(ctx context.Context) error {
 	s.logger.Info("gateway is listening", "address", s.listener.Addr(), "admin_address", s.adminListener.Addr(),
 		"connection_limit", s.listener.limit)
 	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
+	public.ConnContext = addSocketToContext
 	drainer := httpserver.NewDrainer(public)
 	group, ctx := errgroup.WithContext(ctx)
 	s.driver.start(s.router)
-	go s.acceptConnections()
+	go s.listener.acceptConnections(s.logger)
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	s.runTimers(ctx)

@@ -18,6 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -41,6 +42,10 @@ type serverFixture struct {
 }
 
 func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *serverFixture {
+	return startClusterFixture(t, func(cluster *config.Cluster) { configure(&cluster.Gateway) })
+}
+
+func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverFixture {
 	f := &serverFixture{t: t, cluster: config.NewCluster()}
 	listeners := make(map[string]*net.TCPListener)
 	newAddress := func() string {
@@ -53,7 +58,7 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 	}
 	f.cluster.ReplicaCount, f.cluster.Origin.Address = 1, newAddress()
 	f.cluster.Brokers, f.cluster.Gateways = []config.Node{newNode(1)}, []config.Node{newNode(1), newNode(2)}
-	configure(&f.cluster.Gateway)
+	configure(f.cluster)
 	if err := authority.CreateCluster(f.cluster, t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
@@ -132,6 +137,20 @@ func answerBatch(payload []byte) []byte {
 
 func (f *serverFixture) issueToken(subject string, lifetime time.Duration) string {
 	return testutil.Must(testutil.Must(f.cluster.LoadLoginIssuer()).IssueToken(subject, lifetime, auth.Claims{}))
+}
+
+// findStream returns the link of the only connection of subject to a gateway.
+func (f *serverFixture) findStream(index int, subject string) (found link) {
+	server := f.servers[index]
+	account := payword.DeriveAccountID(server.logins.accountKey, subject)
+	server.hub.update(func() {
+		for _, v := range server.hub.viewers.slots {
+			if v != nil && v.account != nil && v.account.id == account {
+				found = v.link
+			}
+		}
+	})
+	return found
 }
 
 // testClient is a viewer that uses an independent WebSocket implementation.

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/tls"
-	"encoding/binary"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -98,27 +98,27 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 	})
 }
 
-func TestSlowReaderBlocksNobodyAndLosesNoAcceptedSignal(t *testing.T) {
+func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		sender, slow := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
-		signal := protocol.Signal{Peer: sender.findPeer(), Kind: protocol.SignalRelease}
-		newSignal := func(number uint32) protocol.Message {
-			numbered := signal
-			numbered.Payload = binary.LittleEndian.AppendUint32(make([]byte, 0, protocol.MaxSignalSize), number)[:protocol.MaxSignalSize]
-			return &numbered
-		}
-		// The reply to FindPeers follows the SignalGone of a refused signal.
-		acceptedCount := uint32(0)
-		for ; ; acceptedCount++ {
-			sender.send(newSignal(acceptedCount), &protocol.FindPeers{})
-			if testutil.Must(sender.readMessage()).Type() == protocol.TypeSignal {
-				break
+		other, slow := f.joinSwarm(0, "bob"), f.logInRawClient()
+		stream := f.findStream(0, "alice")
+		// Each of these requests is refused, with its own request ID.
+		requestCount := uint32(0)
+		for queuedBytes := 0; queuedBytes == 0; {
+			var frame []byte
+			for range 200 {
+				requestCount++
+				frame = protocol.BeginMessage(frame, protocol.TypeWelcome, requestCount)
 			}
+			slow.sendSegment(slow.encryptRecords(encodeClientFrame(ws.OpBinary, true, frame)))
+			other.send(&protocol.Hello{})
+			testutil.Must(other.readMessage())
+			f.servers[0].hub.update(func() { queuedBytes = max(stream.countQueuedBytes()-maxSignalBacklog, 0) })
 		}
-		for number := range acceptedCount {
-			var received protocol.Signal
-			if slow.expect(&received); binary.LittleEndian.Uint32(received.Payload) != number {
-				t.Fatalf("signal %d of %d has number %d", number, acceptedCount, binary.LittleEndian.Uint32(received.Payload))
+		for requestID := uint32(1); requestID <= requestCount; {
+			for _, message := range slow.readFrame() {
+				testutil.RequireEqual(t, "request ID", message.RequestID(), requestID)
+				requestID++
 			}
 		}
 	})

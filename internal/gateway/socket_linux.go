@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
 const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
@@ -39,6 +42,28 @@ func duplicateSocket(socket syscall.Conn) (fd int, err error) {
 	}
 	controlErr := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	return fd, errors.Join(err, controlErr)
+}
+
+// waitForClientHello reports whether the first message of socket has arrived in full, and
+// reads none of it. With block, it waits for that until the read deadline.
+func waitForClientHello(socket *net.TCPConn, block bool) (complete bool) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	// After an error, complete is false.
+	_ = raw.Read(func(fd uintptr) bool {
+		// This comes first, so that it counts no bytes that arrive after the header is read.
+		availableSize, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+		var header [tlsrecord.HelloHeaderSize]byte
+		size, errno := transferBytes(unix.SYS_RECVFROM, int(fd), header[:], unix.MSG_DONTWAIT|unix.MSG_PEEK)
+		if size == 0 && errno != unix.EAGAIN {
+			return true
+		}
+		complete = availableSize >= tlsrecord.FindHelloSize(header[:size])
+		return complete || !block
+	})
+	return complete
 }
 
 // configureListener delays accept until the ClientHello has arrived, which saves

@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"time"
 )
@@ -12,3 +13,6 @@ import (
 func newLoopDriver(*hub, time.Duration) (driver, error) { return nil, errors.ErrUnsupported }
 
 func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
+
+// waitForClientHello leaves the wait to the handshake.
+func waitForClientHello(*net.TCPConn, bool) bool { return true }

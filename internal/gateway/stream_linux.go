@@ -28,6 +28,8 @@ type loopStream struct {
 	webSocket webSocket
 	// listener holds a slot for the stream until it is closed.
 	listener *limitListener
+	// anonymousSocket holds the stream's lease until the login, and is then nil.
+	anonymousSocket *acceptedConn
 }
 
 func (s *loopStream) handleEvents(events uint32) {
@@ -48,7 +50,9 @@ func (s *loopStream) handleEvents(events uint32) {
 		// One read bounds the connection's share of a tick. This repeats the event for what remains.
 		s.failed = s.driver.poller.watchSocket(unix.EPOLL_CTL_MOD, s.fd, streamEvents) != nil
 	}
-	s.receiveRecords(input[:offset+size])
+	if s.driver.hub.chargeInput(v, readCost+size) {
+		s.receiveRecords(input[:offset+size])
+	}
 	if s.failed {
 		s.driver.hub.removeViewer(v, causeDisconnected)
 	}
@@ -57,7 +61,7 @@ func (s *loopStream) handleEvents(events uint32) {
 // receiveRecords passes the complete records of input to the WebSocket, and keeps the rest.
 func (s *loopStream) receiveRecords(input []byte) {
 	s.partial = nil
-	for v := &s.webSocket.viewer; len(input) > 0 && !v.closed; {
+	for v := &s.webSocket.viewer; len(input) > 0 && s.driver.hub.chargeInput(v, parseCost); {
 		data, size, err := s.session.OpenRecord(input)
 		if err != nil {
 			s.driver.hub.removeViewer(v, causeDisconnected)
@@ -87,7 +91,8 @@ func (s *loopStream) sendRecords(records []byte) bool {
 			return true
 		}
 		if errno != 0 && errno != unix.EAGAIN {
-			return false
+			// A reset causes an event, which first reads the viewer's last frames.
+			return errno == unix.EPIPE || errno == unix.ECONNRESET
 		}
 	}
 	if len(s.queue)+len(records) > maxQueuedBytes {
@@ -115,6 +120,13 @@ func (s *loopStream) prefetchRead() {
 
 func (s *loopStream) prefetchWrite() { s.session.PrefetchWriteKey() }
 
+func (s *loopStream) endAnonymity() {
+	if s.anonymousSocket != nil {
+		s.anonymousSocket.endAnonymity()
+		s.anonymousSocket = nil
+	}
+}
+
 func (s *loopStream) countQueuedBytes() int { return len(s.queue) }
 
 // close drops the queue. The kernel still delivers what it has accepted.
@@ -128,5 +140,6 @@ func (s *loopStream) close(lastData []byte) {
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.
 	_ = unix.Close(s.fd)
+	s.endAnonymity()
 	s.listener.releaseSlot()
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -12,9 +14,6 @@ const maxSignalBacklog = 2 * protocol.MaxFrameSize
 
 // handleSwarmMessage handles the types that do not go to the ledger.
 func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protocol.Error {
-	if refusal := h.accounts.takeTokens(v.account, swarmLimit, 1, h.now); refusal != nil {
-		return refusal
-	}
 	switch message.Type() {
 	case protocol.TypeSignal:
 		return h.handleSignal(v, message)
@@ -22,8 +21,10 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleAnnounce(v, message)
 	case protocol.TypeFindPeers:
 		return h.handleFindPeers(v, message)
+	case protocol.TypeIssueTicket:
+		return h.handleIssueTicket(v, message)
 	case protocol.TypeReport:
-		return h.handleReport(message)
+		return h.handleReport(v, message)
 	default:
 		return protocol.Errorf(protocol.CodeMalformed, "message type %d is not a request", message.Type())
 	}
@@ -70,7 +71,7 @@ func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *pro
 	if key == nil {
 		return protocol.Errorf(protocol.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
 	}
-	if refusal := h.accounts.takeTokens(v.account, swarmLimit, signatureCost, h.now); refusal != nil {
+	if refusal := h.charge(v.account, swarmResource, signatureCost); refusal != nil {
 		return refusal
 	}
 	if err := entitlement.Verify(key, h.wallTime); err != nil {
@@ -84,17 +85,23 @@ func (h *hub) hasEntitlementExpired(v *viewer) bool {
 	return h.wallTime.Unix() >= v.entitlementExpiresAt
 }
 
+// checkMembership refuses a request that needs a swarm, unless v is in one.
+func (v *viewer) checkMembership() *protocol.Error {
+	switch {
+	case !v.peersEnabled:
+		return protocol.NewError(protocol.CodeDisabled)
+	case v.member.Title() == "":
+		return protocol.Errorf(protocol.CodeInvalidArgument, "the request needs an accepted Announce with a title")
+	}
+	return nil
+}
+
 func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.FindPeers
 	decoder := codec.NewDecoder(message.Body())
 	request.Code(&decoder)
-	switch refusal := protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()); {
-	case refusal != nil:
+	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
 		return refusal
-	case !v.peersEnabled:
-		return protocol.NewError(protocol.CodeDisabled)
-	case v.member.Title() == "":
-		return protocol.Errorf(protocol.CodeInvalidArgument, "FindPeers needs an accepted Announce with a title")
 	}
 	count := min(int(request.Count), protocol.MaxPeersPerReply)
 	h.candidates = h.tracker.FindCandidates(h.candidates[:0], &v.member, count, h.now)
@@ -119,41 +126,53 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 	if signal.Kind < protocol.SignalOffer || signal.Kind >= protocol.SignalGone {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, protocol.SignalOffer, protocol.SignalGone-1)
 	}
-	receiver := h.viewers.findViewer(signal.Peer)
-	deliverable := receiver != nil && receiver != v && receiver.account != nil && !h.hasLoginExpired(receiver) &&
-		len(receiver.output)+receiver.link.countQueuedBytes() <= maxSignalBacklog
-	var refusal *protocol.Error
-	if deliverable && signal.Kind == protocol.SignalOffer {
-		deliverable, refusal = h.admitOffer(v, receiver)
-	}
-	if !deliverable {
-		h.metrics.signals[protocol.SignalGone].Inc()
-		h.sendSignal(v, &protocol.Signal{Peer: signal.Peer, Kind: protocol.SignalGone})
-		return refusal
-	}
-	if signal.Kind == protocol.SignalAnswer || signal.Kind == protocol.SignalDecline {
-		receiver.awaitsAnswer = false
-	}
-	h.metrics.signals[signal.Kind].Inc()
+	receiverID := signal.Peer
 	signal.Peer, signal.Account = v.member.Peer, v.account.id
-	h.sendSignal(receiver, &signal)
-	return nil
+	admitted, refusal := h.admitSignal(v, h.viewers.findViewer(receiverID), &signal)
+	if admitted {
+		h.metrics.signals[signal.Kind].Inc()
+		h.sendSignal(h.viewers.findViewer(receiverID), &signal)
+	} else {
+		h.metrics.signals[protocol.SignalGone].Inc()
+		h.sendSignal(v, &protocol.Signal{Peer: receiverID, Kind: protocol.SignalGone})
+	}
+	return refusal
 }
 
-// admitOffer checks the access and the limit of sender, and records the offer.
-func (h *hub) admitOffer(sender, receiver *viewer) (admitted bool, refusal *protocol.Error) {
-	if !sender.member.CanReach(&receiver.member) {
+// admitSignal applies the rules of each kind of signal. receiver may be nil.
+func (h *hub) admitSignal(sender, receiver *viewer, signal *protocol.Signal) (admitted bool, refusal *protocol.Error) {
+	if receiver == nil || receiver == sender || receiver.account == nil || h.hasLoginExpired(receiver) ||
+		len(receiver.output)+receiver.link.countQueuedBytes() > maxSignalBacklog {
 		return false, nil
 	}
-	if refusal := h.accounts.takeTokens(sender.account, offerLimit, 1, h.now); refusal != nil {
-		return false, refusal
+	switch signal.Kind {
+	case protocol.SignalOffer:
+		if !sender.member.CanReach(&receiver.member) {
+			return false, nil
+		}
+		if refusal := h.charge(sender.account, offerResource, 1); refusal != nil || !receiver.signals.admitSignal(signal, h.now) {
+			return false, refusal
+		}
+		h.beginHold(sender)
+		sender.awaitsAnswer = true
+		if receiver.offeredAt == 0 {
+			receiver.offeredAt = h.now
+		}
+		return true, nil
+	case protocol.SignalRelease:
+		return isReleaseFor(signal, receiver.account.id) && receiver.signals.admitSignal(signal, h.now), nil
+	default:
+		admitted = sender.signals.takeOffer(receiver.member.Peer)
+		receiver.awaitsAnswer = receiver.awaitsAnswer && !admitted
+		return admitted, nil
 	}
-	h.beginHold(sender)
-	sender.awaitsAnswer = true
-	if receiver.offeredAt == 0 {
-		receiver.offeredAt = h.now
-	}
-	return true, nil
+}
+
+// isReleaseFor reports whether signal carries a commitment from its sender to payee.
+// The payee checks the signature.
+func isReleaseFor(signal *protocol.Signal, payee payword.AccountID) bool {
+	var commitment payword.Commitment
+	return codec.Decode(signal.Payload, &commitment) == nil && commitment.Terms.Payer == signal.Account && commitment.Terms.Payee.Account == payee
 }
 
 // sendSignal is sendMessage without its allocations.
@@ -163,13 +182,14 @@ func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
 	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
 }
 
-func (h *hub) handleReport(message protocol.RawMessage) *protocol.Error {
+func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var report protocol.Report
 	decoder := codec.NewDecoder(message.Body())
 	report.Code(&decoder)
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
 		return refusal
 	}
+	h.chargeReport(v.account, &report)
 	h.metrics.recordReport(&report)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -134,5 +135,38 @@ func TestUploaderThatIgnoresAnOfferIsUnlistedUntilItResponds(t *testing.T) {
 		alice.expectCandidateCount(0)
 		f.advanceClock(9*time.Second, bob)
 		alice.expectCandidateCount(1)
+	})
+}
+
+func TestTicketStatesWhatTheGatewayHasChecked(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		alice, request := f.joinSwarm("alice:finale"), &protocol.IssueTicket{Key: protocol.PeerKey{7}}
+		expectTicket := func(premium bool, lifetime time.Duration) {
+			t.Helper()
+			var issued protocol.TicketIssued
+			alice.send(request)
+			alice.expect(&issued)
+			testutil.RequireNoError(t, issued.Ticket.Verify(issued.Keys, time.Unix(issued.IssuedAt, 0)))
+			testutil.RequireEqual(t, "peer", issued.Peer, alice.findPeerID())
+			testutil.RequireEqual(t, "ticket", issued.Ticket, protocol.Ticket{
+				Account: deriveTestAccount("alice"), Key: request.Key, Title: protocol.DigestTitle("finale"),
+				Premium: premium, ExpiresAt: time.Now().Add(lifetime).Unix(), Signature: issued.Ticket.Signature,
+			})
+		}
+		expectTicket(false, protocol.MaxTicketLifetime)
+		alice.send(newPremiumAnnounce("alice", time.Minute))
+		expectTicket(true, time.Minute)
+		time.Sleep(testLoginLifetime - time.Minute)
+		alice.send(request, newAnnounce("finale"))
+		alice.expectRefusal(protocol.CodeNotEntitled)
+		expectTicket(false, time.Minute)
+
+		alice.send(newAnnounce("pilot"), request)
+		alice.expectRefusal(protocol.CodeForbidden)
+		alice.expectRefusal(protocol.CodeInvalidArgument)
+		f.applyMetadata(newTestMetadata(2, 0))
+		alice.expect(&protocol.Welcome{})
+		alice.send(request)
+		alice.expectRefusal(protocol.CodeDisabled)
 	})
 }

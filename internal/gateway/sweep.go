@@ -29,6 +29,11 @@ func (h *hub) sweepViewers() {
 				h.checkViewer(v)
 			}
 		}
+		for _, v := range h.duePings[phase] {
+			h.checkHeartbeat(v)
+		}
+		clear(h.duePings[phase])
+		h.duePings[phase] = h.duePings[phase][:0]
 		if phase == 0 {
 			h.accounts.removeIdleAccounts(h.now)
 		}
@@ -36,7 +41,7 @@ func (h *hub) sweepViewers() {
 }
 
 func (h *hub) checkViewer(v *viewer) {
-	v.unmeteredCount = 0
+	v.signals.removeExpired(h.now)
 	silence := h.now - v.lastReceivedAt
 	switch {
 	case v.account == nil:
@@ -66,8 +71,23 @@ func (h *hub) checkViewer(v *viewer) {
 		h.tracker.Remove(&v.member)
 		h.sendRefusal(v, 0, protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired"))
 	}
-	if !v.pinged && max(silence, h.now-v.lastSentAt) >= protocol.HeartbeatInterval {
-		v.pinged = true
-		h.sendMessage(v, 0, &protocol.Ping{})
+	if delay := h.checkHeartbeat(v); delay > 0 && delay <= sweepPeriod*time.Duration(sweepsPerCycle-1) {
+		// The next visit would be too late for a proxy.
+		phase := (h.sweepCount + int((delay-1)/sweepPeriod)) % sweepsPerCycle
+		h.duePings[phase] = append(h.duePings[phase], v)
 	}
+}
+
+// checkHeartbeat sends a Ping if one is due, and otherwise returns the time until then.
+func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
+	if v.pinged || v.closed {
+		return 0
+	}
+	// Sweeps are not exactly sweepPeriod apart.
+	if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay > sweepPeriod/4 {
+		return delay
+	}
+	v.pinged = true
+	h.sendMessage(v, 0, &protocol.Ping{})
+	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -17,9 +18,33 @@ var (
 	endOfHeader        = []byte("\r\n\r\n")
 )
 
-// serveConnection performs the TLS handshake, and calls releaseLease once the
-// connection has been passed on or closed.
-func (s *Server) serveConnection(socket *acceptedConn, releaseLease func()) {
+const subprotocolHeader = "Sec-WebSocket-Protocol"
+
+// upgrade is what the start of a WebSocket leaves for the I/O layer.
+type upgrade struct {
+	// frame is the first frame, if the request carried it.
+	frame []byte
+	// response is the HTTP response, if it waits to share a write with the replies to frame.
+	response []byte
+	// input has been read after the request.
+	input []byte
+}
+
+// readSubprotocols sets frame from the values of subprotocolHeader, and reports
+// whether they offer protocol.Subprotocol.
+func (u *upgrade) readSubprotocols(values []string) (selected bool, refusal *protocol.Error) {
+	for name := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		if name = strings.TrimSpace(name); name == protocol.Subprotocol {
+			selected = true
+		} else if u.frame == nil && refusal == nil {
+			u.frame, refusal = protocol.DecodeUpgradeFrame(name)
+		}
+	}
+	return selected, refusal
+}
+
+// serveConnection performs the TLS handshake, and passes the connection on.
+func (s *Server) serveConnection(socket *acceptedConn) {
 	var connection *tlsrecord.Conn
 	err := socket.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	if err == nil {
@@ -28,14 +53,10 @@ func (s *Server) serveConnection(socket *acceptedConn, releaseLease func()) {
 	socket.releasePermit()
 	if err != nil {
 		socket.Close()
-		releaseLease()
 		return
 	}
 	// A new goroutine waits for the client, which frees the handshake's deep stack.
-	go func() {
-		defer releaseLease()
-		s.serveFirstRequest(connection)
-	}()
+	go s.serveFirstRequest(connection)
 }
 
 // serveFirstRequest answers a WebSocket upgrade directly, and passes all other
@@ -46,36 +67,78 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 		connection.Conn.Close()
 		return
 	}
-	headerSize := bytes.Index(input, endOfHeader) + len(endOfHeader)
-	if !bytes.HasPrefix(input, upgradeRequestLine) || headerSize < len(upgradeRequestLine) {
+	header := input[:min(bytes.Index(input, endOfHeader)+len(endOfHeader), len(input))]
+	start, accepted := acceptUpgrade(header)
+	if !accepted {
 		s.httpListener.passConnection(connection)
 		return
 	}
-	// The upgrader reads only the header, so a frame that follows it stays in connection.
-	if _, err := ws.Upgrade(struct {
+	// This cannot fail for bytes that Peek has returned. A frame that follows them stays in connection.
+	_, _ = connection.Read(header)
+	if len(start.frame) == 0 {
+		if _, err := connection.Write(start.response); err != nil {
+			connection.Conn.Close()
+			return
+		}
+		start.response = nil
+	}
+	s.attachConnection(connection, start)
+}
+
+// acceptUpgrade reports whether header is a complete and valid upgrade request.
+func acceptUpgrade(header []byte) (start upgrade, accepted bool) {
+	if !bytes.HasPrefix(header, upgradeRequestLine) {
+		return start, false
+	}
+	var response bytes.Buffer
+	var subprotocols []string
+	_, err := ws.Upgrader{
+		ProtocolCustom: func(value []byte) (string, bool) {
+			subprotocols = append(subprotocols, string(value))
+			return "", true
+		},
+		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
+			switch selected, refusal := start.readSubprotocols(subprotocols); {
+			case refusal != nil:
+				return nil, refusal
+			case selected:
+				return ws.HandshakeHeaderString(subprotocolHeader + ": " + protocol.Subprotocol + "\r\n"), nil
+			}
+			return nil, nil
+		},
+	}.Upgrade(struct {
 		io.Reader
 		io.Writer
-	}{io.LimitReader(connection, int64(headerSize)), connection}); err != nil {
-		connection.Conn.Close()
-		return
-	}
-	s.attachConnection(connection, nil)
+	}{bytes.NewReader(header), &response})
+	start.response = response.Bytes()
+	return start, err == nil
 }
 
 // serveConnect upgrades a connection that net/http has taken, because its request
-// was not the first or did not arrive in one piece.
+// was not the first or did not arrive in one piece, or refuses it.
 func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	if request.Header.Get("Upgrade") == "" {
 		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
-	connection, buffers, _, err := ws.HTTPUpgrader{Timeout: protocol.LoginTimeout}.Upgrade(request, writer)
+	var start upgrade
+	_, refusal := start.readSubprotocols(request.Header.Values(subprotocolHeader))
+	if refusal == nil {
+		refusal = s.hub.chargeUpgrade(request)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	writer.Header().Del("Connection")
+	connection, buffers, _, err := ws.HTTPUpgrader{
+		Timeout: protocol.LoginTimeout, Protocol: func(name string) bool { return name == protocol.Subprotocol },
+	}.Upgrade(request, writer)
 	if err == nil {
 		err = connection.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	}
 	if err == nil {
 		// Peek cannot fail for bytes that are buffered.
-		buffered, _ := buffers.Peek(buffers.Reader.Buffered())
-		s.attachConnection(connection.(*tlsrecord.Conn), buffered)
+		start.input, _ = buffers.Peek(buffers.Reader.Buffered())
+		s.attachConnection(connection.(*tlsrecord.Conn), start)
 	} else if connection != nil {
 		// Upgrade has already answered.
 		connection.Close()
@@ -83,22 +146,21 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// attachConnection passes an upgraded connection, from which input has already been
-// read, to the I/O layer. It waits for the first input itself, so that the Hello does
-// not wait for a tick.
-func (s *Server) attachConnection(connection *tlsrecord.Conn, input []byte) {
+// attachConnection passes an upgraded connection to the I/O layer. It waits for the first
+// input itself, so that the Hello does not wait for a tick.
+func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
 	if connection.DidResume() {
 		s.metrics.resumedHandshakes.Inc()
 	} else {
 		s.metrics.fullHandshakes.Inc()
 	}
 	var err error
-	if len(input) == 0 {
+	if len(start.frame)+len(start.input) == 0 {
 		_, err = connection.Peek()
 	}
 	if err != nil || connection.SetDeadline(time.Time{}) != nil {
 		connection.Conn.Close()
 		return
 	}
-	s.driver.attach(connection, input)
+	s.driver.attach(connection, start)
 }

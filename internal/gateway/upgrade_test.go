@@ -7,14 +7,15 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
-	"github.com/prometheus/client_golang/prometheus"
+	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -69,13 +70,20 @@ func (c *rawClient) encryptRecords(pieces ...[]byte) []byte {
 
 func (c *rawClient) sendSegment(data []byte) { testutil.Must(c.socket.Conn.Write(data)) }
 
-func (c *rawClient) expectStatus(expected int) {
+func (c *rawClient) expectStatus(expected int) http.Header {
 	c.t.Helper()
 	response, err := http.ReadResponse(c.reader, nil)
 	if err != nil || response.StatusCode != expected {
 		c.t.Fatalf("response = %+v (%v), expected status %d", response, err, expected)
 	}
 	response.Body.Close()
+	return response.Header
+}
+
+func (c *rawClient) readFrame() []protocol.RawMessage {
+	frame := make([]byte, testutil.Must(ws.ReadHeader(c.reader)).Length)
+	testutil.Must(io.ReadFull(c.reader, frame))
+	return splitFrame(c.t, frame)
 }
 
 // expectTypes reads frames until it has seen messages of the expected types.
@@ -83,9 +91,7 @@ func (c *rawClient) expectTypes(expected ...protocol.Type) {
 	c.t.Helper()
 	var types []protocol.Type
 	for len(types) < len(expected) {
-		frame := make([]byte, testutil.Must(ws.ReadHeader(c.reader)).Length)
-		testutil.Must(io.ReadFull(c.reader, frame))
-		for _, message := range splitFrame(c.t, frame) {
+		for _, message := range c.readFrame() {
 			types = append(types, message.Type())
 		}
 	}
@@ -109,12 +115,55 @@ func TestFramesMayFollowTheUpgradeRequestInAnyRecords(t *testing.T) {
 	})
 }
 
+func TestUpgradeRequestMayCarryTheFirstFrame(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		sendRequest := func(recordSize int, subprotocols ...string) *rawClient {
+			c := f.dialRawClient()
+			request := strings.TrimSuffix(testUpgradeRequest, "\r\n") + subprotocolHeader + ": " + strings.Join(subprotocols, ", ") + "\r\n\r\n"
+			c.sendSegment(c.encryptRecords(slices.Collect(slices.Chunk([]byte(request), recordSize))...))
+			return c
+		}
+		frame := buildFrame(newHello(f.issueToken("alice", time.Hour)), newAnnounce("finale"), &protocol.IssueTicket{}, &protocol.FindPeers{})
+		// A request in several records goes through net/http.
+		for _, recordSize := range []int{16 << 10, 100} {
+			c := sendRequest(recordSize, protocol.EncodeUpgradeFrame(frame)...)
+			testutil.RequireEqual(t, "subprotocol", c.expectStatus(http.StatusSwitchingProtocols).Get(subprotocolHeader), protocol.Subprotocol)
+			c.expectTypes(protocol.TypeWelcome, protocol.TypeTicketIssued, protocol.TypePeers)
+
+			c = sendRequest(recordSize, protocol.EncodeUpgradeFrame(buildFrame(newHello("forged")))...)
+			c.expectStatus(http.StatusSwitchingProtocols)
+			c.expectTypes(protocol.TypeError)
+			sendRequest(recordSize, protocol.Subprotocol, "frame.!").expectStatus(http.StatusBadRequest)
+			sendRequest(recordSize, protocol.EncodeUpgradeFrame(make([]byte, protocol.MaxUpgradeFrameSize+3))...).expectStatus(http.StatusRequestEntityTooLarge)
+		}
+	})
+}
+
+func TestFrameBeforeAResetIsHandled(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		c, bob := f.logInRawClient(), f.joinSwarm(0, "bob")
+		var issued protocol.TicketIssued
+		bob.send(&protocol.IssueTicket{})
+		bob.expect(&issued)
+		release := newRelease(issued.Peer, payword.DeriveAccountID(f.servers[0].logins.accountKey, "alice"), bob.welcome.Account)
+		c.sendSegment(c.encryptRecords(encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.Redeem{}, release))))
+		testutil.RequireNoError(t, c.socket.Conn.(*net.TCPConn).SetLinger(0))
+		c.socket.Close()
+		bob.expect(&protocol.Signal{})
+		testutil.RequireEqual(t, "redemptions", promtestutil.ToFloat64(f.servers[0].metrics.messages[protocol.TypeRedeem]), 1)
+	})
+}
+
 func (f *serverFixture) logInRawClient() *rawClient {
 	c := f.dialRawClient()
-	c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(f.issueToken("alice", time.Hour))))))
+	c.logIn(f.issueToken("alice", time.Hour))
+	return c
+}
+
+func (c *rawClient) logIn(token string) {
+	c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, true, buildFrame(newHello(token)))))
 	c.expectStatus(http.StatusSwitchingProtocols)
 	c.expectTypes(protocol.TypeWelcome)
-	return c
 }
 
 func TestAllInputIsReadWithoutFurtherPackets(t *testing.T) {
@@ -150,52 +199,6 @@ func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 	})
 }
 
-func TestConnectionThatWaitedTooLongIsClosedWithoutAHandshake(t *testing.T) {
-	listener := newLimitListener(listenOnLoopback(t), 1, newMetrics(prometheus.NewRegistry()))
-	client := testutil.Must(net.Dial("tcp", listener.Addr().String()))
-	defer client.Close()
-	pending := new(pendingStack)
-	pending.push(pendingConn{testutil.Must(listener.acceptWithinLimit()), time.Now().Add(-maxHandshakeWait - time.Second)})
-	(&Server{metrics: listener.metrics, listener: listener}).startHandshakes(pending)
-	if data := testutil.Must(io.ReadAll(client)); len(data) > 0 || listener.openCount.Load() != 0 {
-		t.Errorf("client received %d bytes and %d connections are open, expected 0 and 0", len(data), listener.openCount.Load())
-	}
-}
-
-func TestPendingStackYieldsExpiredConnectionsAndThenTheNewest(t *testing.T) {
-	var pending pendingStack
-	now, sockets := time.Now(), make([]acceptedConn, 4)
-	for index, age := range []time.Duration{maxHandshakeWait + 1, maxHandshakeWait, time.Second, 0} {
-		testutil.RequireEqual(t, "mustDrain", pending.push(pendingConn{&sockets[index], now.Add(-age)}), index == 0)
-	}
-	for _, index := range []int{0, 3, 2, 1} {
-		if socket, expired := pending.pop(now); socket != &sockets[index] || expired != (index == 0) {
-			t.Errorf("pop returned %p with expired = %t, expected connection %d at %p", socket, expired, index, &sockets[index])
-		}
-	}
-	if socket, _ := pending.pop(now); socket != nil || !pending.push(pendingConn{&sockets[0], now}) {
-		t.Error("the empty stack is still draining")
-	}
-}
-
-func TestStalledHandshakesDelayOthersOnlyUntilTheirLeasesEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		listener, start := newLimitListener(nil, 1, nil), time.Now()
-		var releases []func()
-		for range cap(listener.handshakeLeases) {
-			releases = append(releases, listener.acquireLease())
-		}
-		releases[0]()
-		listener.acquireLease()
-		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)
-		listener.acquireLease()
-		testutil.RequireEqual(t, "wait for a stalled lease", time.Since(start), handshakeLeaseTime)
-		synctest.Wait()
-		releases[1]()
-		testutil.RequireEqual(t, "leases after a late release", len(listener.handshakeLeases), 1)
-	})
-}
-
 func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		plain := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
@@ -209,7 +212,7 @@ func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 		c.expectStatus(http.StatusBadRequest)
 		listener := f.servers[0].listener
 		testutil.WaitUntil(t, testTimeout, "all slots are free", func() bool {
-			return listener.openCount.Load() == 0 && len(listener.handshakePermits)+len(listener.handshakeLeases) == 0
+			return listener.openCount.Load() == 0 && len(listener.handshakePermits)+listener.countAnonymousState() == 0
 		})
 	})
 }

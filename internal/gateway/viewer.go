@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
@@ -19,6 +20,8 @@ type link interface {
 	countQueuedBytes() int
 	// prefetchWrite requests the memory that sendFrame will read.
 	prefetchWrite()
+	// endAnonymity reports the first login.
+	endAnonymity()
 	// close ends the connection after a bounded attempt to write its queue.
 	close()
 }
@@ -40,8 +43,8 @@ type viewer struct {
 	// offeredAt is the time of the oldest offer since the last received frame, or 0.
 	offeredAt time.Duration
 
-	// unmeteredCount counts the refused requests and WebSocket pings since the last sweep.
-	unmeteredCount     uint16
+	// anonymousCost is the input before the login.
+	anonymousCost      int32
 	pendingLedgerCount uint8
 	// awaitsAnswer is true from an offer until any answer, or the end of the hold.
 	// Waiting for every offer would let one silent uploader delay the others.
@@ -59,19 +62,10 @@ type viewer struct {
 	peersEnabled   bool
 
 	member        tracker.Member
+	signals       signalLog
 	deferredInput []byte
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
-}
-
-// maxUnmeteredRequests is the limit on viewer.unmeteredCount.
-const maxUnmeteredRequests = 1000
-
-// exceedsUnmeteredLimit counts one request that consumed no rate-limit token, and
-// reports whether there are too many.
-func (v *viewer) exceedsUnmeteredLimit() bool {
-	v.unmeteredCount++
-	return v.unmeteredCount > maxUnmeteredRequests
 }
 
 // awaitsReplies reports whether more output is expected soon.
@@ -84,13 +78,11 @@ func (v *viewer) allowsTitle(title string) bool {
 // slotMask selects the slot index in the low bits of a peer ID.
 const slotMask = config.MaxGatewayConnections - 1
 
-// viewerTable finds viewers by peer ID without hashing. The high bits of an ID
-// are a counter, so a stale ID does not address a later viewer of its slot.
+// viewerTable finds viewers by peer ID without hashing. The high bits of an ID are
+// random, so a stale ID does not address a later viewer of its slot, and no ID can be guessed.
 type viewerTable struct {
 	slots     []*viewer
 	freeSlots []uint32
-	// counter starts at a random value, so IDs also differ between processes.
-	counter uint64
 }
 
 // addViewer stores v and assigns its peer ID.
@@ -102,8 +94,7 @@ func (t *viewerTable) addViewer(v *viewer) {
 	} else {
 		t.slots = append(t.slots, v)
 	}
-	t.counter++
-	v.member.Peer = protocol.PeerID(t.counter*(slotMask+1) | uint64(slot))
+	v.member.Peer = protocol.PeerID(rand.Uint64()&^slotMask | uint64(slot))
 }
 
 func (t *viewerTable) removeViewer(v *viewer) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -22,6 +21,7 @@ type stream interface {
 	write(data []byte) bool
 	countQueuedBytes() int
 	prefetchWrite()
+	endAnonymity()
 	// close ends the connection after a bounded attempt to write its queue and lastData.
 	close(lastData []byte)
 }
@@ -48,6 +48,8 @@ type webSocket struct {
 	// fragments is the start of a fragmented message, if fragmented is true.
 	fragments  []byte
 	fragmented bool
+	// response is the answer to the upgrade request until the first output carries it.
+	response []byte
 }
 
 // attach makes w the link of a new viewer of h.
@@ -56,13 +58,21 @@ func (w *webSocket) attach(h *hub, scratch *webSocketScratch, connection stream)
 	h.addViewer(&w.viewer, w)
 }
 
+// receiveUpgrade handles what arrived with the upgrade request.
+func (w *webSocket) receiveUpgrade(start upgrade) {
+	if w.response = start.response; len(start.frame) > 0 && w.hub.chargeInput(&w.viewer, len(start.frame)) {
+		w.hub.receiveFrame(&w.viewer, start.frame)
+	}
+	w.receiveBytes(start.input)
+}
+
 // receiveBytes handles the next bytes of the stream. It modifies data and does not retain it.
 func (w *webSocket) receiveBytes(data []byte) {
 	buffered := w.partial != nil
 	if buffered {
 		data = append(w.partial, data...)
 	}
-	for len(data) > 0 && !w.viewer.closed {
+	for len(data) > 0 && w.hub.chargeInput(&w.viewer, parseCost) {
 		size, refusal := w.consumeFrame(data)
 		if refusal != nil {
 			w.hub.rejectViewer(&w.viewer, 0, refusal)
@@ -121,10 +131,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 	case header.OpCode == ws.OpClose:
 		w.hub.removeViewer(&w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
-		// Each ping costs a write, and no rate limit of an account covers it.
-		if w.viewer.exceedsUnmeteredLimit() {
-			w.hub.rejectViewer(&w.viewer, 0, protocol.Errorf(protocol.CodeRateLimited, "more than %d WebSocket pings in %v", maxUnmeteredRequests, tracker.RefreshInterval))
-		} else if !w.writeMessage(ws.OpPong, payload) {
+		if w.hub.chargeInput(&w.viewer, replyCost) && !w.writeMessage(ws.OpPong, payload) {
 			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:
@@ -143,11 +150,11 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 // record and one system call. The payload is shorter than 64 KiB.
 func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 	const finalBit, length16 = 0x80, 126
-	output := append(w.scratch.output[:0], finalBit|byte(operation), byte(min(len(payload), length16)))
+	output := append(append(w.scratch.output[:0], w.response...), finalBit|byte(operation), byte(min(len(payload), length16)))
 	if len(payload) >= length16 {
 		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))
 	}
-	w.scratch.output = append(output, payload...)
+	w.scratch.output, w.response = append(output, payload...), nil
 	return w.write(w.scratch.output)
 }
 
@@ -155,4 +162,4 @@ func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBi
 
 var closeFrame = ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
 
-func (w *webSocket) close() { w.stream.close(closeFrame) }
+func (w *webSocket) close() { w.stream.close(append(w.response, closeFrame...)) }

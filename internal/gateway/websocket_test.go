@@ -19,6 +19,7 @@ type fakeStream struct {
 
 func (s *fakeStream) write(data []byte) bool { s.Write(data); return true }
 func (s *fakeStream) countQueuedBytes() int  { return 0 }
+func (s *fakeStream) endAnonymity()          {}
 func (s *fakeStream) prefetchWrite()         {}
 func (s *fakeStream) close(lastData []byte)  { s.Write(lastData); s.closed = true }
 
@@ -102,13 +103,24 @@ func TestWebSocketRefusesInvalidFrames(t *testing.T) {
 	}
 }
 
-func TestWebSocketPingsAreLimited(t *testing.T) {
-	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		output := feedWebSocket(f, bytes.Repeat(encodeClientFrame(ws.OpPing, true, nil), 2*maxUnmeteredRequests), 1000)
-		if pongCount := bytes.Count(output.Bytes(), ws.CompiledPong); pongCount != maxUnmeteredRequests || !output.closed {
-			t.Errorf("received %d pongs and closed = %t, expected %d and true", pongCount, output.closed, maxUnmeteredRequests)
-		}
-	})
+func TestWebSocketFramesWithoutARequestAreLimited(t *testing.T) {
+	for name, frame := range map[string][]byte{
+		"ping":          encodeClientFrame(ws.OpPing, true, nil),
+		"pong":          encodeClientFrame(ws.OpPong, true, nil),
+		"empty message": encodeClientFrame(ws.OpBinary, true, nil),
+		"Pong message":  encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.Pong{})),
+		"fragments":     append(encodeClientFrame(ws.OpBinary, false, nil), encodeClientFrame(ws.OpContinuation, true, nil)...),
+	} {
+		runHubTest(t, func(t *testing.T, f *hubFixture) {
+			if feedWebSocket(f, bytes.Repeat(frame, 1000), 1000).closed {
+				t.Errorf("%s: 1,000 frames closed the connection", name)
+			}
+			output := feedWebSocket(f, bytes.Repeat(frame, 60_000), 1000)
+			if pongCount := bytes.Count(output.Bytes(), ws.CompiledPong); pongCount > 1000 || !output.closed {
+				t.Errorf("%s: received %d pongs and closed = %t, expected at most 1000 and true", name, pongCount, output.closed)
+			}
+		})
+	}
 }
 
 func FuzzWebSocket(f *testing.F) {

@@ -3,11 +3,33 @@ package tlsrecord
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 )
+
+const (
+	// HelloHeaderSize is the input that FindHelloSize needs.
+	HelloHeaderSize = headerSize + 4
+	// maxHandshakeInput limits the memory of a handshake. A ClientHello with a hybrid key
+	// share and a session ticket has about 2 KB.
+	maxHandshakeInput = 12 << 10
+)
+
+// FindHelloSize returns the least input with which Accept can answer or refuse the
+// connection that begins with header.
+func FindHelloSize(header []byte) int {
+	switch {
+	case len(header) > 0 && contentType(header[0]) != typeHandshake:
+		return 1
+	case len(header) < HelloHeaderSize:
+		return HelloHeaderSize
+	}
+	messageSize := int(binary.BigEndian.Uint32(header[headerSize:]) & (1<<24 - 1))
+	return max(findRecordSize(header), HelloHeaderSize+messageSize)
+}
 
 // Accept performs the server's handshake on socket, with the settings of config
 // but only TLS 1.3 and without its KeyLogWriter. Sessions resume only if config has
@@ -52,6 +74,8 @@ type handshakeTap struct {
 	result *Conn
 	// unreadSize is the number of bytes of the current record that Read has not returned.
 	unreadSize int
+	// inputSize is the size of all records that Read has begun.
+	inputSize int
 	// sent is a copy of all output.
 	sent    []byte
 	secrets trafficSecrets
@@ -68,6 +92,9 @@ func (t *handshakeTap) Read(buffer []byte) (int, error) {
 	}
 	if t.unreadSize == 0 {
 		t.unreadSize = findRecordSize(c.input)
+		if t.inputSize += t.unreadSize; t.inputSize > maxHandshakeInput {
+			return 0, fmt.Errorf("TLS: the handshake has more than %d bytes of input", maxHandshakeInput)
+		}
 	}
 	size := copy(buffer, c.input[:min(len(c.input), t.unreadSize)])
 	c.input, t.unreadSize = c.input[size:], t.unreadSize-size

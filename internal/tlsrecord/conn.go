@@ -106,7 +106,7 @@ func (c *Conn) Close() error {
 func (c *Conn) Detach(session *Session) (data, input []byte) {
 	from := &c.session
 	session.readKey, session.writeKey, session.readErr = from.readKey, from.writeKey, from.readErr
-	session.keyUpdateOffset, session.recordsWithoutData = from.keyUpdateOffset, from.recordsWithoutData
+	session.keyUpdateOffset, session.controlDebt = from.keyUpdateOffset, from.controlDebt
 	session.updateRequested.Store(from.updateRequested.Load())
 	session.closingAlert.Store(from.closingAlert.Load())
 	data, input = c.data, c.input

@@ -24,8 +24,10 @@ const (
 	MaxRecordSize = headerSize + maxContentSize + 256
 	// maxRecordsPerKey is below the limit of AES-GCM, 2^24.5 (RFC 8446, section 5.5).
 	maxRecordsPerKey = 1 << 24
-	// maxRecordsWithoutData limits consecutive records that cost time and deliver nothing.
+	// maxRecordsWithoutData is the burst of records that cost time and deliver nothing,
+	// such as key updates. Each dataPerControlRecord bytes of data permit one more.
 	maxRecordsWithoutData = 16
+	dataPerControlRecord  = 16 << 10
 )
 
 type contentType byte
@@ -64,8 +66,8 @@ type Session struct {
 	closingAlert atomic.Uint32
 	// keyUpdateOffset is the number of bytes of a fragmented KeyUpdate that have arrived.
 	keyUpdateOffset uint8
-	// recordsWithoutData counts the records since the last application data.
-	recordsWithoutData uint8
+	// controlDebt is the data, in bytes, that would offset the past records without data.
+	controlDebt int32
 }
 
 // PrefetchReadKey requests the memory, outside s, that OpenRecord will read.
@@ -128,15 +130,15 @@ func (s *Session) handleRecord(record []byte) ([]byte, error) {
 		return nil, s.abort(alertUnexpectedMessage, "record of type %d interrupts a handshake message", kind)
 	}
 	if kind == typeApplicationData && len(content) > 0 {
-		s.recordsWithoutData = 0
+		s.controlDebt = max(s.controlDebt-int32(len(content)), 0)
 		return content, nil
 	}
 	return nil, s.handleControlRecord(kind, content)
 }
 
 func (s *Session) handleControlRecord(kind contentType, content []byte) error {
-	if s.recordsWithoutData++; s.recordsWithoutData > maxRecordsWithoutData {
-		return s.abort(alertUnexpectedMessage, "more than %d consecutive records have no data", maxRecordsWithoutData)
+	if s.controlDebt += dataPerControlRecord; s.controlDebt > maxRecordsWithoutData*dataPerControlRecord {
+		return s.abort(alertUnexpectedMessage, "more than %d records, and 1 for each %d bytes of data, have no data", maxRecordsWithoutData, dataPerControlRecord)
 	}
 	switch {
 	case kind == typeApplicationData:

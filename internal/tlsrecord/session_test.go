@@ -57,12 +57,13 @@ func TestOutputEqualsThatOfCryptoTLS(t *testing.T) {
 
 func TestValidInputIsDelivered(t *testing.T) {
 	for name, script := range map[string][]string{
-		"padding":               {"x\x00\x17\x00\x00\x00"},
-		"largest record":        {strings.Repeat("x", maxContentSize) + "\x17"},
-		"most empty records":    slices.Repeat([]string{"\x17"}, maxRecordsWithoutData),
-		"user_canceled":         {"\x01\x5a\x15"},
-		"key updates":           {keyUpdate, nextKey, dataRecord, requestedUpdate, nextKey},
-		"fragmented key update": {"\x18\x16", "\x00\x00\x01\x16", "\x00\x16", nextKey},
+		"padding":                      {"x\x00\x17\x00\x00\x00"},
+		"largest record":               {strings.Repeat("x", maxContentSize) + "\x17"},
+		"most empty records":           slices.Repeat([]string{"\x17"}, maxRecordsWithoutData/2),
+		"key updates within much data": slices.Repeat([]string{keyUpdate, nextKey, strings.Repeat("x", dataPerControlRecord) + "\x17"}, 2*maxRecordsWithoutData),
+		"user_canceled":                {"\x01\x5a\x15"},
+		"key updates":                  {keyUpdate, nextKey, dataRecord, requestedUpdate, nextKey},
+		"fragmented key update":        {"\x18\x16", "\x00\x00\x01\x16", "\x00\x16", nextKey},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newReferencePair(t)
@@ -125,6 +126,18 @@ func TestInvalidInputEndsTheSessionWithItsAlert(t *testing.T) {
 			testutil.RequireEqual(t, "alert", alert(inner[1]), testCase.expectedAlert)
 		})
 	}
+}
+
+func TestLittleDataDoesNotPermitMoreKeyUpdates(t *testing.T) {
+	p := newReferencePair(t)
+	var err error
+	recordCount := 0
+	for input := p.encryptScript(slices.Repeat([]string{keyUpdate, nextKey, dataRecord}, 100)); err == nil && len(input) > 0; recordCount++ {
+		var size int
+		_, size, err = p.session.OpenRecord(input)
+		input = input[size:]
+	}
+	testutil.RequireEqual(t, "records until the session ends", recordCount, 2*maxRecordsWithoutData+1)
 }
 
 // FuzzOpenRecord compares the two servers on authentic records with any content.

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/novellastream/chunkpay/internal/tlsrecord"
+)
+
+const (
+	// maxAnonymousCost limits the input of a handshake and of the request that follows it.
+	maxAnonymousCost = 64 << 10
+	// maxUnchargedCost limits the input between two charges to an account.
+	maxUnchargedCost = 4 * maxBodySize
+)
+
+var errInputLimit = errors.New("the connection has exceeded its limit on input")
+
+// acceptedConn is the socket under a viewer's TLS connection. It occupies one slot of
+// listener until it is closed, and a position in a pool until its login.
+type acceptedConn struct {
+	net.Conn
+	listener *limitListener
+	source   netip.Addr
+	pool     atomic.Pointer[leasePool]
+	lease    lease
+	// remainingCost is the input that Read still allows, in the units of budget.go.
+	remainingCost atomic.Int64
+	// unchargedCost is the input for which no budget has been charged.
+	unchargedCost atomic.Int64
+	loggedIn      atomic.Bool
+	slotReleased  atomic.Bool
+	// httpAccount counts c among its HTTP connections, or is nil. The hub's mutex guards it.
+	httpAccount *account
+	// holdsPermit is true only during the handshake, which one goroutine performs.
+	holdsPermit bool
+
+	closeMutex sync.Mutex
+	closed     bool
+	// onClose, if set, is called by the first Close.
+	onClose func()
+}
+
+func newAcceptedConn(socket net.Conn, listener *limitListener, source netip.Addr) *acceptedConn {
+	c := &acceptedConn{Conn: socket, listener: listener, source: source}
+	c.remainingCost.Store(maxAnonymousCost)
+	return c
+}
+
+// endAnonymity takes c out of its pool, because an account now answers for it or it
+// has ended.
+func (c *acceptedConn) endAnonymity() {
+	if !c.loggedIn.Swap(true) {
+		c.pool.Load().release(c)
+		c.listener.addAnonymousCount(c.source, -1)
+	}
+}
+
+// takeUnchargedCost returns the cost of the input since its last call, which the caller
+// must charge to a budget.
+func (c *acceptedConn) takeUnchargedCost() int {
+	c.remainingCost.Store(maxUnchargedCost)
+	return int(c.unchargedCost.Swap(0))
+}
+
+// setCloseHandler has the first Close call handle. It returns false if that has happened.
+func (c *acceptedConn) setCloseHandler(handle func()) bool {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	c.onClose = handle
+	return !c.closed
+}
+
+func (c *acceptedConn) acquirePermit() {
+	c.listener.acquirePermit()
+	c.holdsPermit = true
+}
+
+func (c *acceptedConn) releasePermit() {
+	if c.holdsPermit {
+		c.holdsPermit = false
+		c.listener.releasePermit()
+	}
+}
+
+// Read and Write release the permit first, so that no client can hold it by stalling.
+
+func (c *acceptedConn) Read(buffer []byte) (int, error) {
+	c.releasePermit()
+	if c.remainingCost.Load() <= 0 {
+		return 0, errInputLimit
+	}
+	size, err := c.Conn.Read(buffer)
+	c.remainingCost.Add(-int64(size + readCost))
+	c.unchargedCost.Add(int64(size + readCost))
+	return size, err
+}
+
+func (c *acceptedConn) Write(data []byte) (int, error) {
+	c.releasePermit()
+	return c.Conn.Write(data)
+}
+
+func (c *acceptedConn) evict() {
+	c.listener.metrics.refusedConnections.Inc()
+	c.Close()
+}
+
+func (c *acceptedConn) Close() error {
+	c.closeMutex.Lock()
+	handle := c.onClose
+	c.closed, c.onClose = true, nil
+	c.closeMutex.Unlock()
+
+	err := c.Conn.Close()
+	c.endAnonymity()
+	if !c.slotReleased.Swap(true) {
+		c.listener.releaseSlot()
+	}
+	if handle != nil {
+		handle()
+	}
+	return err
+}
+
+// findSocket returns the socket under a connection of the public address.
+func findSocket(connection net.Conn) *acceptedConn {
+	return connection.(*tlsrecord.Conn).Conn.(*acceptedConn)
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func TestEveryMessageTypeIsCharged(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		for messageType := range 256 {
+			v := f.joinSwarm(fmt.Sprint("viewer-", messageType))
+			before := v.viewer.account.buckets
+			v.sendBytes(protocol.BeginMessage(nil, protocol.Type(messageType), 1))
+			after := v.viewer.account.buckets
+			isRequestCharged := after[ledgerResource] > before[ledgerResource] || after[swarmResource] > before[swarmResource]
+			if after[inputResource] <= before[inputResource] || isRequestCharged == (protocol.Type(messageType) == protocol.TypePong) {
+				t.Errorf("type %d changed the buckets from %v to %v", messageType, before, after)
+			}
+		}
+	})
+}
+
+func TestLedgerRequestsAreChargedByTheirSize(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		v := f.joinSwarm("alice")
+		for range 20 {
+			v.send(&protocol.Redeem{Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)})
+		}
+		v.expectRefusal(protocol.CodeRateLimited)
+		if count := len(f.submissions); count < 5 || count > 10 {
+			t.Errorf("%d full requests reached the ledger, expected 5 to 10", count)
+		}
+	})
+}
+
+func TestAnswerNeedsAnOfferAndEndsIt(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+		for _, kind := range []protocol.SignalKind{protocol.SignalAnswer, protocol.SignalDecline} {
+			answer := &protocol.Signal{Peer: alice.findPeerID(), Kind: kind}
+			bob.send(answer)
+			bob.expectSignal(protocol.SignalGone)
+			alice.send(newOffer(bob))
+			bob.expectSignal(protocol.SignalOffer)
+			bob.send(answer, answer)
+			bob.expectSignal(protocol.SignalGone)
+			alice.expectSignal(kind)
+			alice.expectNothing()
+		}
+	})
+}
+
+func TestReleaseCarriesOnlyACommitmentBetweenItsTwoAccounts(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
+		payer, payee, peer := deriveTestAccount("alice"), deriveTestAccount("bob"), bob.findPeerID()
+		alice.send(&protocol.Signal{Peer: peer, Kind: protocol.SignalRelease, Payload: make([]byte, protocol.MaxSignalSize)},
+			newRelease(peer, payee, payee), newRelease(peer, payer, payer))
+		bob.expectNothing()
+		// Neither needs to be in a swarm any longer.
+		alice.send(newAnnounce(""))
+		bob.send(newAnnounce(""))
+		alice.send(newRelease(peer, payer, payee))
+		bob.expectSignal(protocol.SignalRelease)
+	})
+}
+
+func TestSignalsToOneViewerAreBounded(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		victim := f.joinSwarm("victim")
+		offer := newOffer(victim)
+		offer.Payload = make([]byte, protocol.MaxSignalSize)
+		for range 10 {
+			f.joinSwarm("mallory").send(offer)
+		}
+		testutil.RequireEqual(t, "offers from one account", len(victim.received), 2)
+		for index := range 100 {
+			f.joinSwarm(fmt.Sprint("mallory-", index)).send(offer)
+		}
+		testutil.RequireEqual(t, "offers from all accounts", len(victim.received), 5)
+
+		victim.received = nil
+		f.joinSwarm("alice").send(newRelease(offer.Peer, deriveTestAccount("alice"), deriveTestAccount("victim")))
+		victim.expectSignal(protocol.SignalRelease)
+		f.advanceClock(signalLifetime + 8*time.Second)
+		testutil.RequireEqual(t, "capacity of the signal log", cap(victim.viewer.signals.entries), 0)
+	})
+}
+
+func TestPeerIDsAreNotSequential(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		first, second, third := f.joinSwarm("a").findPeerID(), f.joinSwarm("b").findPeerID(), f.joinSwarm("c").findPeerID()
+		if second-first == third-second {
+			t.Errorf("peer IDs %x, %x and %x are equally spaced", first, second, third)
+		}
+	})
+}
+
+func TestReportsCannotExceedTheElapsedTime(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		honest := f.joinSwarm("alice")
+		for range 10 {
+			honest.send(&protocol.Report{PeerKiB: 60 << 10, PlayMillis: 59_000, RebufferMillis: 1000, StartupMillis: 500})
+			time.Sleep(time.Minute)
+		}
+		testutil.RequireEqual(t, "honest play time", promtestutil.ToFloat64(f.metrics.playSeconds), 590)
+		for range 60 {
+			v := f.joinSwarm("mallory")
+			v.send(&protocol.Report{RebufferMillis: math.MaxUint32}, &protocol.Report{OriginKiB: math.MaxUint32})
+			v.disconnect()
+			f.advanceClock(time.Second)
+		}
+		const maxSeconds = 2 * 60 * reportingDeviceCount
+		seconds, size := promtestutil.ToFloat64(f.metrics.rebufferSeconds)-10, promtestutil.ToFloat64(f.metrics.originBytes)
+		if seconds > maxSeconds || size > maxSeconds*maxReportedKiBPerSecond<<10 {
+			t.Errorf("a minute of false reports added %v s and %v bytes, expected at most %d s of playback", seconds, size, maxSeconds)
+		}
+	})
+}

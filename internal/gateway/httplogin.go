@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+type socketKey struct{}
+
+// addSocketToContext implements http.Server.ConnContext.
+func addSocketToContext(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, findSocket(connection))
+}
+
+// closeAfterResponse ends the connection unless authenticateRequest charges the request
+// to an account. Other requests thus pass through the listener's pools one at a time.
+func closeAfterResponse(writer http.ResponseWriter) { writer.Header().Set("Connection", "close") }
+
+// authenticateRequest verifies the token of request, and charges its account for the input.
+func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.Request) (login, *protocol.Error) {
+	token, refusal := httpjson.ReadBearerToken(request)
+	if refusal != nil {
+		return login{}, refusal
+	}
+	verified, refusal := s.hub.verifyLogin(token)
+	if refusal != nil {
+		return login{}, refusal
+	}
+	socket := request.Context().Value(socketKey{}).(*acceptedConn)
+	bodySize := maxBodySize
+	if request.ContentLength >= 0 {
+		bodySize = int(min(request.ContentLength, maxBodySize))
+	}
+	s.hub.lock()
+	defer s.hub.unlock()
+	entry := s.hub.accounts.findAccount(verified.account)
+	// The body is charged before it is read, which bounds the memory of slow requests.
+	// Its bytes return as the uncharged cost of the next request.
+	if refusal := s.hub.charge(entry, inputResource, max(requestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
+		return login{}, refusal
+	}
+	s.hub.adoptHTTPConnection(entry, socket)
+	writer.Header().Del("Connection")
+	return verified, nil
+}
+
+// adoptHTTPConnection makes socket one of the connections of entry. Beyond the account's
+// limit, socket keeps its lease, and so may be evicted.
+func (h *hub) adoptHTTPConnection(entry *account, socket *acceptedConn) {
+	if socket.loggedIn.Load() || entry.httpConnectionCount >= h.settings.MaxAccountConnections {
+		return
+	}
+	removeConnection := func() {
+		h.lock()
+		defer h.unlock()
+		socket.leaveHTTPAccount()
+	}
+	if socket.setCloseHandler(removeConnection) {
+		socket.httpAccount = entry
+		entry.httpConnectionCount++
+		socket.endAnonymity()
+	}
+}
+
+// leaveHTTPAccount undoes adoptHTTPConnection. The caller holds the hub's mutex.
+func (c *acceptedConn) leaveHTTPAccount() {
+	if c.httpAccount != nil {
+		c.httpAccount.httpConnectionCount--
+		c.httpAccount = nil
+	}
+}
+
+// chargeUpgrade prepares an HTTP connection for its upgrade. One that an account has
+// adopted has no lease, so that account pays for the input before the Hello.
+func (h *hub) chargeUpgrade(request *http.Request) *protocol.Error {
+	socket := request.Context().Value(socketKey{}).(*acceptedConn)
+	h.lock()
+	defer h.unlock()
+	if socket.httpAccount == nil {
+		return nil
+	}
+	defer socket.leaveHTTPAccount()
+	socket.setCloseHandler(nil)
+	return h.charge(socket.httpAccount, inputResource, anonymousAllowance)
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
+)
+
+func (p *leasePool) countConnections() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.waiting) + p.holders.Len()
+}
+
+// countAnonymousState returns 0 if the listener keeps nothing for connections without a login.
+func (l *limitListener) countAnonymousState() int {
+	count := l.quietPool.countConnections() + l.busyPool.countConnections() + l.helloPool.countConnections()
+	l.sourceMutex.Lock()
+	defer l.sourceMutex.Unlock()
+	return count + len(l.anonymousCounts)
+}
+
+func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, served := newLimitListener(nil, 1, newMetrics(prometheus.NewRegistry()), nil), make(chan *acceptedConn, 8)
+		const minLeaseTime = maxLeaseWait * 3 / 4
+		pool, start := newLeasePool(1, minLeaseTime, func(c *acceptedConn) { served <- c }), time.Now()
+		var connections []*acceptedConn
+		for range 5 {
+			socket, _ := net.Pipe()
+			connections = append(connections, newAcceptedConn(socket, listener, netip.Addr{}))
+			pool.enqueue(connections[len(connections)-1])
+			synctest.Wait()
+		}
+		testutil.RequireEqual(t, "first holder", <-served, connections[0])
+		connections[0].endAnonymity()
+		testutil.RequireEqual(t, "holder after a login", <-served, connections[4])
+		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)
+		testutil.RequireEqual(t, "holder after an eviction", <-served, connections[3])
+		testutil.RequireEqual(t, "wait for a stalled lease", time.Since(start), minLeaseTime)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		// Connections 1 and 2 have waited too long, and nothing waits for the lease of 3.
+		for index, expected := range []bool{false, true, true, false, true} {
+			if closed := connections[index].slotReleased.Load(); closed != expected || len(served) > 0 {
+				t.Errorf("connection %d has closed = %t and %d more were served, expected %t and 0", index, closed, len(served), expected)
+			}
+		}
+	})
+}
+
+// stallConnection is a client that stops at one stage before its login.
+type stallConnection func(f *serverFixture) io.Reader
+
+var stalledClients = map[string]stallConnection{
+	"half a ClientHello": func(f *serverFixture) io.Reader {
+		socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+		f.t.Cleanup(func() { socket.Close() })
+		testutil.Must(socket.Write([]byte("\x16\x03\x01\x10\x00\x01\x00\x0f\xfc")))
+		return socket
+	},
+	"no request": func(f *serverFixture) io.Reader { return f.dialRawClient().reader },
+	"half a request": func(f *serverFixture) io.Reader {
+		c := f.dialRawClient()
+		c.sendSegment(c.encryptRecords([]byte("GET /v1/directory HTTP/1.1\r\n")))
+		return c.reader
+	},
+	"half a Hello": func(f *serverFixture) io.Reader {
+		c := f.dialRawClient()
+		c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, false, []byte{2})))
+		return c.reader
+	},
+}
+
+func TestConnectionWithoutALoginYieldsItsLeaseAtAnyStage(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		listener := f.servers[0].listener
+		setMinLeaseTime := func(duration time.Duration) {
+			listener.quietPool.mutex.Lock()
+			defer listener.quietPool.mutex.Unlock()
+			listener.quietPool.capacity, listener.quietPool.minLeaseTime = 1, duration
+		}
+		for name, stall := range stalledClients {
+			stalled := stall(f)
+			testutil.WaitUntil(t, testTimeout, name+" has the lease", func() bool { return listener.quietPool.countConnections() == 1 })
+			setMinLeaseTime(100 * time.Millisecond)
+			viewer := f.joinSwarm(0, "alice")
+			testutil.WaitUntil(t, time.Second, name+" is evicted", func() bool { return listener.openCount.Load() == 1 })
+			// The gateway has closed the connection, with or without a reset.
+			_, _ = io.Copy(io.Discard, stalled)
+			_ = viewer.connection.CloseNow()
+			testutil.WaitUntil(t, testTimeout, "nothing remains", func() bool { return listener.openCount.Load() == 0 && listener.countAnonymousState() == 0 })
+		}
+	})
+}
+
+func TestIncompleteClientHellosOfABusySourceTakeNoHandshakeLease(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux waits for a ClientHello without reading it")
+	}
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	listener := f.servers[0].listener
+	for range 3 * maxQuietSourceCount {
+		stalledClients["half a ClientHello"](f)
+	}
+	testutil.WaitUntil(t, testTimeout, "all are accepted", func() bool { return listener.helloPool.countConnections() == 2*maxQuietSourceCount })
+	testutil.RequireEqual(t, "connections in busyPool", listener.busyPool.countConnections(), 0)
+
+	// A ClientHello in two parts proceeds when the second arrives.
+	socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+	defer socket.Close()
+	settings := f.tls.Clone()
+	settings.ServerName = "localhost"
+	testutil.RequireNoError(t, tls.Client(splittingConn{socket}, settings).Handshake())
+}
+
+type splittingConn struct{ net.Conn }
+
+func (c splittingConn) Write(data []byte) (int, error) {
+	testutil.Must(c.Conn.Write(data[:len(data)/2]))
+	time.Sleep(50 * time.Millisecond)
+	_, err := c.Conn.Write(data[len(data)/2:])
+	return len(data), err
+}
+
+func TestOversizedClientHelloIsRefusedBeforeItEnds(t *testing.T) {
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+	defer socket.Close()
+	testutil.Must(socket.Write([]byte("\x16\x03\x01\x40\x00\x01\x00\xff\x00")))
+	testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(maxLeaseWait)))
+	testutil.Must(io.ReadAll(socket))
+}
