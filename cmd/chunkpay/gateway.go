@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
 )
 
@@ -21,7 +22,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  chunkpay gateway --dir /etc/chunkpay --id 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := loadCluster(command)
+			cluster, err := loadPublicCluster(command, config.RoleGateway)
 			if err != nil {
 				return err
 			}
@@ -32,6 +33,7 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint16Var(&id, "id", 1, "ID of the gateway in chunkpay.toml")
+	addSharedDirectoryFlag(command)
 	command.AddCommand(newGatewayAddCommand(), newGatewayRemoveCommand())
 	return command
 }

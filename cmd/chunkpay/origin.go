@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/playerpage"
@@ -32,7 +33,7 @@ func newOriginCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := loadCluster(command)
+			cluster, err := loadPublicCluster(command, config.RoleOrigin)
 			if err != nil {
 				return err
 			}
@@ -68,5 +69,6 @@ func newOriginCommand() *cobra.Command {
 	flags.IntVar(&syntheticCount, "synthetic-titles", 0, "number of generated titles to add, for simulations")
 	flags.Uint64Var(&syntheticSeed, "synthetic-seed", 1, "seed of the generated titles")
 	flags.DurationVar(&syntheticDuration, "synthetic-duration", 45*time.Minute, "duration of each generated title")
+	addSharedDirectoryFlag(command)
 	return command
 }

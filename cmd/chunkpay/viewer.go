@@ -25,12 +25,8 @@ func newViewerConfig(settings *config.Cluster, account, loginToken, walletName s
 	if err != nil {
 		return client.Config{}, err
 	}
-	var addresses []string
-	for _, gateway := range settings.Gateways {
-		addresses = append(addresses, gateway.Address)
-	}
 	viewer := client.Config{
-		Directory: client.StaticGateways(addresses...),
+		Directory: client.StaticGateways(settings.ListPublicAddresses()...),
 		Login:     client.StaticLogin(loginToken),
 		Dialer:    &client.TLSDialer{TLS: tlsConfig},
 		Wallet:    client.NewFileStore(filepath.Join(directory, walletName+".wallet")),

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -154,7 +155,7 @@ func (f *watchFlags) buildOptions(cluster *config.Cluster, name string) (options
 	}
 	if f.loopbackPeers {
 		transportConfig.Scope = webrtc.ScopeLoopback
-	} else if httpserver.IsLoopback(cluster.Gateways[0].Address) {
+	} else if slices.ContainsFunc(cluster.ListPublicAddresses(), httpserver.IsLoopback) {
 		transportConfig.Scope = webrtc.ScopeAll
 	}
 	transport := webrtc.New(transportConfig)

@@ -61,7 +61,7 @@ func (s *Server) addFeed() {
 		s.mux.HandleFunc("GET "+pathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			var shard uint16
-			_, failure := s.authorize(request, []auth.Role{auth.RoleBilling, auth.RoleOperator})
+			_, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
 			if failure == nil {
 				shard, failure = s.parseShard(request.PathValue("shard"))
 			}

@@ -23,14 +23,16 @@ const (
 	RoleBilling Role = "billing"
 	// RoleOperator changes the cluster and its settings.
 	RoleOperator Role = "operator"
+	// RoleBackup reads the feed, and nothing else.
+	RoleBackup Role = "backup"
 )
 
 // ParseRole returns the role with the given name.
 func ParseRole(name string) (Role, error) {
-	if role := Role(name); role == RoleSupport || role == RoleBilling || role == RoleOperator {
+	if role := Role(name); role == RoleSupport || role == RoleBilling || role == RoleOperator || role == RoleBackup {
 		return role, nil
 	}
-	return "", fmt.Errorf("role %q is not support, billing or operator", name)
+	return "", fmt.Errorf("role %q is not support, billing, operator or backup", name)
 }
 
 // Claims are the contents of a token. Subject names the viewer's account, or the

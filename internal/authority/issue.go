@@ -36,8 +36,8 @@ func issueNodeCertificate(cluster *config.Cluster, identity config.Identity) err
 // It covers the host of every gateway and cannot authenticate a service.
 func issuePublicCertificate(cluster *config.Cluster) error {
 	hosts := []string{"localhost", "127.0.0.1"}
-	for _, node := range cluster.Gateways {
-		hosts = append(hosts, parseHost(node.Address))
+	for _, address := range cluster.ListPublicAddresses() {
+		hosts = append(hosts, parseHost(address))
 	}
 	return issueCertificate(cluster, keystore.PublicName, newLeafTemplate("chunkpay gateway", hosts))
 }
@@ -58,7 +58,7 @@ func newLeafTemplate(commonName string, hosts []string) *x509.Certificate {
 	for _, host := range slices.Compact(hosts) {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
+		} else if host != "" {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

@@ -54,10 +54,7 @@ func (b *broker) buildDefaultSettings() *admin.Settings {
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
 		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100,
-		Gateways: []string{}, TitleWidths: []protocol.TitleWidth{},
-	}
-	for _, gateway := range b.cluster.Gateways {
-		settings.Gateways = append(settings.Gateways, gateway.Address)
+		Gateways: b.cluster.ListPublicAddresses(), TitleWidths: []protocol.TitleWidth{},
 	}
 	for _, node := range b.cluster.Brokers {
 		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})

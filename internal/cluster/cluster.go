@@ -21,7 +21,7 @@ import (
 )
 
 // Origin is the identity of the origin process.
-var Origin = config.Identity{Role: "origin", ID: 1}
+var Origin = config.Identity{Role: config.RoleOrigin, ID: 1}
 
 // Broker returns the identity of the broker with the given ID.
 func Broker(id uint16) config.Identity { return config.Identity{Role: config.RoleBroker, ID: id} }

@@ -52,12 +52,15 @@ func (c *Cluster) RestartWith(identity config.Identity, executable string) error
 	if identity != Origin {
 		command.Args = append(command.Args, "--id", strconv.Itoa(int(identity.ID)))
 	}
+	// The launcher runs every role from one directory. Unlike a flag, a variable
+	// does not stop an older binary.
+	command.Env = append(os.Environ(), "CHUNKPAY_SHARED_DIRECTORY=true")
 	if c.network != nil {
 		address, err := c.network.startProxy(identity)
 		if err != nil {
 			return err
 		}
-		command.Env = append(os.Environ(), config.ProxyVariable+"="+address)
+		command.Env = append(command.Env, config.ProxyVariable+"="+address)
 	}
 	started := &process{identity: identity, command: command, logPath: c.LogPath(identity), exited: make(chan struct{})}
 	if err := started.start(); err != nil {

@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,13 +39,14 @@ type Cluster struct {
 	ShardCount   uint16 `toml:"shard_count"`
 	ReplicaCount int    `toml:"replica_count"`
 
-	Payments Payments        `toml:"payments"`
-	Login    Login           `toml:"login"`
-	Origin   Origin          `toml:"origin"`
-	Broker   BrokerSettings  `toml:"broker"`
-	Gateway  GatewaySettings `toml:"gateway"`
-	Brokers  []Node          `toml:"brokers"`
-	Gateways []Node          `toml:"gateways"`
+	Payments    Payments        `toml:"payments"`
+	Login       Login           `toml:"login"`
+	Origin      Origin          `toml:"origin"`
+	Broker      BrokerSettings  `toml:"broker"`
+	Gateway     GatewaySettings `toml:"gateway"`
+	GatewayPool GatewayPool     `toml:"gateway_pool,omitempty"`
+	Brokers     []Node          `toml:"brokers"`
+	Gateways    []Node          `toml:"gateways"`
 }
 
 // Payments holds the initial economic settings. Amounts are in micro-credits.
@@ -88,10 +90,13 @@ type Node struct {
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Zone is the failure zone of a broker.
 	Zone string `toml:"zone,omitempty"`
+
+	// listen overrides Address as the address to bind, in the pool.
+	listen string
 }
 
 // ListenAddress returns the address to bind for Address.
-func (n Node) ListenAddress() string { return n.applyListenHost(n.Address) }
+func (n Node) ListenAddress() string { return cmp.Or(n.listen, n.applyListenHost(n.Address)) }
 
 // AdminListenAddress returns the address to bind for AdminAddress.
 func (n Node) AdminListenAddress() string { return n.applyListenHost(n.AdminAddress) }
@@ -188,6 +193,12 @@ func (c *Cluster) Nodes(role Role) []Node {
 
 // FindNode returns the node with the given identity.
 func (c *Cluster) FindNode(identity Identity) (Node, error) {
+	if identity == PoolIdentity {
+		if c.GatewayPool.Address == "" {
+			return Node{}, fmt.Errorf("%s has no [gateway_pool]; create it with `chunkpay gateway pool`", c.ResolvePath(FileName))
+		}
+		return c.GatewayPool.buildNode(), nil
+	}
 	nodes := c.Nodes(identity.Role)
 	index := slices.IndexFunc(nodes, func(node Node) bool { return node.ID == identity.ID })
 	if index < 0 {

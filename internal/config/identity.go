@@ -15,6 +15,12 @@ const (
 	RoleGateway Role = "gateway"
 )
 
+// The other roles.
+const (
+	RoleOrigin Role = "origin"
+	RoleBackup Role = "backup"
+)
+
 // Identity names a node. Its text form, such as "broker-2", is the common name
 // of the node's certificate.
 type Identity struct {

@@ -30,6 +30,9 @@ func (c *Cluster) ListIdentities() (identities []Identity) {
 			identities = append(identities, Identity{role, node.ID})
 		}
 	}
+	if c.GatewayPool.Address != "" {
+		identities = append(identities, PoolIdentity)
+	}
 	return identities
 }
 

@@ -30,7 +30,7 @@ func (c *Cluster) validate(unknownKeys []toml.Key) error {
 	case c.Login.Issuer == "" || c.Login.Audience == "" || c.Login.JWKS == "":
 		return errors.New("login.issuer, login.audience and login.jwks must not be empty")
 	}
-	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate())
+	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate())
 }
 
 func (p *Payments) validate() error {
@@ -49,10 +49,7 @@ func (p *Payments) validate() error {
 func (c *Cluster) validateNodes() error {
 	owners := map[string]string{}
 	claimAddress := func(name, address string) error {
-		host, port, err := net.SplitHostPort(address)
-		if err == nil {
-			_, err = strconv.ParseUint(port, 10, 16)
-		}
+		host, err := parseAddress(address)
 		if err != nil || host == "" {
 			return fmt.Errorf("%s is %q, expected host:port", name, address)
 		}
@@ -75,4 +72,13 @@ func (c *Cluster) validateNodes() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// parseAddress returns the host of host:port, which may be empty.
+func parseAddress(address string) (host string, err error) {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	return host, err
 }

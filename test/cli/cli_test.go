@@ -160,3 +160,25 @@ func TestInitRefusesAnExistingCluster(t *testing.T) {
 func TestDemoEndsWithABalancedAudit(t *testing.T) {
 	shell{t, t.TempDir()}.expectSuccess("demo", "balanced: ")
 }
+
+func TestPublicRolesRefuseADirectoryWithTheLedgerKeys(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.expectSuccess("init --brokers db1.example,db2.example,db3.example", "3 brokers")
+	s.expectFailure("gateway", "can read keys/ledger-1.key")
+	s.expectFailure("origin", "can read keys/ledger-1.key")
+}
+
+func TestBackupBundleReadsTheFeedAndMovesNoMoney(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.runWhileUp(func() {
+		s.expectSuccess("bundle backup --output backup.bundle", "")
+		s.expectSuccess("join backup.bundle --dir host", "Installed")
+		environment, err := os.ReadFile(filepath.Join(s.directory, "host", "backup.env"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, token, _ := strings.Cut(string(environment), "=")
+		s.expectSuccess("backup --dir host --admin-token "+token, "")
+		s.expectFailure("deposit alice 5 --dir host --admin-token "+token, "forbidden")
+	})
+}

@@ -1,0 +1,83 @@
+// Package bundle packs the files that one role needs, and no others, into a single
+// file, and installs that file on a host.
+package bundle
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/httpserver"
+)
+
+// backupEnvironmentName is the file with the backup's admin token.
+const backupEnvironmentName = "backup.env"
+
+// ParseName parses broker-ID, gateway-ID, gateway (a host of the pool), origin or backup.
+func ParseName(name string) (config.Identity, error) {
+	switch role := config.Role(name); role {
+	case config.RoleGateway, config.RoleOrigin, config.RoleBackup:
+		return config.Identity{Role: role}, nil
+	}
+	identity, err := config.ParseIdentity(name)
+	if err != nil {
+		return identity, fmt.Errorf("name %q is not broker-ID, gateway, gateway-ID, origin or backup", name)
+	}
+	return identity, nil
+}
+
+// listPatterns returns the files of a node, as slash-separated glob patterns in
+// the cluster directory. Each matches at least one file.
+func listPatterns(cluster *config.Cluster, node config.Identity) []string {
+	patterns := []string{config.FileName, "keys/ca.crt"}
+	ownKey := "keys/" + node.String()
+	switch node.Role {
+	case config.RoleBroker:
+		return append(patterns, ownKey+".key", ownKey+".crt", "keys/ledger-*.key", "keys/account.key", "keys/admin.jwks")
+	case config.RoleGateway:
+		if keySet := cluster.Login.JWKS; filepath.IsLocal(keySet) && !strings.HasPrefix(keySet, "https://") {
+			patterns = append(patterns, path.Clean(filepath.ToSlash(keySet)))
+		}
+		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
+	case config.RoleOrigin:
+		return append(patterns, "keys/publisher.pub", "keys/ledger-*.pub")
+	}
+	return patterns
+}
+
+// privilegedPatterns matches the keys that can create credit, logins, titles or nodes.
+var privilegedPatterns = []string{"ledger-*.key*", "broker-*.key*", "ca.key", "ca-next.key", "admin*.key", "login.key", "publisher.key"}
+
+// listPrivilegedKeys returns the privileged keys in a cluster directory that this process can read.
+func listPrivilegedKeys(directory string) (names []string) {
+	for _, pattern := range privilegedPatterns {
+		matches, _ := fs.Glob(os.DirFS(directory), "keys/"+pattern) // The patterns are valid.
+		for _, name := range matches {
+			if file, err := os.Open(filepath.Join(directory, name)); err == nil {
+				names = append(names, name)
+				file.Close()
+			}
+		}
+	}
+	return names
+}
+
+// isPublic reports whether the internet reaches the processes of role.
+func isPublic(role config.Role) bool { return role == config.RoleGateway || role == config.RoleOrigin }
+
+// CheckPublicRole returns an error if a gateway or an origin could read a
+// privileged key. A cluster whose brokers are all on loopback is a local one, and
+// shares one directory.
+func CheckPublicRole(cluster *config.Cluster, role config.Role) error {
+	isDeployed := slices.ContainsFunc(cluster.Brokers, func(node config.Node) bool { return !httpserver.IsLoopback(node.Address) })
+	if names := listPrivilegedKeys(cluster.Directory); isDeployed && len(names) > 0 {
+		return fmt.Errorf("the %[1]s faces the internet, but can read %[2]s in %[3]s; give it a directory and a user of its own, with `chunkpay bundle` and `chunkpay join`",
+			role, strings.Join(names, ", "), cluster.Directory)
+	}
+	return nil
+}
