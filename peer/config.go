@@ -27,7 +27,9 @@ type Config struct {
 	// Transports are in order of preference.
 	Transports []Transport
 	// Store holds the cache. With nil, the cache is in memory.
-	Store    Store
+	Store Store
+	// Uplink is shared by the Peers of one device. With nil, the Peer has its own.
+	Uplink   *Uplink
 	Settings Settings
 	Policy   Policy
 	// Network is an opaque label of the viewer's network, or 0. The tracker
@@ -57,8 +59,8 @@ const (
 // Settings are the viewer's choices, which may change during playback. The zero
 // value downloads from peers and does not upload.
 type Settings struct {
-	// UploadBitsPerSecond caps the rate of uploaded chunk bytes. With 0, the Peer
-	// does not upload.
+	// UploadBitsPerSecond caps the rate of uploaded chunk bytes. Below it, the Peer
+	// uses what the link has to spare. With 0, the Peer does not upload.
 	UploadBitsPerSecond int64
 	// CacheSize is in bytes. The read-ahead is kept even if it is larger.
 	CacheSize int64

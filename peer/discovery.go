@@ -169,8 +169,8 @@ func (p *Peer) computeSpareKbpsLocked(now time.Time) uint32 {
 	if len(p.sinks) >= p.getMaxSinksLocked() {
 		return 0
 	}
-	capacityKbps := float64(p.settings.UploadBitsPerSecond) / 1000
-	spareKbps := capacityKbps - p.uplink.usedBits/usageTimeConstant.Seconds()/1000
+	capacityKbps := float64(p.getUploadRateLocked()) / 1000
+	spareKbps := float64(p.getSpareUploadLocked(now)) / 1000
 	for _, s := range p.sinks {
 		if s.state != pairDraining && now.Sub(s.stateSince) < usageTimeConstant {
 			spareKbps -= newSinkKbps

@@ -62,7 +62,7 @@ type Peer struct {
 	pinCounts  map[manifest.ChunkID]int
 	sources    []*source
 	sinks      []*sink
-	uplink     uplink
+	uplink     uploadQueue
 	discovery  discovery
 	exclusions exclusionList
 	statistics Statistics
@@ -91,6 +91,7 @@ func New(config Config) (*Peer, error) {
 		settings: config.Settings, peersEnabled: true, cache: newCacheIndex(stored),
 		origin:     originState{fetches: make(map[manifest.ChunkID]context.CancelFunc), isExternal: config.ExternalOrigin},
 		waiters:    make(map[manifest.ChunkID][]chan<- error),
+		uplink:     uploadQueue{link: cmp.Or(config.Uplink, new(Uplink))},
 		exclusions: make(exclusionList),
 		pinCounts:  make(map[manifest.ChunkID]int),
 	}

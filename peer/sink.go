@@ -37,6 +37,7 @@ type sink struct {
 	// transfer is the chunk being sent, or nil.
 	transfer              *transfer
 	sentBytes, tokenCount int64
+	probes                probeState
 	// paidAt is the time of the last new token, and owedSince that from which the
 	// next one has been due. owedSince is meaningful only while tokens are owed.
 	paidAt, owedSince time.Time
@@ -195,6 +196,8 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 		err = s.subscribeLocked(message)
 	case *peerwire.Request:
 		err = s.enqueueRequestLocked(message, now)
+	case *peerwire.Echo:
+		s.recordEchoLocked(message.RequestID, now)
 	case *peerwire.Goodbye:
 		s.stopLocked(now)
 	case *peerwire.Settled:
@@ -271,6 +274,5 @@ func (p *Peer) maintainSinksLocked(now time.Time) {
 			s.sendHaveLocked()
 		}
 	}
-	p.uplink.updateUsage(now)
 	p.dispatchUploadLocked(now)
 }

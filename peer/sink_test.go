@@ -39,7 +39,7 @@ func TestCheckEntitlement(t *testing.T) {
 func newQueueFixture(now time.Time) *sink {
 	p := &Peer{
 		cache: newCacheIndex(nil), policy: Policy{MaxQueueDelay: 1200 * time.Millisecond},
-		settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize},
+		settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize}, uplink: uploadQueue{link: &Uplink{FixedRate: true}},
 	}
 	for index := range uint32(16) {
 		p.cache.insert(cacheEntry{id: manifest.ChunkID{Index: index}, size: manifest.ChunkSize})

@@ -30,6 +30,9 @@ func (s *source) readMessages(conn Conn) error {
 		if err != nil {
 			return s.classifyReadError(err)
 		}
+		if id := reader.RequestID(); id != 0 {
+			s.sendEcho(id)
+		}
 		if piece, isPiece := message.(*peerwire.Piece); isPiece {
 			err = s.receivePiece(conn, piece, &current)
 		} else {

@@ -26,6 +26,7 @@ var exampleMessages = []protocol.Message{
 	&Busy{Index: 9, DelayMillis: 800},
 	&Handle{Nonce: payword.Nonce{5}},
 	&Goodbye{},
+	&Echo{RequestID: 77},
 }
 
 func encodeExamples() (stream []byte) {

@@ -18,7 +18,7 @@ type Reader struct {
 	stream io.Reader
 	buffer [protocol.HeaderSize + MaxBodySize]byte
 	// messages holds one reusable value for each type that has been read.
-	messages [TypeGoodbye + 1]protocol.Message
+	messages [len(messageConstructors)]protocol.Message
 }
 
 // NewReader returns a Reader of stream.
@@ -34,7 +34,7 @@ func (r *Reader) ReadMessage() (protocol.Message, error) {
 		return nil, fmt.Errorf("%w: message body has %d bytes, maximum %d", ErrViolation, bodySize, MaxBodySize)
 	}
 	raw := protocol.RawMessage(r.buffer[:protocol.HeaderSize+bodySize])
-	if raw.Type() < TypeInterest || raw.Type() > TypeGoodbye {
+	if int(raw.Type()) >= len(messageConstructors) || messageConstructors[raw.Type()] == nil {
 		return nil, fmt.Errorf("%w: message type %d is not defined", ErrViolation, raw.Type())
 	}
 	if _, err := io.ReadFull(r.stream, raw.Body()); err != nil {
@@ -62,4 +62,5 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeBusy:       func() protocol.Message { return new(Busy) },
 	TypeHandle:     func() protocol.Message { return new(Handle) },
 	TypeGoodbye:    func() protocol.Message { return new(Goodbye) },
+	TypeEcho:       func() protocol.Message { return new(Echo) },
 }

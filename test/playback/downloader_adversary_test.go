@@ -99,7 +99,7 @@ func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitmen
 		switch message := message.(type) {
 		case nil, *peerwire.Busy, *peerwire.NotHeld:
 			return false
-		case *peerwire.Piece: // At fastUpload, a chunk is one piece.
+		case *peerwire.Piece: // A chunk that is abandoned after its first piece counts as unpaid.
 			testutil.Must(io.CopyN(io.Discard, conn, int64(message.Size)))
 			return true
 		}

@@ -21,10 +21,10 @@ func decodePiece(data []byte) (piece peerwire.Piece, isPiece bool) {
 // The cheater serves three correct chunks, and then alters one bit of each.
 func testCorruptChunkIsNeverPlayed(t *testing.T, f *fixture) {
 	const correctCount = 3
-	pieceCount := 0 // At fastUpload, a chunk is one piece.
+	begunCount := 0
 	cheater := f.startUploader(t, "cheater", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
-		if _, isPiece := decodePiece(data); isPiece {
-			if pieceCount++; pieceCount > correctCount {
+		if piece, isPiece := decodePiece(data); isPiece && piece.Offset == 0 {
+			if begunCount++; begunCount > correctCount {
 				data[len(data)/2] ^= 1
 			}
 		}
@@ -81,7 +81,9 @@ func testTricklingPeerIsPaidAtMostOnce(t *testing.T, f *fixture) {
 // The cheater lists every chunk, and answers each request with NotHeld.
 func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
 	cheater := f.startUploader(t, "cheater", fastUpload, viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
-		if piece, isPiece := decodePiece(data); isPiece {
+		if piece, isPiece := decodePiece(data); isPiece && piece.Offset > 0 {
+			return len(data), nil
+		} else if isPiece {
 			return conn.Write(protocol.AppendMessage(nil, 0, &peerwire.NotHeld{Index: piece.Index}))
 		}
 		have := peerwire.Have{Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)}

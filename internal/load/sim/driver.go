@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -83,6 +84,8 @@ type driver struct {
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
 	ended   bool
+	// cheaters holds the client of every cheater's session so far.
+	cheaters []*client.Client
 }
 
 func newDriver(ctx context.Context, environment *harness.Environment, options Options) (*driver, error) {
@@ -155,6 +158,9 @@ func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
 	}
 	d.mutex.Lock()
 	d.viewers[v] = struct{}{}
+	if session.Behavior != workload.Honest {
+		d.cheaters = append(d.cheaters, v.Client())
+	}
 	ended := d.ended
 	d.mutex.Unlock()
 	if ended {
@@ -175,11 +181,12 @@ func (d *driver) listViewers() []*viewer {
 	return slices.Collect(maps.Keys(d.viewers))
 }
 
-// isHonest reports whether account belongs to no current cheater.
+// isHonest reports whether account belongs to no cheater. A cheater may have exited
+// by the time that its last chunk is verified.
 func (d *driver) isHonest(account payword.AccountID) bool {
-	return !slices.ContainsFunc(d.listViewers(), func(v *viewer) bool {
-		return v.session.Behavior != workload.Honest && v.Client().Account() == account
-	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !slices.ContainsFunc(d.cheaters, func(cheater *client.Client) bool { return cheater.Account() == account })
 }
 
 // samplePairs records the new pairs and the current ones, and returns the

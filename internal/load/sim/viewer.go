@@ -71,6 +71,8 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
 	config := peer.Config{
 		Title: title, Swarm: session.Swarm, Client: &clientConfig, Store: store, Policy: d.options.Policy,
+		// A class's rate is what its link has to spare, and the simulated link has no queue to measure.
+		Uplink:   &peer.Uplink{FixedRate: true},
 		Observer: v.buildObserver(), Logger: d.environment.Logger,
 	}
 	switch session.Behavior { //nolint:exhaustive // The harness runs the other cheaters.

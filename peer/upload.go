@@ -1,0 +1,328 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// blockedTimeout is how late a piece may be before its writer counts as blocked,
+	// and the next transfer starts beside it.
+	blockedTimeout = 30 * time.Millisecond
+	// A link has minSinkSlots, and one more for each sinkSlotBitsPerSecond.
+	minSinkSlots          = 2
+	maxSinkSlots          = 32
+	sinkSlotBitsPerSecond = 1_250_000
+)
+
+// uploadQueue shares a Peer's part of the Uplink among its sinks. It sends one chunk
+// at a time, earliest deadline first, so a downloader with a low buffer precedes one
+// that can wait or use another uploader. Relays precede both: a relay passes chunks on
+// only if it receives them well before their deadline.
+type uploadQueue struct {
+	link *Uplink
+	// queue is sorted by compareRequests.
+	queue []queuedRequest
+	// active is the last transfer started, until its writer has finished.
+	active *transfer
+	// timer starts the next transfer if the writer of the active one is blocked.
+	timer *time.Timer
+	// usedBits is this Peer's part of the link's usage.
+	usedBits decayingSum
+	probedAt time.Time
+}
+
+type queuedRequest struct {
+	sink                *sink
+	index               uint32
+	size                int
+	relayMbps           uint8
+	arrivedAt, deadline time.Time
+}
+
+func compareRequests(a, b queuedRequest) int {
+	return cmp.Or(cmp.Compare(b.relayMbps, a.relayMbps), a.deadline.Compare(b.deadline))
+}
+
+// transfer is a chunk that is being sent.
+type transfer struct {
+	index uint32
+	size  int
+	// limit is the last positive cap, so that switching uploads off completes the chunk.
+	limit   int64
+	readyAt time.Time
+	// reservedSize bytes have link time, which ends at reservedUntil.
+	reservedSize  int
+	reservedUntil time.Time
+	// hasBegun is set once a piece is being written. Only the sink's writer sets it.
+	hasBegun bool
+}
+
+func (u *uploadQueue) removeRequests(s *sink) {
+	u.queue = slices.DeleteFunc(u.queue, func(r queuedRequest) bool { return r.sink == s })
+	s.queuedCount = 0
+}
+
+// getUploadRateLocked returns the rate of the device's link, in bit/s.
+func (p *Peer) getUploadRateLocked() int64 {
+	rate, _ := p.uplink.link.getState(p.settings.UploadBitsPerSecond, time.Time{})
+	return rate
+}
+
+// getSpareUploadLocked returns the part of the link's rate that no Peer is using.
+func (p *Peer) getSpareUploadLocked(now time.Time) int64 {
+	rate, usage := p.uplink.link.getState(p.settings.UploadBitsPerSecond, now)
+	return max(rate-usage, 0)
+}
+
+// estimateOwnRateLocked returns the rate that the link's other Peers leave to this one.
+func (p *Peer) estimateOwnRateLocked(now time.Time) int64 {
+	rate, usage := p.uplink.link.getState(p.settings.UploadBitsPerSecond, now)
+	otherUsage := max(usage-int64(p.uplink.usedBits.add(0, usageTimeConstant, now)), 0)
+	return max(rate-otherUsage, rate/2, 1)
+}
+
+// getMaxSinksLocked returns the number of upload slots, which is 0 while uploads are off.
+func (p *Peer) getMaxSinksLocked() int {
+	if !p.canShareLocked() || p.settings.UploadBitsPerSecond == 0 {
+		return 0
+	}
+	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
+	// A lower rate admits fewer downloaders, but only a lower cap drops any.
+	return max(countSlots(p.getUploadRateLocked()), min(len(p.sinks), countSlots(p.settings.UploadBitsPerSecond)))
+}
+
+func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) error {
+	p := s.peer
+	if s.queuedCount >= peerwire.MaxOutstandingRequests {
+		return fmt.Errorf("%w: more than %d outstanding requests", peerwire.ErrViolation, peerwire.MaxOutstandingRequests)
+	}
+	if s.state != pairActive {
+		return nil // Goodbye answers it.
+	}
+	id := peerwire.DecodeIndex(s.track, request.Index)
+	entry := p.cache.find(id)
+	if entry == nil || id.Track != s.track && !p.isSharedAudio(id.Track) {
+		s.refuseNotHeldLocked(request.Index)
+		return nil
+	}
+	queued := queuedRequest{s, request.Index, entry.size, request.RelayMbps, now, now.Add(decodeMillis(request.TimeoutMillis))}
+	position, _ := slices.BinarySearchFunc(p.uplink.queue, queued, compareRequests)
+	p.uplink.queue = slices.Insert(p.uplink.queue, position, queued)
+	s.queuedCount++
+	return nil
+}
+
+func (s *sink) refuseNotHeldLocked(index uint32) {
+	s.have.Set(index, false)
+	s.sendLocked(&peerwire.NotHeld{Index: index})
+}
+
+// dispatchUploadLocked refuses the requests that cannot be met, and starts the
+// next transfer if the link is free.
+func (p *Peer) dispatchUploadLocked(now time.Time) {
+	u, limit := &p.uplink, p.settings.UploadBitsPerSecond
+	if len(u.queue) == 0 || limit == 0 {
+		return
+	}
+	p.refuseLateRequestsLocked(now)
+	if u.active != nil && now.Sub(u.active.reservedUntil) < blockedTimeout {
+		p.armUplinkTimerLocked(now)
+		return
+	}
+	if p.isStalledLocked(now) {
+		return
+	}
+	for position, request := range u.queue {
+		s := request.sink
+		if s.transfer != nil {
+			continue
+		}
+		if err := s.payee.Reserve(request.size); errors.Is(err, client.ErrPayerInDefault) {
+			s.cancel(err)
+			continue
+		} else if err != nil {
+			continue // The request waits for a token, a chain or a redemption.
+		}
+		s.transfer = &transfer{index: request.index, size: request.size, limit: limit, readyAt: request.arrivedAt, reservedUntil: now}
+		s.queuedCount--
+		s.notifyWriter()
+		u.queue = slices.Delete(u.queue, position, position+1)
+		u.active = s.transfer
+		p.armUplinkTimerLocked(now)
+		return
+	}
+}
+
+// isStalledLocked reports whether the Peer's own player is waiting for a chunk
+// that is due. Uploads then pause, which leaves the link to its requests.
+func (p *Peer) isStalledLocked(now time.Time) bool {
+	return len(p.waiters[p.window.cursor]) > 0 && p.measureBufferLocked(now) == 0
+}
+
+// estimateFreeTime returns when the active transfer will have been sent at rate.
+func (u *uploadQueue) estimateFreeTime(rate int64, now time.Time) time.Time {
+	if u.active == nil {
+		return now
+	}
+	return now.Add(max(u.active.reservedUntil.Add(computeLinkTime(u.active.size-u.active.reservedSize, rate)).Sub(now), 0))
+}
+
+func (p *Peer) armUplinkTimerLocked(now time.Time) {
+	delay := p.uplink.estimateFreeTime(p.getUploadRateLocked(), now).Sub(now) + blockedTimeout
+	if p.uplink.timer != nil {
+		p.uplink.timer.Reset(delay)
+		return
+	}
+	p.uplink.timer = time.AfterFunc(delay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.dispatchUploadLocked(time.Now())
+	})
+}
+
+// refuseLateRequestsLocked answers Busy to each request that would miss its
+// deadline or wait longer than Policy.MaxQueueDelay.
+func (p *Peer) refuseLateRequestsLocked(now time.Time) {
+	rate := p.estimateOwnRateLocked(now)
+	start := p.uplink.estimateFreeTime(rate, now)
+	p.uplink.queue = slices.DeleteFunc(p.uplink.queue, func(request queuedRequest) bool {
+		end := start.Add(computeLinkTime(request.size, rate))
+		if !end.After(request.deadline) && start.Sub(request.arrivedAt) <= p.policy.MaxQueueDelay {
+			start = end
+			return false
+		}
+		request.sink.queuedCount--
+		request.sink.sendLocked(&peerwire.Busy{Index: request.index, DelayMillis: encodeMillis(end.Sub(request.arrivedAt))})
+		return true
+	})
+}
+
+// finishTransferLocked accounts for the current transfer and frees the link.
+func (s *sink) finishTransferLocked(sent bool) {
+	p, now := s.peer, time.Now()
+	if size := int64(s.transfer.size); sent {
+		if !s.isOwedTokens() {
+			s.owedSince = now
+		}
+		p.statistics.UploadedBytes += size
+		p.statistics.TokensOwed += payword.CountTokens(s.sentBytes+size) - payword.CountTokens(s.sentBytes)
+		s.sentBytes += size
+	} else if !s.transfer.hasBegun {
+		// Otherwise a downloader could take all but the last piece of any number of chunks.
+		s.payee.Cancel(s.transfer.size)
+	}
+	if p.uplink.active == s.transfer {
+		p.uplink.active = nil
+		if p.uplink.timer != nil {
+			p.uplink.timer.Stop()
+		}
+	}
+	s.transfer = nil
+	p.dispatchUploadLocked(now)
+}
+
+// writeMessages sends the sink's messages and chunks, and finally Goodbye.
+func (s *sink) writeMessages(conn Conn) error {
+	var messages []byte
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return nil
+		case <-s.wakeWriter:
+		}
+		s.peer.mutex.Lock()
+		current := s.transfer
+		messages = s.takeOutboxLocked(messages)
+		last := s.state == pairDraining && current == nil
+		s.peer.mutex.Unlock()
+		if last {
+			_, err := conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Goodbye{}))
+			return err
+		}
+		if len(messages) > 0 {
+			if _, err := conn.Write(messages); err != nil {
+				return err
+			}
+		}
+		if current != nil {
+			if err := s.sendChunk(conn, current, timer); err != nil {
+				return err
+			}
+			s.notifyWriter() // The pair may have begun to drain meanwhile.
+		}
+	}
+}
+
+// sendChunk writes each piece of a transfer at the end of the piece's link time.
+func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error {
+	p := s.peer
+	buffer := acquireChunkBuffer()
+	defer buffer.release()
+	_, found := p.loadCached(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
+	for offset := 0; found && offset < current.size; {
+		size, endAt := s.reservePiece(current)
+		timer.Reset(time.Until(endAt))
+		if err := s.flushUntil(conn, timer.C); err != nil {
+			return err
+		}
+		current.hasBegun = true
+		// The header overwrites bytes that have been sent, so the piece needs no copy.
+		header := protocol.AppendMessage(buffer[offset:offset], 0, &peerwire.Piece{Index: current.index, Offset: uint32(offset), Size: uint32(size)})
+		if _, err := conn.Write(header[:len(header)+size]); err != nil {
+			return err
+		}
+		offset += size
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !found {
+		s.refuseNotHeldLocked(current.index)
+	}
+	s.finishTransferLocked(found)
+	return nil
+}
+
+func (s *sink) reservePiece(current *transfer) (size int, endAt time.Time) {
+	p := s.peer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	current.limit = cmp.Or(p.settings.UploadBitsPerSecond, current.limit)
+	size, endAt = p.uplink.link.reservePiece(current.size-current.reservedSize, current.limit, current.readyAt, now)
+	current.reservedSize, current.reservedUntil = current.reservedSize+size, endAt
+	p.uplink.usedBits.add(float64(8*size), usageTimeConstant, now)
+	p.sendProbeLocked(now)
+	return size, endAt
+}
+
+// flushUntil writes the sink's messages as they are queued, until deadline delivers.
+func (s *sink) flushUntil(conn Conn, deadline <-chan time.Time) error {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-deadline:
+			return nil
+		case <-s.wakeWriter:
+		}
+		s.peer.mutex.Lock()
+		messages := s.takeOutboxLocked(nil)
+		s.peer.mutex.Unlock()
+		if len(messages) > 0 {
+			if _, err := conn.Write(messages); err != nil {
+				return err
+			}
+		}
+	}
+}
