@@ -62,3 +62,20 @@ func (p *Peer) AddOriginBytes(byteCount int64) {
 	defer p.mutex.Unlock()
 	p.statistics.OriginBytes += byteCount
 }
+
+// WaitForChunk is ReadChunk for a caller that takes the bytes from the Store itself,
+// which saves a copy. That Store must have been empty when the Peer started.
+func (p *Peer) WaitForChunk(ctx context.Context, id manifest.ChunkID) error {
+	if _, err := p.title.LoadChunk(ctx, id); err != nil {
+		return err
+	}
+	if p.isMainTrack(id.Track) {
+		p.moveCursor(id)
+	}
+	defer p.pinChunk(id)()
+	err := p.waitForChunk(ctx, id)
+	if err == nil {
+		p.recordRead(id)
+	}
+	return err
+}

@@ -23,11 +23,27 @@ const goRoot = execFileSync("go", ["env", "GOROOT"], { encoding: "utf8" }).trim(
 const common = {
   bundle: true,
   format: "esm",
-  target: "es2022",
+  // The first version with import.meta. Go's module needs Chromium 75, and verification 67.
+  target: "chrome64",
+  // The fallback for Ed25519 has BigInt literals. They become calls, which only a supported platform evaluates.
+  logOverride: { bigint: "silent" },
   alias: { "go-wasm-runtime": join(goRoot, "lib", "wasm", "wasm_exec.js") },
-  banner: { js: "/*! Includes wasm_exec.js, Copyright 2018 The Go Authors, under Go's BSD-style license. */" },
+  banner: {
+    js: "/*! Includes wasm_exec.js, Copyright 2018 The Go Authors, under Go's BSD-style license, and noble-curves and noble-hashes, Copyright 2022 Paul Miller, under the MIT license. */",
+  },
 };
-await build({ ...common, entryPoints: ["src/index.ts"], outdir: "dist" });
+const adapters = ["shaka", "dash", "videojs"].map((name) => `src/adapters/${name}.ts`);
+await build({ ...common, entryPoints: ["src/index.ts", ...adapters], outdir: "dist" });
+await build({
+  ...common,
+  entryPoints: ["src/classic.ts"],
+  outfile: "dist/chunkpay.min.js",
+  format: "iife",
+  globalName: "chunkpayLibrary",
+  target: "chrome53",
+  define: { "import.meta.url": "undefined" },
+  minify: true,
+});
 await build({
   ...common,
   entryPoints: ["player/player.ts", "player/player.css", "player/index.html"],

@@ -142,9 +142,17 @@ func (c *connection) setRemoteDescription(ctx context.Context, kind descriptionT
 	return err
 }
 
-// createDescription ignores its kind, which the browser infers from the signalling state.
-func (c *connection) createDescription(ctx context.Context, _ descriptionType) (string, error) {
-	if _, err := jsbridge.Await(ctx, c.peerConnection, "setLocalDescription"); err != nil {
+func (c *connection) createDescription(ctx context.Context, kind descriptionType) (string, error) {
+	method := "createOffer"
+	if kind == descriptionAnswer {
+		method = "createAnswer"
+	}
+	// setLocalDescription creates the description by itself only from Chromium 80 on.
+	description, err := jsbridge.Await(ctx, c.peerConnection, method)
+	if err == nil {
+		_, err = jsbridge.Await(ctx, c.peerConnection, "setLocalDescription", description)
+	}
+	if err != nil {
 		return "", err
 	}
 	if err := waitForCandidates(c.gathered, c.closed); err != nil {

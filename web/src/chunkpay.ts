@@ -1,11 +1,16 @@
-import type Hls from "hls.js";
-import type { FragmentLoaderContext, HlsConfig, Level, PlaylistLoaderContext } from "hls.js";
+// eslint-disable-next-line @typescript-eslint/ban-ts-comment
+/** @ts-ignore: hls.js is optional. Unlike a line comment, this one is copied to the declarations. */
+import type { default as Hls, HlsConfig, Level } from "hls.js";
 import { Account, type AccountHost } from "./account.js";
+import { attachHls, createHlsConfig } from "./adapters/hls.js";
+import { PeerCache } from "./cache.js";
+import { addListener, createAbortController, isSupported } from "./compat.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
+import type { Bytes } from "./crypto.js";
 import { convertError } from "./errors.js";
-import { createLoaderClass, type LoaderHost } from "./loader.js";
+import { type LoaderHost, TitleLoader } from "./loader.js";
 import { PlaybackMonitor } from "./monitor.js";
-import { Origin } from "./origin.js";
+import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
 import {
   convertSettings,
   convertSwarmOptions,
@@ -15,30 +20,33 @@ import {
   isMetered,
   mergeSettings,
 } from "./settings.js";
-import { StartupReader } from "./startup.js";
 import { ChunkpayError } from "./types.js";
 import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./types.js";
 
 const TICK_INTERVAL_MS = 1000;
-/** hls.js would buffer up to 600 s, all of which a seek or an exit wastes. The peer reads further ahead by itself. */
-const PLAYER_BUFFER_SECONDS = 10;
-/** A fragment that is due within this play time does not wait for the module. It is the peer's urgent window. */
-const URGENT_SECONDS = 3;
+/** The size of the module with gzip. */
+const MODULE_BYTES = 1_600_000;
+/** The longest that a failed verification waits for the operator's rollout setting. */
+const ROLLOUT_TIMEOUT_MS = 3000;
 
-/** One viewer of one title: a peer behind the loaders of one hls.js instance. */
+/** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
+  /** False on a platform older than Chromium 67, where the adapters leave the player as it is. */
+  readonly isSupported = isSupported;
+
   /** Pass this to the constructor of hls.js. */
   readonly hlsConfig: Partial<HlsConfig>;
 
   readonly #options: Options;
-  readonly #publisherKeys: Uint8Array<ArrayBuffer>[];
-  readonly #origin: Origin;
-  readonly #startupReader: StartupReader;
+  readonly #publisherKeys: Bytes[];
+  readonly #cache: PeerCache;
+  readonly #loader: TitleLoader;
   readonly #swarm: CoreSwarm | undefined;
-  readonly #events = new EventTarget();
+  /** The constructor of EventTarget needs Chromium 64. */
+  readonly #events: EventTarget = document.createTextNode("");
   /** Aborts when `close` is called, which removes every listener of this object. */
-  readonly #lifetime = new AbortController();
-  readonly #timer: number;
+  readonly #lifetime = createAbortController();
+  readonly #timer: number | undefined;
   readonly #account: Account;
   #settings: Settings;
   /** The one start of the session that no caller needs. It never rejects. */
@@ -48,11 +56,12 @@ export class Chunkpay {
   /** Set from the start of the session until `close` is called. */
   #session: CoreSession | undefined;
   #closing: Promise<void> | undefined;
-  #hls: Hls | undefined;
+  #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
-  #levelCap = -1;
-  /** The play time of the first fragment that hls.js asked for. */
-  #startSeconds: number | undefined;
+  #lockedBitsPerSecond: number | undefined;
+  #rolloutLoading: Promise<unknown> | undefined;
+  /** Whether the operator has switched peers off for the account. It is asked only after a failed verification. */
+  #isOutsideRollout = false;
 
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -64,37 +73,35 @@ export class Chunkpay {
     this.#options = options;
     this.#publisherKeys = decodePublisherKeys(options.publisherKey);
     this.#settings = mergeSettings(DEFAULT_SETTINGS, options.settings);
-    this.#origin = new Origin(options);
-    this.#startupReader = new StartupReader(this.#origin, options.title, this.#publisherKeys, this.#lifetime.signal);
     this.#swarm = options.swarm && convertSwarmOptions(options.swarm, (error) => this.#reportError(error));
-    const host: LoaderHost = {
-      origin: this.#origin,
-      startupReader: this.#startupReader,
-      waitForSession: (dueSeconds) => this.#waitForSession(dueSeconds),
-      getSession: () => this.#getSession(),
+    this.#cache = new PeerCache(() => (this.#swarm ? this.#startIfAffordable() : undefined));
+    const loaderHost: LoaderHost = {
+      cache: this.#cache,
+      isPlain: () => this.#settings.originOnly || this.#isOutsideRollout,
+      loadRollout: () => this.#loadRollout(),
+      handlePlayheadChange: () => this.#followMedia(),
+      handleRenditionChange: () => this.#updateBitrateLimit(),
       reportError: (error) => this.#reportError(error),
     };
-    this.hlsConfig = {
-      pLoader: createLoaderClass<PlaylistLoaderContext>(host),
-      fLoader: createLoaderClass<FragmentLoaderContext>(host),
-      progressive: false,
-      lowLatencyMode: false,
-      maxBufferLength: PLAYER_BUFFER_SECONDS,
-      maxMaxBufferLength: PLAYER_BUFFER_SECONDS,
-    };
+    this.#loader = new TitleLoader(loaderHost, options, this.#publisherKeys);
+    this.hlsConfig = isSupported ? createHlsConfig(this) : {};
     const accountHost: AccountHost = {
       signal: this.#lifetime.signal,
       getSession: () => this.#getSession(),
       applyEntitlement: (entitlement) => {
-        this.#origin.entitlement = entitlement;
-        this.#updateLevelCap();
+        this.#loader.cdn.setEntitlement(entitlement);
+        this.#updateBitrateLimit();
       },
       emit: (type, detail) => this.#emit(type, detail),
       reportError: (error) => this.#reportError(error),
     };
     this.#account = new Account(accountHost, options, this.#swarm);
+    if (!isSupported) return;
+    // The player's first request waits for the manifest, and reports a failure.
+    this.#loader.loadManifest().catch(() => undefined);
     this.#timer = setInterval(() => this.#runTick(), TICK_INTERVAL_MS);
-    getNetworkInformation()?.addEventListener("change", () => this.updateSettings({}), this.#listenerOptions);
+    const network = getNetworkInformation();
+    if (network) addListener(network, "change", () => this.updateSettings({}), this.#lifetime.signal);
   }
 
   /**
@@ -102,19 +109,21 @@ export class Chunkpay {
    * Destroying `hls` closes this object.
    */
   attach(hls: Hls): void {
-    if (this.#hls) throw new Error("this Chunkpay is already attached; create one for each title and player");
-    this.#hls = hls;
-    // Reading the names from the instance's class lets this package import only types from hls.js.
-    const { Events } = hls.constructor as typeof Hls;
-    hls.on(Events.MANIFEST_PARSED, () => this.#updateLevelCap());
-    hls.on(Events.LEVELS_UPDATED, () => this.#updateLevelCap());
-    hls.on(Events.MEDIA_ATTACHED, () => this.#monitorMedia());
-    hls.on(Events.FRAG_LOADING, (_, { frag }) => {
-      if (frag.sn !== "initSegment") this.#startSeconds ??= frag.start;
-      this.#sendPlayhead();
-    });
-    hls.on(Events.DESTROYING, () => void this.close());
-    this.#monitorMedia();
+    attachHls(this, hls);
+  }
+
+  /** For an adapter: follows `player`, whose requests the adapter passes to {@link load}. */
+  attachPlayer(player: Player): void {
+    if (this.#player) throw new Error("this Chunkpay is already attached; create one for each title and player");
+    this.#player = player;
+    this.#followMedia();
+  }
+
+  /** For an adapter: answers a request from peers or the origin. It never rejects. */
+  load(request: PlayerRequest): Promise<PlayerResponse> {
+    // A page may attach its media element just after it has started the first request.
+    void Promise.resolve().then(() => this.#followMedia());
+    return this.#loader.load(request);
   }
 
   /** Adds a listener, and returns the function that removes it. */
@@ -135,7 +144,7 @@ export class Chunkpay {
 
   /** The entitlement to premium renditions, until it expires. */
   get entitlement(): Entitlement | undefined {
-    return this.#origin.isEntitled ? this.#origin.entitlement : undefined;
+    return this.#loader.cdn.entitlement;
   }
 
   /** Changes the given settings. Chunks in transit are completed and paid for. */
@@ -144,9 +153,9 @@ export class Chunkpay {
     this.#runInBackground(this.#session?.setSettings(convertSettings(this.#settings)));
   }
 
-  /** Whether a level of hls.js is a premium rendition. */
-  isPremium(level: Level): boolean {
-    return (this.#session ?? this.#startupReader).premiumPlaylists.includes(this.#origin.resolvePath(level.uri));
+  /** Whether a level of hls.js, or any `{ uri }` of a media playlist, is a premium rendition. */
+  isPremium(level: Pick<Level, "uri">): boolean {
+    return this.#loader.isPremiumPlaylist(level.uri);
   }
 
   /** Reads the account's current balance from the ledger. */
@@ -182,10 +191,6 @@ export class Chunkpay {
     return (this.#closing ??= this.#stopSession());
   }
 
-  get #listenerOptions(): AddEventListenerOptions {
-    return { signal: this.#lifetime.signal };
-  }
-
   async #getSession(): Promise<CoreSession> {
     this.#checkOpen();
     this.#sessionStarting ??= this.#startSession().catch((error: unknown) => {
@@ -202,13 +207,24 @@ export class Chunkpay {
     return (this.#backgroundStart ??= this.#getSession().catch((error: unknown) => this.#reportError(error)));
   }
 
-  async #waitForSession(dueSeconds: number): Promise<boolean> {
-    const slackMs = 1000 * (dueSeconds - (this.#findPlayhead() ?? dueSeconds) - URGENT_SECONDS);
-    if (!this.#session && slackMs > 0) {
-      await Promise.race([this.#startInBackground(), new Promise((resolve) => setTimeout(resolve, slackMs))]);
-    }
-    this.#checkOpen();
-    return this.#session !== undefined;
+  /** Starts the module unless its download could take the bandwidth that the buffer needs. */
+  #startIfAffordable(): Promise<unknown> | undefined {
+    const { meter, timeline } = this.#loader;
+    const downloadMs = meter.estimateDurationMs(MODULE_BYTES) ?? 0;
+    return downloadMs <= 1000 * Math.max(timeline.bufferSeconds / 2, 1)
+      ? this.#startInBackground()
+      : this.#backgroundStart;
+  }
+
+  async #loadRollout(): Promise<void> {
+    const swarm = this.#swarm;
+    if (!swarm) return;
+    this.#rolloutLoading ??= loadCore(this.#options.wasmUrl)
+      .then(async (core) => (this.#isOutsideRollout = !(await core.fetchPeersEnabled(swarm))))
+      .catch(() => undefined)
+      // The operator may switch peers off in response to this very failure, so the player's next retry asks again.
+      .then(() => (this.#rolloutLoading = undefined));
+    await Promise.race([this.#rolloutLoading, new Promise((resolve) => setTimeout(resolve, ROLLOUT_TIMEOUT_MS))]);
   }
 
   #checkOpen(): void {
@@ -219,18 +235,22 @@ export class Chunkpay {
     const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
       throw convertError(error, "wasm_unavailable");
     });
-    const [core, wallet] = await Promise.all([coreLoading, this.#account.getWallet()]);
+    const [core, wallet, manifest] = await Promise.all([
+      coreLoading,
+      this.#account.getWallet(),
+      this.#loader.loadManifest(),
+    ]);
     const session = await core.open({
       title: this.#options.title,
       publisherKeys: this.#publisherKeys,
-      origin: this.#startupReader,
+      readManifestFile: (path) => manifest.readFile(path),
       settings: convertSettings(this.#settings),
       swarm: this.#swarm,
       wallet,
     });
-    // Without the playhead, the peer would take the chunks after the repeated reads for urgent.
+    // Without the playhead, the peer would take the chunks after the retained ones for urgent.
     this.#sendPlayhead(session);
-    await this.#startupReader.handOver(session);
+    await this.#cache.start(session);
     if (this.#lifetime.signal.aborted) return session;
     this.#session = session;
     this.updateSettings({});
@@ -241,49 +261,49 @@ export class Chunkpay {
   async #stopSession(): Promise<void> {
     this.#lifetime.abort();
     clearInterval(this.#timer);
-    this.#session = this.#hls = undefined;
+    this.#session = this.#player = undefined;
+    this.#cache.close();
     // A failed start has been reported, and leaves nothing to close.
     const session = await this.#sessionStarting?.catch(() => undefined);
+    this.#runInBackground(session?.addOriginBytes(this.#loader.meter.takeByteCount()));
     if (session) this.#recordStatus(await session.close());
     await this.#account.close();
   }
 
-  #monitorMedia(): void {
-    const media = this.#hls?.media;
-    if (!media || media === this.#monitor?.media) return;
-    this.#monitor = new PlaybackMonitor(media, this.#lifetime.signal);
-    media.addEventListener("loadeddata", () => void this.#startInBackground(), this.#listenerOptions);
-    // Unlike a timer, these events are not throttled in a background tab.
-    for (const type of ["timeupdate", "seeking"]) {
-      media.addEventListener(type, () => this.#sendPlayhead(), this.#listenerOptions);
+  #followMedia(): void {
+    const { signal } = this.#lifetime;
+    const media = this.#player?.getMedia();
+    if (media && media !== this.#monitor?.media) {
+      this.#loader.timeline.media = media;
+      this.#monitor = new PlaybackMonitor(media, signal);
+      addListener(media, "loadeddata", () => void this.#startIfAffordable(), signal);
+      // Unlike a timer, these events are not throttled in a background tab.
+      for (const type of ["timeupdate", "seeking"]) addListener(media, type, () => this.#sendPlayhead(), signal);
     }
-  }
-
-  #findPlayhead(): number | undefined {
-    const media = this.#hls?.media;
-    // Before the first frame, currentTime is 0 even if playback will start elsewhere.
-    const hasPosition = media && (media.seeking || media.played.length > 0 || media.currentTime > 0);
-    return hasPosition ? media.currentTime : this.#startSeconds;
+    this.#sendPlayhead();
   }
 
   #sendPlayhead(session = this.#session): void {
-    const seconds = this.#findPlayhead();
+    const seconds = this.#loader.timeline.playheadSeconds;
     if (seconds !== undefined) this.#runInBackground(session?.setPlayhead(seconds));
   }
 
-  #updateLevelCap(): void {
-    if (!this.#hls) return;
-    const firstLocked = this.entitlement ? -1 : this.#hls.levels.findIndex((level) => this.isPremium(level));
-    const levelCap = Math.max(firstLocked - 1, -1);
-    // Writing only on a change leaves a cap that the page has set alone.
-    if (levelCap !== this.#levelCap) this.#hls.autoLevelCapping = this.#levelCap = levelCap;
+  #updateBitrateLimit(): void {
+    const { premiumBitsPerSecond } = this.#loader;
+    const locked = this.entitlement || premiumBitsPerSecond === Infinity ? undefined : premiumBitsPerSecond;
+    if (locked !== this.#lockedBitsPerSecond) this.#player?.limitBitrate((this.#lockedBitsPerSecond = locked));
   }
 
   #runTick(): void {
-    const session = this.#session;
-    if (!session) return void this.#startInBackground();
-    this.#sendPlayhead();
-    this.#updateLevelCap();
+    this.#followMedia();
+    this.#updateBitrateLimit();
+    const [session, { meter, timeline }] = [this.#session, this.#loader];
+    if (!session) {
+      if (meter.isIdle) void this.#startInBackground();
+      else if (timeline.bufferSeconds > 0) void this.#startIfAffordable();
+      return;
+    }
+    this.#runInBackground(session.addOriginBytes(meter.takeByteCount()));
     if (this.#monitor) this.#runInBackground(session.reportPlayback(this.#monitor.takeReport()));
     this.#runInBackground(session.getStatistics().then((status) => this.#recordStatus(status)));
   }
@@ -303,6 +323,6 @@ export class Chunkpay {
 
   /** Listeners run in a microtask, so never inside a call from the WebAssembly module. */
   #emit<Type extends keyof Events>(type: Type, detail: Events[Type]): void {
-    queueMicrotask(() => this.#events.dispatchEvent(new CustomEvent(type, { detail })));
+    void Promise.resolve().then(() => this.#events.dispatchEvent(new CustomEvent(type, { detail })));
   }
 }

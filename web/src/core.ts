@@ -1,9 +1,11 @@
 // The interface of the WebAssembly module, which web/wasm implements.
-import "go-wasm-runtime";
+import type { Bytes } from "./crypto.js";
 import type { Balance, Spent, Statistics } from "./types.js";
 
 export interface Core {
   open(options: CoreOptions): Promise<CoreSession>;
+  /** Asks a gateway whether the operator's rollout includes the account. */
+  fetchPeersEnabled(swarm: CoreSwarm): Promise<boolean>;
   /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
   drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<{ spent: Spent | null; isEmpty: boolean }>;
 }
@@ -11,21 +13,12 @@ export interface Core {
 export interface CoreOptions {
   title: string;
   publisherKeys: Uint8Array[];
-  origin: CoreOrigin;
+  /** Returns the root or a page of the manifest. The module loads nothing else. */
+  readManifestFile(path: string): Promise<Bytes>;
   settings: CoreSettings;
   swarm: CoreSwarm | undefined;
   /** Required with `swarm`. */
   wallet: CoreWallet | undefined;
-}
-
-export interface CoreOrigin {
-  /** Returns at most `length` bytes, which are not yet verified. */
-  readRange(path: string, offset: number, length: number, signal: AbortSignal): Promise<RangeResponse>;
-}
-
-export interface RangeResponse {
-  status: number;
-  bytes: Uint8Array<ArrayBuffer>;
 }
 
 export interface CoreSettings {
@@ -65,10 +58,14 @@ export interface CoreStatus {
 
 /** No method may be called after `close`. */
 export interface CoreSession {
-  readonly premiumPlaylists: string[];
-  /** Returns verified bytes in a new buffer. A `length` of 0 means the rest of the file. */
-  readRange(path: string, offset: number, length: number, signal: AbortSignal): Promise<Uint8Array<ArrayBuffer>>;
-  readPlaylist(path: string, signal: AbortSignal): Promise<string>;
+  /**
+   * Returns the chunks that are cached, or that peers deliver before they are urgent and before `signal` aborts. The
+   * others are undefined, and reserved for `addChunk` or `releaseChunks`. An ID is track * 2^32 + index.
+   */
+  readChunks(ids: number[], signal: AbortSignal): Promise<(Bytes | undefined)[]>;
+  addChunk(id: number, data: Bytes): Promise<void>;
+  releaseChunks(ids: number[]): Promise<void>;
+  addOriginBytes(byteCount: number): Promise<void>;
   setPlayhead(seconds: number): Promise<void>;
   setSettings(settings: CoreSettings): Promise<void>;
   setEntitlement(token: string): Promise<void>;
@@ -93,10 +90,13 @@ declare const Go: new () => {
   run(instance: WebAssembly.Instance): Promise<void>;
 };
 
+/** The classic script that holds this package. It is known only while that script is evaluated. */
+const scriptUrl = typeof document === "object" && (document.currentScript as HTMLScriptElement | null)?.src;
+
 let loading: Promise<Core> | undefined;
 
 /** Returns the module, which all sessions of a page share. A failed load is retried by the next call. */
-export function loadCore(url: string | URL = new URL("./chunkpay.wasm", import.meta.url)): Promise<Core> {
+export function loadCore(url?: string | URL): Promise<Core> {
   loading ??= startCore(url).catch((error: unknown) => {
     loading = undefined;
     throw error;
@@ -104,7 +104,16 @@ export function loadCore(url: string | URL = new URL("./chunkpay.wasm", import.m
   return loading;
 }
 
-async function startCore(url: string | URL): Promise<Core> {
+/** A bundler that emits a classic script leaves `import.meta` empty. Others find the asset by the first expression. */
+function getDefaultUrl(): URL {
+  return import.meta.url
+    ? new URL("./chunkpay.wasm", import.meta.url)
+    : new URL("chunkpay.wasm", scriptUrl || document.baseURI);
+}
+
+async function startCore(url: string | URL = getDefaultUrl()): Promise<Core> {
+  // Go's runtime throws when it is evaluated on a platform that lacks what it needs.
+  await import("go-wasm-runtime");
   const response = await fetch(url);
   if (!response.ok) throw new Error(`${response.url} returned HTTP status ${response.status}`);
   const go = new Go();

@@ -9,3 +9,26 @@ export function convertError(cause: unknown, defaultCode = "failed"): ChunkpayEr
     typeof message === "string" ? message : String(cause),
   );
 }
+
+const CODES_BY_STATUS: Partial<Record<number, string>> = {
+  401: "origin_forbidden",
+  403: "origin_forbidden",
+  404: "origin_not_found",
+  408: "timeout",
+  410: "origin_not_found",
+};
+
+/** The status that stands for a timeout. */
+export const TIMEOUT_STATUS = 408;
+
+/** A request that failed at the origin. `status` is the HTTP status, or 0 if there was no response. */
+export class OriginError extends ChunkpayError {
+  constructor(
+    url: string,
+    readonly status: number,
+  ) {
+    // The query may hold a signature, and pages log these messages.
+    const cause = status === 0 ? "a network error" : `HTTP status ${status}`;
+    super(CODES_BY_STATUS[status] ?? "failed", `${url.replace(/\?.*/, "")} failed with ${cause}`);
+  }
+}

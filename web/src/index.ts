@@ -1,2 +1,3 @@
 export { Chunkpay } from "./chunkpay.js";
+export type { HttpRequest, HttpResponse, Player, PlayerRequest, PlayerResponse } from "./player.js";
 export * from "./types.js";

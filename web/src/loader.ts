@@ -1,140 +1,253 @@
-import type {
-  FragmentLoaderContext,
-  Loader,
-  LoaderCallbacks,
-  LoaderConfiguration,
-  LoaderContext,
-  LoaderStats,
-} from "hls.js";
-import type { CoreSession } from "./core.js";
-import { convertError } from "./errors.js";
-import type { Origin } from "./origin.js";
-import type { StartupReader } from "./startup.js";
-import type { ChunkpayError } from "./types.js";
+// The player-neutral core of loading (journal/player-loading.md). Whatever comes from the origin is loaded by the
+// player's own loader, in response to the player's own request, so that URLs, retries, timeouts and errors are its own.
+import type { PeerCache } from "./cache.js";
+import { Cdn } from "./cdn.js";
+import type { Bytes } from "./crypto.js";
+import { convertError, OriginError } from "./errors.js";
+import { listSuffixes, TitleLocations } from "./locations.js";
+import { decodeText, Manifest, verifyChunk } from "./manifest.js";
+import { OriginMeter } from "./meter.js";
+import { type HttpResponse, isSuccess, parseRange, type PlayerRequest, type PlayerResponse } from "./player.js";
+import { findPremiumBitrate } from "./renditions.js";
+import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
+import { Timeline } from "./timeline.js";
+import { ChunkpayError, type Options } from "./types.js";
 
-/** What a loader needs from its {@link Chunkpay}. */
+const WHOLE_FILE = { start: 0, end: Infinity };
+/** The longest that the first playlist waits for the manifest while peers are switched off. */
+const OPTIONAL_MANIFEST_TIMEOUT_MS = 200;
+/** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
+const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
+
+/** What a {@link TitleLoader} needs from its owner. */
 export interface LoaderHost {
-  readonly origin: Origin;
-  readonly startupReader: StartupReader;
-  /** Waits for the session until the play time `dueSeconds` is urgent, and reports whether it has started. */
-  waitForSession(dueSeconds: number): Promise<boolean>;
-  getSession(): Promise<CoreSession>;
-  reportError(error: ChunkpayError): void;
+  readonly cache: PeerCache;
+  /** Whether peers are switched off, which leaves the plain player. */
+  isPlain(): boolean;
+  /** Resolves once `isPlain` reflects the operator's rollout, or that is known to be unavailable. */
+  loadRollout(): Promise<void>;
+  handlePlayheadChange(): void;
+  handleRenditionChange(): void;
+  reportError(error: unknown): void;
 }
 
-/** hls.js retries a load after a 5xx status, which is what every other code becomes. */
-const PERMANENT_STATUSES: Partial<Record<string, number>> = {
-  origin_forbidden: 403,
-  origin_not_found: 404,
-  not_listed: 404,
-  closed: 410,
-};
+export class TitleLoader {
+  readonly cdn: Cdn;
+  readonly meter = new OriginMeter();
+  readonly timeline = new Timeline();
+  /** The lowest declared bit rate of a premium video rendition. */
+  premiumBitsPerSecond = Infinity;
 
-/** Returns an hls.js loader class, for playlists or fragments, that delivers only verified bytes. */
-export function createLoaderClass<Context extends LoaderContext>(host: LoaderHost): new () => Loader<Context> {
-  return class implements Loader<Context> {
-    context: Context | null = null;
-    readonly stats = createStats();
-    readonly #controller = new AbortController();
-    #timer: number | undefined;
-    /** Invariant: set only while a load is pending, so that each load ends with at most one callback. */
-    #callbacks: LoaderCallbacks<Context> | undefined;
+  readonly #host: LoaderHost;
+  readonly #options: Options;
+  readonly #publisherKeys: Bytes[];
+  readonly #locations: TitleLocations;
+  readonly #assembler: SegmentAssembler;
+  #manifest: Manifest | undefined;
+  /** Undefined after a failure, so that the next caller tries again. */
+  #manifestLoading: Promise<Manifest> | undefined;
+  /** Whether the browser's cache may hold a manifest of an earlier publication. */
+  #isManifestStale = false;
+  /** Whether the player has a playlist, from which all its other URLs follow. */
+  #hasPlaylist = false;
 
-    load(context: Context, config: LoaderConfiguration, callbacks: LoaderCallbacks<Context>): void {
-      this.context = context;
-      this.#callbacks = callbacks;
-      this.stats.loading.start = performance.now();
-      // maxTimeToFirstByteMs does not apply: no byte is delivered before all are verified, and a fragment that is
-      // due later may wait for a peer.
-      this.#timer = setTimeout(
-        () => this.#finish()?.onTimeout(this.stats, context, null),
-        Math.min(config.loadPolicy.maxLoadTimeMs, 2 ** 31 - 1),
-      );
-      this.#read(context).then(
-        (data) => {
-          const pending = this.#finish();
-          if (pending) this.#recordTiming(typeof data === "string" ? data.length : data.byteLength);
-          pending?.onSuccess(
-            { url: new URL(context.url, document.baseURI).href, data, code: 200 },
-            this.stats,
-            context,
-            null,
-          );
-        },
-        (cause: unknown) => {
-          const [pending, error] = [this.#finish(), convertError(cause)];
-          if (pending) host.reportError(error);
-          pending?.onError(
-            { code: PERMANENT_STATUSES[error.code] ?? 502, text: error.message },
-            context,
-            null,
-            this.stats,
-          );
-        },
-      );
+  constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
+    this.#host = host;
+    this.#options = options;
+    this.#publisherKeys = publisherKeys;
+    this.cdn = new Cdn(options);
+    const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
+    this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
+    this.#assembler = new SegmentAssembler(host.cache);
+  }
+
+  loadManifest(): Promise<Manifest> {
+    const fetchFile = (path: string, isStale: boolean) => this.cdn.fetchManifestFile(path, isStale);
+    return (this.#manifestLoading ??= Manifest.open(
+      fetchFile,
+      this.#options.title,
+      this.#publisherKeys,
+      this.#isManifestStale,
+    ).then(
+      (manifest) => {
+        for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
+        return (this.#manifest = manifest);
+      },
+      (error: unknown) => {
+        this.#manifestLoading = undefined;
+        this.#isManifestStale ||= !(error instanceof OriginError);
+        throw error;
+      },
+    ));
+  }
+
+  isPremiumPlaylist(url: string): boolean {
+    return this.#locations
+      .listPaths(new URL(url, document.baseURI))
+      .some((path) => this.#manifest?.isPremiumTrack(path));
+  }
+
+  /** It never rejects: a failure is a response with its status, as from the origin. */
+  async load(playerRequest: PlayerRequest): Promise<PlayerResponse> {
+    const startedAt = performance.now();
+    const sent = new Set<HttpResponse>();
+    const request: PlayerRequest = {
+      ...playerRequest,
+      url: new URL(playerRequest.url, document.baseURI).href,
+      send: async (request) => {
+        if (playerRequest.signal.aborted) throw new OriginError(request.url, 0);
+        const response = await playerRequest.send(request);
+        sent.add(response);
+        return response;
+      },
+    };
+    let response: HttpResponse;
+    try {
+      response = await (request.kind === "playlist" ? this.#loadPlaylist(request) : this.#loadSegment(request));
+      if (!isSuccess(response) && !request.signal.aborted)
+        this.#host.reportError(new OriginError(request.url, response.status));
+    } catch (cause) {
+      const error = convertError(cause);
+      if (!request.signal.aborted) this.#host.reportError(error);
+      const status = error instanceof OriginError ? error.status : (STATUSES_BY_CODE[error.code] ?? 502);
+      response = { status, url: request.url, data: new ArrayBuffer(0) };
     }
+    const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
+    return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
+  }
 
-    abort(): void {
-      const pending = this.#finish();
-      if (!pending || !this.context) return;
-      this.stats.aborted = true;
-      pending.onAbort?.(this.stats, this.context, null);
+  /** Runs `verify`, unless peers are switched off. The operator's switch is known only from a gateway, so it is asked last. */
+  async #enforce<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result | undefined> {
+    if (this.#host.isPlain()) return undefined;
+    try {
+      return await verify();
+    } catch (error) {
+      if (navigator.onLine && !signal.aborted) await this.#host.loadRollout();
+      if (this.#host.isPlain()) return undefined;
+      throw error;
     }
+  }
 
-    destroy(): void {
-      this.stats.aborted ||= this.#finish() !== undefined;
+  #send(request: PlayerRequest, isPremium = false, headers = request.headers): Promise<HttpResponse> {
+    const httpRequest = { url: request.url, headers, withCredentials: request.withCredentials };
+    const isForCdn = isPremium || this.#locations.isTitleHost(new URL(request.url));
+    return isForCdn ? this.cdn.send(request, httpRequest, isPremium) : request.send(httpRequest);
+  }
+
+  async #loadPlaylist(request: PlayerRequest): Promise<HttpResponse> {
+    const url = new URL(request.url);
+    const [path] = this.#locations.listPaths(url);
+    // The player asks for a segment next, so this saves it a round trip.
+    if (path !== undefined && !this.#host.isPlain()) this.#manifest?.prefetchTrack(path);
+    const response = await this.#send(request);
+    if (!isSuccess(response)) return response;
+    if (!this.#options.rewrittenPlaylists) await this.#enforce(request, () => this.#verifyPlaylist(request, response));
+    else await this.#enforce(request, () => this.loadManifest());
+    if (!this.#hasPlaylist) await this.#findPremiumBitrate(url, response);
+    this.#hasPlaylist = true;
+    return response;
+  }
+
+  async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
+    const url = new URL(request.url);
+    // The page may open the title on any of its CDNs. Later URLs come from signed playlists, so they may be of adverts.
+    const paths = [...this.#locations.listPaths(url), ...(this.#hasPlaylist ? [] : listSuffixes(url))];
+    const chunks = await this.#findChunks(paths, request);
+    if (!chunks && this.#hasPlaylist) return;
+    if (!chunks) throw this.#createUnlistedError(url);
+    const data = new Uint8Array(response.data);
+    // The last chunk takes the rest, so that appended text is detected.
+    const getPart = (index: number) => data.subarray(chunks[index]?.offset, chunks[index + 1]?.offset);
+    await this.#watchIntegrity(request, Promise.all(chunks.map((chunk, index) => verifyChunk(chunk, getPart(index)))));
+    for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, chunks[0].path);
+    this.#locations.addNamedHosts(decodeText(data));
+  }
+
+  async #findPremiumBitrate(url: URL, response: HttpResponse): Promise<void> {
+    const isPremiumRepresentation = (id: string) =>
+      this.#locations.listPaths(url).some((path) => this.#manifest?.isPremiumTrack(`${path}#${id}`));
+    const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
+    const text = decodeText(response.data);
+    const finding = this.loadManifest().then(({ hasPremiumTrack }) => {
+      if (hasPremiumTrack)
+        this.premiumBitsPerSecond = findPremiumBitrate(text, isPremiumPlaylist, isPremiumRepresentation);
+      this.#host.handleRenditionChange();
+    });
+    // With peers switched off, the CDN still refuses locked renditions, but the manifest is optional.
+    const timeout = new Promise((resolve) => setTimeout(resolve, OPTIONAL_MANIFEST_TIMEOUT_MS));
+    await Promise.race([finding.catch(() => undefined), timeout]);
+  }
+
+  async #loadSegment(request: PlayerRequest): Promise<HttpResponse> {
+    const url = new URL(request.url);
+    const paths = this.#locations.listPaths(url);
+    const isPremium = await this.#needsEntitlement(paths);
+    const sendNow: SendRequest = (headers) => {
+      const sending = this.#send(request, isPremium, headers);
+      return paths.length > 0 ? this.meter.measure(sending) : sending;
+    };
+    // The first segments cannot come from the cache, so their requests overlap that for the manifest's page.
+    const isEarly = !this.#host.cache.hasSession && this.timeline.bufferSeconds === 0 && !parseRange(request);
+    const early = isEarly && paths.length > 0 ? sendNow() : undefined;
+    early?.catch(() => undefined);
+    const send: SendRequest = (headers) => (!headers && early) || sendNow(headers);
+
+    const verified = await this.#enforce(request, async () => {
+      const chunks = await this.#findChunks(paths, request);
+      if (chunks) return this.#readChunks(request, chunks, send);
+      // A signed playlist vouches for the URLs in it, and the page for its advert hosts.
+      const { rewrittenPlaylists } = this.#options;
+      if (rewrittenPlaylists && !rewrittenPlaylists.advertHosts.includes(url.host))
+        throw this.#createUnlistedError(url);
+      return undefined;
+    });
+    return verified ?? send();
+  }
+
+  async #readChunks(request: PlayerRequest, chunks: Chunks, send: SendRequest): Promise<HttpResponse> {
+    const getSlackSeconds = this.timeline.recordRequest(chunks[0], request.startSeconds);
+    this.#host.handlePlayheadChange();
+    // Init sections and indexes come only from the origin.
+    const canWait = chunks[0].track.kind !== "auxiliary";
+    const parts = await this.#host.cache.read(chunks, canWait ? getSlackSeconds : () => 0, request.signal);
+    return this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
+  }
+
+  async #needsEntitlement(paths: string[]): Promise<boolean> {
+    const manifest = this.#manifest;
+    if (!manifest || !this.cdn.entitlement) return false;
+    const answers = await Promise.all(paths.map((path) => manifest.isPremiumFile(path).catch(() => false)));
+    return answers.includes(true);
+  }
+
+  /** Returns the chunks of `request` in the first of `paths` that the manifest lists. */
+  async #findChunks(paths: string[], request: PlayerRequest): Promise<Chunks | undefined> {
+    const manifest = await this.loadManifest();
+    for (const path of paths) {
+      const [first, ...rest] = await manifest.findChunks(path, parseRange(request) ?? WHOLE_FILE);
+      if (first) return [first, ...rest];
     }
+    return undefined;
+  }
 
-    async #read(context: Context): Promise<string | ArrayBuffer> {
-      const path = host.origin.resolvePath(context.url);
-      const offset = context.rangeEnd ? (context.rangeStart ?? 0) : 0;
-      const length = (context.rangeEnd ?? 0) - offset;
-      const isPlaylist = context.responseType !== "arraybuffer";
-      const { signal } = this.#controller;
-      if (!(await host.waitForSession((context as Partial<FragmentLoaderContext>).frag?.start ?? 0))) {
-        const data = await host.startupReader.read({ path, offset, length }, signal).catch(() => undefined);
-        // The decoder removes a byte order mark.
-        if (data) return isPlaylist ? new TextDecoder().decode(data) : data.buffer;
-        signal.throwIfAborted();
+  /** After a mismatch, the browser's cache may hold damaged bytes, or a manifest from before a new publication. */
+  async #watchIntegrity<Result>(request: PlayerRequest, verification: Promise<Result>): Promise<Result> {
+    try {
+      return await verification;
+    } catch (error) {
+      if (error instanceof ChunkpayError && error.code === "integrity") {
+        this.cdn.refreshCache(request).catch(() => undefined);
+        // Once the player has a playlist of one publication, the manifest must stay that publication's.
+        if (!this.#hasPlaylist) [this.#manifestLoading, this.#isManifestStale] = [undefined, true];
       }
-      const session = await host.getSession();
-      if (isPlaylist) return session.readPlaylist(path, signal);
-      return (await session.readRange(path, offset, length, signal)).buffer;
+      throw error;
     }
+  }
 
-    /** Ends the load, and returns its callbacks if it was pending. */
-    #finish(): LoaderCallbacks<Context> | undefined {
-      const callbacks = this.#callbacks;
-      this.#callbacks = undefined;
-      clearTimeout(this.#timer);
-      this.#controller.abort();
-      return callbacks;
-    }
-
-    /**
-     * Reports the timing that the origin would have had, because hls.js chooses the bit rate from it and the origin
-     * must be able to take over. A cache hit would inflate the estimate, and a wait for a peer would deflate it.
-     */
-    #recordTiming(byteCount: number): void {
-      const { loading } = this.stats;
-      loading.end = performance.now();
-      loading.first = loading.end - (host.origin.estimateTransferMs(byteCount) ?? loading.end - loading.start);
-      loading.start = loading.first - host.origin.latencyMs;
-      this.stats.loaded = this.stats.total = byteCount;
-    }
-  };
-}
-
-function createStats(): LoaderStats {
-  return {
-    aborted: false,
-    loaded: 0,
-    retry: 0,
-    total: 0,
-    chunkCount: 0,
-    bwEstimate: 0,
-    loading: { start: 0, first: 0, end: 0 },
-    parsing: { start: 0, end: 0 },
-    buffering: { start: 0, first: 0, end: 0 },
-  };
+  #createUnlistedError({ origin, pathname }: URL): ChunkpayError {
+    return new ChunkpayError(
+      "not_listed",
+      `${origin}${pathname} is not listed in the manifest of title ${this.#options.title}`,
+    );
+  }
 }

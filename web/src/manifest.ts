@@ -1,137 +1,206 @@
-// The part of the Go package manifest that the first frame needs: version 1 of the format, verified with WebCrypto.
-// It decodes only bytes whose signature or hash it has checked. Package manifest defines the format and the errors.
+// A reader of version 1 of the manifest, which the Go package manifest defines. With it, playback does not depend on the
+// WebAssembly module. It decodes only bytes whose signature or hash it has checked.
+import { type Bytes, computeHash, verifySignature } from "./crypto.js";
+import type { ByteRange } from "./player.js";
+import { ChunkpayError } from "./types.js";
 
-export const ROOT_PATH = "chunkpay.manifest";
-/** The size of the first read of a root, as in package manifest. A larger root is left to the module. */
-export const ROOT_READ_BYTES = 64 * 1024;
-
+const ROOT_PATH = "chunkpay.manifest";
 const PAGE_DIRECTORY = "chunkpay.pages";
-const HEADER = new TextEncoder().encode("chunkpay manifest\n\x01\x00");
+const MAGIC = "chunkpay manifest\n";
+const VERSION = 1;
 const [HASH_BYTES, SIGNATURE_BYTES] = [32, 64];
 /** The number of bytes of a page's hash that name its file. */
 const PAGE_NAME_BYTES = 16;
+/** The number of chunks in every page but the last of a track. */
+const PAGE_LENGTH = 256;
+/** The prefix of the name of a track that declares a URL of the title's directory. */
+const BASE_PREFIX = "base:";
+const TRACK_KINDS = [undefined, "video", "audio", "subtitles", "auxiliary"] as const;
 
-type Bytes = Uint8Array<ArrayBuffer>;
-
-/** Returns at most `length` bytes of a file, which are not yet verified. */
-export type ReadRange = (path: string, offset: number, length: number, signal: AbortSignal) => Promise<Bytes>;
+/** Returns a file of the manifest, which is not yet verified. With `isStale`, it bypasses the browser's cache. */
+export type FetchFile = (path: string, isStale: boolean) => Promise<Bytes>;
 
 interface Position {
   path: string;
   offset: number;
 }
 
-interface Chunk extends Position {
+export interface Chunk extends Position {
+  track: Track;
+  /** The index in the track. */
+  index: number;
   size: number;
   fileSize: number;
+  /** The play time of the chunk's segment. */
+  startSeconds: number;
   hash: Bytes;
 }
 
+export interface Track {
+  index: number;
+  name: string;
+  kind: (typeof TRACK_KINDS)[number];
+  isPremium: boolean;
+  pages: Page[];
+}
+
 interface Page {
+  track: Track;
+  firstChunkIndex: number;
+  /** The path of the page's file. */
+  path: string;
   hash: Bytes;
-  size: number;
   /** The inclusive bounds of the bytes that the page's chunks cover. */
   lowest: Position;
   highest: Position;
   /** Empty unless the page is inside the root. */
   inlineData: Bytes;
-  chunks?: Promise<Chunk[]>;
-}
-
-interface Track {
-  name: string;
-  isPremium: boolean;
-  pages: Page[];
+  loading?: Promise<{ data: Bytes; chunks: Chunk[] }>;
 }
 
 /** A verified manifest. */
 export class Manifest {
+  readonly #pages: Page[];
+
   private constructor(
+    private readonly root: Bytes,
     private readonly tracks: Track[],
-    private readonly readRange: ReadRange,
-    /** Bounds the loads of pages, which reads share. */
-    private readonly signal: AbortSignal,
-  ) {}
+    private readonly fetchFile: FetchFile,
+  ) {
+    this.#pages = ([] as Page[]).concat(...tracks.map((track) => track.pages));
+  }
 
   /** Reads the root, and checks that one of `publisherKeys` signed it for `title`. */
-  static async open(readRange: ReadRange, title: string, publisherKeys: Bytes[], signal: AbortSignal) {
-    const root = await readRange(ROOT_PATH, 0, ROOT_READ_BYTES, signal);
+  static async open(fetchFile: FetchFile, title: string, publisherKeys: Bytes[], isStale: boolean): Promise<Manifest> {
+    const root = await fetchFile(ROOT_PATH, isStale);
     const [signed, signature] = [root.subarray(0, -SIGNATURE_BYTES), root.subarray(-SIGNATURE_BYTES)];
-    const verifications = publisherKeys.map(async (keyBytes) => {
-      const key = await crypto.subtle.importKey("raw", keyBytes, "Ed25519", false, ["verify"]);
-      return crypto.subtle.verify("Ed25519", key, signature, signed);
-    });
-    if (!(await Promise.all(verifications)).includes(true)) throw new Error(`no publisher key signed ${ROOT_PATH}`);
-    const decoder = new Decoder(signed);
-    if (!areEqual(decoder.readArray(HEADER.length), HEADER)) throw new Error(`${ROOT_PATH} is not of version 1`);
-    const [name] = [decoder.readString(), decoder.readString()];
-    if (name !== title) throw new Error(`${ROOT_PATH} is signed for title ${name}, expected ${title}`);
-    const tracks = decoder.readList(() => decodeTrack(decoder));
-    return new Manifest(tracks, readRange, signal);
-  }
-
-  get premiumPlaylists(): string[] {
-    return this.tracks.filter((track) => track.isPremium).map((track) => track.name);
-  }
-
-  /** Returns verified bytes in a new buffer. A `length` of 0 means the rest of the file. */
-  async read(path: string, offset: number, length: number, signal: AbortSignal): Promise<Bytes> {
-    // After a media playlist the player asks for a segment, so this saves it a round trip.
-    const firstPage = this.tracks.find((track) => track.name === path)?.pages[0];
-    if (firstPage) this.loadPage(firstPage).catch(() => undefined);
-
-    const first = await this.locateChunk({ path, offset });
-    const [chunks, end] = [[first], length ? offset + length : first.fileSize];
-    for (let last = first; last.offset + last.size < end; chunks.push(last)) {
-      last = await this.locateChunk({ path, offset: last.offset + last.size });
+    if (signed.length < MAGIC.length + 2 || decodeText(signed.subarray(0, MAGIC.length)) !== MAGIC) {
+      throw new ChunkpayError("integrity", `${ROOT_PATH} has ${root.length} bytes and no manifest header`);
     }
-    const result = new Uint8Array(end - offset);
-    const copies = chunks.map(async (chunk) => {
-      const start = Math.max(offset - chunk.offset, 0);
-      result.set(
-        (await this.fetchChunk(chunk, signal)).subarray(start, end - chunk.offset),
-        chunk.offset + start - offset,
-      );
-    });
-    await Promise.all(copies);
-    return result;
+    const decoder = new Decoder(signed.subarray(MAGIC.length));
+    const version = decoder.readInteger(2);
+    if (version !== VERSION) {
+      throw new ChunkpayError("unsupported_version", `${ROOT_PATH} is of version ${version}, expected ${VERSION}`);
+    }
+    if (!(await Promise.all(publisherKeys.map((key) => verifySignature(key, signed, signature)))).includes(true)) {
+      throw new ChunkpayError("integrity", `no publisher key signed ${ROOT_PATH}`);
+    }
+    const [name] = [decoder.readString(), decoder.readString()];
+    if (name !== title) {
+      throw new ChunkpayError("integrity", `${ROOT_PATH} is signed for title ${name}, expected ${title}`);
+    }
+    const tracks = decoder.readList((index) => decodeTrack(decoder, index));
+    return new Manifest(root, tracks, fetchFile);
   }
 
-  private async locateChunk(target: Position): Promise<Chunk> {
-    for (const page of this.tracks.flatMap((track) => track.pages)) {
-      if (comparePositions(target, page.lowest) < 0 || comparePositions(target, page.highest) > 0) continue;
-      const chunk = (await this.loadPage(page)).find(
-        ({ path, offset, size }) => path === target.path && offset <= target.offset && target.offset < offset + size,
+  /** The URL references of the directories in which the signed playlists name the title's files. */
+  get baseUrls(): string[] {
+    return this.tracks
+      .filter(({ name }) => name.startsWith(BASE_PREFIX))
+      .map(({ name }) => name.slice(BASE_PREFIX.length));
+  }
+
+  get hasPremiumTrack(): boolean {
+    return this.tracks.some((track) => track.isPremium);
+  }
+
+  /** `name` is the path of a media playlist, or the path of an MPD, "#" and the ID of a Representation. */
+  isPremiumTrack(name: string): boolean {
+    return this.tracks.some((track) => track.isPremium && track.name === name);
+  }
+
+  /** Whether any byte of the file `path` is in a premium track. */
+  async isPremiumFile(path: string): Promise<boolean> {
+    for (const page of this.#findPages(path, { start: 0, end: Infinity })) {
+      if (page.track.isPremium && (await this.#loadPage(page)).chunks.some((chunk) => chunk.path === path)) return true;
+    }
+    return false;
+  }
+
+  /** Starts to load the first page of the track `name`, if there is one. */
+  prefetchTrack(name: string): void {
+    const page = this.tracks.find((track) => track.name === name)?.pages[0];
+    if (page) this.#loadPage(page).catch(() => undefined);
+  }
+
+  /** Returns the verified root, or a verified page. */
+  async readFile(path: string): Promise<Bytes> {
+    if (path === ROOT_PATH) return this.root;
+    const page = this.#pages.find((page) => page.path === path);
+    if (!page) throw new Error(`${path} is not a file of the manifest`);
+    return (await this.#loadPage(page)).data;
+  }
+
+  /** Returns the consecutive chunks that cover the part of `range` inside the file `path`, or none if it is unlisted. */
+  async findChunks(path: string, range: ByteRange): Promise<Chunk[]> {
+    const chunks: Chunk[] = [];
+    for (let offset = range.start; offset < Math.min(range.end, chunks[0]?.fileSize ?? Infinity);) {
+      const chunk = await this.#findChunk(path, offset);
+      if (!chunk) return [];
+      chunks.push(chunk);
+      offset = chunk.offset + chunk.size;
+    }
+    return chunks;
+  }
+
+  async #findChunk(path: string, offset: number): Promise<Chunk | undefined> {
+    const pages = this.#findPages(path, { start: offset, end: offset + 1 });
+    // The bounds of pages overlap, so those that need no request are searched first.
+    const isAvailable = (page: Page) => page.loading !== undefined || page.inlineData.length > 0;
+    for (const page of [...pages.filter(isAvailable), ...pages.filter((page) => !isAvailable(page))]) {
+      const chunk = (await this.#loadPage(page)).chunks.find(
+        (chunk) => chunk.path === path && chunk.offset <= offset && offset < chunk.offset + chunk.size,
       );
       if (chunk) return chunk;
     }
-    throw new Error(`${target.path} at offset ${target.offset} is not listed in the manifest`);
+    return undefined;
   }
 
-  private loadPage(page: Page): Promise<Chunk[]> {
-    const { hash, size, inlineData } = page;
-    if (inlineData.length > 0) return (page.chunks ??= Promise.resolve(inlineData).then(decodePage));
-    const name = Array.from(hash.subarray(0, PAGE_NAME_BYTES), (byte) => byte.toString(16).padStart(2, "0")).join("");
-    page.chunks ??= this.fetchChunk({ path: `${PAGE_DIRECTORY}/${name}`, offset: 0, size, hash }, this.signal).then(
-      decodePage,
+  #findPages(path: string, { start, end }: ByteRange): Page[] {
+    return this.#pages.filter(
+      ({ lowest, highest }) =>
+        comparePositions({ path, offset: end }, lowest) > 0 && comparePositions({ path, offset: start }, highest) <= 0,
+    );
+  }
+
+  #loadPage(page: Page): Promise<{ data: Bytes; chunks: Chunk[] }> {
+    return (page.loading ??= this.#fetchPage(page).then(
+      (data) => ({ data, chunks: decodePage(data, page) }),
       (error: unknown) => {
-        delete page.chunks;
+        delete page.loading;
         throw error;
       },
-    );
-    return page.chunks;
+    ));
   }
 
-  private async fetchChunk({ path, offset, size, hash }: Omit<Chunk, "fileSize">, signal: AbortSignal): Promise<Bytes> {
-    const data = await this.readRange(path, offset, size, signal);
-    if (!areEqual(new Uint8Array(await crypto.subtle.digest("SHA-256", data)), hash)) {
-      throw new Error(`${path}, ${size} bytes at offset ${offset}, does not match the signed manifest`);
+  async #fetchPage({ path, hash, inlineData }: Page): Promise<Bytes> {
+    if (inlineData.length > 0) return inlineData;
+    for (const isStale of [false, true]) {
+      const data = await this.fetchFile(path, isStale);
+      if (areEqual(await computeHash(data), hash)) return data;
     }
-    return data;
+    throw new ChunkpayError("integrity", `${path} does not match the signed manifest`);
   }
 }
 
-function areEqual(left: Bytes, right: Bytes): boolean {
+/** Rejects unless `data` is `chunk`. */
+export async function verifyChunk({ path, offset, size, hash }: Chunk, data: Bytes): Promise<void> {
+  if (!areEqual(await computeHash(data), hash)) {
+    throw new ChunkpayError(
+      "integrity",
+      `${path}, ${size} bytes at offset ${offset}, does not match the signed manifest`,
+    );
+  }
+}
+
+/** Decodes UTF-8, and removes a byte order mark. */
+export function decodeText(data: BufferSource): string {
+  return (textDecoder ??= new TextDecoder()).decode(data);
+}
+
+let textDecoder: TextDecoder | undefined;
+
+function areEqual(left: Uint8Array, right: Uint8Array): boolean {
   return left.length === right.length && left.every((byte, index) => byte === right[index]);
 }
 
@@ -144,36 +213,41 @@ function comparePositions(left: Position, right: Position): number {
   return encodeKey(left.path) < encodeKey(right.path) ? -1 : 1;
 }
 
-function decodeTrack(decoder: Decoder): Track {
-  const name = decoder.readString();
-  decoder.readArray(1); // The kind.
-  const isPremium = decoder.readInteger(1) === 1;
+function decodeTrack(decoder: Decoder, index: number): Track {
+  const [name, kind] = [decoder.readString(), TRACK_KINDS[decoder.readInteger(1)]];
+  const track: Track = { index, name, kind, isPremium: decoder.readInteger(1) === 1, pages: [] };
   decoder.readArray(4 + 8 + 4); // The chunk count, byte count and duration.
   const decodePosition = () => ({ path: decoder.readString(), offset: decoder.readInteger(8) });
-  const pages = decoder.readList(() => {
-    const [hash, size] = [decoder.readArray(HASH_BYTES), decoder.readInteger(4)];
-    decoder.readArray(4); // The play time.
-    return { hash, size, lowest: decodePosition(), highest: decodePosition(), inlineData: decoder.readBytes() };
+  track.pages = decoder.readList((pageIndex) => {
+    const hash = decoder.readArray(HASH_BYTES);
+    const digits = Array.from(hash.subarray(0, PAGE_NAME_BYTES), (byte) => byte.toString(16).padStart(2, "0"));
+    decoder.readArray(4 + 4); // The size and play time.
+    const [lowest, highest, inlineData] = [decodePosition(), decodePosition(), decoder.readBytes()];
+    const path = `${PAGE_DIRECTORY}/${digits.join("")}`;
+    return { track, firstChunkIndex: pageIndex * PAGE_LENGTH, path, hash, lowest, highest, inlineData };
   });
-  return { name, isPremium, pages };
+  return track;
 }
 
-function decodePage(data: Bytes): Chunk[] {
+function decodePage(data: Bytes, { track, firstChunkIndex }: Page): Chunk[] {
   const decoder = new Decoder(data);
   let file = { path: "", fileSize: 0 };
-  return decoder.readList(() => {
+  return decoder.readList((index) => {
     const isSameFile = decoder.readInteger(1) === 1;
     if (!isSameFile) file = { path: decoder.readString(), fileSize: decoder.readInteger(8) };
-    const [size, offset] = [decoder.readInteger(4), decoder.readInteger(8)];
-    decoder.readArray(4 + 4); // The play time and duration.
-    return { ...file, size, offset, hash: decoder.readArray(HASH_BYTES) };
+    const [size, offset, startSeconds] = [
+      decoder.readInteger(4),
+      decoder.readInteger(8),
+      decoder.readInteger(4) / 1000,
+    ];
+    decoder.readArray(4); // The duration.
+    const hash = decoder.readArray(HASH_BYTES);
+    return { ...file, track, index: firstChunkIndex + index, size, offset, startSeconds, hash };
   });
 }
 
 /** Reads the encoding of the Go package codec: little-endian integers, and lengths as unsigned varints. */
 class Decoder {
-  static readonly #textDecoder = new TextDecoder();
-
   constructor(private unread: Bytes) {}
 
   readArray(size: number): Bytes {
@@ -192,11 +266,11 @@ class Decoder {
   }
 
   readString(): string {
-    return Decoder.#textDecoder.decode(this.readBytes());
+    return decodeText(this.readBytes());
   }
 
-  readList<Element>(decodeElement: () => Element): Element[] {
-    return Array.from({ length: this.#readLength() }, decodeElement);
+  readList<Element>(decodeElement: (index: number) => Element): Element[] {
+    return Array.from({ length: this.#readLength() }, (_, index) => decodeElement(index));
   }
 
   #readLength(): number {

@@ -1,3 +1,4 @@
+import { addListener } from "./compat.js";
 import type { PlaybackReport } from "./core.js";
 
 type State = "idle" | "starting" | "playing" | "rebuffering";
@@ -24,7 +25,7 @@ export class PlaybackMonitor {
       emptied: () => "idle",
     };
     for (const [type, findState] of Object.entries(transitions)) {
-      media.addEventListener(type, () => this.#enterState(findState()), { signal });
+      addListener(media, type, () => this.#enterState(findState()), signal);
     }
     if (media.autoplay || !media.paused) this.#state = "starting";
   }

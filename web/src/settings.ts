@@ -25,7 +25,8 @@ export function isMetered(settings: Settings): boolean {
 
 /** Returns `settings` with `changes` applied. It throws a TypeError for an unknown name or an invalid value. */
 export function mergeSettings(settings: Settings, changes: Partial<Settings> = {}): Settings {
-  for (const [name, value] of Object.entries<unknown>(changes)) {
+  for (const name of Object.keys(changes)) {
+    const value: unknown = changes[name as keyof Settings];
     const expectedType = typeof DEFAULT_SETTINGS[name as keyof Settings];
     if (expectedType === "undefined") throw new TypeError(`${name} is not a setting`);
     if (typeof value !== expectedType || (typeof value === "number" && !(Number.isSafeInteger(value) && value >= 0))) {
@@ -41,8 +42,13 @@ export function convertSettings(settings: Settings): CoreSettings {
   return { ...settings, uploadBitsPerSecond: isUploading ? settings.uploadBitsPerSecond : 0 };
 }
 
+/** Array.flat needs Chromium 69. */
+function listValues(values: string | string[]): string[] {
+  return Array.isArray(values) ? values : [values];
+}
+
 export function decodePublisherKeys(keys: string | string[]): Uint8Array<ArrayBuffer>[] {
-  return [keys].flat().map((key) => {
+  return listValues(keys).map((key) => {
     if (!/^[A-Za-z0-9+/]{43}=$/.test(key)) throw new TypeError(`publisherKey ${key} is not 32 bytes in base64`);
     return Uint8Array.from(atob(key), (character) => character.charCodeAt(0));
   });
@@ -54,7 +60,7 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
   directoryUrl.searchParams.set("format", "binary");
   return {
     iceServers: (options.iceServers ?? []).map(({ urls, username = "", credential = "" }) => ({
-      urls: [urls].flat(),
+      urls: listValues(urls),
       username,
       credential,
     })),

@@ -4,7 +4,8 @@ export interface Options {
   title: string;
   /**
    * The URL of the directory that holds `chunkpay.manifest`, or of any file in it, such as the top playlist.
-   * Its query, such as a CDN signature, is sent with every request to the CDN.
+   * Its query, such as a CDN signature, is sent with the manifest's files, and with URLs that have no query if the
+   * CDN refuses them without it.
    */
   titleUrl: string | URL;
   /** The publisher's Ed25519 public key in base64, or several keys during a rotation. */
@@ -16,8 +17,22 @@ export interface Options {
   credentials?: RequestCredentials;
   /** Returns the request to send instead of `request`, for a CDN that signs each URL or expects a header. */
   prepareRequest?: (request: Request) => Request | Promise<Request>;
+  /** How requests for premium files carry the entitlement. Default "query". */
+  entitlementIn?: "query" | "header" | "cookie";
+  /** The domain of the entitlement's cookie, if the CDN's host is not the page's. */
+  entitlementCookieDomain?: string;
+  /** Accepts playlists that differ from the signed ones, as after ad stitching. The title's segments are still verified. */
+  rewrittenPlaylists?: RewrittenPlaylists;
   /** The location of `chunkpay.wasm`. The default is beside this module. */
   wasmUrl?: string | URL;
+}
+
+/** Which URLs a rewritten playlist may name. Any other segment is refused. */
+export interface RewrittenPlaylists {
+  /** The hosts, as in `URL.host`, whose segments are played unverified. */
+  advertHosts: string[];
+  /** Returns the path in the manifest of a URL of the title that is outside the directory of `titleUrl`. */
+  mapUrl?: (url: URL) => string | undefined;
 }
 
 /** How a viewer reaches the gateways and other viewers. */
@@ -46,7 +61,7 @@ export interface Settings {
   uploadBitsPerSecond: number;
   /** Marks the link as metered although the browser does not report it. Default false. */
   metered: boolean;
-  /** Switches off both downloads from peers and uploads. Default false. */
+  /** Switches off downloads from peers, uploads and verification, which leaves the plain player. Default false. */
   originOnly: boolean;
   /** The memory for chunks. Default 128 MiB. */
   cacheBytes: number;
@@ -117,6 +132,6 @@ export interface Events {
   balance: Balance;
   /** Emitted when premium renditions become available. */
   entitlement: Entitlement;
-  /** Playback continues after an error, unless hls.js also reports a fatal one. */
+  /** Playback continues after an error, unless the player also reports a fatal one. */
   error: ChunkpayError;
 }

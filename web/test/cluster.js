@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { cp, mkdtemp, readFile, rename, rm } from "node:fs/promises";
+import { cp, mkdir, mkdtemp, readFile, rename, rm } from "node:fs/promises";
 import { get } from "node:https";
 import { text } from "node:stream/consumers";
 import { tmpdir } from "node:os";
@@ -19,7 +19,8 @@ export const CHUNK_BYTES = 256 * 1024;
 export const SEGMENT_SECONDS = 2;
 
 const TITLE_SECONDS = 180;
-const EXECUTABLE = join(WEB_DIRECTORY, "build", "test", "chunkpay");
+const BUILD_DIRECTORY = join(WEB_DIRECTORY, "build", "test");
+const EXECUTABLE = join(BUILD_DIRECTORY, "chunkpay");
 
 /** Polls until `check` returns a truthy value, and returns it. */
 export async function waitUntil(description, check, timeoutMs = 90_000) {
@@ -30,14 +31,20 @@ export async function waitUntil(description, check, timeoutMs = 90_000) {
   assert.fail(`timed out after ${timeoutMs} ms waiting until ${description}`);
 }
 
-/** Returns the directory of the sample title, which is encoded once for each checkout. */
-async function makeSampleTitle() {
-  const directory = join(WEB_DIRECTORY, "build", "test", `sample-${TITLE_SECONDS}`);
-  if (!existsSync(directory)) {
-    await runProgram(join(WEB_DIRECTORY, "../scripts/make-sample-title.sh"), [`${directory}.tmp`, TITLE_SECONDS]);
-    await rename(`${directory}.tmp`, directory);
-  }
+/** Returns a directory that `make` fills once for each checkout, even if several test files run at once. */
+export async function makeOnce(name, make) {
+  const directory = join(BUILD_DIRECTORY, name);
+  if (existsSync(directory)) return directory;
+  await mkdir(BUILD_DIRECTORY, { recursive: true });
+  const temporary = await mkdtemp(`${directory}.`);
+  await make(temporary);
+  await rename(temporary, directory).catch(() => rm(temporary, { recursive: true }));
   return directory;
+}
+
+function makeSampleTitle() {
+  const script = join(WEB_DIRECTORY, "../scripts/make-sample-title.sh");
+  return makeOnce(`sample-${TITLE_SECONDS}`, (directory) => runProgram(script, [directory, TITLE_SECONDS]));
 }
 
 /** Stops a child, by default as Ctrl-C does, and waits until its output has ended. */

@@ -91,7 +91,7 @@ describe("a page whose origin, peers or platform fail", { skip: findSkipReason("
     assert.ok(paths.includes("sample/480p/segment29.m4s") && !paths.includes("sample/480p/segment30.m4s"), `${paths}`);
   });
 
-  test("plays through the module alone if WebCrypto lacks Ed25519", async () => {
+  test("plays if WebCrypto lacks Ed25519", async () => {
     const prepare = (page) =>
       page.evaluateOnNewDocument(() => (crypto.subtle.importKey = () => Promise.reject(new Error("not supported"))));
     const player = await Player.open(context, cluster, "viewer", { prepare });

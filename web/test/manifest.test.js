@@ -12,15 +12,15 @@ import { CHUNK_BYTES, Cluster, WEB_DIRECTORY } from "./cluster.js";
 const SEGMENT_COUNT = 600;
 const TITLE = "paged";
 
-describe("the start-up verifier", { skip: findSkipReason("chrome") }, () => {
-  const { signal } = new AbortController();
+describe("the manifest reader", { skip: findSkipReason("chrome") }, () => {
   const files = new Map([["vidéo/large.ts", randomBytes(3 * CHUNK_BYTES + 5)]]);
-  let cluster, Manifest, publisherKey;
+  let cluster, Manifest, verifyChunk, publisherKey;
 
   before(async () => {
+    globalThis.isSecureContext = true;
     const entryPoints = [join(WEB_DIRECTORY, "src/manifest.ts")];
-    const { outputFiles } = await build({ entryPoints, format: "esm", target: "es2022", write: false });
-    ({ Manifest } = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`));
+    const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
+    ({ Manifest, verifyChunk } = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`));
 
     cluster = await Cluster.start();
     for (let index = 0; index < SEGMENT_COUNT; index++) files.set(`vidéo/part${index}.ts`, randomBytes(100 + index));
@@ -34,54 +34,75 @@ describe("the start-up verifier", { skip: findSkipReason("chrome") }, () => {
   after(() => cluster?.stop());
 
   /** Opens the files of `directory` as `title`. `alter` may change each response, and is given its path. */
-  function openManifest({ directory = TITLE, title = directory, keys = [publisherKey], alter } = {}) {
-    const readRange = async (path, offset, length) => {
-      const data = (await readFile(cluster.resolveOriginPath(directory, path))).subarray(offset, offset + length);
+  async function openManifest({ directory = TITLE, title = directory, keys = [publisherKey], alter } = {}) {
+    const fetchFile = async (path) => {
+      const data = await readFile(cluster.resolveOriginPath(directory, path));
       alter?.(path, data);
       return data;
     };
-    return Manifest.open(readRange, title, keys, signal);
+    const manifest = await Manifest.open(fetchFile, title, keys, false);
+    /** Returns the verified chunks that cover a range, concatenated. */
+    manifest.read = async (path, start = 0, end = Infinity) => {
+      const parts = (await manifest.findChunks(path, { start, end })).map(async (chunk) => {
+        const data = (await fetchFile(path)).subarray(chunk.offset, chunk.offset + chunk.size);
+        await verifyChunk(chunk, data);
+        return data;
+      });
+      return Buffer.concat(await Promise.all(parts));
+    };
+    return manifest;
   }
 
   test("reads every file, and loads each page once", async () => {
     const pagePaths = [];
     const manifest = await openManifest({ alter: (path) => path.startsWith("chunkpay.pages") && pagePaths.push(path) });
-    await manifest.read(`vidéo/part${SEGMENT_COUNT - 1}.ts`, 0, 0, signal);
+    await manifest.read(`vidéo/part${SEGMENT_COUNT - 1}.ts`);
     assert.equal(pagePaths.length, 1);
-    for (const [path, data] of files) assert.ok(data.equals(await manifest.read(path, 0, 0, signal)), path);
+    for (const [path, data] of files) assert.ok(data.equals(await manifest.read(path)), path);
     assert.equal(pagePaths.length, (await readdir(cluster.resolveOriginPath(TITLE, "chunkpay.pages"))).length);
   });
 
-  test("reads byte ranges across chunks, and nothing that is not listed", async () => {
+  test("finds the chunks of a byte range, and nothing that is not listed", async () => {
     const [manifest, path] = [await openManifest(), "vidéo/large.ts"];
     const { length: size } = files.get(path);
-    for (const [start, end] of [
-      [0, 1],
-      [7, size - 7],
-      [CHUNK_BYTES, 2 * CHUNK_BYTES],
-      [size - 1, size],
+    // The file is cut into four equal chunks.
+    for (const [start, end, expectedIndexes] of [
+      [0, 1, [0]],
+      [7, size - 7, [0, 1, 2, 3]],
+      [CHUNK_BYTES, 2 * CHUNK_BYTES, [1, 2]],
+      [size - 1, size + 1, [3]],
+      [size, size + 1, []],
     ]) {
-      const expected = files.get(path).subarray(start, end);
-      assert.ok(expected.equals(await manifest.read(path, start, end - start, signal)), `bytes ${start} to ${end}`);
+      const indexes = (await manifest.findChunks(path, { start, end })).map(({ index }) => index);
+      assert.deepEqual(indexes, expectedIndexes, `bytes ${start} to ${end}`);
     }
-    await assert.rejects(manifest.read(path, size - 1, 2, signal), /not listed/);
-    await assert.rejects(manifest.read("chunkpay.manifest", 0, 0, signal), /not listed/);
+    assert.equal((await manifest.read("chunkpay.manifest")).length, 0);
   });
 
-  test("lists the premium playlists", async () => {
-    assert.deepEqual((await openManifest({ directory: "sample" })).premiumPlaylists, ["720p/index.m3u8"]);
-  });
-
-  test("accepts only a root that a listed key signed for the title", async () => {
-    const otherKey = Buffer.from(publisherKey).reverse();
-    await openManifest({ keys: [otherKey, publisherKey] });
-    await assert.rejects(openManifest({ keys: [otherKey] }), /no publisher key/);
-    await assert.rejects(openManifest({ title: "sample" }), /signed for title paged/);
-    const { length } = await readFile(cluster.resolveOriginPath(TITLE, "chunkpay.manifest"));
-    for (let offset = 0; offset < length; offset++) {
-      await assert.rejects(openManifest({ alter: (_, data) => (data[offset] ^= 1) }), /no publisher key/);
+  test("knows the premium playlists and files", async () => {
+    const manifest = await openManifest({ directory: "sample" });
+    for (const rendition of ["240p", "480p", "720p", "audio"]) {
+      assert.equal(manifest.isPremiumTrack(`${rendition}/index.m3u8`), rendition === "720p");
+      assert.equal(await manifest.isPremiumFile(`${rendition}/segment7.m4s`), rendition === "720p");
     }
   });
+
+  for (const verifier of ["WebCrypto", "the fallback"])
+    test(`accepts only a root that a listed key signed for the title, by ${verifier}`, async (t) => {
+      if (verifier !== "WebCrypto")
+        t.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("no Ed25519")));
+      const otherKey = Buffer.from(publisherKey).reverse();
+      await openManifest({ keys: [otherKey, publisherKey] });
+      await assert.rejects(openManifest({ keys: [otherKey] }), /no publisher key/);
+      await assert.rejects(openManifest({ title: "sample" }), /signed for title paged/);
+      const { length } = await readFile(cluster.resolveOriginPath(TITLE, "chunkpay.manifest"));
+      for (let offset = 0; offset < length; offset++) {
+        await assert.rejects(
+          openManifest({ alter: (_, data) => (data[offset] ^= 1) }),
+          /no publisher key|header|version/,
+        );
+      }
+    });
 
   for (const alteredPath of ["chunkpay.pages", "index.m3u8", "vidéo/large.ts"]) {
     test(`rejects an altered ${alteredPath}, and reads it once the origin is correct`, async () => {
@@ -90,9 +111,9 @@ describe("the start-up verifier", { skip: findSkipReason("chrome") }, () => {
         alter: (path, data) => isAltering && path.startsWith(alteredPath) && (data[data.length - 1] ^= 1),
       });
       const path = files.has(alteredPath) ? alteredPath : "vidéo/part0.ts";
-      await assert.rejects(manifest.read(path, 0, 0, signal), /does not match/);
+      await assert.rejects(manifest.read(path), /does not match/);
       isAltering = false;
-      assert.ok(files.get(path).equals(await manifest.read(path, 0, 0, signal)));
+      assert.ok(files.get(path).equals(await manifest.read(path)));
     });
   }
 });

@@ -153,7 +153,7 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
       await runProgram("ffmpeg", [...input, "-hls_playlist_type", "vod", ...formArguments, "master.m3u8"], { cwd });
       const playlist = await readFile(join(cwd, "master.m3u8"), "utf8");
       await writeFile(join(cwd, "master.m3u8"), `\ufeff${playlist.replaceAll("\n", "\r\n")}`);
-      await cluster.publish(cwd, name);
+      await cluster.publish(cwd, name, "--keys", "public");
       await (await playTitle(name)).close();
     });
   }

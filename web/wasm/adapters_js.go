@@ -15,18 +15,15 @@ import (
 
 const walletSaveTimeout = 10 * time.Second
 
-// originSource implements manifest.Source with a CoreOrigin.
-type originSource struct{ origin js.Value }
+// manifestSource implements manifest.Source with the readManifestFile of CoreOptions.
+type manifestSource struct{ options js.Value }
 
-func (s originSource) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
-	response, err := awaitWithSignal(ctx, s.origin, "readRange", path, offset, len(buffer))
-	if err == nil {
-		err = manifest.CheckHTTPStatus(response.Get("status").Int())
-	}
+func (s manifestSource) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
+	data, err := jsbridge.Await(ctx, s.options, "readManifestFile", path)
 	if err != nil {
 		return 0, fmt.Errorf("fetch %s: %w", path, err)
 	}
-	return js.CopyBytesToGo(buffer, response.Get("bytes")), nil
+	return js.CopyBytesToGo(buffer, data.Call("subarray", offset)), nil
 }
 
 // walletStore implements client.Store with a CoreWallet, which its caller has
@@ -57,6 +54,11 @@ func newChunkStore() chunkStore { return chunkStore{js.Global().Get("Map").New()
 
 // encodeKey returns a number below 2^53, which JavaScript represents exactly.
 func encodeKey(id manifest.ChunkID) int64 { return int64(id.Track)<<32 | int64(id.Index) }
+
+func decodeKey(value js.Value) manifest.ChunkID {
+	key := int64(value.Float())
+	return manifest.ChunkID{Track: uint16(key >> 32), Index: uint32(key)}
+}
 
 func (s chunkStore) Put(id manifest.ChunkID, data []byte) error {
 	return jsbridge.Try(func() { s.chunks.Call("set", encodeKey(id), jsbridge.NewByteArray(data)) })

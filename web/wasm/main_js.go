@@ -6,20 +6,17 @@ package main
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/jsbridge"
-	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
-	"github.com/novellastream/chunkpay/peer/playback"
 )
 
 // main passes the Core to the global function that its first argument names.
 func main() {
-	core, _ := exportMethods(map[string]method{"open": openSession, "drainWallet": drainWallet})
+	core, _ := exportMethods(map[string]method{"open": openSession, "fetchPeersEnabled": fetchPeersEnabled, "drainWallet": drainWallet})
 	js.Global().Call(os.Args[1], core)
 	select {}
 }
@@ -51,13 +48,6 @@ var errorCodes = []struct {
 	cause error
 	code  string
 }{
-	{manifest.ErrHashMismatch, "integrity"},
-	{manifest.ErrSignature, "integrity"},
-	{manifest.ErrVersion, "unsupported_version"},
-	{manifest.ErrForbidden, "origin_forbidden"},
-	{manifest.ErrNotListed, "not_listed"},
-	{playback.ErrRange, "not_listed"},
-	{fs.ErrNotExist, "origin_not_found"},
 	{client.ErrSpendPending, "spend_pending"},
 	{peer.ErrClosed, "closed"},
 	{client.ErrClosed, "closed"},

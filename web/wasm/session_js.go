@@ -11,7 +11,6 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
-	"github.com/novellastream/chunkpay/peer/playback"
 )
 
 const (
@@ -19,13 +18,12 @@ const (
 	requestTimeout = 20 * time.Second
 	// validationDelay keeps the check of WebRTC out of the time to the first frame.
 	validationDelay = 2 * time.Second
-	// maxSegmentSize is the size of the largest segment that a page can read.
-	maxSegmentSize = 256 << 20
 )
 
 // session implements CoreSession.
 type session struct {
-	playback.Files
+	Title          *manifest.Title
+	Peer           *peer.Peer
 	store          chunkStore
 	releaseMethods func()
 }
@@ -36,36 +34,29 @@ func openSession(arguments []js.Value) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	publisherKeys := convertArray(options.Get("publisherKeys"), func(key js.Value) ed25519.PublicKey { return jsbridge.CopyByteArray(key) })
-	title, err := manifest.Open(ctx, originSource{options.Get("origin")}, options.Get("title").String(), publisherKeys)
+	title, err := manifest.Open(ctx, manifestSource{options}, options.Get("title").String(), publisherKeys)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Files: playback.Files{Title: title}, store: newChunkStore()}
+	s := &session{Title: title, store: newChunkStore()}
 	if s.Peer, err = s.startPeer(options); err != nil {
 		return nil, err
 	}
 	var object js.Value
 	object, s.releaseMethods = exportMethods(map[string]method{
-		"readRange": s.readRange, "readPlaylist": s.readPlaylist,
+		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "close": s.close,
 		"getBalance": s.bindClient(getBalance), "spend": s.bindClient(spendCash),
 		"resumeSpend": s.bindClient(resumeSpend), "redeem": s.bindClient(redeemTokens),
 	})
-	premiumPlaylists := []any{}
-	for _, track := range title.Tracks() {
-		if track.Premium {
-			premiumPlaylists = append(premiumPlaylists, track.Name)
-		}
-	}
-	object.Set("premiumPlaylists", premiumPlaylists)
 	return object, nil
 }
 
 // startPeer starts a peer with as much of the swarm as works: the title plays
 // from the origin without WebRTC, and without a readable wallet.
 func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
-	config := peer.Config{Title: s.Title, Store: s.store, Settings: convertSettings(options.Get("settings"))}
+	config := peer.Config{Title: s.Title, ExternalOrigin: true, Store: s.store, Settings: convertSettings(options.Get("settings"))}
 	swarm := options.Get("swarm")
 	if !swarm.Truthy() {
 		return peer.New(config)
@@ -94,20 +85,6 @@ func convertSettings(settings js.Value) peer.Settings {
 		SpendingLimit:       uint64(settings.Get("spendingLimit").Float()),
 		OriginOnly:          settings.Get("originOnly").Bool(),
 	}
-}
-
-func (s *session) readRange(arguments []js.Value) (any, error) {
-	ctx, release := newSignalContext(arguments[3])
-	defer release()
-	data, err := s.ReadRange(ctx, arguments[0].String(), int64(arguments[1].Float()), int64(arguments[2].Float()), maxSegmentSize)
-	return jsbridge.NewByteArray(data), err
-}
-
-func (s *session) readPlaylist(arguments []js.Value) (any, error) {
-	ctx, release := newSignalContext(arguments[1])
-	defer release()
-	data, err := s.ReadPlaylist(ctx, arguments[0].String())
-	return string(data), err
 }
 
 func (s *session) setPlayhead(arguments []js.Value) (any, error) {

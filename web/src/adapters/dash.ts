@@ -1,0 +1,153 @@
+import type { MediaPlayerClass } from "dashjs";
+import type { Chunkpay } from "../chunkpay.js";
+import { decodeText } from "../manifest.js";
+import { isSuccess, type PlayerRequest } from "../player.js";
+import { sendXhr, type XhrResponse } from "./xhr.js";
+
+// dash.js publishes no types for its loaders.
+
+interface DashRequest {
+  url: string;
+  method: string;
+  responseType?: string;
+  headers: Record<string, string>;
+  credentials: string;
+  timeout: number;
+  customData: {
+    request: { type: string; startTime: number };
+    onprogress?: (event: { lengthComputable: boolean; loaded: number; total: number; time: number }) => void;
+    onloadend?: () => void;
+    onabort?: () => void;
+    abort?: () => void;
+  };
+}
+
+interface DashLoader {
+  load(request: DashRequest, response: object): boolean;
+  abort(): void;
+  reset(): void;
+  resetInitialSettings(): void;
+}
+
+const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
+  MPD: "playlist",
+  InitializationSegment: "segment",
+  IndexSegment: "segment",
+  MediaSegment: "segment",
+};
+
+/** Routes the MPD and segments of `player` through `chunkpay`. Call it before `player.initialize`. */
+export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
+  if (!chunkpay.isSupported) return;
+  player.extend(
+    "XHRLoader",
+    function (this: { parent: DashLoader }) {
+      // dash.js copies the returned methods into `parent`, so this keeps the original ones.
+      return createLoader(chunkpay, { ...this.parent });
+    },
+    true,
+  );
+  let pageLimitKbps: number | undefined;
+  chunkpay.attachPlayer({
+    getMedia() {
+      try {
+        return player.getVideoElement();
+      } catch {
+        return undefined; // It throws until an element is attached.
+      }
+    },
+    limitBitrate(lockedBitsPerSecond) {
+      pageLimitKbps ??= player.getSettings().streaming?.abr?.maxBitrate?.video ?? -1;
+      const limits = [pageLimitKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
+      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
+      player.updateSettings({
+        streaming: { abr: { maxBitrate: { video: limits.length > 0 ? Math.min(...limits) : -1 } } },
+      });
+      if (lockedBitsPerSecond === undefined) pageLimitKbps = undefined;
+    },
+  });
+  // dash.js has no event for its destruction.
+  const destroy = player.destroy.bind(player);
+  player.destroy = () => {
+    void chunkpay.close();
+    destroy();
+  };
+}
+
+function createLoader(chunkpay: Chunkpay, parent: DashLoader): DashLoader {
+  /** The abort functions of the pending requests. */
+  const pending = new Set<() => void>();
+  const abortThen = (method: keyof Omit<DashLoader, "load">) => () => {
+    for (const abort of [...pending]) abort();
+    parent[method]();
+  };
+
+  function load(request: DashRequest, response: object): boolean {
+    const { url, headers, customData } = request;
+    const kind = KINDS_BY_TYPE[customData.request.type];
+    if (!kind || request.method !== "GET") return parent.load(request, response);
+    const controller = new AbortController();
+    const { signal } = controller;
+    const abort = (customData.abort = () => {
+      controller.abort();
+      if (pending.delete(abort)) customData.onabort?.();
+    });
+    pending.add(abort);
+
+    // dash.js measures throughput by these events. With their own times, they leave out any wait for peers.
+    let reportedBytes = 0;
+    const send: PlayerRequest["send"] = (httpRequest) => {
+      const loadedBefore = reportedBytes;
+      let reportedAt = performance.now();
+      const handleProgress = ({ lengthComputable, loaded, total }: ProgressEvent) => {
+        const time = Math.max(performance.now() - reportedAt, 1);
+        [reportedAt, reportedBytes] = [performance.now(), loadedBefore + loaded];
+        customData.onprogress?.({ lengthComputable, loaded: reportedBytes, total: loadedBefore + total, time });
+      };
+      const withCredentials = request.credentials === "include";
+      return sendXhr(httpRequest, { withCredentials, timeoutMs: request.timeout, signal, handleProgress });
+    };
+    const startSeconds = Number.isFinite(customData.request.startTime) ? customData.request.startTime : undefined;
+    void chunkpay.load({ kind, url, headers, startSeconds, signal, send }).then((result) => {
+      if (signal.aborted) return;
+      const { byteLength } = result.data;
+      if (isSuccess(result) && reportedBytes === 0) {
+        customData.onprogress?.({
+          lengthComputable: true,
+          loaded: byteLength,
+          total: byteLength,
+          time: result.durationMs,
+        });
+      }
+      // A rule may abandon the request from inside that event.
+      if (!pending.delete(abort)) return;
+      const { statusText = "", headerText = "" } = (result.original ?? {}) as Partial<XhrResponse>;
+      const data = request.responseType === "arraybuffer" ? result.data : decodeText(result.data);
+      Object.assign(response, {
+        url: result.url,
+        status: result.status,
+        statusText,
+        headers: parseHeaders(headerText),
+        data,
+      });
+      customData.onloadend?.();
+    });
+    return true;
+  }
+
+  return {
+    load,
+    abort: abortThen("abort"),
+    reset: abortThen("reset"),
+    resetInitialSettings: abortThen("resetInitialSettings"),
+  };
+}
+
+function parseHeaders(headerText: string): Record<string, string> {
+  const headers: Record<string, string> = {};
+  for (const line of headerText.split("\r\n")) {
+    const index = line.indexOf(": ");
+    if (index > 0) headers[line.slice(0, index)] = line.slice(index + 2);
+  }
+  return headers;
+}

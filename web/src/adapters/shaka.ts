@@ -1,0 +1,119 @@
+import type shaka from "shaka-player";
+import type { Chunkpay } from "../chunkpay.js";
+import { TIMEOUT_STATUS } from "../errors.js";
+import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "../player.js";
+
+type Shaka = typeof shaka.default;
+type Plugin = shaka.default.extern.SchemePlugin;
+type ShakaRequest = shaka.default.extern.Request;
+
+/** What the request filter of an attached player knows about a request. */
+interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
+  chunkpay: Chunkpay;
+  connectionTimeoutMs: number;
+}
+
+/** Shaka has one plugin for each scheme in the whole page. It sends the requests that are not in this map as usual. */
+const routes = new WeakMap<ShakaRequest, Route>();
+
+/** Routes the manifests and segments of `player` through `chunkpay`. Call it before `player.load`. */
+export function attachShaka(chunkpay: Chunkpay, player: shaka.default.Player, library: Shaka): void {
+  if (!chunkpay.isSupported) return;
+  const { NetworkingEngine } = library.net;
+  const { RequestType, PluginPriority } = NetworkingEngine;
+  for (const scheme of ["http", "https"]) {
+    NetworkingEngine.registerScheme(scheme, createPlugin(library), PluginPriority.APPLICATION, true);
+  }
+  const engine = player.getNetworkingEngine();
+  engine?.registerRequestFilter((type, request, context) => {
+    const isMedia = type === RequestType.MANIFEST || type === RequestType.SEGMENT;
+    if (!isMedia || request.method !== "GET" || routes.has(request)) return;
+    const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
+    const connectionTimeoutMs = request.retryParameters.connectionTimeout;
+    routes.set(request, { chunkpay, kind, startSeconds: context?.segment?.getStartTime(), connectionTimeoutMs });
+    // This timeout must not run during a wait for peers, so the plugin applies it to each request to the origin.
+    request.retryParameters.connectionTimeout = 0;
+  });
+
+  let pageLimit: number | undefined;
+  chunkpay.attachPlayer({
+    getMedia: () => player.getMediaElement(),
+    limitBitrate(lockedBitsPerSecond) {
+      pageLimit ??= player.getConfiguration().abr.restrictions.maxBandwidth;
+      player.configure("abr.restrictions.maxBandwidth", Math.min(pageLimit, (lockedBitsPerSecond ?? Infinity) - 1));
+      if (lockedBitsPerSecond === undefined) pageLimit = undefined;
+    },
+  });
+  // Shaka has no event for its destruction.
+  const destroy = player.destroy.bind(player);
+  player.destroy = () => {
+    void chunkpay.close();
+    return destroy();
+  };
+}
+
+function createPlugin({ net, util }: Shaka): Plugin {
+  const usualPlugin = net.HttpFetchPlugin.isSupported() ? net.HttpFetchPlugin : net.HttpXHRPlugin;
+  const sendAsUsual: Plugin = (...all) => usualPlugin.parse(...all) as ReturnType<Plugin>;
+  const { Code, Category, Severity } = util.Error;
+  const createError = (code: shaka.default.util.Error.Code, ...data: unknown[]) =>
+    new util.Error(Severity.RECOVERABLE, Category.NETWORK, code, ...data);
+
+  return (uri, request, type, reportProgress, reportHeaders, config) => {
+    const route = routes.get(request);
+    if (!route) return sendAsUsual(uri, request, type, reportProgress, reportHeaders, config);
+    const controller = new AbortController();
+    /** The result of the last request to the origin. */
+    let last: { response: shaka.default.extern.Response; durationMs: number } | { error: unknown };
+
+    const send = async ({ url, headers, withCredentials }: HttpRequest): Promise<HttpResponse> => {
+      const allowCrossSiteCredentials = withCredentials ?? request.allowCrossSiteCredentials;
+      // Streamed data would reach the decoder before it is verified.
+      const inner = { ...request, headers, allowCrossSiteCredentials, streamDataCallback: null };
+      const startedAt = (request.requestStartTime = Date.now());
+      let [hasTimedOut, timer] = [false as boolean, 0];
+      const handleProgress: typeof reportProgress = (...progress) => {
+        clearTimeout(timer);
+        reportProgress(...progress);
+      };
+      const operation = sendAsUsual(url, inner, type, handleProgress, reportHeaders, config);
+      controller.signal.addEventListener("abort", () => void operation.abort());
+      if (route.connectionTimeoutMs) {
+        timer = setTimeout(() => void ((hasTimedOut = true), operation.abort()), route.connectionTimeoutMs);
+      }
+      try {
+        const response = await operation.promise;
+        last = { response, durationMs: Date.now() - startedAt };
+        return { status: response.status ?? 200, url: response.uri, data: response.data as ArrayBuffer };
+      } catch (cause) {
+        const error = (hasTimedOut ? createError(Code.TIMEOUT, url, type) : cause) as { code: number; data: unknown[] };
+        last = { error };
+        const statuses: Partial<Record<number, number>> = {
+          [Code.BAD_HTTP_STATUS]: Number(error.data[1]),
+          [Code.TIMEOUT]: TIMEOUT_STATUS,
+        };
+        return { status: statuses[error.code] ?? 0, url, data: new ArrayBuffer(0) };
+      } finally {
+        clearTimeout(timer);
+      }
+    };
+
+    const { kind, startSeconds, chunkpay } = route;
+    const loading = chunkpay
+      .load({ kind, startSeconds, url: uri, headers: request.headers, signal: controller.signal, send })
+      .then((response): shaka.default.extern.Response => {
+        const { status, url, data, original, durationMs } = response;
+        if (controller.signal.aborted) throw createError(Code.OPERATION_ABORTED, uri, type);
+        if (original && "error" in last) throw last.error;
+        if (original && "response" in last)
+          return { ...last.response, originalRequest: request, timeMs: last.durationMs };
+        if (status === 0) throw createError(Code.HTTP_ERROR, uri, null, type);
+        if (!isSuccess(response)) throw createError(Code.BAD_HTTP_STATUS, uri, status, null, {}, type, url);
+        return { uri: url, originalUri: uri, originalRequest: request, data, status, headers: {}, timeMs: durationMs };
+      });
+    return new util.AbortableOperation(loading, () => {
+      controller.abort();
+      return Promise.resolve();
+    });
+  };
+}

@@ -1,0 +1,134 @@
+import type videojs from "video.js";
+import type { Chunkpay } from "../chunkpay.js";
+import { TIMEOUT_STATUS } from "../errors.js";
+import { decodeText } from "../manifest.js";
+import type { PlayerRequest } from "../player.js";
+import { sendXhr, type XhrResponse } from "./xhr.js";
+
+// video.js publishes no types for its streaming engine, VHS.
+
+interface RequestOptions {
+  requestType?: string;
+  timeout?: number;
+  xhr?: object;
+}
+
+interface Vhs {
+  xhr: { onRequest(hook: (options: RequestOptions) => RequestOptions): void };
+  selectPlaylist: () => unknown;
+  representations(): { id: string; bandwidth?: number; enabled(isEnabled?: boolean): boolean }[];
+}
+
+const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
+  "hls-playlist": "playlist",
+  "dash-manifest": "playlist",
+  "dash-sidx": "segment",
+  "segment-media-initialization": "segment",
+  segment: "segment",
+};
+
+/** Routes the playlists and segments of `player` through `chunkpay`. Call it before `player.src`. */
+export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof videojs.default>): void {
+  if (!chunkpay.isSupported) return;
+  const getVhs = () => (player.tech(true) as { vhs?: Vhs } | undefined)?.vhs;
+  player.one("xhr-hooks-ready", () =>
+    getVhs()?.xhr.onRequest((options) => {
+      const kind = KINDS_BY_TYPE[options.requestType ?? ""];
+      // The timeout must not run during a wait for peers, so it applies to each request to the origin.
+      return kind ? { ...options, timeout: 0, xhr: createXhr(chunkpay, kind, options.timeout ?? 0) } : options;
+    }),
+  );
+  player.on("dispose", () => void chunkpay.close());
+
+  let limit: number | undefined;
+  let isSelectionWrapped = false;
+  /** The renditions that this adapter, and not the page, has disabled. */
+  const lockedIds = new Set<string>();
+  const applyLimit = (vhs: Vhs) => {
+    for (const rendition of vhs.representations()) {
+      const { id, bandwidth = 0 } = rendition;
+      if (bandwidth < (limit ?? Infinity)) {
+        if (lockedIds.delete(id)) rendition.enabled(true);
+      } else if (rendition.enabled()) {
+        lockedIds.add(id);
+        rendition.enabled(false);
+      }
+    }
+  };
+  chunkpay.attachPlayer({
+    getMedia: () => player.el().querySelector("video"),
+    limitBitrate(lockedBitsPerSecond) {
+      limit = lockedBitsPerSecond;
+      const vhs = getVhs();
+      if (!vhs) return;
+      if (isSelectionWrapped) {
+        applyLimit(vhs);
+        return;
+      }
+      // No event lies between the parsing of the playlist and the first selection.
+      const { selectPlaylist } = vhs;
+      vhs.selectPlaylist = () => {
+        applyLimit(vhs);
+        return selectPlaylist();
+      };
+      isSelectionWrapped = true;
+    },
+  });
+}
+
+/** Returns the part of an XMLHttpRequest that VHS uses. */
+function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: number) {
+  const controller = new AbortController();
+  const { signal } = controller;
+  const request = { kind, url: "", headers: {} as Record<string, string>, signal };
+  let headerText = "";
+
+  const send: PlayerRequest["send"] = (httpRequest) => {
+    xhr.requestTime = Date.now();
+    const handleProgress = ({ lengthComputable, loaded, total }: ProgressEvent) =>
+      xhr.dispatchEvent(new ProgressEvent("progress", { lengthComputable, loaded, total }));
+    return sendXhr(httpRequest, { withCredentials: xhr.withCredentials, timeoutMs, signal, handleProgress });
+  };
+
+  const xhr = Object.assign(new EventTarget(), {
+    readyState: 0,
+    status: 0,
+    responseType: "",
+    responseURL: "",
+    response: null as ArrayBuffer | string | null,
+    responseText: "",
+    withCredentials: false,
+    /** VHS measures the bandwidth from this time on. */
+    requestTime: 0,
+    onload: (): void => undefined,
+    onabort: (): void => undefined,
+    ontimeout: undefined as ((error: Error) => void) | undefined,
+    open: (_method: string, url: string) => void (request.url = url),
+    setRequestHeader: (name: string, value: string) => void (request.headers[name] = value),
+    getAllResponseHeaders: () => headerText,
+    abort(): void {
+      controller.abort();
+      xhr.onabort();
+      xhr.dispatchEvent(new ProgressEvent("loadend"));
+    },
+    send(): void {
+      void chunkpay.load({ ...request, send }).then(({ status, url, data, original, durationMs }) => {
+        if (signal.aborted) return;
+        if (!original) xhr.requestTime = Date.now() - Math.ceil(durationMs);
+        headerText = (original as XhrResponse | undefined)?.headerText ?? "";
+        const text = xhr.responseType === "arraybuffer" ? undefined : decodeText(data);
+        Object.assign(xhr, {
+          readyState: 4,
+          status,
+          responseURL: url,
+          response: text ?? data,
+          responseText: text ?? "",
+        });
+        if (status !== TIMEOUT_STATUS) xhr.onload();
+        else xhr.ontimeout?.(Object.assign(new Error("XMLHttpRequest timeout"), { code: "ETIMEDOUT" }));
+        xhr.dispatchEvent(new ProgressEvent("loadend"));
+      });
+    },
+  });
+  return xhr;
+}

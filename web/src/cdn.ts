@@ -1,0 +1,132 @@
+import type { Bytes } from "./crypto.js";
+import { OriginError, TIMEOUT_STATUS } from "./errors.js";
+import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "./player.js";
+import type { Entitlement, Options } from "./types.js";
+
+const MANIFEST_ATTEMPT_COUNT = 4;
+const MANIFEST_TIMEOUT_MS = 10_000;
+const FIRST_RETRY_DELAY_MS = 250;
+/** A longer Retry-After fails the player's request, and the requests until then fail without being sent. */
+const MAX_RETRY_DELAY_MS = 5000;
+const MAX_RETRY_AFTER_MS = 60_000;
+
+/** Adds the page's credentials to requests for the title's files. No other code sees them. */
+export class Cdn {
+  readonly titleUrl: URL;
+  readonly #options: Options;
+  #entitlement: Entitlement | undefined;
+  /** Whether the CDN has refused a URL as written, and accepted it with the query of `titleUrl`. */
+  #needsTitleQuery = false;
+  /** The last response to a request for the manifest that had Retry-After. */
+  #overload = { status: 0, untilMs: 0 };
+
+  constructor(options: Options) {
+    this.#options = options;
+    this.titleUrl = new URL(options.titleUrl, document.baseURI);
+  }
+
+  /** The entitlement to premium files, until it expires. */
+  get entitlement(): Entitlement | undefined {
+    return this.#entitlement && Date.now() < this.#entitlement.expiresAtMs ? this.#entitlement : undefined;
+  }
+
+  setEntitlement(entitlement: Entitlement): void {
+    this.#entitlement = entitlement;
+    const { entitlementIn, entitlementCookieDomain } = this.#options;
+    if (entitlementIn !== "cookie") return;
+    const attributes = `Path=/; Expires=${new Date(entitlement.expiresAtMs).toUTCString()}`;
+    const domain = entitlementCookieDomain ? `; Domain=${entitlementCookieDomain}` : "";
+    const secure = location.protocol === "https:" ? "; Secure" : "";
+    document.cookie = `chunkpay_entitlement=${entitlement.token}; ${attributes}${domain}${secure}`;
+  }
+
+  /** Sends `request` for a file of the title with the loader of `sender`. */
+  async send(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
+    const sendTo = async (url: string) => sender.send(await this.#authorize({ ...request, url }, isPremium));
+    const { search, origin } = new URL(request.url);
+    if (search || !this.titleUrl.search || origin !== this.titleUrl.origin) return sendTo(request.url);
+    // A CDN that signs a directory expects the query on URLs that the playlists write without it.
+    const signedUrl = appendQuery(request.url, this.titleUrl.search.slice(1));
+    if (this.#needsTitleQuery) return sendTo(signedUrl);
+    const response = await sendTo(request.url);
+    if (!isRefusal(response) || sender.signal.aborted) return response;
+    const signedResponse = await sendTo(signedUrl);
+    this.#needsTitleQuery ||= isSuccess(signedResponse);
+    return signedResponse;
+  }
+
+  /** Returns a file of the manifest. The plain player would not need it, so a transient failure is retried here. */
+  async fetchManifestFile(path: string, isStale: boolean): Promise<Bytes> {
+    const url = new URL(path + this.titleUrl.search, this.titleUrl).href;
+    for (let attempt = 1, delayMs = 0; ; attempt++) {
+      delayMs = Math.max(delayMs, this.#overload.untilMs - Date.now());
+      if (delayMs > MAX_RETRY_DELAY_MS) throw new OriginError(url, this.#overload.status);
+      if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
+      const response = await this.#fetchOnce(url, isStale);
+      if (isSuccess(response)) return new Uint8Array(response.data);
+      // Players wait for the connection by themselves after status 0.
+      const isTransient = response.status === 0 ? navigator.onLine : !isRefusal(response);
+      if (!isTransient || attempt === MANIFEST_ATTEMPT_COUNT) throw new OriginError(url, response.status);
+      delayMs = FIRST_RETRY_DELAY_MS * 2 ** (attempt - 1);
+    }
+  }
+
+  /** Replaces bytes that failed verification in the browser's cache, which would answer the player's retry with them. */
+  async refreshCache(request: HttpRequest): Promise<void> {
+    const { url, headers, withCredentials } = await this.#authorize(request, false);
+    const credentials = withCredentials ? "include" : "same-origin";
+    const response = await fetch(url, { headers, credentials, cache: "reload" });
+    await response.arrayBuffer();
+  }
+
+  async #fetchOnce(url: string, isStale: boolean): Promise<HttpResponse> {
+    const { credentials, prepareRequest } = this.#options;
+    const original = new Request(url, { credentials, cache: isStale ? "reload" : "default" });
+    const request = (await prepareRequest?.(original)) ?? original;
+    const controller = new AbortController();
+    const timer = setTimeout(() => controller.abort(), MANIFEST_TIMEOUT_MS);
+    try {
+      const response = await fetch(request, { signal: controller.signal });
+      const retryAfter = response.ok ? null : response.headers.get("Retry-After");
+      if (retryAfter) this.#overload = { status: response.status, untilMs: Date.now() + parseRetryAfter(retryAfter) };
+      return { status: response.status, url, data: await response.arrayBuffer() };
+    } catch {
+      return { status: controller.signal.aborted ? TIMEOUT_STATUS : 0, url, data: new ArrayBuffer(0) };
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  async #authorize(original: HttpRequest, isPremium: boolean): Promise<HttpRequest> {
+    const { credentials, prepareRequest, entitlementIn = "query" } = this.#options;
+    const request = { url: original.url, headers: { ...original.headers }, withCredentials: original.withCredentials };
+    if (credentials) request.withCredentials = credentials === "include";
+    const token = isPremium && this.entitlement?.token;
+    if (token && entitlementIn === "query") request.url = appendQuery(request.url, `entitlement=${token}`);
+    if (token && entitlementIn === "header") request.headers["Chunkpay-Entitlement"] = token;
+    if (token && entitlementIn === "cookie") request.withCredentials = true;
+    if (!prepareRequest) return request;
+    const init = { headers: request.headers, credentials: request.withCredentials ? "include" : credentials } as const;
+    const prepared = await prepareRequest(new Request(request.url, init));
+    const headers: Record<string, string> = {};
+    prepared.headers.forEach((value, name) => (headers[name === "range" ? "Range" : name] = value));
+    return { url: prepared.url, headers, withCredentials: prepared.credentials === "include" };
+  }
+}
+
+/** Whether the CDN may have objected to the request itself. An error without CORS headers shows as status 0. */
+export function isRefusal({ status }: HttpResponse): boolean {
+  return status === 0 ? navigator.onLine : status >= 400 && status < 500 && status !== TIMEOUT_STATUS && status !== 429;
+}
+
+/** Leaves the rest of `url` as it is written, which URLSearchParams would not. */
+function appendQuery(url: string, query: string): string {
+  const withoutFragment = url.replace(/#.*/, "");
+  return `${withoutFragment}${withoutFragment.includes("?") ? "&" : "?"}${query}`;
+}
+
+/** Returns the delay in milliseconds, from a number of seconds or a date. */
+function parseRetryAfter(value: string): number {
+  const delayMs = /^\d+$/.test(value) ? 1000 * Number(value) : Date.parse(value) - Date.now();
+  return Math.min(delayMs || 0, MAX_RETRY_AFTER_MS);
+}

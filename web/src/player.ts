@@ -1,0 +1,71 @@
+// The interface between the player-neutral core and an adapter.
+
+/** What the core needs from a player. */
+export interface Player {
+  getMedia(): HTMLMediaElement | null | undefined;
+  /**
+   * Keeps automatic quality below the video rendition that the playlist declares with `lockedBitsPerSecond`, or lifts
+   * the limit. It is called before the player parses the playlist, and whenever the value changes.
+   */
+  limitBitrate(lockedBitsPerSecond: number | undefined): void;
+}
+
+/** One HTTP GET request. */
+export interface HttpRequest {
+  url: string;
+  /** A byte range is in the header `Range`. */
+  headers: Record<string, string>;
+  /** Whether the request carries cookies across origins. Undefined leaves it to the player. */
+  withCredentials?: boolean;
+}
+
+/** A request of the player for a playlist, an MPD or a segment. Keys, licences and steering bypass the core. */
+export interface PlayerRequest extends HttpRequest {
+  kind: "playlist" | "segment";
+  /** The start of a media segment on the player's timeline, if the player tells. */
+  startSeconds?: number;
+  /** Aborts when the player abandons the request. */
+  signal: AbortSignal;
+  /** Sends a request with the player's own loader, timeouts and progress events. It obeys `signal`. */
+  send(request: HttpRequest): Promise<HttpResponse>;
+}
+
+export interface HttpResponse {
+  /** The HTTP status, 0 after a network error or an abort, or 408 after a timeout. */
+  status: number;
+  /** The URL after redirects. */
+  url: string;
+  data: ArrayBuffer;
+}
+
+export interface PlayerResponse extends HttpResponse {
+  /**
+   * The object that `send` returned, if this response is that one unchanged. The player's own timing and error
+   * details then apply.
+   */
+  original?: HttpResponse;
+  /**
+   * Without `original`, the time that the origin would have taken. A player chooses the bit rate from it, because the
+   * origin must be able to take over: a cache hit would inflate the estimate, and a wait for a peer deflate it.
+   */
+  durationMs: number;
+}
+
+export function isSuccess({ status }: HttpResponse): boolean {
+  return status >= 200 && status < 300;
+}
+
+/** A byte range, whose `end` is exclusive and may be Infinity. */
+export interface ByteRange {
+  start: number;
+  end: number;
+}
+
+export function parseRange({ headers }: HttpRequest): ByteRange | undefined {
+  const [, start, last] = /^bytes=(\d+)-(\d*)$/.exec(headers.Range ?? "") ?? [];
+  return start === undefined ? undefined : { start: Number(start), end: last ? Number(last) + 1 : Infinity };
+}
+
+export function formatRange({ start, end }: ByteRange): string {
+  return `bytes=${start}-${end - 1}`;
+}

@@ -1,0 +1,44 @@
+import type { Chunk } from "./manifest.js";
+
+/** With less than this buffered, every request is urgent. */
+const MIN_BUFFER_SECONDS = 1;
+/** Players skip a gap of this length in the buffer. */
+const GAP_SECONDS = 0.5;
+
+/** Relates the position of the media element to the title's play time, which adverts shift. */
+export class Timeline {
+  media: HTMLMediaElement | undefined;
+  /** The title's play time minus the player's. */
+  #offsetSeconds: number | undefined;
+  #hasVideo = false;
+
+  /** The title's play time on screen, or undefined before the first request for a segment. */
+  get playheadSeconds(): number | undefined {
+    return this.media && this.#offsetSeconds !== undefined ? this.media.currentTime + this.#offsetSeconds : undefined;
+  }
+
+  /** The play time that is buffered ahead of the position without a gap. */
+  get bufferSeconds(): number {
+    if (!this.media) return 0;
+    const { buffered, currentTime } = this.media;
+    let end = currentTime;
+    for (let index = 0; index < buffered.length; index++) {
+      if (buffered.start(index) <= end + GAP_SECONDS) end = Math.max(end, buffered.end(index));
+    }
+    return end - currentTime;
+  }
+
+  /**
+   * Records that the player asks for `chunk`, whose segment starts at `startSeconds` on its timeline, or else at the
+   * end of its buffer. It returns a function that computes the seconds until the segment is due.
+   */
+  recordRequest({ track, startSeconds: titleSeconds }: Chunk, startSeconds: number | undefined): () => number {
+    const dueSeconds = startSeconds ?? (this.media?.currentTime ?? 0) + this.bufferSeconds;
+    this.#hasVideo ||= track.kind === "video";
+    if (track.kind === (this.#hasVideo ? "video" : "audio")) this.#offsetSeconds = titleSeconds - dueSeconds;
+    return () => {
+      if (!this.media || this.bufferSeconds < MIN_BUFFER_SECONDS) return 0;
+      return (dueSeconds - this.media.currentTime) / Math.max(this.media.playbackRate, 1);
+    };
+  }
+}
