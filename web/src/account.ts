@@ -1,6 +1,9 @@
 // The money of one viewer: its wallet, its balance, its purchases and its entitlement.
 import { type CoreSession, type CoreSwarm, type CoreWallet, loadCore } from "./core.js";
 import { convertError } from "./errors.js";
+import { followPageLifecycle } from "./lifecycle.js";
+import type { Order, Quote } from "./money.js";
+import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
 import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
 import type { Balance, Entitlement, Events, Options, Spent } from "./types.js";
 
@@ -27,6 +30,11 @@ export class Account {
   #storage: AccountStorage | undefined;
   /** Set from `start` until the player closes. */
   #session: CoreSession | undefined;
+  #spenderLoading: Promise<Spender> | undefined;
+  /** Tells the account's other tabs of a purchase. */
+  #channel: BroadcastChannel | undefined;
+  #stopFollowingPage: (() => void) | undefined;
+  #isRefreshing = false;
   #balance: Balance | undefined;
   #entitlement: Entitlement | undefined;
 
@@ -51,14 +59,20 @@ export class Account {
       this.#runInBackground(session.setEntitlement(this.#entitlement.token));
       this.#host.emit("entitlement", this.#entitlement);
     }
-    if (this.#swarm) {
-      this.#runInBackground(this.resumeSpend());
-      this.#runInBackground(this.#drainFreeWallets(this.#swarm));
-    }
+    if (!this.#swarm) return;
+    this.#stopFollowingPage = followPageLifecycle(session, () => this.#refreshEntitlement());
+    this.#channel = new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
+    this.#channel.onmessage = () => this.#refreshEntitlement();
+    this.#refreshEntitlement();
+    this.#runInBackground(this.#completeStoredSpend(session));
+    this.#runInBackground(this.#drainFreeWallets(this.#swarm));
   }
 
   /** Unlocks the wallet. Call it once the session is closed. */
   async close(): Promise<void> {
+    this.#stopFollowingPage?.();
+    this.#channel?.close();
+    this.#channel = undefined;
     (await this.#walletLoading)?.unlock();
     this.#storage?.close();
   }
@@ -71,17 +85,24 @@ export class Account {
     return this.#callSession((session) => session.redeem());
   }
 
-  async spend(purpose: "quality" | "bill", amount: number): Promise<Spent> {
-    if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
-    const spent = await this.#callSession((session) => session.spend(purpose, amount));
-    await this.#recordSpent(spent);
-    return spent;
+  getQuote(): Promise<Quote> {
+    return this.#callSession(async (session) => {
+      const quote = await session.getQuote();
+      await this.#applyReply(quote);
+      return quote;
+    });
   }
 
-  async resumeSpend(): Promise<Spent | null> {
-    const spent = await this.#callSession((session) => session.resumeSpend());
-    await this.#recordSpent(spent);
-    return spent;
+  async spend(purpose: Order["purpose"], amount: number, quote?: Quote): Promise<Spent> {
+    if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
+    if (quote && ![quote.qualityPrice, quote.qualityExpiresAtMs, quote.billSpent].every(Number.isSafeInteger)) {
+      throw new TypeError("quote is not a result of getQuote");
+    }
+    return this.#callSession(async (session) => (await this.#getSpender(session)).spend({ purpose, amount }, quote));
+  }
+
+  resumeSpend(): Promise<Spent | null> {
+    return this.#callSession(async (session) => (await this.#getSpender(session)).resumeSpend());
   }
 
   setEntitlement(entitlement: Entitlement): Promise<void> {
@@ -90,9 +111,55 @@ export class Account {
 
   /** Emits `balance` if it differs from the previous one. */
   recordBalance(balance: Balance): Balance {
+    // Less cash may mean a purchase on another device.
+    if (balance.cash < (this.#balance?.cash ?? 0) && !this.#swarm?.useCash) this.#refreshEntitlement();
+    return this.#emitBalance(balance);
+  }
+
+  #emitBalance(balance: Balance): Balance {
     const names = Object.keys(balance) as (keyof Balance)[];
     if (names.some((name) => balance[name] !== this.#balance?.[name])) this.#host.emit("balance", balance);
     return (this.#balance = balance);
+  }
+
+  get #spendObserver(): SpendObserver {
+    return {
+      applySpent: async (spent) => {
+        // The purchase has succeeded even if this session cannot use it.
+        await this.#applyReply(spent).catch((error: unknown) => this.#host.reportError(error));
+        if (spent.entitlement) this.#channel?.postMessage(null);
+      },
+      reportStatus: (status) => this.#host.emit("spend", status),
+    };
+  }
+
+  #getSpender(session: CoreSession): Promise<Spender> {
+    return (this.#spenderLoading ??= session
+      .getPendingSpend()
+      .then((order) => new Spender(session, this.#spendObserver, order)));
+  }
+
+  /** Repeats a spend that an earlier page left pending until its outcome is known, which the event `spend` reports. */
+  async #completeStoredSpend(session: CoreSession): Promise<void> {
+    const spender = await this.#getSpender(session);
+    while (spender.isPending && !this.#host.signal.aborted) {
+      const failure = await spender.resumeSpend().then(() => undefined, convertError);
+      // Only a timeout has waited, so that a repeat after anything else would spin.
+      if (failure?.code !== "timeout") return;
+    }
+  }
+
+  /** Reads the entitlement from the ledger, if the title has a use for it. It outlasts an outage. */
+  #refreshEntitlement(): void {
+    if (this.#isRefreshing || !this.#session?.hasPremium) return;
+    this.#isRefreshing = true;
+    this.getQuote().then(
+      () => (this.#isRefreshing = false),
+      (error: unknown) => {
+        this.#isRefreshing = false;
+        if (convertError(error).code === "timeout") this.#refreshEntitlement();
+      },
+    );
   }
 
   async #callSession<Result>(call: (session: CoreSession) => Promise<Result>): Promise<Result> {
@@ -132,8 +199,13 @@ export class Account {
     const core = await loadCore(this.#options.wasmUrl);
     for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
       try {
-        const { spent, isEmpty } = await core.drainWallet(swarm, wallet);
-        await this.#recordSpent(spent);
+        const { order, spent, error, isSpendPending, isEmpty } = await core.drainWallet(swarm, wallet);
+        if (spent) await this.#spendObserver.applySpent(spent);
+        // A spend that is still pending is left to a later session, and does not block this wallet.
+        if (order && !isSpendPending) {
+          const status = error ? classifyFailure(order, convertError(error), false) : undefined;
+          this.#host.emit("spend", status ?? { ...order, state: "completed" });
+        }
         if (isEmpty) await wallet.delete();
       } finally {
         wallet.unlock();
@@ -141,9 +213,9 @@ export class Account {
     }
   }
 
-  async #recordSpent(spent: Spent | null): Promise<void> {
-    if (spent) this.recordBalance(spent.balance);
-    if (spent?.entitlement) await this.#applyEntitlement(spent.entitlement);
+  async #applyReply({ balance, entitlement }: Spent): Promise<void> {
+    this.#emitBalance(balance);
+    if (entitlement) await this.#applyEntitlement(entitlement);
   }
 
   async #applyEntitlement(entitlement: Entitlement): Promise<void> {

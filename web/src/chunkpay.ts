@@ -9,6 +9,7 @@ import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./c
 import type { Bytes } from "./crypto.js";
 import { convertError } from "./errors.js";
 import { type LoaderHost, TitleLoader } from "./loader.js";
+import type { Order, Quote } from "./money.js";
 import { PlaybackMonitor } from "./monitor.js";
 import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
 import {
@@ -168,12 +169,20 @@ export class Chunkpay {
     return this.#account.redeem();
   }
 
+  /** Reads from the ledger what the account has bought and the current price, and applies its entitlement. */
+  getQuote(): Promise<Quote> {
+    return this.#account.getQuote();
+  }
+
   /**
-   * Spends `amount` micro-credits of cash. After a rejection with the code `timeout` or `unknown`, the spend stays
-   * in the wallet and takes effect at most once; `spend` rejects with `spend_pending` until `resumeSpend` succeeds.
+   * Spends `amount` micro-credits of cash. Pass the `quote` that the viewer was shown: the spend then charges nothing
+   * if the price has changed, or if any click, tab or device has bought from that quote already.
+   *
+   * After a rejection with the code `timeout`, the spend stays in the wallet and takes effect at most once; `spend`
+   * rejects with `spend_pending` until `resumeSpend` has its outcome.
    */
-  spend(purpose: "quality" | "bill", amount: number): Promise<Spent> {
-    return this.#account.spend(purpose, amount);
+  spend(purpose: Order["purpose"], amount: number, quote?: Quote): Promise<Spent> {
+    return this.#account.spend(purpose, amount, quote);
   }
 
   /** Completes a spend whose outcome is unknown, or returns null if there is none. Each session begins with this. */

@@ -1,13 +1,14 @@
 // The interface of the WebAssembly module, which web/wasm implements.
 import type { Bytes } from "./crypto.js";
-import type { Balance, Spent, Statistics } from "./types.js";
+import type { CoreMoney, DrainResult } from "./money.js";
+import type { Balance, Statistics } from "./types.js";
 
 export interface Core {
   open(options: CoreOptions): Promise<CoreSession>;
   /** Asks a gateway whether the operator's rollout includes the account. */
   fetchPeersEnabled(swarm: CoreSwarm): Promise<boolean>;
   /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
-  drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<{ spent: Spent | null; isEmpty: boolean }>;
+  drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<DrainResult>;
 }
 
 export interface CoreOptions {
@@ -57,7 +58,7 @@ export interface CoreStatus {
 }
 
 /** No method may be called after `close`. */
-export interface CoreSession {
+export interface CoreSession extends CoreMoney {
   /**
    * Returns the chunks that are cached, or that peers deliver before they are urgent and before `signal` aborts. The
    * others are undefined, and reserved for `addChunk` or `releaseChunks`. An ID is track * 2^32 + index.
@@ -71,10 +72,6 @@ export interface CoreSession {
   setEntitlement(token: string): Promise<void>;
   reportPlayback(report: PlaybackReport): Promise<void>;
   getStatistics(): Promise<CoreStatus>;
-  getBalance(): Promise<Balance>;
-  spend(purpose: string, amount: number): Promise<Spent>;
-  resumeSpend(): Promise<Spent | null>;
-  redeem(): Promise<void>;
   close(): Promise<CoreStatus>;
 }
 

@@ -47,7 +47,7 @@ export class AccountStorage {
   /** Locks a wallet that no session uses, or a new one. */
   async acquireWallet(): Promise<Wallet> {
     for await (const wallet of this.lockFreeWallets()) return wallet;
-    const wallet = await this.lockWallet([this.account, crypto.randomUUID()]);
+    const wallet = await this.lockWallet([this.account, crypto.getRandomValues(new Uint32Array(4)).join("-")]);
     if (!wallet) throw new Error("a new wallet is already locked");
     return wallet;
   }
@@ -105,6 +105,8 @@ export class AccountStorage {
     return new Promise((resolve, reject) => {
       const transaction = this.database.transaction(name, mode, { durability: "strict" });
       const request = createRequest(transaction.objectStore(name));
+      // An automatic commit needs a later turn of the event loop, which a page that is closing does not get.
+      if ("commit" in IDBTransaction.prototype) transaction.commit();
       transaction.oncomplete = () => resolve(request.result);
       transaction.onabort = () => reject(transaction.error ?? new Error(`the transaction on ${name} was aborted`));
     });

@@ -1,3 +1,5 @@
+import type { SpendStatus } from "./money.js";
+
 /** The options of {@link Chunkpay}. */
 export interface Options {
   /** The name under which the title was published. */
@@ -73,6 +75,8 @@ export interface Settings {
 export interface Statistics {
   /** Whether the viewer is logged in at a gateway. */
   connected: boolean;
+  /** False if the operator has switched peers off for the account. */
+  peersEnabled: boolean;
   peerBytes: number;
   originBytes: number;
   uploadedBytes: number;
@@ -83,8 +87,10 @@ export interface Statistics {
   downloaderCount: number;
   /** Micro-credits paid to peers. */
   spent: number;
-  /** Micro-credits earned after fees. They reach the balance within a minute. */
+  /** Micro-credits earned after fees and losses. They reach the balance within a minute. */
   earned: number;
+  /** Micro-credits of earnings that the ledger refused permanently, such as those that expired offline. */
+  lost: number;
 }
 
 /** An account's acknowledged balance, in micro-credits. */
@@ -132,6 +138,8 @@ export interface Events {
   balance: Balance;
   /** Emitted when premium renditions become available. */
   entitlement: Entitlement;
+  /** Emitted at each step of a spend, also of one that an earlier page left pending. */
+  spend: SpendStatus;
   /** Playback continues after an error, unless the player also reports a fatal one. */
   error: ChunkpayError;
 }

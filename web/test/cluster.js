@@ -70,6 +70,11 @@ export class Cluster {
       const gateways = lines.filter((line) => line.startsWith("gateway")).map((line) => line.split(/\s+/));
       cluster.gatewayUrls = gateways.map((columns) => columns[2]);
       cluster.gatewayAdminUrls = gateways.map((columns) => columns[3]);
+      const listProcessIds = (role) =>
+        lines.filter((line) => line.startsWith(role)).map((line) => Number(line.split(/\s+/)[1]));
+      cluster.processIds = Object.fromEntries(
+        ["broker", "gateway", "origin"].map((role) => [role, listProcessIds(role)]),
+      );
       cluster.publisherKey = await cluster.publish(sampleDirectory, "sample", "--premium", "720p/index.m3u8");
       return cluster;
     } catch (error) {

@@ -48,6 +48,7 @@ var errorCodes = []struct {
 	cause error
 	code  string
 }{
+	{client.ErrNotSpent, "unavailable"},
 	{client.ErrSpendPending, "spend_pending"},
 	{peer.ErrClosed, "closed"},
 	{client.ErrClosed, "closed"},

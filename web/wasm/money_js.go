@@ -6,6 +6,9 @@ import (
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var errNoSwarm = errors.New("the option swarm is not set")
@@ -13,20 +16,45 @@ var errNoSwarm = errors.New("the option swarm is not set")
 // clientMethod is a method that needs the gateway.
 type clientMethod func(ctx context.Context, viewer *client.Client, arguments []js.Value) (any, error)
 
-func (s *session) bindClient(run clientMethod) method {
-	return func(arguments []js.Value) (any, error) {
-		if s.Peer.Client() == nil {
-			return nil, errNoSwarm
+// addMoneyMethods adds the methods of CoreMoney to methods, and returns it.
+func addMoneyMethods(p *peer.Peer, methods map[string]method) map[string]method {
+	for name, run := range map[string]clientMethod{
+		"getBalance": getBalance, "getQuote": getQuote, "redeem": redeemTokens,
+		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend,
+	} {
+		methods[name] = func(arguments []js.Value) (any, error) {
+			if p.Client() == nil {
+				return nil, errNoSwarm
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+			defer cancel()
+			return run(ctx, p.Client(), arguments)
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-		defer cancel()
-		return run(ctx, s.Peer.Client(), arguments)
 	}
+	// The runtime returns to JavaScript only when every goroutine is blocked, so
+	// the last frame is written before the caller's event handler ends.
+	methods["suspend"] = func([]js.Value) (any, error) {
+		p.Suspend()
+		return nil, nil
+	}
+	methods["resume"] = func([]js.Value) (any, error) {
+		p.Resume()
+		return nil, nil
+	}
+	return methods
 }
 
 func getBalance(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {
 	balance, err := viewer.GetBalance(ctx)
 	return convertBalance(balance), err
+}
+
+func getQuote(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {
+	state, err := viewer.GetEntitlement(ctx)
+	result := convertSpent(client.Spent{Entitlement: state.Entitlement, Balance: state.Balance})
+	result["qualityPrice"], result["qualityExpiresAtMs"] = state.QualityPrice, state.ExpiresAt*1000
+	result["billAmount"], result["billSpent"] = state.BillAmount, state.BillSpent
+	return result, err
 }
 
 func redeemTokens(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {
@@ -38,16 +66,29 @@ func spendCash(ctx context.Context, viewer *client.Client, arguments []js.Value)
 	if err := purpose.UnmarshalText([]byte(arguments[0].String())); err != nil {
 		return nil, err
 	}
-	spent, err := viewer.Spend(ctx, purpose, int64(arguments[1].Float()))
+	amount, quote := int64(arguments[1].Float()), arguments[2]
+	if !quote.Truthy() {
+		spent, err := viewer.Spend(ctx, purpose, amount)
+		return convertSpent(spent), err
+	}
+	shown := protocol.EntitlementState{
+		QualityPrice: uint32(quote.Get("qualityPrice").Float()), ExpiresAt: int64(quote.Get("qualityExpiresAtMs").Float()) / 1000,
+		BillSpent: int64(quote.Get("billSpent").Float()),
+	}
+	spent, err := viewer.Purchase(ctx, shown.BuildPurchase(purpose, amount))
 	return convertSpent(spent), err
 }
 
-// resumeSpend returns null if no spend is pending.
+// getPendingSpend returns null if no spend is pending.
+func getPendingSpend(_ context.Context, viewer *client.Client, _ []js.Value) (any, error) {
+	if purpose, amount, isPending := viewer.PendingSpend(); isPending {
+		return map[string]any{"purpose": purpose.String(), "amount": amount}, nil
+	}
+	return nil, nil
+}
+
 func resumeSpend(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {
 	spent, err := viewer.ResumeSpend(ctx)
-	if errors.Is(err, client.ErrNoPendingSpend) {
-		return nil, nil
-	}
 	return convertSpent(spent), err
 }
 
@@ -59,12 +100,20 @@ func drainWallet(arguments []js.Value) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	spent, spendErr := resumeSpend(ctx, viewer, nil)
-	closeErr := viewer.Close(ctx)
-	if spendErr != nil {
-		spent = nil
+	result := map[string]any{}
+	if order, _ := getPendingSpend(ctx, viewer, nil); order != nil {
+		result["order"] = order
+		if spent, err := resumeSpend(ctx, viewer, nil); err == nil {
+			result["spent"] = spent
+		} else {
+			result["error"] = convertError(err)
+		}
 	}
-	return map[string]any{"spent": spent, "isEmpty": spendErr == nil && closeErr == nil}, nil
+	// Lost earnings have reached the page through Handlers.Refused, and the rest stays in the wallet.
+	_ = viewer.Close(ctx)
+	_, _, isPending := viewer.PendingSpend()
+	result["isSpendPending"], result["isEmpty"] = isPending, !isPending && viewer.Stats().PendingRedemptions == 0
+	return result, nil
 }
 
 func convertBalance(balance client.Balance) map[string]any {
@@ -76,7 +125,7 @@ func convertBalance(balance client.Balance) map[string]any {
 
 func convertSpent(spent client.Spent) map[string]any {
 	result := map[string]any{"balance": convertBalance(spent.Balance)}
-	if spent.Entitlement.ExpiresAt != 0 {
+	if spent.Entitlement != (payword.Entitlement{}) {
 		text, _ := spent.Entitlement.MarshalText() // It cannot fail.
 		result["entitlement"] = map[string]any{"token": string(text), "expiresAtMs": spent.Entitlement.ExpiresAt * 1000}
 	}

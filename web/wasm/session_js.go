@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"syscall/js"
 	"time"
 
@@ -43,13 +44,12 @@ func openSession(arguments []js.Value) (any, error) {
 		return nil, err
 	}
 	var object js.Value
-	object, s.releaseMethods = exportMethods(map[string]method{
+	object, s.releaseMethods = exportMethods(addMoneyMethods(s.Peer, map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "close": s.close,
-		"getBalance": s.bindClient(getBalance), "spend": s.bindClient(spendCash),
-		"resumeSpend": s.bindClient(resumeSpend), "redeem": s.bindClient(redeemTokens),
-	})
+	}))
+	object.Set("hasPremium", slices.ContainsFunc(title.Tracks(), func(track manifest.Track) bool { return track.Premium }))
 	return object, nil
 }
 
@@ -122,7 +122,7 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"peerBytes": statistics.PeerBytes, "originBytes": statistics.OriginBytes,
 		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,
 		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
-		"spent": statistics.Spent, "earned": statistics.Earned,
+		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "peersEnabled": statistics.PeersEnabled,
 	}}
 	if viewer != nil {
 		if balance, known := viewer.LastBalance(); known {
