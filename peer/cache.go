@@ -15,6 +15,8 @@ type cacheIndex struct {
 	order list.List
 	// Invariant: size is the sum of the sizes of entries.
 	size int64
+	// reservedSize is the part of the cache size that other Peers use.
+	reservedSize int64
 }
 
 // cacheKey is a ChunkID without padding, for which maps have a faster path.

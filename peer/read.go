@@ -184,7 +184,9 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 	p.store.delete(evicted...)
 }
 
-func (p *Peer) getCacheSizeLocked() int64 { return cmp.Or(p.settings.CacheSize, DefaultCacheSize) }
+func (p *Peer) getCacheSizeLocked() int64 {
+	return max(cmp.Or(p.settings.CacheSize, DefaultCacheSize)-p.cache.reservedSize, 0)
+}
 
 // evictLocked applies the cache size and returns the chunks to delete from the store.
 func (p *Peer) evictLocked() []manifest.ChunkID {

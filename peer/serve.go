@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -60,4 +61,30 @@ func (p *Peer) ServeFrom(id manifest.ChunkID) {
 func (w *window) stopAt(id manifest.ChunkID, track *manifest.Track) {
 	w.moveTo(id, track, 0, time.Time{})
 	w.length = 0
+}
+
+// Title returns Config.Title.
+func (p *Peer) Title() *manifest.Title { return p.title }
+
+// Prefetch caches a chunk from the origin, without moving the play position.
+func (p *Peer) Prefetch(ctx context.Context, id manifest.ChunkID) error {
+	if _, err := p.title.LoadChunk(ctx, id); err != nil {
+		return err
+	}
+	return p.waitForChunk(ctx, id)
+}
+
+// ReadCached fills buffer, whose length is the size of the chunk, and reports whether
+// the chunk was cached.
+func (p *Peer) ReadCached(id manifest.ChunkID, buffer []byte) bool {
+	_, found := p.loadCached(p.ctx, id, buffer)
+	return found
+}
+
+// ReserveCache leaves size bytes of Settings.CacheSize to the device's other Peers,
+// from the next chunk on.
+func (p *Peer) ReserveCache(size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cache.reservedSize = size
 }

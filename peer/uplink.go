@@ -77,6 +77,12 @@ func (u *Uplink) getState(limit int64, now time.Time) (rate, usage int64) {
 	return u.getRateLocked(limit), int64(u.usedBits.add(0, usageTimeConstant, now))
 }
 
+// MeasureRate returns the rate under a cap of limit, and the part of it that is unused, in bit/s.
+func (u *Uplink) MeasureRate(limit int64) (rate, spareRate int64) {
+	rate, usage := u.getState(limit, time.Now())
+	return rate, max(rate-usage, 0)
+}
+
 // reservePiece gives link time to the next piece of remainingSize bytes, which have
 // been ready since readyAt. It returns the piece's size and the end of its link time.
 func (u *Uplink) reservePiece(remainingSize int, limit int64, readyAt, now time.Time) (size int, endAt time.Time) {

@@ -19,6 +19,8 @@ func newSimCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IPVar(&options.PeerIP, "peer-ip", nil, "IP on which this host accepts peers; swarms then span all workers")
 	addPairFlags(flags, &options.Pairs)
+	flags.BoolVar(&options.NoSeeding, "no-seeding", false, "uploaders serve only what they have played")
+	flags.DurationVar(&options.PlacedTime, "place-premieres", 0, "play time that seeders fetch in advance of each joined title beyond the catalog")
 	flags.DurationVar(&options.ReadAhead, "read-ahead", 0, "play time bought ahead from peers (0: the peer's default, as for the flags below)")
 	flags.DurationVar(&options.Policy.UrgentWindow, "urgent-window", 0, "play time ahead that comes from the origin")
 	flags.IntVar(&options.Policy.MinSources, "min-sources", 0, "uploaders that a viewer keeps")

@@ -23,6 +23,8 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleFindPeers(v, message)
 	case protocol.TypeIssueTicket:
 		return h.handleIssueTicket(v, message)
+	case protocol.TypeFindSeedRange:
+		return h.handleFindSeedRange(v, message)
 	case protocol.TypeReport:
 		return h.handleReport(v, message)
 	default:
@@ -191,5 +193,6 @@ func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Err
 	}
 	h.chargeReport(v.account, &report)
 	h.metrics.recordReport(&report)
+	h.tracker.RecordOriginBytes(&v.member, report.OriginKiB, h.now)
 	return nil
 }

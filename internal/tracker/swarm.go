@@ -12,6 +12,7 @@ type swarm struct {
 	// memberCount includes the members that do not upload.
 	memberCount int
 	uploaders   uploaderList
+	demand      demand
 	// networks lists again the uploaders that have a label. Invariant: no list is empty.
 	networks map[uint32]*uploaderList
 }

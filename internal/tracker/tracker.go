@@ -35,7 +35,8 @@ type Tracker struct {
 	uploaderCount int
 	random        *rand.Rand
 	// search is reused by FindCandidates, which therefore allocates nothing.
-	search search
+	search       search
+	shortageList shortageList
 }
 
 // New returns an empty Tracker whose random choices are fixed by seed.
@@ -58,6 +59,8 @@ type Member struct {
 	// swarm is nil outside a swarm.
 	swarm       *swarm
 	announcedAt time.Duration
+	// reportedAt is the time of the last RecordOriginBytes.
+	reportedAt time.Duration
 	// introducedUntil is a leaky bucket: each recent introduction moves it
 	// introductionDecay further past the present.
 	introducedUntil time.Duration

@@ -46,6 +46,8 @@ type Environment struct {
 	// Book must be told of every payment: see RecordPaymentSent and RecordPaymentAccepted.
 	Book   *verify.Book
 	Logger *slog.Logger
+	// FormatSwarm returns the Session.Swarm of a title.
+	FormatSwarm func(title int32) string
 	// RoundTrip is added to the gateway connection of every session. NewDriver may set it.
 	RoundTrip time.Duration
 }
@@ -65,6 +67,12 @@ type Driver interface {
 	EndRun()
 	// Close releases the driver. It may follow any other call.
 	Close()
+}
+
+// Preparer is a Driver whose devices can be online before their first session.
+type Preparer interface {
+	// PrepareViewer precedes the StartViewer of the same Session.Index, and does not block.
+	PrepareViewer(*Session) error
 }
 
 // Viewer is one running session. Its last call is Leave or Abort.
@@ -98,6 +106,9 @@ type Session struct {
 	// Client is complete but for Handlers. Its Observer feeds the Recorder and the
 	// Book, and its Dialer is a *client.TLSDialer.
 	Client client.Config
+	// AddPendingRedemptions reports, before Leave returns, what the session's further
+	// clients have left in their wallets.
+	AddPendingRedemptions func(count int)
 	// GetGateway returns the address that the client dialed last.
 	GetGateway func() string
 }

@@ -74,6 +74,7 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 	g.directory = g.buildDirectory(audience.PeakCount)
 	g.Recorder, g.Logger = measure.NewRecorder(g.Workload.SecondCount()), logger
 	g.Book = verify.NewBook(g.Recorder, g.Cluster.Payments.SpendWindow)
+	g.FormatSwarm = g.getSwarmName
 	g.sessions = make([]atomic.Pointer[session], len(g.Part.Viewers))
 	return g, len(audience.Viewers), nil
 }
@@ -179,6 +180,13 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 			slot.Load().viewer.Seek(action.Position)
 		case schedule.Disconnect:
 			slot.Load().disconnect(ctx, dueAt.Add(action.For))
+		case schedule.Prepare:
+			if preparer, canPrepare := g.driver.(Preparer); canPrepare {
+				_, description := g.newSession(action, dueAt)
+				if err := preparer.PrepareViewer(description); err != nil {
+					return fmt.Errorf("prepare viewer %d: %w", description.Index, err)
+				}
+			}
 		case schedule.Abort:
 			slot.Swap(nil).abort()
 		case schedule.Leave:

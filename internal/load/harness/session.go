@@ -37,6 +37,8 @@ type session struct {
 	gateway atomic.Pointer[string]
 	// reconnectAt is the end of the session's last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
+	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
+	otherPendingCount int
 	// Only the client's callbacks, which are serial, use the remaining fields.
 	isFirstCommitmentDue bool
 	isRefusedByEscrow    bool
@@ -56,6 +58,17 @@ func (g *generator) newClientConfig(a *account) client.Config {
 
 // startSession performs a Resume, Linger, Arrive or Return.
 func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*session, error) {
+	s, description := g.newSession(action, dueAt)
+	s.account.record.RecordOutage(time.Now())
+	var err error
+	if s.viewer, err = g.driver.StartViewer(description); err != nil {
+		return nil, err
+	}
+	g.sessions[action.Viewer].Store(s)
+	return s, nil
+}
+
+func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*session, *Session) {
 	a := g.accounts[action.Viewer]
 	if a.wallet == nil {
 		a.wallet = new(client.MemoryStore)
@@ -73,18 +86,12 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 		// Background saves are invisible unless the wallet is read again.
 		configuration.Policy.SaveInterval = unusedSaveInterval
 	}
-	a.record.RecordOutage(time.Now())
-	var err error
-	s.viewer, err = g.driver.StartViewer(&Session{
+	return s, &Session{
 		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: configuration.Title,
 		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
 		Client: configuration, GetGateway: func() string { return *s.gateway.Load() },
-	})
-	if err != nil {
-		return nil, err
+		AddPendingRedemptions: func(count int) { s.otherPendingCount += count },
 	}
-	g.sessions[action.Viewer].Store(s)
-	return s, nil
 }
 
 func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
@@ -100,7 +107,7 @@ func (s *session) leave(ctx context.Context) {
 	if err := s.viewer.Leave(ctx); err != nil {
 		s.generator.Logger.Debug("viewer did not finish its redemptions", "account", s.account.record.ID(), "error", err)
 	}
-	pendingCount := s.viewer.Client().Stats().PendingRedemptions
+	pendingCount := s.viewer.Client().Stats().PendingRedemptions + s.otherPendingCount
 	s.account.record.RecordExit(pendingCount)
 	s.generator.Recorder.AddCount(measure.RedemptionsPending, int64(pendingCount))
 }

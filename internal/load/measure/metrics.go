@@ -8,6 +8,8 @@ const (
 	ConnectedViewers   Counter = "connected_viewers"
 	WatchingViewers    Counter = "watching_viewers"
 	UploadCapacityKbps Counter = "upload_capacity_kbps"
+	// ServingConnections are those of lingering devices and of seeded titles.
+	ServingConnections Counter = "serving_connections"
 	ServiceRSSBytes    Counter = "service_rss_bytes"
 	GatewayRSSBytes    Counter = "gateway_rss_bytes"
 	GeneratorRSSBytes  Counter = "generator_rss_bytes"
@@ -68,6 +70,9 @@ const (
 	// OriginBytes counts what the origin sent for playback, and SeedBytes what it sent for seeding.
 	OriginBytes Counter = "origin_bytes"
 	SeedBytes   Counter = "seed_bytes"
+	// SeededRanges were fetched for seeding, and SeedBytesServed uploaded from them.
+	SeededRanges    Counter = "seeded_ranges"
+	SeedBytesServed Counter = "seed_bytes_served"
 	// WatchMillis includes StallMillis, and neither includes start-up.
 	WatchMillis Counter = "watch_ms"
 	StallMillis Counter = "stall_ms"

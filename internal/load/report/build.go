@@ -67,6 +67,8 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		Cheaters:                     measurements.Cheaters,
 	}
 	r.Playback = buildPlayback(seconds, during, withDrain)
+	r.Playback.SeedReturn = computeRatio(whole, measure.SeedBytesServed, measure.SeedBytes)
+	r.Playback.ServingConnectionsPerViewer = divideCount(during, measure.ServingConnections, float64(during.Counters[measure.WatchingViewers]))
 	r.Playback.Offload = computeOffload(seconds, whole)
 	for index, second := range seconds {
 		row := BuildSecond(index, second)

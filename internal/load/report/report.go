@@ -105,6 +105,9 @@ type Playback struct {
 	StartupP95Seconds *float64 `json:"startup_p95_s"`
 	RebufferFraction  *float64 `json:"rebuffer_fraction"`
 	WastedFraction    *float64 `json:"wasted_fraction"`
+	// SeedReturn is the bytes served from seeded ranges over the bytes fetched for them.
+	SeedReturn                  *float64 `json:"seed_return"`
+	ServingConnectionsPerViewer *float64 `json:"serving_connections_per_viewer"`
 	// The remaining fields are what the workload's peering section assumes for bench.
 	UploadersPerViewer      *float64 `json:"uploaders_per_viewer"`
 	MeanPairLifetimeSeconds *float64 `json:"mean_pair_lifetime_s"`

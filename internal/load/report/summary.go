@@ -60,6 +60,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 			formatPercent(playback.PeerShare), formatPercent(playback.PeerShareBound), formatValue("%.2f s", playback.StartupP95Seconds, 1),
 			formatPercent(playback.RebufferFraction), formatPercent(playback.WastedFraction))
 		printRow("origin", "offload %s, peak %s", formatPercent(playback.Offload), formatValue("%.0f Mbit/s", playback.OriginPeakMbps, 1))
+		printRow("serving only", "%s connections per viewer; seeded bytes served %s times",
+			formatValue("%.3f", playback.ServingConnectionsPerViewer, 1), formatValue("%.1f", playback.SeedReturn, 1))
 		printRow("pairs", "%s uploaders per viewer, for %s each",
 			formatValue("%.1f", playback.UploadersPerViewer, 1), formatSeconds(playback.MeanPairLifetimeSeconds))
 	}

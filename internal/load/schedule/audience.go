@@ -1,8 +1,10 @@
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
@@ -98,6 +100,9 @@ func Build(source *workload.Workload) *Schedule {
 	}
 	for len(s.queue) > 0 {
 		s.runStep(heap.Pop(&s.queue).(step))
+	}
+	if slices.ContainsFunc(source.Events, func(event workload.Event) bool { return event.OnlineBefore > 0 }) {
+		slices.SortStableFunc(s.Actions, func(a, b Action) int { return cmp.Compare(a.At, b.At) })
 	}
 	return s.Schedule
 }
@@ -212,6 +217,9 @@ func (s *simulation) runEvent(current step) {
 	}
 	switch event.Type {
 	case workload.Join:
+		if event.OnlineBefore > 0 {
+			s.Actions = append(s.Actions, Action{At: (s.now - event.OnlineBefore).Duration(), Viewer: int32(len(s.Viewers)), Kind: Prepare})
+		}
 		s.addViewer(Arrive, title, 0)
 	case workload.Leave:
 		if viewer, isFound := s.drawWatchingViewer(title); isFound {

@@ -52,6 +52,8 @@ const (
 	// Linger connects, before second 0, a device whose playback has already ended.
 	// Its Leave is at second 0.
 	Linger
+	// Prepare brings a device online before its Arrive.
+	Prepare
 )
 
 // IsInitial reports whether an action of this kind precedes second 0.

@@ -55,8 +55,10 @@ func TestActionsFormValidSessions(t *testing.T) {
 			previous := states[action.Viewer]
 			isValid := previous != unseen && previous != Leave && previous != Abort
 			switch action.Kind {
-			case Resume, Linger, Arrive:
+			case Resume, Linger, Prepare:
 				isValid = previous == unseen
+			case Arrive:
+				isValid = previous == unseen || previous == Prepare
 			case Return:
 				isValid = previous == Abort
 			}

@@ -17,18 +17,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
-	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/origin/synthetic"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/tlstcp"
 )
@@ -51,6 +48,10 @@ type Options struct {
 	ReadAhead time.Duration
 	// Pairs.ConnectDelay applies if it exceeds that of the TCP and TLS handshakes.
 	network.Pairs
+	// NoSeeding withholds the uploaders' consent to seed.
+	NoSeeding bool
+	// PlacedTime is the opening of each premiere that seeders fetch in advance.
+	PlacedTime time.Duration
 	// PeerIP, if set, is where this host accepts peers. Swarms then span all
 	// generators and hosts, at the cost of weaker checks: see
 	// verify.Book.AllowRemoteParties. Bans of honest peers are not measured.
@@ -77,15 +78,17 @@ type driver struct {
 	httpClient  *http.Client
 	// begun is closed at second 0, and finished after the last second.
 	begun, finished chan struct{}
-	ctx             context.Context
-	cancel          context.CancelFunc
-	goroutines      sync.WaitGroup
+	// begunAt is set before begun is closed.
+	begunAt    time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mutex   sync.Mutex
 	viewers map[*viewer]struct{}
 	ended   bool
-	// cheaters holds the client of every cheater's session so far.
-	cheaters []*client.Client
+	// preparedDevices holds the devices that wait for their first session, by Session.Index.
+	preparedDevices map[int32]*device
 }
 
 func newDriver(ctx context.Context, environment *harness.Environment, options Options) (*driver, error) {
@@ -93,9 +96,14 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 		return nil, err
 	}
 	environment.RoundTrip = roundTrip
-	titleCount := 1
-	for _, viewer := range environment.Part.Viewers {
-		titleCount = max(titleCount, int(viewer.Title)+1)
+	if options.PlacedTime < 0 {
+		return nil, fmt.Errorf("the placed time is %v, expected at least 0", options.PlacedTime)
+	}
+	titleCount := environment.Workload.Catalog.TitleCount
+	for _, event := range environment.Workload.Events {
+		if event.Title != nil {
+			titleCount = max(titleCount, *event.Title+1)
+		}
 	}
 	duration := time.Duration(environment.Workload.Catalog.ChunkCount()) * synthetic.ChunkDuration
 	catalog, err := synthetic.NewCatalog(uint64(environment.Workload.Seed), titleCount, duration)
@@ -109,9 +117,12 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	peerAddress := loopbackAddress
 	if options.PeerIP != nil {
 		peerAddress = net.JoinHostPort(options.PeerIP.String(), "0")
-		environment.Book.AllowRemoteParties()
 	} else {
 		environment.Recorder.AddCount(measure.HonestBanned, 0)
+	}
+	// A seeder serves the swarms of any generator on its host.
+	if options.PeerIP != nil || environment.PartCount > 1 && !options.NoSeeding {
+		environment.Book.AllowRemoteParties()
 	}
 	transport, err := tlstcp.New(tlstcp.Config{ListenAddress: peerAddress})
 	if err != nil {
@@ -121,7 +132,7 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 		environment: environment, options: options, catalog: catalog, transport: transport,
 		originURL:  "http://" + listener.Addr().String(),
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxIdleOriginSockets}},
-		begun:      make(chan struct{}), finished: make(chan struct{}), viewers: make(map[*viewer]struct{}),
+		begun:      make(chan struct{}), finished: make(chan struct{}), viewers: make(map[*viewer]struct{}), preparedDevices: map[int32]*device{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	d.goroutines.Go(func() {
@@ -147,20 +158,22 @@ func (d *driver) openTitle(index int, link *downlink, counter measure.Counter) (
 	return manifest.Open(d.ctx, shapedSource{source, link, d.catalog.NewSource(index), recordSent}, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
 }
 
+func (d *driver) formatSwarm(title int32) string {
+	if d.options.PeerIP != nil {
+		return synthetic.FormatName(int(title))
+	}
+	return d.environment.FormatSwarm(title)
+}
+
 // StartViewer implements harness.Driver.
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
-	if d.options.PeerIP != nil {
-		session.Swarm = synthetic.FormatName(int(session.Title))
-	}
+	session.Swarm = d.formatSwarm(session.Title)
 	v, err := d.newViewer(session)
 	if err != nil {
 		return nil, err
 	}
 	d.mutex.Lock()
 	d.viewers[v] = struct{}{}
-	if session.Behavior != workload.Honest {
-		d.cheaters = append(d.cheaters, v.Client())
-	}
 	ended := d.ended
 	d.mutex.Unlock()
 	if ended {
@@ -181,20 +194,13 @@ func (d *driver) listViewers() []*viewer {
 	return slices.Collect(maps.Keys(d.viewers))
 }
 
-// isHonest reports whether account belongs to no cheater. A cheater may have exited
-// by the time that its last chunk is verified.
-func (d *driver) isHonest(account payword.AccountID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return !slices.ContainsFunc(d.cheaters, func(cheater *client.Client) bool { return cheater.Account() == account })
-}
-
 // samplePairs records the new pairs and the current ones, and returns the
 // fraction of viewers that have an uploader. Calls must not be concurrent.
 func (d *driver) samplePairs() (pairedFraction float64) {
 	viewers := d.listViewers()
-	var pairedCount, pairCount, newPairCount, lingeringCount, lingeringKbps int64
+	var pairedCount, pairCount, newPairCount, lingeringCount, lingeringKbps, seedConnectionCount int64
 	for _, v := range viewers {
+		seedConnectionCount += v.countSeedConnections()
 		if v.isLingering.Load() {
 			lingeringCount++
 			lingeringKbps += int64(v.session.Upload.UploadMbps * 1000)
@@ -208,6 +214,7 @@ func (d *driver) samplePairs() (pairedFraction float64) {
 	d.environment.Recorder.AddCount(measure.UploaderSeconds, pairCount)
 	d.environment.Recorder.AddCount(measure.PairsFormed, newPairCount)
 	d.environment.Recorder.AddCount(measure.UploadCapacityKbps, lingeringKbps)
+	d.environment.Recorder.AddCount(measure.ServingConnections, lingeringCount+seedConnectionCount)
 	return float64(pairedCount) / float64(max(int64(len(viewers))-lingeringCount, 1))
 }
 
@@ -224,6 +231,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 
 // BeginRun implements harness.Driver.
 func (d *driver) BeginRun() {
+	d.begunAt = time.Now()
 	close(d.begun)
 	d.goroutines.Go(func() {
 		for next := time.Now().Add(time.Second / 2); sleep.Until(d.ctx, next) == nil; next = next.Add(time.Second) {
@@ -249,6 +257,11 @@ func (d *driver) EndRun() {
 func (d *driver) Close() {
 	for _, v := range d.listViewers() {
 		v.Abort()
+	}
+	for _, prepared := range d.preparedDevices {
+		if prepared.seeder != nil {
+			prepared.seeder.Abort()
+		}
 	}
 	d.cancel()
 	d.goroutines.Wait()

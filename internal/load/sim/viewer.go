@@ -19,6 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/seed"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 
 // viewer is one session: a peer and the player that reads from it.
 type viewer struct {
+	*device
 	driver   *driver
 	session  *harness.Session
 	peer     *peer.Peer
@@ -61,7 +63,11 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		CacheSize:           max(int64(session.Upload.CacheMiB*(1<<20)), 1),
 		ReadAhead:           d.options.ReadAhead,
 	}}
-	link := new(downlink)
+	var err error
+	if v.device, err = d.takeDevice(session); err != nil {
+		return nil, err
+	}
+	link := &v.downlink
 	title, err := d.openTitle(int(session.Title), link, measure.OriginBytes)
 	if err != nil {
 		return nil, err
@@ -71,9 +77,7 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
 	config := peer.Config{
 		Title: title, Swarm: session.Swarm, Client: &clientConfig, Store: store, Policy: d.options.Policy,
-		// A class's rate is what its link has to spare, and the simulated link has no queue to measure.
-		Uplink:   &peer.Uplink{FixedRate: true},
-		Observer: v.buildObserver(), Logger: d.environment.Logger,
+		Uplink: &v.uplink, Observer: d.buildObserver(session), Logger: d.environment.Logger,
 	}
 	switch session.Behavior { //nolint:exhaustive // The harness runs the other cheaters.
 	case workload.CorruptChunk:
@@ -95,8 +99,14 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		store.initialEnd = min(session.Position, d.catalog.ChunkCount())
 		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize, int64(session.Played/synthetic.ChunkDuration)))
 	}
+	if v.seeder != nil {
+		config.Store = v.seeder.OverlayStore(title, store)
+	}
 	if v.peer, err = peer.New(config); err != nil {
 		return nil, fmt.Errorf("viewer %d: %w", session.Index, err)
+	}
+	if v.seeder != nil {
+		v.seeder.SetPlayer(v.peer)
 	}
 	switch session.Kind {
 	case schedule.Resume:
@@ -114,14 +124,14 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 	return v, nil
 }
 
-func (v *viewer) buildObserver() peer.Observer {
-	environment := v.driver.environment
+func (d *driver) buildObserver(session *harness.Session) peer.Observer {
+	environment := d.environment
 	return peer.Observer{
 		CommitmentAccepted: environment.Book.RecordOpened,
 		TokenSent:          func(payment client.Payment) { environment.Book.RecordPaymentSent(payment.Chain, payment.Index) },
 		TokenAccepted:      func(payment client.Payment) { environment.Book.RecordPaymentAccepted(payment.Chain, payment.Index) },
 		Banned: func(account payword.AccountID, cause error) {
-			if v.session.Behavior == workload.Honest && v.driver.options.PeerIP == nil && v.driver.isHonest(account) {
+			if session.Behavior == workload.Honest && d.options.PeerIP == nil && environment.Book.IsHonest(account) {
 				environment.Recorder.AddCount(measure.HonestBanned, 1)
 				environment.Logger.Error("an honest peer was banned", "account", account, "cause", cause)
 			}
@@ -219,13 +229,18 @@ func (v *viewer) recordExit() {
 	case workload.CorruptChunk:
 		recorder.AddCheaterResult(workload.CorruptChunk, measure.CheaterResult{Gain: int64(statistics.Earned)})
 	}
+	v.driver.recordSeeding(v.device, v.session)
 	v.driver.removeViewer(v)
 }
 
 func (v *viewer) beginLinger() {
-	v.isLingering.Store(true)
+	if v.isLingering.Swap(true) {
+		return
+	}
 	v.recordPlayback(false)
-	v.peer.StopPlayback()
+	if v.seeder == nil || !v.seeder.KeepServing(v.peer, nil) {
+		v.peer.StopPlayback()
+	}
 }
 
 // Leave implements harness.Viewer.
@@ -243,7 +258,14 @@ func (v *viewer) Leave(ctx context.Context) error {
 	if v.nonpayer != nil {
 		return errors.Join(v.peer.Close(ctx), v.nonpayer.client.Close(ctx))
 	}
-	return v.peer.Close(ctx)
+	var seederErr error
+	if v.seeder != nil {
+		seederErr = v.seeder.Close(ctx)
+	}
+	if err := v.peer.Close(ctx); !errors.Is(err, peer.ErrClosed) { // The seeder closes a peer that it has kept.
+		return errors.Join(seederErr, err)
+	}
+	return seederErr
 }
 
 // Abort implements harness.Viewer.
@@ -251,6 +273,9 @@ func (v *viewer) Abort() {
 	v.Client().Abort()
 	v.stopPlayback()
 	v.peer.Abort()
+	if v.seeder != nil {
+		v.seeder.Abort()
+	}
 	v.recordExit()
 }
 
@@ -258,6 +283,9 @@ func (v *viewer) Abort() {
 func (v *viewer) endRun() {
 	v.stopPlayback()
 	v.recordPlayback(true)
-	// The update cannot fail: the settings are valid.
+	// The updates cannot fail: the settings are valid.
+	if v.seeder != nil {
+		_ = v.seeder.UpdateSettings(seed.Settings{})
+	}
 	_ = v.peer.UpdateSettings(peer.Settings{OriginOnly: true, ReadAhead: initialReadAhead})
 }

@@ -107,6 +107,13 @@ func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring
 	return account
 }
 
+// IsHonest reports whether the Book has the account, and it is no cheater.
+func (b *Book) IsHonest(id payword.AccountID) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.accounts[id] != nil && b.accounts[id].behavior == workload.Honest
+}
+
 // ID returns the account's ID.
 func (a *Account) ID() payword.AccountID { return a.id }
 

@@ -126,6 +126,8 @@ func (e Event) validate(v *validator, prefix string, duration Seconds) {
 	checkApplies("count", e.Count != 0, Join, Leave, Disconnect)
 	checkApplies("over_s", e.Over != 0, Join, Leave)
 	checkApplies("title", e.Title != nil, Join, Leave)
+	checkApplies("online_before_s", e.OnlineBefore != 0, Join)
+	checkRange(v, prefix+"online_before_s", e.OnlineBefore, 0, max(e.At, 0))
 	checkApplies("for_s", e.For != 0, Disconnect, Fault)
 	checkApplies("action", e.Action != "", Fault)
 	checkApplies("target", e.Target != "", Fault)

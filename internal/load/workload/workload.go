@@ -155,10 +155,12 @@ type Event struct {
 	Count int       `json:"count,omitempty"`
 	Over  Seconds   `json:"over_s,omitempty"`
 	// Title restricts a Join or Leave to one title. It may exceed the catalog.
-	Title  *int        `json:"title,omitempty"`
-	For    Seconds     `json:"for_s,omitempty"`
-	Action FaultAction `json:"action,omitempty"`
-	Target FaultTarget `json:"target,omitempty"`
+	Title *int `json:"title,omitempty"`
+	// OnlineBefore is how long the devices of a Join are online before they play.
+	OnlineBefore Seconds     `json:"online_before_s,omitempty"`
+	For          Seconds     `json:"for_s,omitempty"`
+	Action       FaultAction `json:"action,omitempty"`
+	Target       FaultTarget `json:"target,omitempty"`
 }
 
 // Scale returns a copy of w with every viewer count and the title count

@@ -1,0 +1,11 @@
+package harness
+
+import "fmt"
+
+// ParseSwarmTitle returns the title of a Session.Swarm of any generator.
+func ParseSwarmTitle(swarm string) (title int, err error) {
+	if _, err := fmt.Sscanf(swarm, "title-%d-", &title); err != nil {
+		return 0, fmt.Errorf("swarm %q is not of a load run: %w", swarm, err)
+	}
+	return title, nil
+}

@@ -1,0 +1,167 @@
+package tracker
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Demand exceeds supply where viewers fetch from the origin. The tracker averages
+// their reports by position, and sends idle uploaders to those ranges. Rates are in
+// chunks of payword.ChunkSize per second. journal/directed-seeding.md has the gains.
+
+const (
+	// A swarm's demand is kept for each bucketLength chunks, up to maxBucketCount buckets.
+	bucketLength   = 256
+	maxBucketCount = 1024
+	// demandTimeConstant is the averaging time of demand.
+	demandTimeConstant = time.Minute
+	// minSeededMembers is the size below which a swarm has too few viewers in any
+	// range to repay it. A false report thus needs that many connections.
+	minSeededMembers = 32
+	// maxMemberDemand bounds the rate that one member can report.
+	maxMemberDemand = 8
+	// minShortage is the demand below which a bucket is not seeded.
+	minShortage = 6
+	// A range is expected to be served minReturn times, and to have demandMargin
+	// times the demand that its seeder can serve.
+	minReturn, demandMargin = 4, 3
+	// A shorter range than minSeedLength ends its pairs too soon.
+	minSeedLength, maxSeedLength = 128, 512
+	// shortageInterval is the time between two scans of all swarms.
+	shortageInterval = 2 * time.Second
+	// drawCount is the number of shortages of which a seeder gets the largest.
+	drawCount = 4
+
+	kbpsPerChunkRate = payword.ChunkSize * 8 / 1000.0
+)
+
+// demand is the rate at which a swarm's members fetch from the origin, by bucket.
+type demand struct {
+	rates     []float64
+	decayedAt time.Duration
+}
+
+func (d *demand) decay(now time.Duration) {
+	factor := math.Exp(-float64(now-d.decayedAt) / float64(demandTimeConstant))
+	for index := range d.rates {
+		d.rates[index] *= factor
+	}
+	d.decayedAt = now
+}
+
+// shortage is a bucket whose demand exceeds minShortage.
+type shortage struct {
+	swarm  *swarm
+	bucket int
+	// cumulativeRate is the demand of this and all earlier shortages.
+	cumulativeRate float64
+}
+
+// shortageList is the result of the last scan.
+type shortageList struct {
+	shortages []shortage
+	expiresAt time.Duration
+}
+
+// RecordOriginBytes records that member has fetched originKiB from the origin since
+// the last call. A member that is not playing has no demand.
+func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.Duration) {
+	elapsed := min(now-member.reportedAt, 2*demandTimeConstant)
+	member.reportedAt = now
+	s := member.swarm
+	if s == nil || s.memberCount < minSeededMembers || s.key.premium || member.chunksPerMinute == 0 || originKiB == 0 {
+		return
+	}
+	_, position, _ := member.estimateRange(now)
+	bucket := int(position / bucketLength)
+	if bucket >= maxBucketCount {
+		return
+	}
+	if now-s.demand.decayedAt > shortageInterval {
+		s.demand.decay(now)
+	}
+	s.demand.rates = append(s.demand.rates, make([]float64, max(bucket+1-len(s.demand.rates), 0))...)
+	chunkCount := min(float64(originKiB)*1024/payword.ChunkSize, maxMemberDemand*elapsed.Seconds())
+	s.demand.rates[bucket] += chunkCount / demandTimeConstant.Seconds()
+}
+
+func (t *Tracker) listShortages(now time.Duration) []shortage {
+	list := &t.shortageList
+	if now < list.expiresAt {
+		return list.shortages
+	}
+	clear(list.shortages)
+	list.shortages, list.expiresAt = list.shortages[:0], now+shortageInterval
+	var cumulativeRate float64
+	for _, s := range t.swarms {
+		if s.memberCount < minSeededMembers {
+			continue
+		}
+		s.demand.decay(now)
+		for bucket, rate := range s.demand.rates {
+			if rate >= minShortage {
+				cumulativeRate += rate
+				list.shortages = append(list.shortages, shortage{s, bucket, cumulativeRate})
+			}
+		}
+	}
+	return list.shortages
+}
+
+// estimateSpareRate returns the spare capacity that the swarm's uploaders have for a
+// bucket. Origin bytes beside spare capacity are those of start-ups, which no seeder saves.
+func (s *swarm) estimateSpareRate(bucket int) (rate float64) {
+	first, end := uint32(bucket*bucketLength), uint32((bucket+1)*bucketLength)
+	sample := s.uploaders.ranges[:min(len(s.uploaders.ranges), maxScanCount)]
+	for index, held := range sample {
+		if held.first < end && first < held.end {
+			overlap := float64(min(held.end, end)-max(held.first, first)) / float64(held.end-held.first)
+			rate += overlap * float64(min(s.uploaders.members[index].spareKbps, maxSpareKbps)) / kbpsPerChunkRate
+		}
+	}
+	return rate * float64(len(s.uploaders.ranges)) / float64(max(len(sample), 1))
+}
+
+// AssignSeedRange returns a range that an uploader with the offered capacity should
+// serve minReturn times, or the zero value. It never names a premium rendition.
+func (t *Tracker) AssignSeedRange(offer *protocol.FindSeedRange, now time.Duration) protocol.SeedRange {
+	shortages := t.listShortages(now)
+	if len(shortages) == 0 {
+		return protocol.SeedRange{}
+	}
+	var best shortage
+	var unmetRate float64
+	for range drawCount {
+		threshold := t.random.Float64() * shortages[len(shortages)-1].cumulativeRate
+		drawn := shortages[sort.Search(len(shortages)-1, func(index int) bool { return shortages[index].cumulativeRate > threshold })]
+		if rate := drawn.swarm.demand.rates[drawn.bucket] - drawn.swarm.estimateSpareRate(drawn.bucket); rate > unmetRate {
+			best, unmetRate = drawn, rate
+		}
+	}
+	if unmetRate < minShortage {
+		return protocol.SeedRange{}
+	}
+	capacity, onlineSeconds := float64(min(offer.SpareKbps, maxSpareKbps))/kbpsPerChunkRate, float64(offer.OnlineSeconds)
+	length := min(max(bucketLength*demandMargin*capacity/unmetRate, minSeedLength), maxSeedLength,
+		float64(offer.MaxChunkCount), capacity*onlineSeconds/minReturn)
+	servedRate := min(capacity, unmetRate*length/bucketLength)
+	if length < minSeedLength || unmetRate*onlineSeconds/bucketLength < minReturn {
+		return protocol.SeedRange{}
+	}
+	first := max(best.bucket*bucketLength+t.random.IntN(bucketLength)-int(length)/2, 0)
+	best.swarm.demand.subtract(first, int(length), servedRate)
+	return protocol.SeedRange{Title: best.swarm.key.title, Rendition: best.swarm.key.rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}
+}
+
+// subtract spreads a new seeder's rate over its range. The average makes up for it
+// at the pace at which reports show the seeder's effect, or that it never came.
+func (d *demand) subtract(first, length int, rate float64) {
+	for bucket := first / bucketLength; bucket < len(d.rates) && bucket*bucketLength < first+length; bucket++ {
+		overlap := min(first+length, (bucket+1)*bucketLength) - max(first, bucket*bucketLength)
+		d.rates[bucket] = max(d.rates[bucket]-rate*float64(overlap)/float64(length), 0)
+	}
+}
