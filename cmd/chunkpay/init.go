@@ -28,12 +28,16 @@ func newInitCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Short:   "Create a cluster's configuration, keys and certificates",
 		Long: "Create a cluster's configuration, keys and certificates, and format each broker's disk directory.\n\n" +
-			"On each host, brokers take ports from 7100 and gateways from 7200, two for each process.\n" +
+			"With --pool, any number of gateway hosts serve one public address, and none needs to be listed.\n" +
+			"On each host, brokers take ports from 7100 and listed gateways from 7200, two for each process.\n" +
 			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
 		Example: "  chunkpay init\n" +
-			"  chunkpay init --dir prod --brokers db1,db2,db3 --gateways edge1,edge1,edge2,edge2 --origin edge1:7080",
+			"  chunkpay init --dir prod --brokers db1,db2,db3 --pool peers.example.com:443",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if settings.GatewayPool.Address != "" && !command.Flags().Changed("gateways") {
+				gatewayHosts = nil
+			}
 			settings.Brokers = assignPorts(brokerHosts, firstBrokerPort, listenHost)
 			settings.Gateways = assignPorts(gatewayHosts, firstGatewayPort, listenHost)
 			for index, host := range brokerHosts {
@@ -45,14 +49,19 @@ func newInitCommand() *cobra.Command {
 			if err := cluster.Initialize(settings, getDirectory(command)); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Created %s: %d brokers, %d gateways, %d shards of %d replicas.\n",
-				settings.ResolvePath(config.FileName), len(brokerHosts), len(gatewayHosts), settings.ShardCount, settings.ReplicaCount)
+			gateways := fmt.Sprintf("%d gateways", len(gatewayHosts))
+			if settings.GatewayPool.Address != "" {
+				gateways = "a gateway pool at " + settings.GatewayPool.Address
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created %s: %d brokers, %s, %d shards of %d replicas.\n",
+				settings.ResolvePath(config.FileName), len(brokerHosts), gateways, settings.ShardCount, settings.ReplicaCount)
 			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&brokerHosts, "brokers", []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, "host of each broker")
-	flags.StringSliceVar(&gatewayHosts, "gateways", []string{"127.0.0.1", "127.0.0.1"}, "host of each gateway")
+	flags.StringSliceVar(&gatewayHosts, "gateways", []string{"127.0.0.1", "127.0.0.1"}, "host of each listed gateway")
+	flags.StringVar(&settings.GatewayPool.Address, "pool", "", "`host:port` at which viewers reach the gateway pool")
 	flags.StringVar(&settings.Origin.Address, "origin", "127.0.0.1:7080", "address of the bundled origin")
 	flags.StringVar(&listenHost, "listen-host", "", "host that every process binds, such as 0.0.0.0 (default: its own host)")
 	flags.Uint16Var(&settings.ShardCount, "shards", settings.ShardCount, "number of shards, which cannot change later")

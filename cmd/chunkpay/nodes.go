@@ -132,3 +132,38 @@ func newGatewayRemoveCommand() *cobra.Command {
 		return fmt.Sprintf("Gateway %d is not listed. It serves its viewers until it is stopped.", id), settings.RemoveNode(identity)
 	})
 }
+
+func newGatewayPoolCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "pool ADDRESS",
+		Short: "Create the gateway pool of a running cluster, or change its address",
+		Long: "Set the host:port at which viewers reach the pool, in chunkpay.toml and in the viewers' directory.\n" +
+			"Any number of hosts can then join with `chunkpay bundle gateway`. keys/public.crt must cover the host.",
+		Example: "  chunkpay gateway pool peers.example.com:443 && chunkpay renew-certificate public",
+		Args:    cobra.ExactArgs(1),
+	}
+	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		previous, address := settings.GatewayPool.Address, arguments[0]
+		settings.GatewayPool.Address = address
+		if err := settings.Validate(); err != nil {
+			return err
+		}
+		if err := authority.EnsureNodeCertificate(settings, config.PoolIdentity); err != nil {
+			return err
+		}
+		if _, err := client.UpdateSettings(command.Context(), func(s *admin.Settings) {
+			s.SetGatewayListed(previous, false)
+			s.SetGatewayListed(address, true)
+		}); err != nil {
+			return err
+		}
+		if err := settings.Save(); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"address": address}, func(output io.Writer) { fmt.Fprintf(output, "Viewers reach the pool at %s.\n", address) })
+	})
+}

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 )
 
@@ -25,6 +26,8 @@ type GatewaySettings struct {
 	// ReplyHold is how long the event loop holds a reply for the others that the
 	// same viewer awaits, to send them in one write.
 	ReplyHold time.Duration `toml:"reply_hold"`
+	// TrustedProxies may begin a connection with a PROXY header, and send HTTP without TLS.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
 	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
 	LedgerRequests Rate `toml:"ledger_requests"`
 	// SwarmMessages limits an account's logins and its tracker and signalling messages.
@@ -45,10 +48,18 @@ func newGatewaySettings() GatewaySettings {
 		MaxAccountConnections: 16,
 		Tick:                  25 * time.Millisecond,
 		ReplyHold:             100 * time.Millisecond,
+		TrustedProxies:        listPrivateNetworks(),
 		LedgerRequests:        Rate{PerMinute: 1200, Burst: 200},
 		SwarmMessages:         Rate{PerMinute: 1200, Burst: 200},
 		Offers:                Rate{PerMinute: 30, Burst: 48},
 	}
+}
+
+func listPrivateNetworks() (networks []netip.Prefix) {
+	for _, network := range []string{"127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"} {
+		networks = append(networks, netip.MustParsePrefix(network))
+	}
+	return networks
 }
 
 func (s *GatewaySettings) validate() error {

@@ -30,7 +30,13 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 	}
 	c := &credentials{cluster: cluster, ticketSecret: ticketSecret}
 	c.tls = &tls.Config{
-		MinVersion:     tls.VersionTLS13,
+		// Old TVs, and nginx by default, offer only TLS 1.2. The list applies only to them.
+		MinVersion: tls.VersionTLS12,
+		CipherSuites: []uint16{
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+			tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+			tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+		},
 		NextProtos:     []string{"http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.

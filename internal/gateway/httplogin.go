@@ -44,7 +44,9 @@ func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.R
 		return login{}, refusal
 	}
 	s.hub.adoptHTTPConnection(entry, socket)
-	writer.Header().Del("Connection")
+	if !s.draining.Load() {
+		writer.Header().Del("Connection")
+	}
 	return verified, nil
 }
 

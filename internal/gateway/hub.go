@@ -120,7 +120,7 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 		h.accounts.removeConnection(v.account)
 	}
 	h.metrics.closes[cause].Inc()
-	v.link.close()
+	v.link.close(cause)
 }
 
 // rejectViewer sends refusal and closes the connection of v.

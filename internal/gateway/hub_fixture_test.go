@@ -138,7 +138,7 @@ func (v *fakeViewer) prefetchWrite() {}
 
 func (v *fakeViewer) endAnonymity() {}
 
-func (v *fakeViewer) close() { v.closed = true }
+func (v *fakeViewer) close(closeCause) { v.closed = true }
 
 func splitFrame(t testing.TB, frame []byte) (messages []protocol.RawMessage) {
 	for len(frame) > 0 {

@@ -37,8 +37,8 @@ const (
 	ipv6SourceBits = 56
 )
 
-// findConnectionLimit returns the number of viewer connections that this process accepts.
-func findConnectionLimit(settings *config.GatewaySettings) (int, error) {
+// FindConnectionLimit returns the number of viewer connections that this process accepts.
+func FindConnectionLimit(settings *config.GatewaySettings) (int, error) {
 	fileLimit, err := filelimit.Read()
 	return computeConnectionLimit(settings.MaxConnections, fileLimit), err
 }
@@ -51,9 +51,10 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 // start its handshake. See journal/viewer-budgets.md.
 type limitListener struct {
 	*net.TCPListener
-	metrics   *metrics
-	limit     int64
-	openCount atomic.Int64
+	metrics        *metrics
+	trustedProxies []netip.Prefix
+	limit          int64
+	openCount      atomic.Int64
 	// handshakePermits has one element for each handshake that is computing. Without it,
 	// a burst of handshakes fills the scheduler's queue, and the goroutines that
 	// serve established connections wait behind them for seconds.
@@ -117,6 +118,7 @@ func (l *limitListener) admitConnection(connection *net.TCPConn) {
 	}
 	l.openCount.Add(1)
 	c := newAcceptedConn(connection, l, findSource(connection.RemoteAddr()))
+	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
 	switch {
 	case l.addAnonymousCount(c.source, 1) <= maxQuietSourceCount:
 		l.quietPool.enqueue(c)

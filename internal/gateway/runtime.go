@@ -28,7 +28,7 @@ const (
 // lowers GOMAXPROCS unless that variable is set. It may restart the program; see
 // [timerslack.Raise], journal/gateway-io.md and journal/gateway-cache-misses.md.
 func TuneRuntime(settings *config.GatewaySettings) error {
-	limit, err := findConnectionLimit(settings)
+	limit, err := FindConnectionLimit(settings)
 	if err != nil {
 		return err
 	}

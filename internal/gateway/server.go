@@ -10,12 +10,12 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,47 +53,23 @@ type driver interface {
 
 // Server is one gateway.
 type Server struct {
-	logger      *slog.Logger
-	shardCount  uint16
-	registry    *prometheus.Registry
-	metrics     *metrics
-	hub         *hub
-	driver      driver
-	router      *router.Router
-	credentials *credentials
-	logins      *loginVerifier
+	logger     *slog.Logger
+	shardCount uint16
+	registry   *prometheus.Registry
+	metrics    *metrics
+	hub        *hub
+	driver     driver
+	// legacyDriver serves the connections with TLS 1.2.
+	legacyDriver *goroutineDriver
+	router       *router.Router
+	credentials  *credentials
+	logins       *loginVerifier
 
 	listener *limitListener
 	// httpListener carries the connections of listener that are not WebSockets.
 	httpListener  *handoffListener
 	adminListener net.Listener
-}
-
-// Run serves as the gateway with the given ID until ctx ends.
-func Run(ctx context.Context, cluster *config.Cluster, id uint16, logger *slog.Logger) error {
-	identity := config.Identity{Role: config.RoleGateway, ID: id}
-	node, err := cluster.FindNode(identity)
-	if err != nil {
-		return err
-	}
-	// Heartbeats detect unreachable viewers, so TCP keep-alive would only add packets.
-	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListener}
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(ctx, "tcp", node.ListenAddress())
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	adminListener, err := listenConfig.Listen(ctx, "tcp", node.AdminListenAddress())
-	if err != nil {
-		return err
-	}
-	defer adminListener.Close()
-	server, err := newServer(ctx, cluster, identity, listener.(*net.TCPListener), adminListener, logger)
-	if err != nil {
-		return err
-	}
-	return server.serve(ctx)
+	draining      atomic.Bool
 }
 
 // newServer loads the keys and connects to the brokers. The caller must call serve.
@@ -103,7 +79,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	network, networkErr := cluster.LoadNetwork(identity)
 	credentials, credentialsErr := loadCredentials(cluster)
 	logins, loginErr := loadLoginVerifier(ctx, cluster)
-	connectionLimit, limitErr := findConnectionLimit(&cluster.Gateway)
+	connectionLimit, limitErr := FindConnectionLimit(&cluster.Gateway)
 	if err := errors.Join(networkErr, credentialsErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
@@ -113,15 +89,17 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s := &Server{
 		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), credentials: credentials, logins: logins,
-		adminListener: tls.NewListener(adminListener, network.AdminServerTLS()),
+		adminListener: adminListener,
 	}
 	s.metrics = newMetrics(s.registry)
 	s.listener = newLimitListener(listener, connectionLimit, s.metrics, s.serveConnection)
+	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	s.httpListener = newHandoffListener(listener.Addr())
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
 		verifyLogin: logins.verifyLogin, peerTicketKey: peerTicketKey,
 	})
+	s.legacyDriver = &goroutineDriver{hub: s.hub}
 	flushDelay, err := s.selectDriver(&cluster.Gateway)
 	if err != nil {
 		return nil, err
@@ -144,7 +122,7 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 			return 0, err
 		}
 	}
-	s.driver = &goroutineDriver{hub: s.hub}
+	s.driver = s.legacyDriver
 	return goroutineFlushDelay, nil
 }
 
@@ -174,6 +152,9 @@ func (s *Server) newAdminHandler() http.Handler {
 // checkReadiness requires no shard leader, because a gateway without a ledger
 // still tracks swarms and relays signalling.
 func (s *Server) checkReadiness() (string, error) {
+	if s.draining.Load() {
+		return "", errors.New("the gateway is draining")
+	}
 	if s.router.Metadata() == nil {
 		return "", errors.New(newNoMetadataError().Message)
 	}
@@ -206,12 +187,15 @@ func (s *Server) serve(ctx context.Context) error {
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	s.runTimers(ctx)
 
-	admin.Close()
+	s.draining.Store(true)
 	drainer.Drain(s.listener, shutdownTimeout)
+	s.hub.drainViewers()
+	admin.Close()
 	// Closing the router first gives every forwarded request an explicit answer.
 	s.router.Close()
 	s.hub.update(s.hub.close)
 	s.driver.stop()
+	s.legacyDriver.stop()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -69,8 +69,9 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 	f.stopGateways = func() { cancel(); goroutines.Wait() }
 	t.Cleanup(f.stopGateways)
 	for _, node := range f.cluster.Gateways {
-		server := testutil.Must(newServer(ctx, f.cluster, config.Identity{Role: config.RoleGateway, ID: node.ID},
-			listeners[node.Address], listeners[node.AdminAddress], slog.New(slog.DiscardHandler)))
+		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
+		adminListener := tls.NewListener(listeners[node.AdminAddress], testutil.Must(f.cluster.LoadNetwork(identity)).AdminServerTLS())
+		server := testutil.Must(newServer(ctx, f.cluster, identity, listeners[node.Address], adminListener, slog.New(slog.DiscardHandler)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {
 			if err := server.serve(ctx); err != nil {

@@ -63,7 +63,7 @@ func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
 		if c.expect(&refusal); refusal.Reason != protocol.CodeLoginExpired {
 			t.Errorf("refusal = %v, expected login_expired", &refusal)
 		}
-		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusPolicyViolation {
 			t.Errorf("read after the refusal returned %v, expected a close frame", err)
 		}
 	})
@@ -144,7 +144,7 @@ func TestShutdownClosesWebSockets(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		c := f.joinSwarm(0, "alice")
 		f.stopGateways()
-		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusGoingAway {
 			t.Errorf("read after the shutdown returned %v, expected a close frame", err)
 		}
 	})

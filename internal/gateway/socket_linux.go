@@ -75,3 +75,8 @@ func configureListener(_, _ string, raw syscall.RawConn) (err error) {
 	})
 	return errors.Join(err, controlErr)
 }
+
+func sharePort(raw syscall.RawConn) (err error) {
+	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(err, controlErr)
+}

@@ -16,3 +16,7 @@ func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 
 // waitForClientHello leaves the wait to the handshake.
 func waitForClientHello(*net.TCPConn, bool) bool { return true }
+
+func sharePort(syscall.RawConn) error {
+	return errors.New("only Linux divides one port among processes")
+}

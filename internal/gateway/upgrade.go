@@ -47,7 +47,9 @@ func (u *upgrade) readSubprotocols(values []string) (selected bool, refusal *pro
 func (s *Server) serveConnection(socket *acceptedConn) {
 	var connection *tlsrecord.Conn
 	err := socket.SetDeadline(time.Now().Add(protocol.LoginTimeout))
-	if err == nil {
+	if err == nil && socket.isFromProxy {
+		connection, err = tlsrecord.AcceptOptional(socket, s.credentials.tls)
+	} else if err == nil {
 		connection, err = tlsrecord.Accept(socket, s.credentials.tls)
 	}
 	socket.releasePermit()
@@ -151,7 +153,7 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
 	if connection.DidResume() {
 		s.metrics.resumedHandshakes.Inc()
-	} else {
+	} else if !connection.IsPlaintext() {
 		s.metrics.fullHandshakes.Inc()
 	}
 	var err error
@@ -162,5 +164,9 @@ func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
 		connection.Conn.Close()
 		return
 	}
-	s.driver.attach(connection, start)
+	if connection.CanDetach() {
+		s.driver.attach(connection, start)
+	} else {
+		s.legacyDriver.attach(connection, start)
+	}
 }

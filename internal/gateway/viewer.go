@@ -23,7 +23,7 @@ type link interface {
 	// endAnonymity reports the first login.
 	endAnonymity()
 	// close ends the connection after a bounded attempt to write its queue.
-	close()
+	close(cause closeCause)
 }
 
 // viewer is the hub's state for one connection.

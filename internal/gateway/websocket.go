@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,6 +14,9 @@ import (
 
 // maxQueuedBytes limits the data of one connection that its socket has not accepted.
 const maxQueuedBytes = 256 << 10
+
+// finalBit marks the last frame of a message, in the first byte of its header.
+const finalBit = 0x80
 
 // stream is an established TLS connection. No method blocks or calls the hub.
 type stream interface {
@@ -48,6 +52,8 @@ type webSocket struct {
 	// fragments is the start of a fragmented message, if fragmented is true.
 	fragments  []byte
 	fragmented bool
+	// closeStatus, unless 0, overrides the status that the cause of the close implies.
+	closeStatus ws.StatusCode
 	// response is the answer to the upgrade request until the first output carries it.
 	response []byte
 }
@@ -110,10 +116,13 @@ func (w *webSocket) consumeFrame(data []byte) (int, *protocol.Error) {
 	}
 	switch {
 	case err != nil:
+		w.closeStatus = ws.StatusProtocolError
 		return 0, protocol.Errorf(protocol.CodeMalformed, "WebSocket frame: %v", err)
 	case header.OpCode == ws.OpText:
+		w.closeStatus = ws.StatusUnsupportedData
 		return 0, protocol.Errorf(protocol.CodeMalformed, "WebSocket message is text, expected binary")
 	case header.OpCode.IsData() && header.Length > int64(protocol.MaxFrameSize-len(w.fragments)):
+		w.closeStatus = ws.StatusMessageTooBig
 		return 0, protocol.Errorf(protocol.CodeTooLarge, "frame has at least %d bytes, maximum %d",
 			uint64(header.Length)+uint64(len(w.fragments)), protocol.MaxFrameSize)
 	case header.Length > int64(input.Len()):
@@ -129,6 +138,7 @@ func (w *webSocket) consumeFrame(data []byte) (int, *protocol.Error) {
 func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 	switch {
 	case header.OpCode == ws.OpClose:
+		w.closeStatus = findCloseReply(payload)
 		w.hub.removeViewer(&w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
 		if w.hub.chargeInput(&w.viewer, replyCost) && !w.writeMessage(ws.OpPong, payload) {
@@ -149,7 +159,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 // writeMessage writes header and payload together, so that they share one TLS
 // record and one system call. The payload is shorter than 64 KiB.
 func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
-	const finalBit, length16 = 0x80, 126
+	const length16 = 126
 	output := append(append(w.scratch.output[:0], w.response...), finalBit|byte(operation), byte(min(len(payload), length16)))
 	if len(payload) >= length16 {
 		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))
@@ -160,6 +170,27 @@ func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 
 func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBinary, frame) }
 
-var closeFrame = ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
+// findCloseReply returns the status that answers the payload of a close frame.
+func findCloseReply(payload []byte) ws.StatusCode {
+	if len(payload) == 0 {
+		return ws.StatusNormalClosure
+	}
+	status, reason := ws.ParseCloseFrameData(payload)
+	switch err := ws.CheckCloseFrameData(status, reason); {
+	case errors.Is(err, ws.ErrProtocolInvalidUTF8):
+		return ws.StatusInvalidFramePayloadData
+	case err != nil:
+		return ws.StatusProtocolError
+	}
+	return status
+}
 
-func (w *webSocket) close() { w.stream.close(append(w.response, closeFrame...)) }
+var closeStatuses = [closeCauseCount]ws.StatusCode{
+	causeDisconnected: ws.StatusNormalClosure, causeRefused: ws.StatusPolicyViolation, causeIdle: ws.StatusPolicyViolation,
+	causeWriteFailed: ws.StatusPolicyViolation, causeShutdown: ws.StatusGoingAway,
+}
+
+func (w *webSocket) close(cause closeCause) {
+	status := cmp.Or(w.closeStatus, closeStatuses[cause], ws.StatusPolicyViolation)
+	w.stream.close(binary.BigEndian.AppendUint16(append(w.response, finalBit|byte(ws.OpClose), 2), uint16(status)))
+}

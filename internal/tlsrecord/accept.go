@@ -32,18 +32,28 @@ func FindHelloSize(header []byte) int {
 }
 
 // Accept performs the server's handshake on socket, with the settings of config
-// but only TLS 1.3 and without its KeyLogWriter. Sessions resume only if config has
-// explicit ticket keys. Accept does not close socket.
+// but without its KeyLogWriter. Sessions resume only if config has explicit ticket
+// keys. Accept does not close socket.
 func Accept(socket net.Conn, config *tls.Config) (*Conn, error) {
-	c := &Conn{Conn: socket}
-	tap := &handshakeTap{Conn: socket, result: c}
+	return (&Conn{Conn: socket}).performHandshake(config)
+}
+
+func (c *Conn) performHandshake(config *tls.Config) (*Conn, error) {
+	tap := &handshakeTap{Conn: c.Conn, result: c}
 	config = config.Clone()
-	config.MinVersion, config.KeyLogWriter = tls.VersionTLS13, &tap.secrets
+	config.KeyLogWriter = &tap.secrets
 	handshake := tls.Server(tap, config)
 	if err := handshake.Handshake(); err != nil {
 		return nil, err
 	}
 	state := handshake.ConnectionState()
+	if state.Version < tls.VersionTLS13 {
+		// Few clients need this, so crypto/tls keeps their records.
+		tap.sent, tap.established = nil, true
+		c.legacy, c.resumed = handshake, state.DidResume
+		c.buffer = make([]byte, minBufferSize)
+		return c, nil
+	}
 	suite := cipherSuites[state.CipherSuite]
 	if suite == nil {
 		return nil, fmt.Errorf("TLS: cipher suite %s is not supported", tls.CipherSuiteName(state.CipherSuite))
@@ -79,12 +89,21 @@ type handshakeTap struct {
 	// sent is a copy of all output.
 	sent    []byte
 	secrets trafficSecrets
+	// established is set if crypto/tls goes on using the transport after the handshake.
+	established bool
 }
 
 // Read never crosses the end of a record, so that all input after the client's
 // Finished message stays in result.
 func (t *handshakeTap) Read(buffer []byte) (int, error) {
 	c := t.result
+	if t.established && len(c.input) == 0 {
+		return t.Conn.Read(buffer)
+	} else if t.established {
+		size := copy(buffer, c.input)
+		c.input = c.input[size:]
+		return size, nil
+	}
 	for len(c.input) == 0 || t.unreadSize == 0 && len(c.input) < headerSize {
 		if err := c.receiveInput(); err != nil {
 			return 0, err
@@ -102,7 +121,9 @@ func (t *handshakeTap) Read(buffer []byte) (int, error) {
 }
 
 func (t *handshakeTap) Write(records []byte) (int, error) {
-	t.sent = append(t.sent, records...)
+	if !t.established {
+		t.sent = append(t.sent, records...)
+	}
 	return t.Conn.Write(records)
 }
 

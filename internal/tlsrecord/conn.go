@@ -1,6 +1,7 @@
 package tlsrecord
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -21,6 +22,8 @@ type Conn struct {
 	net.Conn
 	session Session
 	resumed bool
+	// legacy, if set, handles the records of TLS 1.2 in place of session.
+	legacy *tls.Conn
 
 	// data and input are consecutive parts of buffer: the unread application data
 	// of the last record, and the bytes that follow that record.
@@ -53,6 +56,12 @@ func (c *Conn) receiveInput() error {
 // Peek waits for application data, and returns the unread part of the current
 // record. The result is valid until the next read. A timeout leaves c usable.
 func (c *Conn) Peek() ([]byte, error) {
+	if c.legacy != nil && len(c.data) == 0 {
+		size, err := c.legacy.Read(c.buffer)
+		if c.data = c.buffer[:size]; size == 0 {
+			return nil, err
+		}
+	}
 	for len(c.data) == 0 {
 		data, size, err := c.session.OpenRecord(c.input)
 		if err == nil && size == 0 {
@@ -76,6 +85,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 // Write implements net.Conn, with one write to the socket.
 func (c *Conn) Write(data []byte) (int, error) {
+	if c.legacy != nil {
+		return c.legacy.Write(data)
+	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.writeErr == nil {
@@ -89,6 +101,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // Close sends the closing alert, unless a write is in progress, and closes the socket.
 func (c *Conn) Close() error {
+	if c.legacy != nil {
+		return c.legacy.Close()
+	}
 	if c.writeMutex.TryLock() {
 		if c.writeErr == nil && c.SetWriteDeadline(time.Now().Add(closureTimeout)) == nil {
 			// The client may have gone, and the socket is closed in any case.
@@ -100,6 +115,9 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
+// CanDetach is false for TLS 1.2.
+func (c *Conn) CanDetach() bool { return c.legacy == nil }
+
 // Detach moves the state of c to session, for a caller that performs the I/O from
 // now on. It returns the unread application data, and the input for OpenRecord that
 // follows it. No other call on c may be in progress; later ones fail.
@@ -107,6 +125,7 @@ func (c *Conn) Detach(session *Session) (data, input []byte) {
 	from := &c.session
 	session.readKey, session.writeKey, session.readErr = from.readKey, from.writeKey, from.readErr
 	session.keyUpdateOffset, session.controlDebt = from.keyUpdateOffset, from.controlDebt
+	session.plaintext = from.plaintext
 	session.updateRequested.Store(from.updateRequested.Load())
 	session.closingAlert.Store(from.closingAlert.Load())
 	data, input = c.data, c.input

@@ -142,12 +142,25 @@ func TestDetachKeepsTheInputThatFollowsTheHandshake(t *testing.T) {
 	}
 }
 
-func TestAcceptRefusesTLS12(t *testing.T) {
+func TestAcceptServesTLS12AndNothingOlder(t *testing.T) {
 	serverConfig, clientConfig := newConfigs()
 	clientConfig.MaxVersion = tls.VersionTLS12
-	serverSocket, clientSocket := newSocketPair(t)
+	serverSocket, clientSocket := newTCPSocketPair(t)
+	startEchoClient(clientSocket, clientConfig)
+	c := testutil.Must(Accept(serverSocket, serverConfig))
+	// This exceeds the limit on the input of a handshake.
+	data := bytes.Repeat([]byte("data"), maxHandshakeInput/2)
+	testutil.Must(c.Write(data))
+	echo := make([]byte, len(data))
+	if _, err := io.ReadFull(c, echo); err != nil || !bytes.Equal(echo, data) || c.CanDetach() {
+		t.Errorf("the echo failed with %v or differs, or CanDetach is %t", err, c.CanDetach())
+	}
+
+	clientConfig = clientConfig.Clone()
+	clientConfig.MinVersion, clientConfig.MaxVersion = tls.VersionTLS10, tls.VersionTLS11
+	serverSocket, clientSocket = newTCPSocketPair(t)
 	startEchoClient(clientSocket, clientConfig)
 	if _, err := Accept(serverSocket, serverConfig); err == nil {
-		t.Error("Accept completed a TLS 1.2 handshake")
+		t.Error("Accept completed a TLS 1.1 handshake")
 	}
 }

@@ -66,6 +66,8 @@ type Session struct {
 	closingAlert atomic.Uint32
 	// keyUpdateOffset is the number of bytes of a fragmented KeyUpdate that have arrived.
 	keyUpdateOffset uint8
+	// plaintext is set by AcceptOptional. All input is then one record of data.
+	plaintext bool
 	// controlDebt is the data, in bytes, that would offset the past records without data.
 	controlDebt int32
 }
@@ -92,6 +94,8 @@ func (s *Session) OpenRecord(input []byte) (data []byte, size int, err error) {
 	size = findRecordSize(input)
 	switch {
 	case s.readErr != nil:
+	case s.plaintext:
+		return input, len(input), nil
 	case size > MaxRecordSize:
 		s.readErr = s.abort(alertRecordOverflow, "record has %d bytes, maximum %d", size, MaxRecordSize)
 	case size > len(input):
@@ -183,6 +187,9 @@ func (s *Session) handleKeyUpdate(fragment []byte) error {
 // AppendRecords appends the records that carry data to output, whose capacity must
 // not overlap data. All results must be sent, in order.
 func (s *Session) AppendRecords(output, data []byte) []byte {
+	if s.plaintext {
+		return append(output, data...)
+	}
 	for len(data) > 0 {
 		if s.updateRequested.Load() || s.writeKey.sequence >= maxRecordsPerKey {
 			s.updateRequested.Store(false)
@@ -198,6 +205,9 @@ func (s *Session) AppendRecords(output, data []byte) []byte {
 // AppendClosure appends the last record of the connection to output: close_notify,
 // or the fatal alert for the invalid input that OpenRecord has refused.
 func (s *Session) AppendClosure(output []byte) []byte {
+	if s.plaintext {
+		return output
+	}
 	const levelWarning, levelFatal = 1, 2
 	content := []byte{levelFatal, byte(s.closingAlert.Load())}
 	if alert(content[1]) == alertCloseNotify {

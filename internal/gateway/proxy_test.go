@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net/http"
+	"strconv"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// removeTLS sends each request as a proxy that has terminated TLS does.
+type removeTLS struct{ http.Transport }
+
+func (r *removeTLS) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.URL.Scheme = "http"
+	return r.Transport.RoundTrip(request)
+}
+
+func TestViewersConnectWithTLS12AndThroughATerminatingProxy(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		f.tls.MinVersion, f.tls.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		var viewers []*testClient
+		for _, transport := range []http.RoundTripper{f.client.Transport, new(removeTLS)} {
+			f.client = &http.Client{Transport: transport}
+			viewer := f.joinSwarm(0, "alice")
+			// This frame spans two TLS records.
+			redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
+			viewer.send(redeem, redeem)
+			viewer.expect(new(protocol.Redeemed))
+			viewer.expect(new(protocol.Redeemed))
+			viewers = append(viewers, viewer)
+		}
+		f.stopGateways()
+		for _, viewer := range viewers {
+			_, err := viewer.readMessage()
+			testutil.RequireEqual(t, "status after a stop", websocket.CloseStatus(err), websocket.StatusGoingAway)
+		}
+	})
+}
+
+func TestOnlyATrustedProxyMayOmitTLS(t *testing.T) {
+	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.TrustedProxies = settings.TrustedProxies[1:] })
+	f.joinSwarm(0, "alice")
+	f.client = &http.Client{Transport: new(removeTLS)}
+	if _, err := f.dialGateway(0); err == nil {
+		t.Error("the gateway accepted a WebSocket without TLS from an untrusted address")
+	}
+}
+
+func TestCloseStatusNamesTheCause(t *testing.T) {
+	encodeClose := func(body string) []byte { return encodeClientFrame(ws.OpClose, true, []byte(body)) }
+	for name, testCase := range map[string]struct {
+		input    []byte
+		expected ws.StatusCode
+	}{
+		"unmasked frame":      {ws.MustCompileFrame(ws.NewBinaryFrame(nil)), ws.StatusProtocolError},
+		"text":                {encodeClientFrame(ws.OpText, true, nil), ws.StatusUnsupportedData},
+		"oversized frame":     {encodeClientFrame(ws.OpBinary, true, make([]byte, protocol.MaxFrameSize+1)), ws.StatusMessageTooBig},
+		"truncated message":   {encodeClientFrame(ws.OpBinary, true, []byte{1}), ws.StatusPolicyViolation},
+		"close with 1001":     {encodeClose("\x03\xe9bye"), ws.StatusGoingAway},
+		"close with 1005":     {encodeClose("\x03\xed"), ws.StatusProtocolError},
+		"close with 1 byte":   {encodeClose("\x03"), ws.StatusProtocolError},
+		"close without UTF-8": {encodeClose("\x03\xe8\xff"), ws.StatusInvalidFramePayloadData},
+	} {
+		runHubTest(t, func(t *testing.T, f *hubFixture) {
+			output := feedWebSocket(f, testCase.input, 1000)
+			operation, payload := output.readFrame(t)
+			for operation != ws.OpClose {
+				operation, payload = output.readFrame(t)
+			}
+			if status, _ := ws.ParseCloseFrameData(payload); status != testCase.expected {
+				t.Errorf("%s: status = %d, expected %d", name, status, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestDrainIsGradualAndWaitsForReplies(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		waiting := f.joinSwarm("waiting")
+		waiting.send(&protocol.GetBalance{})
+		for index := range minDrainCount + 10 {
+			f.joinSwarm("viewer-" + strconv.Itoa(index))
+		}
+		drainRound := func() (remainingCount int) {
+			f.update(func() { remainingCount = f.drainRound(2) })
+			return remainingCount
+		}
+		testutil.RequireEqual(t, "viewers after one round", drainRound(), 11)
+		testutil.RequireEqual(t, "viewers after two rounds", drainRound(), 1)
+		f.answerSubmissions(&protocol.Balance{})
+		waiting.expect(new(protocol.Balance))
+		testutil.RequireEqual(t, "viewers after the reply", drainRound(), 0)
+	})
+}
