@@ -23,9 +23,9 @@ func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "settings",
 		GroupID: groupCluster,
-		Short:   "Show or change prices, the rollout and the gateway directory",
+		Short:   "Show or change prices, windows, the rollout and the gateway directory",
 		Long: "Show or change the replicated settings. A change reaches every broker and gateway within about a\n" +
-			"second. Open chains keep their price and fee. Amounts are in micro-credits.",
+			"second. Open chains keep their price, fee and windows. Amounts are in micro-credits.",
 		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25 --title-width finale=16",
 		Args:    cobra.NoArgs,
 	}
@@ -35,12 +35,20 @@ func newSettingsCommand() *cobra.Command {
 	rollout := flags.Uint8("rollout", 0, "`percent` of accounts that may use peers")
 	widths := flags.StringToInt("title-width", nil, "spread a title over several gateways, as `TITLE=COUNT`")
 	retiredKey := flags.Uint16("retire-key", 0, "stop publishing the ledger key with this `ID`")
+	spendWindow := flags.Duration("spend-window", 0, "time in which a chain can pay for chunks")
+	redemptionWindow := flags.Duration("redemption-window", 0, "further time in which its tokens can be redeemed")
+	epochLength := flags.Duration("epoch-length", 0, "interval in which the chains that are sealed together are opened")
+	// In the API, 0 keeps the current value.
+	convertWindow := func(window *time.Duration) uint32 { return max(1, admin.NewWindows(*window, 0, 0).SpendWindowSeconds) }
 	changes := map[string]func(*admin.Settings){
-		"price":         func(s *admin.Settings) { s.Price = *price },
-		"fee":           func(s *admin.Settings) { s.Fee = *fee },
-		"quality-price": func(s *admin.Settings) { s.QualityPrice = *qualityPrice },
-		"rollout":       func(s *admin.Settings) { s.RolloutPercent = *rollout },
-		"retire-key":    func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
+		"price":             func(s *admin.Settings) { s.Price = *price },
+		"fee":               func(s *admin.Settings) { s.Fee = *fee },
+		"quality-price":     func(s *admin.Settings) { s.QualityPrice = *qualityPrice },
+		"spend-window":      func(s *admin.Settings) { s.SpendWindowSeconds = convertWindow(spendWindow) },
+		"redemption-window": func(s *admin.Settings) { s.RedemptionWindowSeconds = convertWindow(redemptionWindow) },
+		"epoch-length":      func(s *admin.Settings) { s.EpochLengthSeconds = convertWindow(epochLength) },
+		"rollout":           func(s *admin.Settings) { s.RolloutPercent = *rollout },
+		"retire-key":        func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
 		"title-width": func(s *admin.Settings) {
 			for _, title := range slices.Sorted(maps.Keys(*widths)) {
 				s.SetTitleWidth(title, uint16(min(max((*widths)[title], 0), math.MaxUint16)))
@@ -73,6 +81,8 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	}
 	fmt.Fprintf(output, "revision       %d\nprice          %d\nfee            %d\nquality price  %d\nrollout        %d%%\n",
 		settings.Revision, settings.Price, settings.Fee, settings.QualityPrice, settings.RolloutPercent)
+	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
+	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
 	for _, entry := range settings.TitleWidths {
 		fmt.Fprintf(output, "title width    %s=%d\n", entry.Title, entry.Width)

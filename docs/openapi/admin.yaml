@@ -407,6 +407,7 @@ components:
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
         at_minimum_quorum: {type: boolean, description: One more reboot or failure would stop the shard.}
         generation: {type: integer, format: int64}
+        ledger_version: {type: integer, format: int64, description: 2 once every broker is upgraded from release 0.2.}
         period: {type: integer, format: int64}
         account_count: {type: integer, format: int64}
         open_chain_count: {type: integer, format: int64}
@@ -476,6 +477,9 @@ components:
         gateways: {type: array, items: {type: string}}
         title_widths: {type: array, items: {$ref: '#/components/schemas/TitleWidth'}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
+        spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
+        redemption_window_s: {type: integer, format: int64, description: At least 3600.}
+        epoch_length_s: {type: integer, format: int64}
     BrokerAddress:
       type: object
       additionalProperties: false
@@ -534,7 +538,8 @@ components:
       description: Every code but ok and unknown is a refusal, which had no effect.
       enum: [ok, unknown, unavailable, overloaded, rate_limited, unknown_key, not_leader, gateway_full, login_expired, malformed, too_large, unsupported_version,
         unauthenticated, forbidden, not_found, invalid_argument, conflict, unknown_session, stale_sequence, insufficient_funds, escrow_limit, overflow,
-        bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled]
+        bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled,
+        price_changed, already_purchased]
     Error:
       type: object
       additionalProperties: false

@@ -82,6 +82,27 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Spent'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/entitlement:
+    get:
+      operationId: getEntitlement
+      summary: Read the caller's entitlement, its bill and the price of quality, linearizably
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/EntitlementState'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/purchase:
+    post:
+      operationId: purchase
+      summary: Spend cash, if the price and the account are as getEntitlement returned them
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Purchase'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Spent'}}}
+        default: {$ref: '#/components/responses/Failure'}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, bearerFormat: JWT}
@@ -242,6 +263,29 @@ components:
         sequence: {type: integer, format: int64}
         purpose: {type: string, enum: [quality, bill]}
         amount: {type: integer, format: int64}
+    EntitlementState:
+      type: object
+      additionalProperties: false
+      required: [expires_at, quality_price, bill_amount, bill_spent, balance]
+      properties:
+        entitlement: {type: string, description: Present until expires_at.}
+        expires_at: {type: integer, format: int64, description: 'Unix seconds, or 0.'}
+        quality_price: {type: integer, format: int64, description: Per hour.}
+        bill_amount: {type: integer, format: int64}
+        bill_spent: {type: integer, format: int64}
+        balance: {$ref: '#/components/schemas/Balance'}
+    Purchase:
+      type: object
+      additionalProperties: false
+      required: [session, sequence, purpose, amount]
+      properties:
+        session: {$ref: '#/components/schemas/Session'}
+        sequence: {type: integer, format: int64}
+        purpose: {type: string, enum: [quality, bill]}
+        amount: {type: integer, format: int64}
+        quality_price: {type: integer, format: int64, description: 'For quality, another price answers price_changed.'}
+        expires_at: {type: integer, format: int64, description: 'For quality, another expiry answers already_purchased.'}
+        bill_spent: {type: integer, format: int64, description: 'For the bill, another sum answers already_purchased.'}
     Spent:
       type: object
       additionalProperties: false
@@ -254,7 +298,8 @@ components:
       description: Every code but ok and unknown is a refusal, which had no effect.
       enum: [ok, unknown, unavailable, overloaded, rate_limited, unknown_key, not_leader, gateway_full, login_expired, malformed, too_large, unsupported_version,
         unauthenticated, forbidden, not_found, invalid_argument, conflict, unknown_session, stale_sequence, insufficient_funds, escrow_limit, overflow,
-        bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled]
+        bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled,
+        price_changed, already_purchased]
     Error:
       type: object
       additionalProperties: false

@@ -1,19 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"fmt"
+	"encoding/json"
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -21,210 +19,172 @@ import (
 // maxLoggedItems is the largest write whose items are logged one by one.
 const maxLoggedItems = 16
 
-// write is an item of a bulk write.
-type write interface {
-	// Validate returns an error that names the field out of range.
-	Validate() error
-	buildCommand() (subject string, command wire.Command)
-}
-
-func validateReference(reference string) error {
-	if reference == "" || len(reference) > MaxReferenceLength {
-		return fmt.Errorf("reference has %d bytes, expected 1 to %d", len(reference), MaxReferenceLength)
+// checkItems checks a bulk request. One invalid item refuses all of them.
+func checkItems[Item any](items []Item, validate func(Item) error) *protocol.Error {
+	if len(items) > MaxItemsPerRequest {
+		return protocol.Errorf(protocol.CodeTooLarge, "request has %d items, maximum %d", len(items), MaxItemsPerRequest)
 	}
-	return nil
-}
-
-func validateAmount(amount, minimum int64) error {
-	if amount < minimum || amount > ledger.MaxAmount {
-		return fmt.Errorf("amount %d is not between %d and %d", amount, minimum, int64(ledger.MaxAmount))
-	}
-	return nil
-}
-
-// Validate returns an error that names each field out of range.
-func (d Deposit) Validate() error {
-	var classErr error
-	if !d.Class.Valid() {
-		classErr = errors.New("class is missing")
-	} else if d.Disputable && d.Class == payword.Promo {
-		classErr = errors.New("a promo deposit cannot be disputable")
-	}
-	return errors.Join(auth.ValidateSubject(d.Account), validateAmount(d.Amount, 1), classErr, validateReference(d.Reference))
-}
-
-func (d Deposit) buildCommand() (string, wire.Command) {
-	return d.Account, wire.Command{
-		Kind: wire.CommandDeposit, Reference: ledger.HashReference(d.Reference), Amount: d.Amount, Class: uint8(d.Class), Flag: d.Disputable,
-	}
-}
-
-// Validate returns an error that names each field out of range.
-func (b BillAmount) Validate() error {
-	return errors.Join(auth.ValidateSubject(b.Account), validateAmount(b.Amount, 0))
-}
-
-func (b BillAmount) buildCommand() (string, wire.Command) {
-	return b.Account, wire.Command{Kind: wire.CommandSetBillAmount, Amount: b.Amount, Number: uint64(b.Period), Payload: []byte(b.Account)}
-}
-
-// Validate returns an error that names each field out of range.
-func (c Chargeback) Validate() error {
-	return errors.Join(auth.ValidateSubject(c.Account), validateReference(c.Reference))
-}
-
-func (c Chargeback) buildCommand() (string, wire.Command) {
-	return c.Account, wire.Command{Kind: wire.CommandChargeBack, Reference: ledger.HashReference(c.Reference)}
-}
-
-// Validate returns an error if the account is out of range.
-func (f Freeze) Validate() error { return auth.ValidateSubject(f.Account) }
-
-func (f Freeze) buildCommand() (string, wire.Command) {
-	return f.Account, wire.Command{Kind: wire.CommandSetFrozen, Flag: f.Frozen}
-}
-
-// readItems reads a bulk request. One invalid item refuses all of them.
-func readItems[Item any](request *http.Request, validate func(Item) error) ([]Item, *protocol.Error) {
-	var list itemList[Item]
-	if failure := httpjson.ReadBody(request, maxBodySize, &list); failure != nil {
-		return nil, failure
-	}
-	if len(list.Items) > MaxItemsPerRequest {
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "request has %d items, maximum %d", len(list.Items), MaxItemsPerRequest)
-	}
-	for index, item := range list.Items {
+	for index, item := range items {
 		if err := validate(item); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalidArgument, "item %d: %v", index, err)
+			return protocol.Errorf(protocol.CodeInvalidArgument, "item %d: %v", index, err)
 		}
 	}
-	return list.Items, nil
+	return nil
 }
 
-func (s *Server) buildRequest(subject string, message protocol.Message) router.Request {
-	account := payword.DeriveAccountID(s.accountKey, subject)
-	return router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: message}
-}
-
-func newWriteHandler[Item write](s *Server) handler {
+func (s *Server) newWriteHandler(route *WriteRoute) handler {
 	return func(request *http.Request, log *writeLog) (any, *protocol.Error) {
-		items, failure := readItems(request, Item.Validate)
-		if failure != nil {
+		items, failure := route.DecodeItems(func(list any) *protocol.Error { return httpjson.ReadStrictBody(request, maxBodySize, list) })
+		if failure = cmp.Or(failure, checkItems(items, Write.Validate)); failure != nil {
 			return nil, failure
 		}
-		commands, requests := make([]wire.Command, len(items)), make([]router.Request, len(items))
-		numberClaims := map[int]router.Request{}
+		writes := make([]pendingWrite, len(items))
 		for index, item := range items {
-			if claim, exists := s.buildNumberClaim(item); exists {
-				numberClaims[index] = claim
+			write := &writes[index]
+			write.Operation, write.note = item.BuildOperation(payword.DeriveAccountID(s.accountKey, item.Subject()))
+			if write.Operator = log.actor; write.note != (op.Note{}) {
+				write.Note = codec.Append(nil, &write.note)
 			}
-			var subject string
-			subject, commands[index] = item.buildCommand()
-			requests[index] = s.buildRequest(subject, &commands[index])
 		}
-		if len(items) <= maxLoggedItems {
-			log.recordStart("items", items)
-		} else {
-			log.recordStart("item_count", len(items), "first", items[0], "last", items[len(items)-1], "digest", hashRequests(requests))
-		}
-		results, failure := s.executeWrites(request.Context(), requests, numberClaims)
-		return resultList[Result]{results}, failure
+		logWrites(log, writes)
+		results, failure := s.executeWrites(request.Context(), writes)
+		return ResultList[Result]{results}, failure
 	}
 }
 
-// hashRequests identifies the content of a bulk write in the log.
-func hashRequests(requests []router.Request) string {
+// pendingWrite is one item of a bulk write.
+type pendingWrite struct {
+	op.Request
+	note op.Note
+}
+
+// logWrites logs operations, which have account IDs and digests in place of names and free text.
+func logWrites(log *writeLog, writes []pendingWrite) {
+	if len(writes) <= maxLoggedItems {
+		operations := make([]string, len(writes))
+		for index := range writes {
+			operations[index] = describeOperation(writes[index].Operation)
+		}
+		log.recordStart("items", operations)
+		return
+	}
 	digest := sha256.New()
 	var buffer []byte
-	for _, request := range requests {
-		buffer = codec.Append(append(buffer[:0], request.Account[:]...), request.Message)
+	for index := range writes {
+		buffer = codec.Append(buffer[:0], writes[index].Operation)
 		digest.Write(buffer)
 	}
-	return hex.EncodeToString(digest.Sum(nil))
+	log.recordStart("item_count", len(writes), "first", describeOperation(writes[0].Operation),
+		"last", describeOperation(writes[len(writes)-1].Operation), "digest", hex.EncodeToString(digest.Sum(nil)))
 }
 
-// executeWrites returns a final result for every request, or a retryable failure.
-func (s *Server) executeWrites(ctx context.Context, requests []router.Request, numberClaims map[int]router.Request) ([]Result, *protocol.Error) {
-	results := make([]Result, len(requests))
-	if failure := s.claimReferences(ctx, requests, numberClaims, results); failure != nil {
+func describeOperation(operation op.Operation) string {
+	encoded, _ := json.Marshal(operation) // No field of a valid operation can fail to encode.
+	return string(encoded)
+}
+
+// executeWrites returns a final result for every write, or a retryable failure.
+func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]Result, *protocol.Error) {
+	results := make([]Result, len(writes))
+	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
-	var accepted []router.Request
-	var positions []int
-	for index, request := range requests {
+	var accepted []shardRequest
+	var indexes []int
+	for index := range writes {
 		if results[index].Code == protocol.CodeOK {
-			accepted, positions = append(accepted, request), append(positions, index)
+			accepted, indexes = append(accepted, s.routeRequest(&writes[index].Request)), append(indexes, index)
 		}
 	}
-	replies, failure := s.callUntilFinal(ctx, accepted)
+	replies, failure := s.executeRequests(ctx, accepted)
 	if failure != nil {
-		return nil, protocol.Errorf(protocol.CodeUnknown, "some items may have been applied; repeat the request: %s", failure.Message)
+		return nil, failure
 	}
 	for index, reply := range replies {
-		var outcome wire.Outcome
+		var outcome op.Outcome
 		if refusal := reply.Decode(&outcome); refusal != nil {
-			results[positions[index]].Code = refusal.Reason
+			results[indexes[index]].Code = refusal.Reason
 		} else {
-			results[positions[index]] = Result{Amount: outcome.Amount, Duplicate: outcome.Duplicate}
+			results[indexes[index]] = NewResult(&outcome)
 		}
 	}
 	return results, nil
 }
 
-// claimReferences binds the reference of each deposit to its account, on the
-// reference's own shard, so that no reference credits two accounts. It sets the
-// code of the deposits whose claim is refused.
-func (s *Server) claimReferences(ctx context.Context, requests []router.Request, numberClaims map[int]router.Request, results []Result) *protocol.Error {
-	var claims []router.Request
-	var positions []int
-	for index, request := range requests {
-		if command := request.Message.(*wire.Command); command.Kind == wire.CommandDeposit {
-			claims, positions = append(claims, s.buildClaim(command.Reference, request.Account)), append(positions, index)
+// claimReferences binds each reference to its account, on the reference's own
+// shard, so that no reference serves two accounts. It sets the code of the writes
+// whose claim is refused.
+func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, results []Result) *protocol.Error {
+	var claims []shardRequest
+	var indexes []int
+	for index := range writes {
+		referenced, isReferenced := writes[index].Operation.(op.Referenced)
+		if !isReferenced {
+			continue
 		}
-		if claim, exists := numberClaims[index]; exists {
-			claims, positions = append(claims, claim), append(positions, index)
+		addClaim := func(reference op.Reference, claimant payword.AccountID) {
+			claim := &op.Request{Operation: &op.ClaimReference{Account: claimant, Reference: reference}}
+			claims, indexes = append(claims, s.routeRequest(claim)), append(indexes, index)
+		}
+		addClaim(referenced.GetReference(), *referenced.RoutingKey())
+		// A number is also claimed in its normalized form. The claimant is derived from the
+		// spelling, so the ledger refuses every other spelling, whichever comes first.
+		if text := writes[index].note.Reference; NormalizeReference(text) != text {
+			addClaim(op.HashReference(NormalizeReference(text)), payword.AccountID(referenced.GetReference()))
 		}
 	}
-	replies, failure := s.callUntilFinal(ctx, claims)
+	replies, failure := s.executeRequests(ctx, claims)
 	for index, reply := range replies {
-		if refusal := reply.Decode(new(wire.Outcome)); refusal != nil {
-			results[positions[index]].Code = refusal.Reason
+		if refusal := reply.Decode(new(op.Outcome)); refusal != nil {
+			results[indexes[index]].Code = refusal.Reason
 		}
 	}
 	return failure
 }
 
 func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	subjects, failure := readItems(request, auth.ValidateSubject)
-	if failure != nil {
+	var subjects ItemList[string]
+	failure := httpjson.ReadStrictBody(request, maxBodySize, &subjects)
+	if failure = cmp.Or(failure, checkItems(subjects.Items, ValidateAccount)); failure != nil {
 		return nil, failure
 	}
-	requests := make([]router.Request, len(subjects))
-	for index, subject := range subjects {
-		requests[index] = s.buildRequest(subject, &protocol.GetBalance{})
+	requests := make([]router.Request, len(subjects.Items))
+	for index, subject := range subjects.Items {
+		account := payword.DeriveAccountID(s.accountKey, subject)
+		requests[index] = router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: &protocol.GetBalance{}}
 	}
 	replies, failure := s.callUntilFinal(request.Context(), requests)
 	balances := make([]protocol.Balance, len(replies))
 	for index := 0; failure == nil && index < len(replies); index++ {
 		failure = replies[index].Decode(&balances[index])
 	}
-	return resultList[protocol.Balance]{balances}, failure
+	return ResultList[protocol.Balance]{balances}, failure
+}
+
+// parseAccount returns the ID of the account in the path of request.
+func (s *Server) parseAccount(request *http.Request) (payword.AccountID, *protocol.Error) {
+	subject := request.PathValue("account")
+	if err := ValidateAccount(subject); err != nil {
+		return payword.AccountID{}, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	return payword.DeriveAccountID(s.accountKey, subject), nil
 }
 
 func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	subject := request.PathValue("account")
-	if err := auth.ValidateSubject(subject); err != nil {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	id, failure := s.parseAccount(request)
+	if failure != nil {
+		return nil, failure
 	}
-	read := s.buildRequest(subject, &wire.Command{Kind: wire.CommandGetAccount})
-	replies, failure := s.callUntilFinal(request.Context(), []router.Request{read})
-	var outcome wire.Outcome
+	read := s.routeRequest(&op.Request{Operation: &op.GetAccount{Account: id}})
+	replies, failure := s.executeRequests(request.Context(), []shardRequest{read})
+	var outcome op.Outcome
 	if failure == nil {
 		failure = replies[0].Decode(&outcome)
 	}
 	if failure != nil {
 		return nil, failure
 	}
-	account := Account{Account: subject, ID: read.Account, Shard: read.Shard}
-	return account, protocol.ClassifyDecodeError(wire.TypeOutcome, codec.Decode(outcome.Payload, &account.AccountState))
+	account := Account{Account: request.PathValue("account"), ID: id, Shard: read.shard}
+	failure = protocol.ClassifyDecodeError(op.TypeOutcome, codec.Decode(outcome.Record, &account.AccountState))
+	return account, failure
 }

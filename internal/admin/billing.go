@@ -11,10 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -135,12 +133,12 @@ func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *
 		return nil, failure
 	}
 	log.recordStart("period", period)
-	requests := make([]router.Request, s.options.Cluster.ShardCount)
+	requests := make([]shardRequest, s.options.Cluster.ShardCount)
 	for shard := range requests {
-		requests[shard] = router.Request{Shard: uint16(shard), Message: &wire.Command{Kind: wire.CommandClosePeriod, Number: uint64(period)}}
+		requests[shard] = shardRequest{uint16(shard), &op.Request{Operation: &op.ClosePeriod{Period: period}}}
 	}
-	if _, failure := s.callUntilFinal(ctx, requests); failure != nil {
-		return nil, protocol.Errorf(protocol.CodeUnknown, "period %d may be closed on some shards; repeat the request: %s", period, failure.Message)
+	if _, failure := s.executeRequests(ctx, requests); failure != nil {
+		return nil, failure
 	}
 	return s.buildPeriodReport(ctx, period)
 }
@@ -184,10 +182,10 @@ func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *pr
 }
 
 func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	subject := request.PathValue("account")
-	if err := auth.ValidateSubject(subject); err != nil {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	account, failure := s.parseAccount(request)
+	if failure != nil {
+		return nil, failure
 	}
-	ctx, account := request.Context(), payword.DeriveAccountID(s.accountKey, subject)
+	ctx := request.Context()
 	return retryUntilFinal(ctx, func() (*Escrow, *protocol.Error) { return s.options.Backend.ReadEscrow(ctx, account) })
 }

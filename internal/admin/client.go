@@ -17,6 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/auth"
@@ -156,22 +159,22 @@ func (c *Client) GetBalances(ctx context.Context, subjects []string) ([]protocol
 
 // Deposit applies deposits, allowances included.
 func (c *Client) Deposit(ctx context.Context, deposits []Deposit) ([]Result, error) {
-	return callInBulk[Result](ctx, c, pathDeposits, deposits)
+	return SendWrites(ctx, c, deposits)
 }
 
 // SetBillAmounts sets what accounts may spend on their bills.
 func (c *Client) SetBillAmounts(ctx context.Context, amounts []BillAmount) ([]Result, error) {
-	return callInBulk[Result](ctx, c, pathBillAmounts, amounts)
+	return SendWrites(ctx, c, amounts)
 }
 
 // ChargeBack reverses disputable deposits.
 func (c *Client) ChargeBack(ctx context.Context, chargebacks []Chargeback) ([]Result, error) {
-	return callInBulk[Result](ctx, c, pathChargebacks, chargebacks)
+	return SendWrites(ctx, c, chargebacks)
 }
 
 // SetFrozen freezes or unfreezes accounts.
 func (c *Client) SetFrozen(ctx context.Context, freezes []Freeze) ([]Result, error) {
-	return callInBulk[Result](ctx, c, pathFreezes, freezes)
+	return SendWrites(ctx, c, freezes)
 }
 
 // SetBroker adds the broker with the given ID, or changes its settings.
@@ -191,6 +194,12 @@ func (c *Client) OverrideShard(ctx context.Context, override Override) (*Overrid
 	return Call[OverrideResult](ctx, c, http.MethodPost, pathOverrides, override)
 }
 
+// SendWrites applies items, and returns one result for each.
+func SendWrites[Item Write](ctx context.Context, c *Client, items []Item) ([]Result, error) {
+	var item Item
+	return callInBulk[Result](ctx, c, item.Route().Path, items)
+}
+
 func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, items []Item) ([]Output, error) {
 	outputs := make([]Output, len(items))
 	group, ctx := errgroup.WithContext(ctx)
@@ -200,7 +209,7 @@ func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, i
 		offset := start
 		start += len(chunk)
 		group.Go(func() error {
-			response, err := Call[resultList[Output]](ctx, c, http.MethodPost, path, itemList[Item]{chunk})
+			response, err := Call[ResultList[Output]](ctx, c, http.MethodPost, path, ItemList[Item]{chunk})
 			if err == nil && len(response.Results) != len(chunk) {
 				err = fmt.Errorf("%s returned %d results for %d items", path, len(response.Results), len(chunk))
 			}
@@ -226,8 +235,8 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 	var body []byte
 	if request != nil {
 		var err error
-		if body, err = json.Marshal(request); err != nil {
-			return nil, err
+		if body, err = jsonv2.Marshal(request, jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false)); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 		}
 	}
 	deadline := time.Now().Add(c.RetryTimeout)

@@ -34,7 +34,7 @@ func TestCallReportsAnUnknownOutcome(t *testing.T) {
 				RetryTimeout: time.Minute, addresses: []string{server.Listener.Addr().String()}, http: server.Client(),
 				getToken: func() (string, error) { return "token", nil },
 			}
-			_, err := Call[struct{}](t.Context(), client, http.MethodPost, pathDeposits, nil)
+			_, err := Call[struct{}](t.Context(), client, http.MethodPost, depositRoute.Path, nil)
 			if failure, isFailure := errors.AsType[*protocol.Error](err); !isFailure || failure.Reason != testCase.expectedCode {
 				t.Errorf("Call returned %v, expected code %v", err, testCase.expectedCode)
 			}

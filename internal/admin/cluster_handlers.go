@@ -24,7 +24,7 @@ func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *pr
 
 func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var settings Settings
-	if failure := httpjson.ReadBody(request, maxBodySize, &settings); failure != nil {
+	if failure := httpjson.ReadStrictBody(request, maxBodySize, &settings); failure != nil {
 		return nil, failure
 	}
 	log.recordStart("settings", settings)
@@ -44,7 +44,7 @@ func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *pr
 	var change BrokerChange
 	id, failure := parseBrokerID(request)
 	if failure == nil {
-		failure = httpjson.ReadBody(request, maxBodySize, &change)
+		failure = httpjson.ReadStrictBody(request, maxBodySize, &change)
 	}
 	if failure != nil {
 		return nil, failure
@@ -64,7 +64,7 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 
 func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var override Override
-	if failure := httpjson.ReadBody(request, maxBodySize, &override); failure != nil {
+	if failure := httpjson.ReadStrictBody(request, maxBodySize, &override); failure != nil {
 		return nil, failure
 	}
 	if shardCount := s.options.Cluster.ShardCount; override.Shard >= shardCount {
@@ -72,7 +72,7 @@ func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *pro
 	}
 	if !override.AcceptDataLoss {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument,
-			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost for good", override.Shard, override.Broker)
+			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost permanently", override.Shard, override.Broker)
 	}
 	log.recordStart("override", override)
 	return s.options.Backend.OverrideShard(request.Context(), override)

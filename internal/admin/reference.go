@@ -2,11 +2,6 @@ package admin
 
 import (
 	"regexp"
-
-	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/wire"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 var paddedNumber = regexp.MustCompile(`^0*(\d+)(\.0+)?$`)
@@ -22,25 +17,4 @@ func NormalizeReference(reference string) string {
 		return match[1]
 	}
 	return reference
-}
-
-// buildNumberClaim returns, for a deposit whose reference is not normalized, the
-// claim of the normalized reference. The claimant is derived from the spelling, so
-// the ledger refuses every other spelling of the number as a conflict, whichever
-// comes first. Deposits stay keyed by their exact reference, as stored ones are.
-func (s *Server) buildNumberClaim(item any) (claim router.Request, exists bool) {
-	deposit, isDeposit := item.(Deposit)
-	normalized := NormalizeReference(deposit.Reference)
-	if !isDeposit || normalized == deposit.Reference {
-		return claim, false
-	}
-	spelling := ledger.HashReference(deposit.Reference)
-	return s.buildClaim(ledger.HashReference(normalized), payword.AccountID(spelling)), true
-}
-
-func (s *Server) buildClaim(reference ledger.Reference, claimant payword.AccountID) router.Request {
-	return router.Request{
-		Shard: reference.Shard(s.options.Cluster.ShardCount), Account: claimant,
-		Message: &wire.Command{Kind: wire.CommandClaimReference, Reference: reference},
-	}
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -51,7 +51,7 @@ func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) 
 			if replies[positions[index]] = reply; reply.Type() != protocol.TypeError {
 				continue
 			}
-			if refusal := reply.Decode(new(wire.Outcome)); refusal.Reason.Retryable() {
+			if refusal := reply.Decode(new(op.Outcome)); refusal.Reason.Retryable() {
 				retries, retryPositions, failure = append(retries, requests[index]), append(retryPositions, positions[index]), refusal
 			}
 		}
@@ -61,4 +61,32 @@ func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) 
 		}
 		return replies, nil
 	})
+}
+
+// shardRequest is an operation with the shard that serves it.
+type shardRequest struct {
+	shard   uint16
+	request *op.Request
+}
+
+// routeRequest requires an operation with a routing key.
+func (s *Server) routeRequest(request *op.Request) shardRequest {
+	return shardRequest{request.Operation.RoutingKey().Shard(s.options.Cluster.ShardCount), request}
+}
+
+// executeRequests is callUntilFinal for ledger operations. If it fails after
+// sending writes, some may have had their effect, so the code is protocol.CodeUnknown.
+func (s *Server) executeRequests(ctx context.Context, requests []shardRequest) ([]protocol.RawMessage, *protocol.Error) {
+	routed := make([]router.Request, len(requests))
+	for index, next := range requests {
+		var failure *protocol.Error
+		if routed[index], failure = s.options.Backend.BuildRequest(next.shard, next.request); failure != nil {
+			return nil, failure
+		}
+	}
+	replies, failure := s.callUntilFinal(ctx, routed)
+	if failure != nil && !requests[0].request.Operation.Definition().IsRead {
+		failure = protocol.Errorf(protocol.CodeUnknown, "some operations may have been applied; repeat the request: %s", failure.Message)
+	}
+	return replies, failure
 }

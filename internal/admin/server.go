@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -33,6 +34,8 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
+	// BuildRequest returns the message that carries request to the leader of shard.
+	BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error)
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *Status
@@ -82,7 +85,7 @@ func (s *Server) listRoutes() []route {
 	anyRole := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
 	accountReaders := []auth.Role{auth.RoleSupport, auth.RoleBilling}
 	billing, operator := []auth.Role{auth.RoleBilling}, []auth.Role{auth.RoleOperator}
-	return []route{
+	routes := []route{
 		{"GET " + pathStatus, anyRole, s.handleStatus},
 		{"POST " + pathAudit, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleAudit},
 		{"GET " + pathSettings, anyRole, s.handleGetSettings},
@@ -93,14 +96,14 @@ func (s *Server) listRoutes() []route {
 		{"GET " + pathAccounts + "{account}", accountReaders, s.handleAccount},
 		{"GET " + pathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"POST " + pathBalances, accountReaders, s.handleBalances},
-		{"POST " + pathDeposits, billing, newWriteHandler[Deposit](s)},
-		{"POST " + pathBillAmounts, billing, newWriteHandler[BillAmount](s)},
-		{"POST " + pathChargebacks, billing, newWriteHandler[Chargeback](s)},
-		{"POST " + pathFreezes, billing, newWriteHandler[Freeze](s)},
 		{"POST " + pathPeriods + "{period}/close", billing, s.handleClosePeriod},
 		{"GET " + pathPeriods + "{period}", billing, s.handleGetPeriod},
 		{"GET " + pathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
 	}
+	for _, write := range WriteRoutes {
+		routes = append(routes, route{"POST " + write.Path, []auth.Role{write.Role}, s.newWriteHandler(write)})
+	}
+	return routes
 }
 
 // NewServer reads the cluster's admin and account keys.
@@ -181,7 +184,7 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	case <-request.Context().Done():
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
-	log := writeLog{logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
+	log := writeLog{actor: claims.Subject, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
 	response, failure := next.handle(request, &log)
 	log.recordOutcome(failure)
 	return response, failure
@@ -190,6 +193,7 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 // writeLog logs a write before it starts, so that a crash cannot hide its actor,
 // and again with its outcome.
 type writeLog struct {
+	actor   string
 	logger  *slog.Logger
 	started bool
 }

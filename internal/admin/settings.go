@@ -1,17 +1,20 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Settings are the replicated settings of the cluster. Until the first change,
-// they follow the configuration file.
+// they follow the configuration file, except for the windows, which it only initializes.
 type Settings struct {
 	// Revision counts the changes. A change names the revision that it replaces.
 	Revision uint64 `json:"revision"`
@@ -33,6 +36,39 @@ type Settings struct {
 	// Brokers tells running services where brokers are that their
 	// configuration files do not list.
 	Brokers []wire.BrokerAddress `json:"brokers"`
+	Windows
+}
+
+// Windows are the durations in the life of a chain. In a change, 0 keeps the current value.
+type Windows struct {
+	// SpendWindowSeconds is how long a payee accepts tokens under one handle.
+	SpendWindowSeconds uint32 `json:"spend_window_s,omitempty"`
+	// RedemptionWindowSeconds is how long an accepted token stays redeemable.
+	RedemptionWindowSeconds uint32 `json:"redemption_window_s,omitempty"`
+	// EpochLengthSeconds is the interval in which the chains that are sealed together are opened.
+	EpochLengthSeconds uint32 `json:"epoch_length_s,omitempty"`
+}
+
+// NewWindows rounds each duration up to whole seconds.
+func NewWindows(spendWindow, redemptionWindow, epochLength time.Duration) Windows {
+	convert := func(duration time.Duration) uint32 {
+		return uint32(min(max(math.Ceil(duration.Seconds()), 0), math.MaxUint32))
+	}
+	return Windows{convert(spendWindow), convert(redemptionWindow), convert(epochLength)}
+}
+
+// GetDurations is the inverse of NewWindows.
+func (w Windows) GetDurations() (spendWindow, redemptionWindow, epochLength time.Duration) {
+	return time.Duration(w.SpendWindowSeconds) * time.Second, time.Duration(w.RedemptionWindowSeconds) * time.Second,
+		time.Duration(w.EpochLengthSeconds) * time.Second
+}
+
+// FillFrom returns w with each 0 replaced by the value in current.
+func (w Windows) FillFrom(current Windows) Windows {
+	return Windows{
+		cmp.Or(w.SpendWindowSeconds, current.SpendWindowSeconds), cmp.Or(w.RedemptionWindowSeconds, current.RedemptionWindowSeconds),
+		cmp.Or(w.EpochLengthSeconds, current.EpochLengthSeconds),
+	}
 }
 
 // Validate returns an error that names each field out of range.

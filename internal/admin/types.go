@@ -7,9 +7,8 @@ package admin
 
 import (
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Limits of the API.
@@ -17,91 +16,27 @@ const (
 	// MaxItemsPerRequest is the limit on the list in one request.
 	MaxItemsPerRequest = 10_000
 	// MaxReferenceLength is the limit on a billing reference, in bytes.
-	MaxReferenceLength = 255
+	MaxReferenceLength = op.MaxReferenceLength
 	maxBodySize        = 16 << 20
 )
 
 // Paths of the API.
 const (
-	pathStatus      = "/v1/status"
-	pathAudit       = "/v1/audit"
-	pathSettings    = "/v1/settings"
-	pathDeposits    = "/v1/deposits"
-	pathBillAmounts = "/v1/bill-amounts"
-	pathChargebacks = "/v1/chargebacks"
-	pathFreezes     = "/v1/freezes"
-	pathBalances    = "/v1/balances"
-	pathAccounts    = "/v1/accounts/"
-	pathBrokers     = "/v1/brokers/"
-	pathOverrides   = "/v1/overrides"
+	pathStatus    = "/v1/status"
+	pathAudit     = "/v1/audit"
+	pathSettings  = "/v1/settings"
+	pathBalances  = "/v1/balances"
+	pathAccounts  = "/v1/accounts/"
+	pathBrokers   = "/v1/brokers/"
+	pathOverrides = "/v1/overrides"
 )
-
-// itemList is the body of a bulk request.
-type itemList[Item any] struct {
-	Items []Item `json:"items"`
-}
-
-// resultList answers a bulk request, with one result for each item, in order.
-type resultList[Item any] struct {
-	Results []Item `json:"results"`
-}
-
-// Deposit credits an account once for each Reference.
-type Deposit struct {
-	Account string `json:"account"`
-	// Amount is added to cash or promo. For the class allowance, it is the level
-	// to which the allowance is topped up.
-	Amount int64         `json:"amount"`
-	Class  payword.Class `json:"class"`
-	// Reference is unique in the cluster.
-	Reference string `json:"reference"`
-	// Disputable marks a payment that may be charged back.
-	Disputable bool `json:"disputable,omitempty"`
-}
-
-// BillAmount sets the most that an account may spend on its bill in a period.
-type BillAmount struct {
-	Account string `json:"account"`
-	Amount  int64  `json:"amount"`
-	// Period must be the open period, or 0 to select it.
-	Period uint32 `json:"period,omitempty"`
-}
-
-// Chargeback reverses the disputable deposit with Reference.
-type Chargeback struct {
-	Account   string `json:"account"`
-	Reference string `json:"reference"`
-}
-
-// Freeze stops or resumes the opens and spends of an account.
-type Freeze struct {
-	Account string `json:"account"`
-	Frozen  bool   `json:"frozen"`
-}
-
-// Result is the outcome of one write.
-type Result struct {
-	Code protocol.Code `json:"code"`
-	// Amount is what the deposit credited, or the chargeback reversed.
-	Amount int64 `json:"amount,omitempty"`
-	// Duplicate reports that an earlier attempt already had the effect.
-	Duplicate bool `json:"duplicate,omitempty"`
-}
-
-// Err returns nil if the write was acknowledged, and otherwise a *protocol.Error.
-func (r Result) Err() error {
-	if r.Code == protocol.CodeOK {
-		return nil
-	}
-	return protocol.NewError(r.Code)
-}
 
 // Account is the result of a linearizable read of one account.
 type Account struct {
 	Account string            `json:"account"`
 	ID      payword.AccountID `json:"id"`
 	Shard   uint16            `json:"shard"`
-	wire.AccountState
+	op.AccountState
 }
 
 // Status describes the cluster as one broker sees it.
@@ -154,6 +89,7 @@ type ShardStatus struct {
 	// The remaining fields come from the leader.
 	// AtMinimumQuorum reports that one more reboot or failure would stop the shard.
 	AtMinimumQuorum bool   `json:"at_minimum_quorum,omitempty"`
+	LedgerVersion   uint16 `json:"ledger_version"`
 	Generation      uint16 `json:"generation"`
 	Period          uint32 `json:"period"`
 	AccountCount    int    `json:"account_count"`

@@ -12,7 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -97,7 +97,7 @@ func testRoles(f *fixture) {
 	_, err := require(admin.NewClient(f.cluster.Config, loginToken))(f).GetStatus(f.Context())
 	f.expectCode("login token", err, protocol.CodeUnauthenticated)
 	log := string(require(os.ReadFile(f.cluster.LogPath(cluster.Broker(1))))(f))
-	for _, expected := range []string{"actor-billing", "by-billing", "actor-operator"} {
+	for _, expected := range []string{"actor-billing", string(require(op.HashReference("by-billing").MarshalText())(f)), "actor-operator"} {
 		if !strings.Contains(log, expected) {
 			f.Errorf("the broker's log does not mention %q", expected)
 		}
@@ -120,7 +120,7 @@ func testAccountControls(f *fixture) {
 		}
 	}
 	require(f.admin.ChargeBack(f.Context(), []admin.Chargeback{{Account: a.subject, Reference: a.subject}}))(f)
-	expected := wire.AccountState{Exists: true, Balance: protocol.Balance{Debt: 300}, BillAmount: 300, BillSpent: 300}
+	expected := op.AccountState{Exists: true, Balance: protocol.Balance{Debt: 300}, BillAmount: 300, BillSpent: 300}
 	if state := require(f.admin.GetAccount(f.Context(), a.subject))(f).AccountState; state != expected {
 		f.Errorf("account is %+v after the chargeback, expected %+v", state, expected)
 	}

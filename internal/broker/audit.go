@@ -5,12 +5,18 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/protocol"
 )
+
+// checkpointApplyTimeout is how long a replica may lag and still be audited. It
+// includes the interval at which a follower applies.
+const checkpointApplyTimeout = 700 * time.Millisecond
 
 // auditRound holds one checkpoint of every shard.
 type auditRound struct {
@@ -42,25 +48,52 @@ func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *protoco
 	reports, failures := make([]ledger.Report, len(b.shards)), make([]*protocol.Error, len(b.shards))
 	var reads sync.WaitGroup
 	for _, s := range b.shards {
-		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader[ledger.Report](ctx, b, s.id, "ReportPeers", s.id) })
+		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader(ctx, b, s.id, reportPeersMethod, s.id) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
 }
 
-// ReportPeers must be called on the leader of shard.
-func (c *Control) ReportPeers(shard uint16, answer *ShardAnswer[ledger.Report]) error {
-	answer.Failure = c.broker.readSnapshot(shard, func(snapshot *ledger.Snapshot) *protocol.Error {
-		answer.Result = snapshot.ReportPeers()
-		return nil
-	})
-	return nil
-}
+var reportPeersMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *broker, shard uint16) shardAnswer[ledger.Report] {
+	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) { return snapshot.ReportPeers(), nil })
+})
+
+// commitCheckpointsMethod commits a checkpoint entry on each shard that the broker
+// serves. It returns the log index of the entry, or 0, for each shard.
+var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ context.Context, b *broker, _ struct{}) []uint64 {
+	indexes := make([]uint64, len(b.shards))
+	var proposals sync.WaitGroup
+	for _, s := range b.shards {
+		if s.isServing() {
+			proposals.Add(1)
+			b.node.Propose(replica.GroupID(s.id), replica.Proposal{
+				Data: buildCheckpointEntry(b.clock.now()), Context: &indexes[s.id], Done: func(error) { proposals.Done() },
+			})
+		}
+	}
+	proposals.Wait()
+	return indexes
+})
+
+// readCheckpointsMethod returns, for each shard, the checkpoint at indexes[shard], or nil.
+var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *broker, indexes []uint64) []*Checkpoint {
+	checkpoints := make([]*Checkpoint, len(b.shards))
+	applyDeadline := time.Now().Add(checkpointApplyTimeout)
+	for _, group := range b.node.Status().Groups {
+		if group.Role == roleAbsent || int(group.Group) >= len(indexes) {
+			continue
+		}
+		if checkpoint, exists := b.shards[group.Group].checkpoints.waitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
+			checkpoints[group.Group] = &checkpoint
+		}
+	}
+	return checkpoints
+})
 
 func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
 	indexes := make([]uint64, len(b.shards))
 	var reachable []config.Node
-	for _, answer := range callBrokers[[]uint64](ctx, b, b.listMembers(), "CommitCheckpoints", struct{}{}) {
+	for _, answer := range commitCheckpointsMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
 		if answer.err == nil && len(answer.result) == len(indexes) {
 			reachable = append(reachable, answer.node)
 			for shard, index := range answer.result {
@@ -73,7 +106,7 @@ func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *protocol.Erro
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d has no serving leader", shard)
 		}
 	}
-	return compareCheckpoints(callBrokers[[]*Checkpoint](ctx, b, reachable, "ReadCheckpoints", indexes), len(indexes))
+	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, b, reachable, indexes), len(indexes))
 }
 
 func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) (*auditRound, *protocol.Error) {

@@ -25,7 +25,6 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -51,6 +50,8 @@ type Options struct {
 	// DataDirectory holds the broker's log and snapshots.
 	DataDirectory string
 	Logger        *slog.Logger
+	// ReadClock returns the wall time of the host. The default is time.Now.
+	ReadClock func() time.Time
 }
 
 // broker is the state of one broker process.
@@ -60,7 +61,7 @@ type broker struct {
 	logger  *slog.Logger
 	network *config.Network
 	keys    *keyring
-	policy  ledger.Policy
+	clock   clusterClock
 	metrics *metrics
 
 	shards   []*shard
@@ -69,6 +70,9 @@ type broker struct {
 	// router reaches the leaders of all shards, this broker included.
 	router  *router.Router
 	settler *settler
+
+	// canUpgrade is set once every member is known to support op.LatestVersion.
+	canUpgrade atomic.Bool
 
 	// settingsMutex orders the changes of settings.
 	settingsMutex sync.Mutex
@@ -157,6 +161,7 @@ func Run(ctx context.Context, options Options) error {
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
 	goroutines.Go(func() { b.followSettings(serving) })
+	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.settler.run(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
@@ -181,12 +186,10 @@ func newBroker(options Options) (*broker, error) {
 	cluster := options.Cluster
 	b := &broker{
 		cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID),
-		policy: ledger.DefaultPolicy(), metrics: newMetrics(), connections: map[*connection]struct{}{},
+		metrics: newMetrics(), connections: map[*connection]struct{}{},
 	}
-	b.policy.SpendWindow, b.policy.RedemptionWindow = cluster.Payments.SpendWindow, cluster.Payments.RedemptionWindow
-	b.policy.EpochDuration = cluster.Payments.EpochLength
-	if err := b.policy.Validate(); err != nil {
-		return nil, fmt.Errorf("[payments] in %s: %w", config.FileName, err)
+	if b.clock.readLocal = options.ReadClock; options.ReadClock == nil {
+		b.clock.readLocal = time.Now
 	}
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
 	_, err := cluster.FindNode(identity)
@@ -199,7 +202,7 @@ func newBroker(options Options) (*broker, error) {
 	if b.keys, err = loadKeyring(cluster); err != nil {
 		return nil, err
 	}
-	if err := checkSettings(b.buildDefaultSettings()); err != nil {
+	if err := b.checkSettings(b.buildDefaultSettings()); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.FileName, err)
 	}
 	for id := range cluster.ShardCount {

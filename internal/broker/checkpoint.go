@@ -21,8 +21,8 @@ var checkpointEntrySize = ledger.NewBatch(1).Size()
 
 func isCheckpointEntry(entry []byte) bool { return len(entry) == checkpointEntrySize }
 
-func buildCheckpointEntry() []byte {
-	return ledger.NewBatch(1).Finish(time.Now(), ledger.DefaultTariff())
+func buildCheckpointEntry(now time.Time) []byte {
+	return ledger.NewBatch(1).Finish(now, ledger.DefaultTariff())
 }
 
 // Checkpoint summarizes one replica's state after the entry at Index.

@@ -32,7 +32,7 @@ const (
 type connection struct {
 	broker *broker
 	stream net.Conn
-	// trusted is true for a broker. Only brokers may send a wire.Command, and
+	// trusted is true for a broker. Only brokers may send an op.Request, and
 	// per-account limits do not apply to them.
 	trusted bool
 	// writeSignal tells the writer that output is not empty.

@@ -2,10 +2,14 @@ package broker
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -30,13 +34,13 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 		}
 	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	return b.changeOnBroker(ctx, uint16(b.node.Leader(settingsShard)), "SetMember", member)
+	return changeOnBroker(ctx, b, b.findLeader(settingsShard), setMemberMethod, member)
 }
 
 // RemoveBroker implements admin.Backend.
 func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	if findMember(b.node.Status().Members, id) != nil {
-		if failure := b.changeOnBroker(ctx, uint16(b.node.Leader(settingsShard)), "RemoveMember", id); failure != nil {
+		if failure := changeOnBroker(ctx, b, b.findLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}
 	}
@@ -79,27 +83,69 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 	if newest == math.MaxUint16 {
 		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
 	}
-	start := GenerationStart{Shard: override.Shard, Generation: newest + 1}
-	if failure := b.changeOnBroker(ctx, override.Broker, "Override", start); failure != nil {
+	start := generationStart{Shard: override.Shard, Generation: newest + 1}
+	if failure := changeOnBroker(ctx, b, override.Broker, overrideMethod, start); failure != nil {
 		return nil, failure
 	}
 	return &admin.OverrideResult{Generation: start.Generation}, nil
 }
 
-// changeOnBroker calls a Control method that changes the cluster.
-func (b *broker) changeOnBroker(ctx context.Context, id uint16, method string, argument any) *protocol.Error {
-	for _, node := range b.listBrokers() {
-		if node.ID != id {
-			continue
+// generationStart is the argument of overrideMethod.
+type generationStart struct{ Shard, Generation uint16 }
+
+var (
+	// setMemberMethod and removeMemberMethod must be called on the leader of shard 0.
+	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, b *broker, member replica.Member) error {
+		return b.node.SetMember(ctx, member)
+	})
+	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, b *broker, id replica.NodeID) error {
+		return b.node.RemoveMember(ctx, id)
+	})
+	// overrideMethod makes the broker the only voter of a shard, in a new generation.
+	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, b *broker, start generationStart) error {
+		batch := ledger.NewBatch(b.cluster.ShardCount)
+		batch.Append(&op.StartGeneration{Generation: start.Generation})
+		return b.node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.clock.now(), ledger.DefaultTariff()))
+	})
+)
+
+// defineChangeMethod defines a method that changes the cluster. Its result has protocol.CodeOK on success.
+func defineChangeMethod[Argument any](name string, change func(context.Context, *broker, Argument) error) controlMethod[Argument, protocol.Error] {
+	return defineControlMethod(name, func(ctx context.Context, b *broker, argument Argument) protocol.Error {
+		ctx, cancel := context.WithTimeout(ctx, controlTimeout/2)
+		defer cancel()
+		err := change(ctx, b, argument)
+		code := classifyReplicaError(err)
+		if code == protocol.CodeUnknown && ctx.Err() == nil && !errors.Is(err, replica.ErrUnknownOutcome) {
+			code = protocol.CodeConflict
 		}
-		failure := new(protocol.Error)
-		if err := b.callBroker(ctx, node, method, argument, failure); err != nil {
-			return protocol.Errorf(protocol.CodeUnknown, "%s on broker %d: %v", method, id, err)
-		}
-		if failure.Reason == protocol.CodeOK {
-			return nil
-		}
-		return failure
+		return *protocol.Errorf(code, "%v", err)
+	})
+}
+
+func changeOnBroker[Argument any](ctx context.Context, b *broker, id uint16, method controlMethod[Argument, protocol.Error], argument Argument) *protocol.Error {
+	outcome, failure := method.callBroker(ctx, b, id, argument, protocol.CodeUnknown)
+	if failure == nil && outcome.Reason != protocol.CodeOK {
+		return &outcome
 	}
-	return protocol.Errorf(protocol.CodeUnavailable, "shard %d has no known leader", settingsShard)
+	return failure
+}
+
+// listMembers returns the brokers that are members, as far as this broker knows.
+func (b *broker) listMembers() []config.Node {
+	members := b.node.Status().Members
+	return slices.DeleteFunc(b.listBrokers(), func(node config.Node) bool {
+		return len(members) > 0 && node.ID != b.id && findMember(members, node.ID) == nil
+	})
+}
+
+func (b *broker) listOtherMembers() []config.Node {
+	return slices.DeleteFunc(b.listMembers(), func(node config.Node) bool { return node.ID == b.id })
+}
+
+func findMember(members []replica.Member, id uint16) *replica.Member {
+	if index := slices.IndexFunc(members, func(m replica.Member) bool { return uint16(m.ID) == id }); index >= 0 {
+		return &members[index]
+	}
+	return nil
 }

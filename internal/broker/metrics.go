@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -17,19 +16,14 @@ type metrics struct {
 	chains, redemptions                  *prometheus.CounterVec
 	tokens, entries                      prometheus.Counter
 	latency                              prometheus.Histogram
+	clockOffset                          prometheus.Gauge
 }
 
 // requestCounts accumulates the counters of one reply round, so that a request
 // costs no atomic operation. The arrays are indexed by protocol.Type or protocol.Code.
 type requestCounts struct {
-	acknowledged                  [wire.TypeOutcome + 1]int32
-	failures, chains, redemptions [256]int32
-	tokens                        int
-}
-
-var requestTypeNames = map[protocol.Type]string{
-	protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
-	protocol.TypeGetBalance: "balance", protocol.TypeSpend: "spend", wire.TypeCommand: "service_write", wire.TypeOutcome: "service_read",
+	acknowledged, failures, chains, redemptions [256]int32
+	tokens                                      int
 }
 
 func newMetrics() *metrics {
@@ -44,6 +38,7 @@ func newMetrics() *metrics {
 		redemptions:          prometheus.NewCounterVec(describe("redemptions_total", "Redemptions, by outcome."), byCode),
 		tokens:               prometheus.NewCounter(describe("credited_tokens_total", "Tokens that were credited.")),
 		entries:              prometheus.NewCounter(describe("entries_total", "Log entries that this broker proposed.")),
+		clockOffset:          prometheus.NewGauge(prometheus.GaugeOpts(describe("clock_offset_seconds", "Time of the majority of brokers less the local time, or 0 if they agree."))),
 		latency: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "entry_latency_seconds", Help: "Time from the arrival of an entry's oldest request to its reply.",
 			Buckets: []float64{.005, .01, .025, .05, .1, .25, .5, 1},
@@ -52,9 +47,9 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) addCounts(counts *requestCounts) {
-	for kind, count := range counts.acknowledged {
+	for messageType, count := range counts.acknowledged {
 		if count > 0 {
-			m.acknowledgedRequests.WithLabelValues(requestTypeNames[protocol.Type(kind)]).Add(float64(count))
+			m.acknowledgedRequests.WithLabelValues(requestHandlers[messageType].name).Add(float64(count))
 		}
 	}
 	addByCode(m.failedRequests, &counts.failures)
@@ -75,7 +70,7 @@ func (b *broker) newRegistry() *prometheus.Registry {
 	m, registry := b.metrics, prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
-		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, stateCollector{b},
+		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, m.clockOffset, stateCollector{b},
 	)
 	return registry
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -17,7 +18,8 @@ import (
 // newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
 func newOfflineBroker() *broker {
 	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shard{newShard(0, 1)}, keys: new(keyring)}
-	b.cluster.ShardCount = 1
+	b.cluster.ShardCount, b.clock.readLocal = 1, time.Now
+	b.clock.recordOffsets(nil, 1)
 	b.keys.keys.Store(&[]keystore.LedgerKey{{MACKey: []byte("key")}})
 	b.shards[0].setServing(true)
 	b.pipeline = newPipeline(b)
@@ -93,7 +95,7 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	limits := newAccountLimits(config.BrokerSettings{AccountRequestRate: 10, AccountFailureRate: 1})
 	busy, now := &payword.AccountID{1}, time.Now()
 	admit := func(account *payword.AccountID, now time.Time) *protocol.Error {
-		requests := []request{{account: *account, kind: protocol.TypeOpen}}
+		requests := []request{{account: *account}}
 		limits.prepareCharge(&requests[0], 1)
 		limits.admitRequests(requests, now)
 		return requests[0].failure
@@ -134,10 +136,11 @@ func TestAuditReportsDivergentReplica(t *testing.T) {
 // each request receives exactly one reply.
 func FuzzBatch(f *testing.F) {
 	f.Add(requestsByPriority, false)
-	f.Add(encodeRequests(&protocol.Spend{}, &wire.Command{Kind: wire.CommandDeliver}, &wire.Command{Kind: wire.CommandGetAccount}), true)
+	f.Add(encodeRequests(&protocol.Spend{}, &protocol.Purchase{}, &op.Command{},
+		&op.Request{Operation: &op.Deliver{}, Operator: "name", Note: []byte("note")}, &op.Request{Operation: &op.GetAccount{}}), true)
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
 		b := newOfflineBroker()
-		b.settings.Store(&activeSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}})
+		b.settings.Store(&activeSettings{storedSettings: storedSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}}})
 		c := &connection{broker: b, trusted: trusted}
 		batch, err := parseBatch(c, requests)
 		if err != nil {
@@ -145,11 +148,12 @@ func FuzzBatch(f *testing.F) {
 		}
 		p, w := decodeBatch(b, batch, 0), newWorker(b)
 		w.verifyRedemptions([]*proposal{p}, b.pipeline.limits, batch.arrival)
-		if p.buildEntry(batch.arrival); p.entry != nil {
+		if p.buildEntry(); p.entry != nil {
 			if err := b.shards[0].ledger.Apply(p.entry, &p.results); err != nil {
 				t.Fatalf("the broker built an entry that stops every replica: %v", err)
 			}
 		}
+		p.executeReads()
 		w.buildReplies([]*proposal{p})
 		replyCount := 0
 		for rest := c.output[wire.PacketHeaderSize+wire.RepliesHeaderSize:]; len(rest) > 0; replyCount++ {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -130,9 +131,10 @@ func testBadRequests(f *fixture) {
 		request  protocol.Message
 		expected protocol.Code
 	}{
-		{"deposit from a gateway", 0, &wire.Command{Kind: wire.CommandDeposit, Amount: 5, Class: uint8(payword.Cash)}, protocol.CodeForbidden},
-		{"settlement from a gateway", 0, &wire.Command{Kind: wire.CommandDeliver}, protocol.CodeForbidden},
-		{"reply as a request", 0, &wire.Outcome{}, protocol.CodeMalformed},
+		{"deposit from a gateway", 0, &op.Request{Operation: &op.Deposit{Account: sender.id, Amount: 5, Class: payword.Cash}}, protocol.CodeForbidden},
+		{"settlement from a gateway", 0, &op.Request{Operation: &op.Deliver{}}, protocol.CodeForbidden},
+		{"command from a gateway", 0, &op.Command{}, protocol.CodeForbidden},
+		{"reply as a request", 0, &op.Outcome{}, protocol.CodeMalformed},
 		{"balance on another shard", 1, &protocol.GetBalance{}, protocol.CodeInvalidArgument},
 		{"open without chains", 0, &protocol.Open{Session: sender.session, Sequence: 9}, protocol.CodeInvalidArgument},
 		{"open with too many chains", 0, &protocol.Open{Chains: make([]protocol.ChainRequest, protocol.MaxChainsPerOpen+1)}, protocol.CodeTooLarge},
@@ -175,6 +177,7 @@ func TestAbandonedChainIsRefundedAfterItsWindows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1, func(settings *config.Cluster) {
 		settings.Payments.SpendWindow, settings.Payments.RedemptionWindow, settings.Payments.EpochLength = time.Second, time.Second, time.Second
+		settings.Payments.AllowShortWindows = true
 	})
 	payer, payee := f.createAccount(0), f.createAccount(1)
 	chain := f.open(payer, payee)

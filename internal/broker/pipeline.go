@@ -232,7 +232,7 @@ func (p *pipeline) prepare(proposals []*proposal) {
 	}
 	w.verifyRedemptions(proposals, p.limits, now)
 	for _, next := range proposals {
-		next.buildEntry(now)
+		next.buildEntry()
 	}
 }
 

@@ -14,7 +14,7 @@ func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
 		c := &connection{broker: b, writeSignal: make(chan struct{}, 1)}
 		// An empty open is refused during decoding, so its reply needs no replica.
 		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&protocol.Open{}))), 0)
-		p.buildEntry(time.Now())
+		p.buildEntry()
 		b.pipeline.activeSize = otherActiveSize
 		b.pipeline.answer([]*proposal{p})
 		if otherActiveSize == 0 && len(c.writeSignal) == 0 {

@@ -24,21 +24,21 @@ func (w *worker) buildReplies(proposals []*proposal) {
 		work.authenticator.TagCommitments(work.commitments)
 		payword.SignCommitments(work.key.SigningKey, work.commitments)
 	}
-	var counts requestCounts
+	w.counts = requestCounts{}
 	for _, p := range proposals {
-		w.queueReplies(p, &counts)
+		w.queueReplies(p)
 	}
 	for _, work := range w.keyWork {
 		work.commitments, work.saltSources, work.sentCount = work.commitments[:0], work.saltSources[:0], 0
 	}
-	w.broker.metrics.addCounts(&counts)
+	w.broker.metrics.addCounts(&w.counts)
 }
 
 // collectCommitments builds an unsigned commitment for each chain that p escrowed.
 func (w *worker) collectCommitments(p *proposal) {
 	for index := range p.requests {
 		r := &p.requests[index]
-		if r.kind != protocol.TypeOpen || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
+		if r.definition != openDefinition || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
 			continue
 		}
 		result := &p.results.Operations[r.operation]
@@ -71,7 +71,7 @@ func newUnsignedFailure(keyID uint16) *protocol.Error {
 	return protocol.Errorf(protocol.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
 }
 
-func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
+func (w *worker) queueReplies(p *proposal) {
 	requests, now := p.requests, time.Now()
 	for _, batch := range p.batches {
 		if p.code != protocol.CodeOK {
@@ -80,7 +80,7 @@ func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
 		}
 		w.output = wire.BeginReplies(w.output[:0], batch.id, protocol.CodeOK)
 		for index := range batch.requestCount {
-			w.appendReply(p, &requests[index], counts)
+			w.appendReply(p, &requests[index], now)
 		}
 		requests = requests[batch.requestCount:]
 		if batch.connection.queue(wire.FinishPacket(w.output, 0)) {
@@ -93,94 +93,35 @@ func (w *worker) queueReplies(p *proposal, counts *requestCounts) {
 }
 
 // appendReply appends the reply to r to w.output.
-func (w *worker) appendReply(p *proposal, r *request, counts *requestCounts) {
+func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
 	var result *ledger.Result
-	if r.operation != noOperation {
+	if r.operation != noIndex {
 		result = &p.results.Operations[r.operation]
+		chargeUnpaidWrites(p.pipeline.limits, r, result, now)
 		if r.failure == nil && result.Code != protocol.CodeOK {
 			r.failure = protocol.NewError(result.Code)
 		}
 	}
-	var entitlement payword.Entitlement
-	if r.failure == nil && r.kind == protocol.TypeSpend && p.spends[r.first].Purpose == protocol.PurposeQuality {
-		entitlement, r.failure = w.signEntitlement(&r.account, result)
-	}
-	if r.failure != nil {
-		counts.failures[r.failure.Reason]++
-		w.output = protocol.AppendMessage(w.output, r.id, r.failure)
-		return
-	}
-	counts.acknowledged[r.kind]++
-	start := len(w.output)
-	// A request has an even type, and its reply the next one.
-	c := codec.NewEncoder(protocol.BeginMessage(w.output, r.kind|1, r.id))
-	switch r.kind {
-	case protocol.TypeStartSession:
-		(&protocol.SessionStarted{Session: result.Session, Balance: result.Balance}).Code(&c)
-	case protocol.TypeOpen:
-		w.encodeOpened(&c, result, counts)
-	case protocol.TypeRedeem:
-		encodeRedeemed(&c, p, r, result, counts)
-	case protocol.TypeGetBalance:
-		p.reads[r.first].balance.Code(&c)
-	case protocol.TypeSpend:
-		(&protocol.Spent{Entitlement: entitlement, Balance: result.Balance}).Code(&c)
-	case wire.TypeOutcome:
-		p.reads[r.first].outcome.Code(&c)
-	case wire.TypeCommand:
-		outcome := wire.Outcome{Duplicate: result.Duplicate, Amount: result.Amount, Number: result.Number}
-		if p.commands[r.first].Kind == wire.CommandDeliver {
-			outcome.Generation, outcome.Number = result.Cursor.Generation, result.Cursor.Offset
+	if r.failure == nil {
+		start := len(w.output)
+		w.encoder = codec.NewEncoder(protocol.BeginMessage(w.output, r.handler.replyType, r.id))
+		if r.failure = r.handler.encodeReply(w, p, r, result, &w.encoder); r.failure == nil {
+			w.counts.acknowledged[r.messageType]++
+			w.output = protocol.FinishMessage(w.encoder.Buffer(), start)
+			return
 		}
-		outcome.Code(&c)
 	}
-	w.output = protocol.FinishMessage(c.Buffer(), start)
+	w.counts.failures[r.failure.Reason]++
+	w.output = protocol.AppendMessage(w.output, r.id, r.failure)
 }
 
-func (w *worker) signEntitlement(account *payword.AccountID, result *ledger.Result) (payword.Entitlement, *protocol.Error) {
-	entitlement := payword.Entitlement{Account: *account, ExpiresAt: result.ExpiresAt, KeyID: result.Tariff.KeyID}
-	key := w.broker.keys.findKey(entitlement.KeyID)
-	if key == nil {
-		return entitlement, newUnsignedFailure(entitlement.KeyID)
+// chargeUnpaidWrites charges a viewer for the log space of r, which had result.
+func chargeUnpaidWrites(limits *accountLimits, r *request, result *ledger.Result, now time.Time) {
+	count := 1
+	if r.handler.countUnpaid != nil {
+		count = r.handler.countUnpaid(result)
 	}
-	entitlement.Sign(key.SigningKey)
-	return entitlement, nil
-}
-
-// encodeOpened takes commitments in the order in which collectCommitments built them.
-func (w *worker) encodeOpened(c *codec.Codec, result *ledger.Result, counts *requestCounts) {
-	work := w.findKeyWork(result.Tariff.KeyID)
-	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
-	for position := range result.Grants {
-		opened := &w.opened.Results[position]
-		if opened.Code = result.Grants[position].Code; opened.Code == protocol.CodeOK {
-			opened.Commitment = work.commitments[work.sentCount]
-			work.sentCount++
-		}
-		counts.chains[opened.Code]++
+	if r.cost > 0 && count > 0 {
+		limits.recordUnpaidWrites(r.limitKey, count, now)
 	}
-	w.opened.Code(c)
-}
-
-// encodeRedeemed merges the ledger's credits into the redeemResults of r.
-// result is nil if no redemption passed verification.
-func encodeRedeemed(c *codec.Codec, p *proposal, r *request, result *ledger.Result, counts *requestCounts) {
-	redeemed := protocol.Redeemed{Results: p.redeemResults[r.first : r.first+r.count]}
-	creditIndex := 0
-	for index := range redeemed.Results {
-		redeemResult := &redeemed.Results[index]
-		if redeemResult.Code == protocol.CodeOK {
-			credit := result.Credits[creditIndex]
-			creditIndex++
-			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != protocol.CodeOK {
-				*redeemResult = protocol.RedeemResult{Code: credit.Code}
-			}
-		}
-		counts.redemptions[redeemResult.Code]++
-		counts.tokens += int(redeemResult.CreditedCount)
-	}
-	if result != nil && r.fromPayee {
-		redeemed.HasBalance, redeemed.Balance = true, result.Balance
-	}
-	redeemed.Code(c)
 }

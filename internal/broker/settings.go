@@ -14,10 +14,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/internal/wire"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -31,21 +31,23 @@ const (
 	settingsRetryInterval = 20 * time.Millisecond
 )
 
-// activeSettings is an immutable revision of the settings.
-type activeSettings struct {
+// storedSettings is the metadata record. At revision 0, only its windows count,
+// and the other settings follow the configuration file.
+type storedSettings struct {
 	admin.Settings
-	// stamp is the value of readMetadata.
-	stamp          uint64
-	metadataPacket []byte
+	Transition windowTransition `json:"window_transition,omitzero"`
 }
 
-// readMetadata returns the metadata record and a stamp that orders records: the
-// shard's generation above 32 bits of version. The version alone can fall when a
-// new generation starts.
-func readMetadata(state *ledger.Shard) (stamp uint64, record []byte) {
-	generation := state.Status().Generation
-	version, record := state.Metadata()
-	return uint64(generation)<<32 | version, record
+// activeSettings is an immutable version of the settings.
+type activeSettings struct {
+	storedSettings
+	// hasWindows is false until the upgrade of the ledger. Until then, the record
+	// may be rewritten by a broker that would drop the windows.
+	hasWindows bool
+	policy     ledger.Policy
+	// stamp is the Number of an op.GetMetadata.
+	stamp          uint64
+	metadataPacket []byte
 }
 
 // buildDefaultSettings returns revision 0, which follows the configuration file.
@@ -53,7 +55,7 @@ func (b *broker) buildDefaultSettings() *admin.Settings {
 	payments, publicKeys := b.cluster.Payments, b.keys.listPublicKeys()
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
-		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100,
+		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100, Windows: b.readFileWindows(),
 		Gateways: b.cluster.ListPublicAddresses(), TitleWidths: []protocol.TitleWidth{},
 	}
 	for _, node := range b.cluster.Brokers {
@@ -66,9 +68,10 @@ func buildTariff(settings *admin.Settings) ledger.Tariff {
 	return ledger.Tariff{Price: settings.Price, Fee: settings.Fee, QualityPrice: settings.QualityPrice, KeyID: settings.KeyID}
 }
 
-func checkSettings(settings *admin.Settings) error {
-	tariff := buildTariff(settings)
-	return errors.Join(settings.Validate(), tariff.Validate())
+func (b *broker) checkSettings(settings *admin.Settings) error {
+	tariff, payments := buildTariff(settings), b.cluster.Payments
+	payments.SpendWindow, payments.RedemptionWindow, payments.EpochLength = settings.GetDurations()
+	return errors.Join(settings.Validate(), tariff.Validate(), payments.ValidateWindows())
 }
 
 // getTariff returns the tariff for a new entry. With a failure, the entry must
@@ -101,12 +104,10 @@ func (b *broker) listBrokers() []config.Node {
 func (b *broker) followSettings(ctx context.Context) {
 	for {
 		// The local replica is enough to start from while the shard has no leader.
-		if stamp, record := readMetadata(b.shards[settingsShard].ledger); len(record) > 0 {
-			_ = b.activateSettings(stamp, record) // GetSettings reports the same error.
+		if local := b.shards[settingsShard].ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
+			_ = b.activateSettings(local.Number, local.Record) // refreshSettings reports the same error.
 		}
-		if _, failure := b.GetSettings(ctx); failure != nil && !failure.Reason.Retryable() {
-			b.logger.Error("settings cannot be read", "error", failure)
-		}
+		b.refreshSettings(ctx)
 		if !b.acceptsGateways.Swap(true) {
 			b.broadcast((*connection).sendLeadership)
 		}
@@ -130,21 +131,34 @@ func (b *broker) loadMissingKeys(publicKeys []protocol.PublicKey) {
 	}
 }
 
-// GetSettings implements admin.Backend with a linearizable read.
+func (b *broker) refreshSettings(ctx context.Context) {
+	if _, failure := b.readSettings(ctx); failure == nil {
+		b.maintainWindows(ctx)
+	} else if !failure.Reason.Retryable() {
+		b.logger.Error("settings cannot be read", "error", failure)
+	}
+}
+
+// GetSettings implements admin.Backend.
 func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
-	command := wire.Command{Kind: wire.CommandGetMetadata}
+	current, failure := b.readSettings(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	return new(current.Settings), nil
+}
+
+// readSettings makes a linearizable read, and activates its result.
+func (b *broker) readSettings(ctx context.Context) (*activeSettings, *protocol.Error) {
+	var read op.GetMetadata
 	if current := b.settings.Load(); current != nil {
-		command.Number = current.stamp
+		read.KnownStamp = current.stamp
 	}
-	var outcome wire.Outcome
-	if failure := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, &outcome); failure != nil {
-		return nil, failure
+	outcome, failure := b.callShard(ctx, settingsShard, &read)
+	if failure == nil {
+		failure = b.activateSettings(outcome.Number, outcome.Record)
 	}
-	if failure := b.activateSettings(outcome.Number, outcome.Payload); failure != nil {
-		return nil, failure
-	}
-	settings := b.settings.Load().Settings
-	return &settings, nil
+	return b.settings.Load(), failure
 }
 
 // activateSettings makes record the active settings, unless they are as recent.
@@ -154,73 +168,111 @@ func (b *broker) activateSettings(stamp uint64, record []byte) *protocol.Error {
 	if current := b.settings.Load(); current != nil && current.stamp >= stamp {
 		return nil
 	}
-	settings, version := b.buildDefaultSettings(), uint64(uint32(stamp))
-	if version > 0 {
-		var err error
-		if settings, err = decodeSettings(record); err != nil {
-			return protocol.Errorf(protocol.CodeUnsupportedVersion, "revision %d of the settings: %v", version, err)
-		}
+	settings := &activeSettings{stamp: stamp}
+	if err := settings.decode(record); err != nil {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
 	}
-	settings.Revision = version
+	if windows := settings.Windows; settings.Revision == 0 {
+		settings.Settings = *b.buildDefaultSettings()
+		settings.Windows = windows
+	}
+	if settings.hasWindows = settings.Windows != (admin.Windows{}); settings.hasWindows {
+		b.canUpgrade.Store(true)
+	} else {
+		b.adoptFileWindows(&settings.storedSettings)
+	}
+	if settings.Revision == 0 && settings.Windows != b.readFileWindows() {
+		b.logger.Warn("the windows in the configuration file are ignored; change them with `chunkpay settings`", "windows", settings.Windows)
+	}
+	settings.policy = settings.buildPolicy()
+	spendWindowSeconds, _ := settings.getSpendWindowRange()
 	b.loadMissingKeys(settings.PublicKeys)
 	metadata := wire.Metadata{
 		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
 		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
 		Parameters: protocol.Parameters{
 			ShardCount: b.cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
-			SpendWindowSeconds: uint32(b.policy.SpendWindow / time.Second), PublicKeys: settings.PublicKeys,
+			SpendWindowSeconds: spendWindowSeconds, PublicKeys: settings.PublicKeys,
 		},
 	}
-	b.settings.Store(&activeSettings{*settings, stamp, wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))})
+	settings.metadataPacket = wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))
+	b.settings.Store(settings)
 	b.broadcast((*connection).sendMetadata)
 	return nil
 }
 
-func decodeSettings(record []byte) (*admin.Settings, error) {
-	data, isSupported := bytes.CutPrefix(record, []byte{settingsFormat})
-	if !isSupported {
-		return nil, fmt.Errorf("format %v is not supported, expected %d", record[:min(1, len(record))], settingsFormat)
+// decode leaves s unchanged if record is empty.
+func (s *storedSettings) decode(record []byte) error {
+	switch {
+	case len(record) == 0:
+		return nil
+	case record[0] != settingsFormat:
+		return fmt.Errorf("format %d is not supported, expected %d", record[0], settingsFormat)
 	}
-	settings := new(admin.Settings)
-	return settings, json.Unmarshal(data, settings)
+	return json.Unmarshal(record[1:], s)
 }
 
-func encodeSettings(settings *admin.Settings) []byte {
+func encodeSettings(settings any) []byte {
 	data, _ := json.Marshal(settings) // No field can fail to encode.
 	return append([]byte{settingsFormat}, data...)
 }
 
+// storeSettings replaces current with next, and activates the result. It fails
+// with protocol.CodeConflict if the record has changed since current.
+func (b *broker) storeSettings(ctx context.Context, current *activeSettings, next *storedSettings) *protocol.Error {
+	change := op.SetMetadata{ExpectedVersion: uint64(uint32(current.stamp)), Record: encodeSettings(next)}
+	if len(change.Record) > op.MaxPayloadSize {
+		return protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(change.Record), op.MaxPayloadSize)
+	}
+	_, failure := b.callShard(ctx, settingsShard, &change)
+	if failure == nil {
+		_, failure = b.readSettings(ctx)
+	}
+	return failure
+}
+
 // ReplaceSettings implements admin.Backend.
 func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error) {
-	if err := checkSettings(&settings); err != nil {
+	settings.Revision++
+	for {
+		current, failure := b.readSettings(ctx)
+		if failure != nil {
+			return nil, failure
+		}
+		settings.Windows = settings.FillFrom(current.Windows)
+		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
+			return &settings, nil // An earlier attempt has made this change.
+		}
+		next, failure := b.buildNextSettings(ctx, current, &settings)
+		if failure == nil {
+			// A conflict here may be with an earlier attempt, or with maintainWindows.
+			if failure = b.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
+				continue
+			}
+		}
+		return &settings, failure
+	}
+}
+
+// buildNextSettings returns the record that changes current to settings, or the reason to refuse that.
+func (b *broker) buildNextSettings(ctx context.Context, current *activeSettings, settings *admin.Settings) (*storedSettings, *protocol.Error) {
+	if err := b.checkSettings(settings); err != nil {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
-	command := wire.Command{Kind: wire.CommandSetMetadata, Number: settings.Revision}
-	settings.Revision++
-	if command.Payload = encodeSettings(&settings); len(command.Payload) > wire.MaxCommandPayload {
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(command.Payload), wire.MaxCommandPayload)
+	if settings.Revision != current.Revision+1 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
 	}
-	current, failure := b.GetSettings(ctx)
-	switch {
-	case failure != nil:
-		return nil, failure
-	case bytes.Equal(encodeSettings(current), command.Payload):
-		return current, nil // An earlier attempt has made this change.
-	case current.Revision != command.Number:
-		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, command.Number)
+	next := &storedSettings{Settings: *settings}
+	next.Windows = admin.Windows{}
+	now, isTimeAgreed := b.clock.read()
+	if settings.Windows != current.Windows && (!current.hasWindows || !isTimeAgreed) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")
 	}
-	if failure := b.checkKeyChange(ctx, current, &settings); failure != nil {
-		return nil, failure
+	if current.hasWindows {
+		next.Windows, next.Transition = current.Windows, current.Transition
+		next.changeWindows(settings.Windows, now)
 	}
-	refusal := b.router.Call(ctx, settingsShard, payword.AccountID{}, &command, new(wire.Outcome))
-	if refusal != nil && refusal.Reason != protocol.CodeConflict {
-		return nil, refusal
-	}
-	// A conflict may be with an earlier attempt that was committed after the first read.
-	if current, failure = b.GetSettings(ctx); failure == nil && refusal != nil && !bytes.Equal(encodeSettings(current), command.Payload) {
-		return nil, refusal
-	}
-	return current, failure
+	return next, b.checkKeyChange(ctx, &current.Settings, settings)
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -23,8 +23,8 @@ const (
 	maxTickElapsed = tickInterval + 2*settlementInterval
 )
 
-// A settlement message must fit a command; otherwise this does not compile.
-const _ = uint(wire.MaxCommandPayload - ledger.MaxSettlementSize)
+// A settlement message must fit a request; otherwise this does not compile.
+const _ = uint(op.MaxPayloadSize - ledger.MaxSettlementSize)
 
 // maintenance holds the operations that a leader adds on its own. Losing them is
 // harmless: a lost tick delays a seal, and a later acknowledgement covers a lost one.
@@ -42,10 +42,10 @@ func (m *maintenance) isEmpty() bool { return m.elapsed == 0 }
 
 func (m *maintenance) appendOperations(batch *ledger.Batch) {
 	for _, next := range m.acknowledgements {
-		batch.Acknowledge(next.destination, next.cursor)
+		batch.Append(&op.Acknowledge{Destination: next.destination, Generation: next.cursor.Generation, Offset: next.cursor.Offset})
 	}
 	if !m.isEmpty() {
-		batch.Tick(m.elapsed)
+		batch.Append(&op.Tick{Elapsed: m.elapsed})
 	}
 }
 
@@ -136,7 +136,8 @@ func (s *settler) sendLocked(from, destination uint16) {
 	if itemCount == 0 {
 		return
 	}
-	s.message = protocol.AppendMessage(s.message[:0], 1, &wire.Command{Kind: wire.CommandDeliver, Payload: s.payload})
+	request, _ := s.broker.BuildRequest(destination, &op.Request{Operation: &op.Deliver{Message: s.payload}}) // Every release has this operation.
+	s.message = protocol.AppendMessage(s.message[:0], 1, request.Message)
 	tag := source.servingChanges<<32 | uint64(from)<<16 | uint64(destination)
 	stream.inFlight = s.broker.router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
 	stream.backlogged = len(s.payload) > ledger.MaxSettlementSize/2
@@ -156,7 +157,7 @@ func (s *settler) handleReplies(replies []router.Reply) {
 		}
 		stream := &source.streams[destination]
 		stream.inFlight = false
-		var outcome wire.Outcome
+		var outcome op.Outcome
 		if failure := reply.Message.Decode(&outcome); failure != nil {
 			if !failure.Reason.Retryable() {
 				s.broker.logger.Error("settlement message refused", "source", from, "destination", destination, "error", failure)

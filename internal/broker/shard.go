@@ -46,7 +46,7 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 	if err := s.ledger.Apply(entry, results); err != nil {
 		return err
 	}
-	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: entry})
+	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: ledger.StripTexts(entry)})
 	if isCheckpointEntry(entry) {
 		appliedIndex, isProposer := proposalContext.(*uint64)
 		s.checkpoints.capture(index, s.ledger, isProposer)

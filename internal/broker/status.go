@@ -9,7 +9,10 @@ import (
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Roles of a replica, besides those of Raft.
@@ -17,6 +20,31 @@ const (
 	roleAbsent      = "absent"
 	roleUnreachable = "unreachable"
 )
+
+// description is a broker's view of itself.
+type description struct {
+	Replicas replica.Status
+	// Ledgers has one element for each shard, hosted or not.
+	Ledgers    []ledger.Status
+	PublicKeys []protocol.PublicKey
+}
+
+// describeMethod also loads newly installed keys, so that it lists what the broker can use.
+var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *broker, _ struct{}) description {
+	if err := b.keys.reload(); err != nil {
+		b.logger.Error("ledger keys cannot be read", "error", err)
+	}
+	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys()}
+	for _, s := range b.shards {
+		result.Ledgers = append(result.Ledgers, s.ledger.Status())
+	}
+	return result
+})
+
+// describeBrokers asks every member of the cluster.
+func (b *broker) describeBrokers(ctx context.Context) []controlAnswer[description] {
+	return describeMethod.callEach(ctx, b, b.listMembers(), struct{}{})
+}
 
 // CheckReadiness implements admin.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
@@ -33,7 +61,7 @@ func (b *broker) CheckReadiness() error {
 	if b.settings.Load() == nil {
 		return errors.New("settings have not been read yet")
 	}
-	return nil
+	return b.finishUpgrade(context.Background())
 }
 
 // GetStatus implements admin.Backend.
@@ -41,7 +69,7 @@ func (b *broker) GetStatus(ctx context.Context) *admin.Status {
 	return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
 }
 
-func buildStatus(answers []controlAnswer[Description], members []replica.Member, shardCount uint16) *admin.Status {
+func buildStatus(answers []controlAnswer[description], members []replica.Member, shardCount uint16) *admin.Status {
 	status := &admin.Status{Serving: true}
 	for shard := range shardCount {
 		status.Shards = append(status.Shards, buildShardStatus(answers, shard))
@@ -72,7 +100,7 @@ func buildStatus(answers []controlAnswer[Description], members []replica.Member,
 }
 
 // findGroup returns the broker's view of shard, or nil.
-func (d *Description) findGroup(shard uint16) *replica.GroupStatus {
+func (d *description) findGroup(shard uint16) *replica.GroupStatus {
 	for index := range d.Replicas.Groups {
 		if group := &d.Replicas.Groups[index]; uint16(group.Group) == shard && int(shard) < len(d.Ledgers) {
 			return group
@@ -81,7 +109,7 @@ func (d *Description) findGroup(shard uint16) *replica.GroupStatus {
 	return nil
 }
 
-func buildShardStatus(answers []controlAnswer[Description], shard uint16) admin.ShardStatus {
+func buildShardStatus(answers []controlAnswer[description], shard uint16) admin.ShardStatus {
 	status := admin.ShardStatus{Shard: shard, Replicas: []admin.ReplicaStatus{}}
 	// The leader's view of the members counts; without one, the most recent view.
 	var authority *replica.GroupStatus
@@ -94,6 +122,7 @@ func buildShardStatus(answers []controlAnswer[Description], shard uint16) admin.
 			state := answer.result.Ledgers[shard]
 			status.Serving, status.Leader, status.Generation, status.Period = true, answer.node.ID, state.Generation, state.Period
 			status.AtMinimumQuorum = group.AtMinimumQuorum
+			status.LedgerVersion = max(state.Version, op.Version1)
 			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
 		}
 	}

@@ -3,6 +3,7 @@ package broker
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -13,6 +14,8 @@ type worker struct {
 	broker  *broker
 	keyWork []*keyWork
 	output  []byte
+	encoder codec.Codec
+	counts  requestCounts
 	// recipients lists the connections whose output this worker has made non-empty.
 	recipients []*connection
 	opened     protocol.Opened
@@ -62,7 +65,7 @@ func (w *worker) findKeyWork(keyID uint16) *keyWork {
 func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits, now time.Time) {
 	for _, p := range proposals {
 		for index := range p.requests {
-			if r := &p.requests[index]; r.kind == protocol.TypeRedeem && r.failure == nil {
+			if r := &p.requests[index]; r.definition == redeemDefinition && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
 					w.collectCheck(&r.account, &p.redemptions[item], &p.redeemResults[item])
 				}

@@ -14,6 +14,7 @@ type BrokerSettings struct {
 	BatchWindow time.Duration `toml:"batch_window"`
 	// AccountRequestRate limits the requests a second of one account, after a
 	// burst of four seconds' worth. Every 256 hashes count as a further request.
+	// 1/250 of it limits the account's chains, and its writes that credit nothing.
 	AccountRequestRate int `toml:"account_request_rate"`
 	// AccountFailureRate limits the failed verifications a second of one
 	// account, after a burst of a minute's worth.

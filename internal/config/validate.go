@@ -39,9 +39,34 @@ func (p *Payments) validate() error {
 		return fmt.Errorf("payments.fee is %d, expected less than payments.price (%d)", p.Fee, p.Price)
 	case p.QualityPricePerHour < 1:
 		return fmt.Errorf("payments.quality_price_per_hour is %d, expected at least 1", p.QualityPricePerHour)
-	case min(p.SpendWindow, p.RedemptionWindow, p.EpochLength) < time.Second:
-		return fmt.Errorf(`payments.spend_window (%v), redemption_window (%v) and epoch_length (%v) must each be at least "1s"`,
-			p.SpendWindow, p.RedemptionWindow, p.EpochLength)
+	}
+	return p.ValidateWindows()
+}
+
+// Limits on the windows. A client waits up to a minute before it redeems, and
+// longer during an outage.
+const (
+	minSpendWindow      = 5 * time.Minute
+	minRedemptionWindow = time.Hour
+	maxWindow           = 366 * 24 * time.Hour
+)
+
+// ValidateWindows returns an error that names the first window out of range.
+func (p *Payments) ValidateWindows() error {
+	for _, window := range []struct {
+		name           string
+		value, minimum time.Duration
+	}{
+		{"spend_window", p.SpendWindow, minSpendWindow},
+		{"redemption_window", p.RedemptionWindow, minRedemptionWindow},
+		{"epoch_length", p.EpochLength, time.Second},
+	} {
+		if p.AllowShortWindows {
+			window.minimum = time.Second
+		}
+		if window.value < window.minimum || window.value > maxWindow {
+			return fmt.Errorf("payments.%s (%v) is not between %v and %v", window.name, window.value, window.minimum, maxWindow)
+		}
 	}
 	return nil
 }

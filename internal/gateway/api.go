@@ -45,6 +45,8 @@ func (s *Server) newPublicHandler() http.Handler {
 	addRoute(http.MethodPost, "/v1/open", newLedgerHandler[protocol.Open, protocol.Opened](s))
 	addRoute(http.MethodPost, "/v1/redeem", newLedgerHandler[protocol.Redeem, protocol.Redeemed](s))
 	addRoute(http.MethodPost, "/v1/spend", newLedgerHandler[protocol.Spend, protocol.Spent](s))
+	addRoute(http.MethodGet, "/v1/entitlement", newLedgerHandler[protocol.GetEntitlement, protocol.EntitlementState](s))
+	addRoute(http.MethodPost, "/v1/purchase", newLedgerHandler[protocol.Purchase, protocol.Purchased](s))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		closeAfterResponse(writer)
 		s.writeRefusal(writer, protocol.Errorf(protocol.CodeNotFound, "path %q does not exist", request.URL.Path))

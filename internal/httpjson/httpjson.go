@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -32,6 +33,27 @@ func ReadBody(request *http.Request, limit int64, value any) *protocol.Error {
 		} else if err == nil {
 			err = errors.New("data follows the JSON value")
 		}
+	}
+	return classifyBodyError(err, limit)
+}
+
+// ReadStrictBody is ReadBody for a request that moves money or changes the cluster.
+// It also refuses invalid UTF-8, repeated names, and the absence of a field whose
+// tag has neither omitempty nor omitzero.
+func ReadStrictBody(request *http.Request, limit int64, value any) *protocol.Error {
+	data, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, limit))
+	if err == nil {
+		err = checkStrictly(data, reflect.TypeOf(value))
+	}
+	if err == nil {
+		err = json.Unmarshal(data, value)
+	}
+	return classifyBodyError(err, limit)
+}
+
+func classifyBodyError(err error, limit int64) *protocol.Error {
+	if err == nil {
+		return nil
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return protocol.Errorf(protocol.CodeTooLarge, "request body exceeds %d bytes", limit)

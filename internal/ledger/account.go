@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -46,29 +48,33 @@ type accountExtension struct {
 	nameIndex, nameLength uint32
 }
 
-// AccountState is the result of reading an account.
-type AccountState struct {
-	Balance protocol.Balance
-	// Exists is false if the ledger has never written to the account.
-	Exists bool
-	Frozen bool
-	// BillAmount is the most that the account may spend on its bill in the open
-	// period, and BillSpent is what it has spent.
-	BillAmount, BillSpent int64
-	// QualityExpiresAt is in Unix seconds, or 0.
-	QualityExpiresAt int64
+func init() {
+	registerHandler((*Shard).getAccount)
+	registerHandler((*Shard).setFrozen)
 }
 
 // Account returns the state of the account id.
-func (s *Shard) Account(id payword.AccountID) AccountState {
+func (s *Shard) Account(id payword.AccountID) op.AccountState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index, found := s.accounts.findRow((*[16]byte)(&id))
+	return s.findAccountState(&id)
+}
+
+func (s *Shard) getAccount(read *op.GetAccount, result *Result) protocol.Code {
+	result.Record = codec.Append(nil, new(s.findAccountState(&read.Account)))
+	return protocol.CodeOK
+}
+
+func (s *state) findAccountState(id *payword.AccountID) op.AccountState {
+	index, found := s.accounts.findRow((*[16]byte)(id))
 	if !found {
-		return AccountState{}
+		return op.AccountState{}
 	}
-	account := &s.accounts.readRow(index).value
-	result := AccountState{Balance: s.readBalance(account), Exists: true, Frozen: account.flags&flagFrozen != 0}
+	return s.readAccount(&s.accounts.readRow(index).value)
+}
+
+func (s *state) readAccount(account *account) op.AccountState {
+	result := op.AccountState{Balance: s.readBalance(account), Exists: true, Frozen: account.flags&flagFrozen != 0}
 	if account.extensionNumber != 0 {
 		extension := s.extensions.readRow(account.extensionNumber - 1)
 		result.QualityExpiresAt = extension.qualityExpiresAt
@@ -141,10 +147,10 @@ func (a *account) checkStanding() protocol.Code {
 	return protocol.CodeOK
 }
 
-func (s *Shard) setFrozen(op *operation, result *Result) protocol.Code {
-	_, row := s.ensureAccount(&op.account)
+func (s *Shard) setFrozen(freeze *op.SetFrozen, result *Result) protocol.Code {
+	_, row := s.ensureAccount(&freeze.Account)
 	row.value.flags &^= flagFrozen
-	if op.flag {
+	if freeze.Frozen {
 		row.value.flags |= flagFrozen
 	}
 	result.Balance = s.readBalance(&row.value)

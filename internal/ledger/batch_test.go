@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -17,7 +18,7 @@ func TestOpenDigestCoversItsChains(t *testing.T) {
 		batch.Reset()
 		var expectedDigests [][16]byte
 		for index := range openCount {
-			request, hashed := protocol.Open{UseCash: true}, []byte{byte(kindOpen), 1}
+			request, hashed := protocol.Open{UseCash: true}, []byte{2, 1}
 			for position := range 1 + index%3/2 {
 				chain := protocol.ChainRequest{Payee: payword.NewHandle(payee), Root: payword.Token{byte(index), byte(position)}, Length: 0x0102}
 				request.Chains = append(request.Chains, chain)
@@ -30,7 +31,7 @@ func TestOpenDigestCoversItsChains(t *testing.T) {
 		var entry decodedEntry
 		testutil.RequireNoError(t, entry.decode(batch.Finish(time.Unix(0, 0), DefaultTariff())))
 		for index, expected := range expectedDigests {
-			if actual := entry.operations[index].digest; actual != expected {
+			if actual := entry.operations[index].(*op.Open).Digest; actual != expected {
 				t.Errorf("open %d of %d has digest %x, expected %x", index, openCount, actual, expected)
 			}
 		}

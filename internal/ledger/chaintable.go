@@ -75,6 +75,18 @@ func countBits(words []uint64) int {
 	return count
 }
 
+// readChain returns the value of sequence, which is the tombstone if it is closed.
+func (t *chainTable[Value]) readChain(sequence uint64) (value Value) {
+	location := t.locateChain(sequence)
+	if location.block == nil {
+		return value
+	}
+	if index := location.block.findValue(location.offset); index >= 0 {
+		return location.block.values[index]
+	}
+	return t.tombstone
+}
+
 // editChain returns the value of sequence for writing, or nil if the sequence is
 // closed, and its block. Both are valid until the next call on t.
 func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *chainBlock[Value]) {

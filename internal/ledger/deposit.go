@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// depositRecord is kept for good, keyed by its Reference.
+// depositRecord is keyed by its Reference, and never deleted.
 type depositRecord struct {
 	// credited is less than requested for an allowance that was not used up.
 	requested, credited int64
@@ -27,14 +28,17 @@ const (
 // Account IDs are uniformly distributed, and billing is not an adversary.
 type referenceClaim uint32
 
-func (s *Shard) claimReference(op *operation, result *Result) protocol.Code {
-	if Reference(op.digest).Shard(s.shardCount) != s.id {
-		return protocol.CodeInvalidArgument
-	}
-	claim := referenceClaim(binary.LittleEndian.Uint32(op.account[4:]))
-	index, found := s.claims.findRow(&op.digest)
+func init() {
+	registerHandler((*Shard).claimReference)
+	registerHandler((*Shard).depositCredit)
+	registerHandler((*Shard).chargeBackDeposit)
+}
+
+func (s *Shard) claimReference(request *op.ClaimReference, result *Result) protocol.Code {
+	claim := referenceClaim(binary.LittleEndian.Uint32(request.Account[4:]))
+	index, found := s.claims.findRow((*[16]byte)(&request.Reference))
 	if !found {
-		s.claims.editRow(&s.versions, s.claims.insertRow(&s.versions, &op.digest)).value = claim
+		s.claims.editRow(&s.versions, s.claims.insertRow(&s.versions, (*[16]byte)(&request.Reference))).value = claim
 	} else if s.claims.readRow(index).value != claim {
 		return protocol.CodeConflict
 	}
@@ -42,15 +46,15 @@ func (s *Shard) claimReference(op *operation, result *Result) protocol.Code {
 	return protocol.CodeOK
 }
 
-func (s *Shard) depositCredit(op *operation, result *Result) protocol.Code {
-	if op.amount <= 0 || !op.class.Valid() || op.flag && op.class == payword.Promo {
+func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code {
+	if deposit.Amount <= 0 || !deposit.Class.Valid() || deposit.Disputable && deposit.Class == payword.Promo {
 		return protocol.CodeInvalidArgument
 	}
-	if index, found := s.deposits.findRow(&op.digest); found {
+	if index, found := s.deposits.findRow((*[16]byte)(&deposit.Reference)); found {
 		record := &s.deposits.readRow(index).value
 		row := s.accounts.readRow(record.accountIndex)
-		if row.key != op.account || record.requested != op.amount || record.class != op.class ||
-			(record.flags&flagDisputable != 0) != op.flag {
+		if row.key != deposit.Account || record.requested != deposit.Amount || record.class != deposit.Class ||
+			(record.flags&flagDisputable != 0) != deposit.Disputable {
 			return protocol.CodeConflict
 		}
 		result.Duplicate, result.Amount, result.Balance = true, record.credited, s.readBalance(&row.value)
@@ -58,25 +62,25 @@ func (s *Shard) depositCredit(op *operation, result *Result) protocol.Code {
 	}
 	// All credit comes from deposits, so this keeps every balance and every sum
 	// of balances in range.
-	if op.amount > MaxAmount || op.amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum() {
+	if deposit.Amount > MaxAmount || deposit.Amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum() {
 		return protocol.CodeOverflow
 	}
-	accountIndex, row := s.ensureAccount(&op.account)
-	record := depositRecord{requested: op.amount, credited: op.amount, accountIndex: accountIndex, class: op.class}
-	if op.class == payword.Allowance {
+	accountIndex, row := s.ensureAccount(&deposit.Account)
+	record := depositRecord{requested: deposit.Amount, credited: deposit.Amount, accountIndex: accountIndex, class: deposit.Class}
+	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
-		record.credited = max(0, op.amount-row.value.available.Allowance-row.value.allowanceEscrow)
+		record.credited = max(0, deposit.Amount-row.value.available.Allowance-row.value.allowanceEscrow)
 	}
-	if op.flag {
+	if deposit.Disputable {
 		if !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
 			return protocol.CodeDisputeLimit
 		}
 		record.flags = flagDisputable
 	}
-	s.deposits.editRow(&s.versions, s.deposits.insertRow(&s.versions, &op.digest)).value = record
-	*s.totals.Deposited.Of(op.class) += record.credited
-	s.emitMovement(EventDeposited, row, op.class, record.credited)
-	s.addCredit(row, op.class, record.credited)
+	s.deposits.editRow(&s.versions, s.deposits.insertRow(&s.versions, (*[16]byte)(&deposit.Reference))).value = record
+	*s.totals.Deposited.Of(deposit.Class) += record.credited
+	s.emitBilling(EventDeposited, row, deposit.Class, record.credited, deposit.Reference)
+	s.addCredit(row, deposit.Class, record.credited)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK
 }
@@ -98,15 +102,15 @@ func (s *Shard) reserveDisputable(extension *accountExtension, amount int64) boo
 	return true
 }
 
-func (s *Shard) chargeBackDeposit(op *operation, result *Result) protocol.Code {
-	index, found := s.deposits.findRow(&op.digest)
+func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) protocol.Code {
+	index, found := s.deposits.findRow((*[16]byte)(&chargeback.Reference))
 	if !found {
 		return protocol.CodeNotFound
 	}
 	record := &s.deposits.editRow(&s.versions, index).value
 	row := s.accounts.editRow(&s.versions, record.accountIndex)
 	switch {
-	case row.key != op.account:
+	case row.key != chargeback.Account:
 		return protocol.CodeNotFound
 	case record.flags&flagDisputable == 0:
 		return protocol.CodeForbidden
@@ -114,7 +118,7 @@ func (s *Shard) chargeBackDeposit(op *operation, result *Result) protocol.Code {
 		result.Duplicate = true
 	default:
 		record.flags |= flagChargedBack
-		s.takeCredit(row, record.class, record.credited)
+		s.takeCredit(row, record.class, record.credited, chargeback.Reference)
 	}
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK
@@ -122,19 +126,19 @@ func (s *Shard) chargeBackDeposit(op *operation, result *Result) protocol.Code {
 
 // takeCredit takes amount from firstClass, then from cash and allowance, and
 // records the rest as debt. It leaves escrow alone, so payees lose nothing.
-func (s *Shard) takeCredit(row *accountRow, firstClass payword.Class, amount int64) {
+func (s *Shard) takeCredit(row *accountRow, firstClass payword.Class, amount int64, reference Reference) {
 	account := &row.value
 	for _, class := range [...]payword.Class{firstClass, payword.Cash, payword.Allowance} {
 		taken := min(amount, *account.available.Of(class))
 		amount -= taken
 		*account.available.Of(class) -= taken
 		*s.totals.ChargedBack.Of(class) += taken
-		s.emitMovement(EventChargedBack, row, class, taken)
+		s.emitBilling(EventChargedBack, row, class, taken, reference)
 	}
 	if amount > 0 {
 		s.ensureExtension(account).debt += amount
 		account.flags |= flagInDebt
 		s.totals.DebtIncurred += amount
-		s.emitMovement(EventDebtIncurred, row, firstClass, amount)
+		s.emitBilling(EventDebtIncurred, row, firstClass, amount, reference)
 	}
 }

@@ -4,14 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Shard) advanceServingTime(elapsed time.Duration) protocol.Code {
-	if elapsed < 0 {
+func init() {
+	registerHandler((*Shard).advanceServingTime)
+	registerHandler((*Shard).startGeneration)
+}
+
+func (s *Shard) advanceServingTime(tick *op.Tick, _ *Result) protocol.Code {
+	if tick.Elapsed < 0 {
 		return protocol.CodeInvalidArgument
 	}
-	s.servingTime += min(elapsed, MaxTick)
+	s.servingTime += min(tick.Elapsed, MaxTick)
 	for payerShard := range s.shardCount {
 		for index := range s.peers[payerShard].received {
 			s.sealDueEpochs(payerShard, &s.peers[payerShard].received[index])
@@ -89,11 +95,11 @@ func (s *Shard) refundSealedChains(payeeShard uint16, issued *issuedChains, end 
 	issued.epochs = slices.DeleteFunc(issued.epochs, func(epoch epoch) bool { return epoch.end <= end })
 }
 
-func (s *Shard) startGeneration(op *operation, result *Result) protocol.Code {
-	if op.generation < s.generation {
+func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) protocol.Code {
+	if start.Generation < s.generation {
 		return protocol.CodeConflict
 	}
-	if result.Duplicate = op.generation == s.generation; result.Duplicate {
+	if result.Duplicate = start.Generation == s.generation; result.Duplicate {
 		return protocol.CodeOK
 	}
 	for payeeShard := range s.shardCount {
@@ -103,12 +109,13 @@ func (s *Shard) startGeneration(op *operation, result *Result) protocol.Code {
 	for payeeShard := range s.shardCount {
 		peer := &s.peers[payeeShard]
 		s.sendItem(payeeShard, settlementItem{
-			kind: itemSuperseded, generation: s.generation, sequence: peer.currentIssued().next, value: uint32(op.generation),
+			kind: itemSuperseded, generation: s.generation, sequence: peer.currentIssued().next, value: uint32(start.Generation),
 		})
-		peer.startIssuing(op.generation)
+		peer.startIssuing(start.Generation)
 	}
-	s.mayHaveLostEntries = s.mayHaveLostEntries || !op.flag
-	s.generation, s.sessions, s.sessionCursor = op.generation, table[session]{}, 0
+	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
+	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0
+	s.sessionNames = table[uint64]{}
 	s.rebuildSessionIndex()
 	return protocol.CodeOK
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -43,7 +44,10 @@ type Event struct {
 	Chain      payword.ChainID   `json:"chain,omitzero"`
 	// Reference is the digest of the billing reference that caused the event, if any.
 	Reference Reference `json:"-"`
-	// Note is the sealed free text of the operation, if any. It aliases the entry.
+	// Operator is the subject of the admin token that caused the event, if any.
+	Operator string `json:"operator,omitempty"`
+	// Note is empty or an encoded op.Note. It aliases the entry, and an entry from
+	// [StripTexts] has none.
 	Note []byte `json:"-"`
 	// price is that of one token, in EventEarned and EventSettled.
 	price uint32
@@ -105,4 +109,18 @@ func (s *Shard) emitMovement(kind EventKind, row *accountRow, class payword.Clas
 	if s.observer != nil && amount != 0 {
 		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount})
 	}
+}
+
+// emitBilling is emitMovement for an operation with reference.
+func (s *Shard) emitBilling(kind EventKind, row *accountRow, class payword.Class, amount int64, reference Reference) {
+	if s.observer != nil && amount != 0 {
+		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount, Reference: reference, Operator: s.operator, Note: s.text})
+	}
+}
+
+func init() { registerHandler((*Shard).setOperator) }
+
+func (s *Shard) setOperator(change *op.SetOperator, _ *Result) protocol.Code {
+	s.operator = change.Operator
+	return protocol.CodeOK
 }

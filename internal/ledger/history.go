@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -26,7 +27,7 @@ func (p *Position) Code(c *codec.Codec) {
 // ReadEntryTime returns the wall time of entry, in Unix milliseconds.
 func ReadEntryTime(entry []byte) (int64, error) {
 	var header entryHeader
-	c := codec.NewDecoder(entry)
+	c := codec.NewDecoder(StripTexts(entry))
 	header.code(&c)
 	return header.wallMillis, c.Err()
 }
@@ -90,30 +91,29 @@ func (s *Shard) HasDependencies(entry []byte, frontiers []Frontier) (bool, error
 	if err := s.entry.decode(entry); err != nil {
 		return false, err
 	}
-	awaitsChain := func(claim tokenClaim) bool {
-		return claim.payerShard != s.id && claim.payerShard < s.shardCount &&
-			!frontiers[claim.payerShard].hasIssued(payword.ChainID{Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence})
-	}
-	awaitsSettlement := func(op operation) bool { return s.awaitsSettlement(&op, frontiers) }
-	return !slices.ContainsFunc(s.entry.items.claims, awaitsChain) && !slices.ContainsFunc(s.entry.operations, awaitsSettlement), nil
+	return !slices.ContainsFunc(s.entry.operations, func(operation op.Operation) bool { return s.lacksDependency(operation, frontiers) }), nil
 }
 
-func (s *Shard) awaitsSettlement(op *operation, frontiers []Frontier) bool {
-	if op.kind == kindAcknowledge && op.peer < s.shardCount {
-		destination := &frontiers[op.peer]
-		return destination.generation <= s.peers[op.peer].inboxCursor.Generation &&
-			destination.peers[s.id].inboxCursor.isBefore(Cursor{op.generation, op.number})
+func (s *Shard) lacksDependency(operation op.Operation, frontiers []Frontier) bool {
+	switch o := operation.(type) {
+	case *op.Redeem:
+		return slices.ContainsFunc(o.Claims, func(claim op.Claim) bool {
+			return claim.PayerShard != s.id && claim.PayerShard < s.shardCount &&
+				!frontiers[claim.PayerShard].hasIssued(payword.ChainID{Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence})
+		})
+	case *op.Acknowledge:
+		return o.Destination < s.shardCount && frontiers[o.Destination].generation <= s.peers[o.Destination].inboxCursor.Generation &&
+			frontiers[o.Destination].peers[s.id].inboxCursor.isBefore(Cursor{o.Generation, o.Offset})
+	case *op.Deliver:
+		message, c := &s.message, codec.NewDecoder(o.Message)
+		if message.code(&c); c.Finish() != nil || message.source >= s.shardCount {
+			return false
+		}
+		source := &frontiers[message.source]
+		end := Cursor{message.start.Generation, message.start.Offset + uint64(len(message.items))}
+		return Cursor{source.generation, source.peers[s.id].outboxEnd}.isBefore(end)
 	}
-	if op.kind != kindDeliver {
-		return false
-	}
-	message, c := &s.message, codec.NewDecoder(op.payload)
-	if message.code(&c); c.Finish() != nil || message.source >= s.shardCount {
-		return false
-	}
-	source := &frontiers[message.source]
-	end := Cursor{message.start.Generation, message.start.Offset + uint64(len(message.items))}
-	return Cursor{source.generation, source.peers[s.id].outboxEnd}.isBefore(end)
+	return false
 }
 
 func (m Cursor) isBefore(other Cursor) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -32,25 +33,30 @@ type escrowRecord struct {
 
 func (r *escrowRecord) value() int64 { return int64(r.length) * int64(r.price) }
 
-func (s *Shard) openChains(op *operation, result *Result, results *Results) protocol.Code {
-	if op.itemCount == 0 || op.itemCount > protocol.MaxChainsPerOpen {
+func init() { registerHandler((*Shard).openChains) }
+
+func (s *Shard) openChains(open *op.Open, result *Result) protocol.Code {
+	if len(open.Chains) == 0 || len(open.Chains) > protocol.MaxChainsPerOpen {
 		return protocol.CodeInvalidArgument
 	}
-	session, row, code := s.beginRequest(op, result)
+	if open.Sequence == 1 {
+		s.ensureClientSession(&open.RequestIdentity)
+	}
+	session, row, code := s.beginRequest(&open.RequestIdentity, result)
 	if code != protocol.CodeOK {
 		return code
 	}
-	result.Grants = extendArena(&results.grants, op.itemCount)
+	result.Grants = extendArena(&s.results.grants, len(open.Chains))
 	for index := range result.Grants {
-		grant, request := &result.Grants[index], &s.entry.items.chains[op.itemOffset+index]
+		grant, request := &result.Grants[index], &open.Chains[index]
 		if result.Duplicate {
 			grant.unpack(session.outcomes[index])
 		} else {
-			grant.Code = s.escrowChain(session, row, request, op.flag, grant)
+			grant.Code = s.escrowChain(session, row, request, open.UseCash, grant)
 			session.outcomes[index] = grant.pack()
 		}
 		if grant.Code == protocol.CodeOK {
-			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.payeeShard
+			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.PayeeShard
 		}
 	}
 	result.Balance = s.readBalance(&row.value)
@@ -76,10 +82,10 @@ func (g *Grant) unpack(packed int64) {
 
 // escrowChain moves the value of one chain into escrow, and sets the sequence,
 // length and class of grant.
-func (s *Shard) escrowChain(session *session, row *accountRow, request *chainRequest, useCash bool, grant *Grant) protocol.Code {
+func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain, useCash bool, grant *Grant) protocol.Code {
 	payer := &row.value
-	if request.length == 0 || request.length > payword.MaxChainLength ||
-		request.payeeShard >= s.shardCount || request.payeeBucket >= payeeBucketCount {
+	if request.Length == 0 || request.Length > payword.MaxChainLength ||
+		request.PayeeShard >= s.shardCount || request.PayeeBucket >= payeeBucketCount {
 		return protocol.CodeInvalidArgument
 	}
 	if code := payer.checkStanding(); code != protocol.CodeOK {
@@ -102,7 +108,7 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
-	peer := &s.peers[request.payeeShard]
+	peer := &s.peers[request.PayeeShard]
 	issued := peer.currentIssued()
 	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
 	slot, _ := issued.chains.editChain(&s.versions, issued.next)
@@ -113,7 +119,7 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 	if s.observer != nil {
 		s.emitEvent(Event{
 			Kind: EventEscrowed, Account: row.key, Class: record.class, Amount: record.value(),
-			Chain: s.identifyIssued(request.payeeShard, issued, grant.Chain.Sequence),
+			Chain: s.identifyIssued(request.PayeeShard, issued, grant.Chain.Sequence),
 		})
 	}
 	return protocol.CodeOK
@@ -121,13 +127,13 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *chainReq
 
 // grantChain returns the longest chain that the escrow limits allow, in the first
 // class that funds a token. Its length is 0 if no class does.
-func (a *account) grantChain(request *chainRequest, price uint32, useCash bool) escrowRecord {
-	record := escrowRecord{price: price, payeeBucket: request.payeeBucket}
+func (a *account) grantChain(request *op.Chain, price uint32, useCash bool) escrowRecord {
+	record := escrowRecord{price: price, payeeBucket: request.PayeeBucket}
 	usable := a.available
 	if !useCash {
 		usable.Cash = 0
 	}
-	unsettledCount := a.payeeCounters >> (4 * request.payeeBucket) & maxPayeeCounter
+	unsettledCount := a.payeeCounters >> (4 * request.PayeeBucket) & maxPayeeCounter
 	if unsettledCount == maxPayeeCounter {
 		record.payeeBucket = payeeBucketCount
 	}
@@ -135,7 +141,7 @@ func (a *account) grantChain(request *chainRequest, price uint32, useCash bool) 
 	for _, class := range Classes {
 		if funds := *usable.Of(class); funds >= int64(price) {
 			limit := min(funds, max(share, minChainLength*int64(price)))
-			record.class, record.length = class, uint16(min(int64(request.length), limit/int64(price)))
+			record.class, record.length = class, uint16(min(int64(request.Length), limit/int64(price)))
 			break
 		}
 	}

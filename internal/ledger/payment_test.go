@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -261,7 +262,7 @@ func TestMetadataIsComparedAndSwapped(t *testing.T) {
 	expectEqual(t, "code of a stale write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("second")) }).Code, protocol.CodeConflict)
 	oversized := make([]byte, MaxMetadataSize+1)
 	expectEqual(t, "code of an oversized write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(1, oversized) }).Code, protocol.CodeTooLarge)
-	if version, record := f.shards[0].Metadata(); version != 1 || string(record) != "first" {
-		t.Fatalf("Metadata() = (%d, %q), expected (1, \"first\")", version, record)
+	if read := f.shards[0].Read(&op.GetMetadata{}); read.Number != 1 || string(read.Record) != "first" {
+		t.Fatalf("GetMetadata = (%d, %q), expected (1, \"first\")", read.Number, read.Record)
 	}
 }

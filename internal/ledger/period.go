@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -43,7 +44,7 @@ type bill struct {
 }
 
 // billCreditRow is what one account spent on its bill in one period. Rows are
-// kept for good, in order of period, and change only while their period is open.
+// never deleted, are in order of period, and change only while their period is open.
 type billCreditRow struct {
 	spent                  int64
 	period, extensionIndex uint32
@@ -70,24 +71,32 @@ func (s *Shard) addBillCredit(account *account, amount int64) {
 	*row = billCreditRow{spent: row.spent + amount, period: bill.period, extensionIndex: account.extensionNumber - 1}
 }
 
-func (s *Shard) setBillAmount(op *operation, result *Result) protocol.Code {
+func init() {
+	registerHandler((*Shard).setBillAmount)
+	registerHandler((*Shard).closePeriod)
+}
+
+func (s *Shard) setBillAmount(change *op.SetBillAmount, result *Result) protocol.Code {
 	period := s.openPeriod()
 	result.Number = uint64(period)
-	if op.amount < 0 || op.amount > MaxAmount || len(op.payload) > MaxNameLength {
+	if change.Amount < 0 || change.Amount > MaxAmount || len(change.Name) > MaxNameLength {
 		return protocol.CodeInvalidArgument
 	}
-	if op.sequence != 0 && op.sequence != period {
+	if change.Period != 0 && change.Period != period {
 		return protocol.CodeConflict
 	}
-	_, row := s.ensureAccount(&op.account)
+	_, row := s.ensureAccount(&change.Account)
 	extension := s.ensureExtension(&row.value)
 	if extension.bill.period != period {
 		extension.bill = bill{period: period}
 	}
-	extension.bill.amount = op.amount
+	extension.bill.amount = change.Amount
+	if len(s.text) == len(change.Name) {
+		change.Name = s.text
+	}
 	if extension.nameLength == 0 {
-		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(op.payload))
-		for fragment := range slices.Chunk(op.payload, len(nameFragment{})) {
+		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(change.Name))
+		for fragment := range slices.Chunk(change.Name, len(nameFragment{})) {
 			copy(s.names.editRow(&s.versions, s.names.appendRow(&s.versions))[:], fragment)
 		}
 	}
@@ -95,12 +104,12 @@ func (s *Shard) setBillAmount(op *operation, result *Result) protocol.Code {
 	return protocol.CodeOK
 }
 
-func (s *Shard) closePeriod(op *operation, result *Result) protocol.Code {
+func (s *Shard) closePeriod(request *op.ClosePeriod, result *Result) protocol.Code {
 	code := protocol.CodeOK
 	switch {
-	case op.sequence == 0 || op.sequence > s.openPeriod():
+	case request.Period == 0 || request.Period > s.openPeriod():
 		code = protocol.CodeConflict
-	case op.sequence < s.openPeriod():
+	case request.Period < s.openPeriod():
 		result.Duplicate = true
 	default:
 		s.closedPeriods = append(s.closedPeriods, ClosedPeriod{ClosedAtMillis: s.entry.wallMillis, Totals: s.totals})
@@ -115,7 +124,7 @@ func (s *Snapshot) ClosedPeriods() []ClosedPeriod { return s.closedPeriods }
 
 // BillCredit is what one account spent on its bill in one period.
 type BillCredit struct {
-	// Account is the name that was passed to [Batch.SetBillAmount].
+	// Account is the name that was passed to an op.SetBillAmount.
 	Account string `json:"account"`
 	Amount  int64  `json:"amount"`
 }

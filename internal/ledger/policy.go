@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Limits of the ledger.
@@ -137,3 +139,19 @@ func (p *Policy) Code(c *codec.Codec) {
 
 // sealDelay returns the serving time from the end of an epoch to its seal.
 func (p *Policy) sealDelay() time.Duration { return p.SpendWindow + p.RedemptionWindow }
+
+func init() { registerHandler((*Shard).setPolicy) }
+
+func (s *Shard) setPolicy(change *op.SetPolicy, _ *Result) protocol.Code {
+	var policy Policy
+	if codec.Decode(change.Policy, &policy) != nil || policy.Validate() != nil {
+		return protocol.CodeInvalidArgument
+	}
+	s.policy = policy
+	if s.hasChainsInEpoch() {
+		s.epochSealDelay = max(s.epochSealDelay, policy.sealDelay())
+	} else {
+		s.epochSealDelay = policy.sealDelay()
+	}
+	return protocol.CodeOK
+}

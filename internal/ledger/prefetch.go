@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/novellastream/chunkpay/internal/sys/prefetch"
+import (
+	"math"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+)
 
 // An operation needs several dependent loads that miss the cache: an index slot
 // or a session, then the account; a chain block, then the chain. The functions
@@ -64,14 +69,16 @@ func (t *keyedTable[Value]) prefetchSlot(list *prefetch.List, key *[16]byte) (ha
 	return hash
 }
 
-// prefetchMatch requests the first row whose key has hash.
-func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) {
+// prefetchMatch requests the first row whose key has hash, and returns its index, or math.MaxUint32.
+func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) uint32 {
 	for position := findHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
 		if uint32(t.slots[position]>>32) == hash {
-			t.prefetchRow(list, uint32(t.slots[position])-1)
-			return
+			index := uint32(t.slots[position]) - 1
+			t.prefetchRow(list, index)
+			return index
 		}
 	}
+	return math.MaxUint32
 }
 
 func (t *table[Row]) prefetchRow(list *prefetch.List, index uint32) {
@@ -109,47 +116,66 @@ func (s *Shard) prefetchPeers(operationCount int) {
 	list.Flush()
 }
 
-func (s *Shard) prefetchOperations(operations []operation) {
+func (s *Shard) prefetchOperations(operations []op.Operation) {
 	list := &s.prefetchList
 	var hashes [prefetchWindow]uint32
 	marks := make([]chainLocation[uint16], 0, maxPrefetchedClaims)
-	for index := range operations {
-		switch op := &operations[index]; op.kind {
-		case kindOpen:
-			s.sessions.prefetchRow(list, uint32(op.session.Number))
-		case kindClaimReference:
-			s.claims.prefetchSlot(list, &op.digest)
-		case kindDeposit:
-			s.deposits.prefetchSlot(list, &op.digest)
-			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(&op.account))
-		case kindRedeem:
-			for _, claim := range s.entry.items.claims[op.itemOffset:][:min(op.itemCount, cap(marks)-len(marks))] {
-				if claim.payerShard < s.shardCount {
-					if received := s.peers[claim.payerShard].received; len(received) > 0 {
-						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.sequence))
+	for index, operation := range operations {
+		switch o := operation.(type) {
+		case *op.Open:
+			if !o.Session.IsClientSession() {
+				s.sessions.prefetchRow(list, uint32(o.Session.Number))
+				continue
+			}
+		case *op.ClaimReference:
+			s.claims.prefetchSlot(list, (*[16]byte)(&o.Reference))
+			continue
+		case *op.Redeem:
+			for _, claim := range o.Claims[:min(len(o.Claims), cap(marks)-len(marks))] {
+				if claim.PayerShard < s.shardCount {
+					if received := s.peers[claim.PayerShard].received; len(received) > 0 {
+						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.Sequence))
 					}
 				}
 			}
-			fallthrough
-		case kindStartSession:
-			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(&op.account))
-		default:
+		case op.Referenced:
+			reference := o.GetReference()
+			s.deposits.prefetchSlot(list, (*[16]byte)(&reference))
+		}
+		if key := operation.RoutingKey(); key != nil {
+			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(key))
 		}
 	}
 	list.Flush()
-	for index := range operations {
-		if op := &operations[index]; op.kind == kindOpen && uint32(op.session.Number) < s.sessions.rowCount {
-			s.accounts.prefetchRow(list, s.sessions.readRow(uint32(op.session.Number)).accountIndex)
-			if op.itemCount > 0 && s.entry.items.chains[op.itemOffset].payeeShard < s.shardCount {
-				issued := s.peers[s.entry.items.chains[op.itemOffset].payeeShard].currentIssued()
-				issued.chains.locateChain(issued.next + prefetchedChainLead).prefetchChain(list)
-			}
-		} else if hashes[index] != 0 {
-			s.accounts.prefetchMatch(list, hashes[index])
+	// sessionOwners lists the accounts whose sessions are found through the session index.
+	sessionOwners := make([]uint32, 0, prefetchWindow)
+	for index, operation := range operations {
+		accountIndex := uint32(math.MaxUint32)
+		if hashes[index] != 0 {
+			accountIndex = s.accounts.prefetchMatch(list, hashes[index])
+		}
+		open, isOpen := operation.(*op.Open)
+		if !isOpen {
+			continue
+		}
+		if uint64(accountIndex) < uint64(len(s.sessionIndex.heads)) {
+			prefetch.Add(list, &s.sessionIndex.heads[accountIndex])
+			sessionOwners = append(sessionOwners, accountIndex)
+		} else if row := uint32(open.Session.Number); hashes[index] == 0 && row < s.sessions.rowCount {
+			s.accounts.prefetchRow(list, s.sessions.readRow(row).accountIndex)
+		}
+		if len(open.Chains) > 0 && open.Chains[0].PayeeShard < s.shardCount {
+			issued := s.peers[open.Chains[0].PayeeShard].currentIssued()
+			issued.chains.locateChain(issued.next + prefetchedChainLead).prefetchChain(list)
 		}
 	}
 	for _, mark := range marks {
 		mark.prefetchChain(list)
+	}
+	list.Flush()
+	for _, accountIndex := range sessionOwners {
+		s.sessions.prefetchRow(list, s.sessionIndex.heads[accountIndex]-1)
+		s.sessionNames.prefetchRow(list, s.sessionIndex.heads[accountIndex]-1)
 	}
 	list.Flush()
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/novellastream/chunkpay/payword"
+import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
 
 // Reconciler makes shards agree whose histories end at different times, as in a
 // restore. The caller applies each entry for which [Shard.HasDependencies] is
@@ -135,7 +138,7 @@ func ReclaimReferences(shards []*Shard) {
 	for _, shard := range shards {
 		for index := range shard.deposits.rowCount {
 			deposit := shard.deposits.readRow(index)
-			claim := operation{digest: deposit.key, account: shard.accounts.readRow(deposit.value.accountIndex).key}
+			claim := op.ClaimReference{Reference: deposit.key, Account: shard.accounts.readRow(deposit.value.accountIndex).key}
 			shards[Reference(deposit.key).Shard(shard.shardCount)].claimReference(&claim, new(Result))
 		}
 	}

@@ -3,18 +3,21 @@ package ledger
 import (
 	"math"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) protocol.Code {
-	if op.itemCount > protocol.MaxRedemptionsPerRedeem {
+func init() { registerHandler((*Shard).redeemClaims) }
+
+func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
+	if len(redeem.Claims) > protocol.MaxRedemptionsPerRedeem {
 		return protocol.CodeTooLarge
 	}
-	_, row := s.ensureAccount(&op.account)
-	result.Credits = extendArena(&results.credits, op.itemCount)
+	_, row := s.ensureAccount(&redeem.Account)
+	result.Credits = extendArena(&s.results.credits, len(redeem.Claims))
 	for index := range result.Credits {
-		result.Credits[index] = s.redeemClaim(row, &s.entry.items.claims[op.itemOffset+index])
+		result.Credits[index] = s.redeemClaim(row, &redeem.Claims[index])
 	}
 	result.Balance = s.readBalance(&row.value)
 	return protocol.CodeOK
@@ -23,49 +26,69 @@ func (s *Shard) redeemClaims(op *operation, result *Result, results *Results) pr
 // redeemClaim raises the high-water mark of one chain and credits the
 // difference. The mark never falls and a closed chain never reopens, so each
 // token is credited at most once.
-func (s *Shard) redeemClaim(payee *accountRow, claim *tokenClaim) Credit {
-	if claim.payerShard >= s.shardCount || claim.index > payword.MaxChainLength || !claim.class.Valid() ||
-		claim.price > MaxPrice || claim.fee > claim.price {
+func (s *Shard) redeemClaim(payee *accountRow, claim *op.Claim) Credit {
+	if claim.PayerShard >= s.shardCount || claim.Index > payword.MaxChainLength || !claim.Class.Valid() ||
+		claim.Price > MaxPrice || claim.Fee > claim.Price {
 		return Credit{Code: protocol.CodeInvalidArgument}
 	}
-	peer := &s.peers[claim.payerShard]
-	if peer.isLost(claim.generation, claim.sequence) || !s.matchesIncarnation(claim.generation, claim.sequence) {
+	peer := &s.peers[claim.PayerShard]
+	if peer.isLost(claim.Generation, claim.Sequence) || !s.matchesIncarnation(claim.Generation, claim.Sequence) {
 		return Credit{Code: protocol.CodeChainLost}
 	}
-	received := peer.ensureReceived(claim.generation)
-	if claim.sequence < received.sealed {
+	received := peer.ensureReceived(claim.Generation)
+	if claim.Sequence < received.sealed {
 		return Credit{Code: protocol.CodeExpired}
 	}
-	mark, block := received.marks.editChain(&s.versions, claim.sequence)
+	mark, block := received.marks.editChain(&s.versions, claim.Sequence)
 	if mark == nil {
 		return Credit{Code: protocol.CodeAlreadyFinal}
 	}
-	tokenCount := max(claim.index, *mark) - *mark
-	value, fee := int64(tokenCount)*int64(claim.price), int64(tokenCount)*int64(claim.fee)
+	tokenCount := max(claim.Index, *mark) - *mark
+	value, fee := int64(tokenCount)*int64(claim.Price), int64(tokenCount)*int64(claim.Fee)
 	if value > math.MaxInt64/int64(s.shardCount)-s.totals.Redeemed.Sum() {
 		return Credit{Code: protocol.CodeOverflow}
 	}
 	*mark += tokenCount
 	if tokenCount > 0 {
-		class := claim.class.Earned()
+		class := claim.Class.Earned()
 		payee.value.earned += value - fee
-		*s.totals.Redeemed.Of(claim.class) += value
+		*s.totals.Redeemed.Of(claim.Class) += value
 		*s.totals.Earned.Of(class) += value - fee
 		s.totals.Fees += fee
 		peer.flows.Redeemed += value
 		peer.flows.RedeemedTokens += int64(tokenCount)
 		if s.observer != nil {
 			s.emitEvent(Event{
-				Kind: EventEarned, Account: payee.key, Class: claim.class, Amount: value - fee, Fee: fee, price: claim.price,
-				Chain: payword.ChainID{PayerShard: claim.payerShard, Generation: claim.generation, PayeeShard: s.id, Sequence: claim.sequence},
+				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee, price: claim.Price,
+				Chain: payword.ChainID{PayerShard: claim.PayerShard, Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence},
 			})
 		}
 		s.addCredit(payee, class, value-fee)
 	}
-	if claim.final {
-		item := settlementItem{kind: itemClosed, generation: claim.generation, sequence: claim.sequence, value: uint32(*mark)}
+	if claim.Final {
+		item := settlementItem{kind: itemClosed, generation: claim.Generation, sequence: claim.Sequence, value: uint32(*mark)}
 		received.marks.closeChain(mark, block)
-		s.sendItem(claim.payerShard, item)
+		s.sendItem(claim.PayerShard, item)
 	}
 	return Credit{TokenCount: tokenCount}
+}
+
+// WouldCredit reports whether redemption, as of now, raises the high-water mark
+// of a chain that is open on this shard. It changes nothing.
+func (s *Shard) WouldCredit(redemption *payword.Redemption) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	chain := redemption.Terms.Chain
+	if chain.PayerShard >= s.shardCount || s.peers[chain.PayerShard].isLost(chain.Generation, chain.Sequence) {
+		return false
+	}
+	var mark uint16
+	for _, received := range s.peers[chain.PayerShard].received {
+		if received.generation == chain.Generation {
+			if mark = received.marks.readChain(chain.Sequence); chain.Sequence < received.sealed {
+				return false
+			}
+		}
+	}
+	return redemption.Index > mark
 }

@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"cmp"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Result is the outcome of one operation. Each method of [Batch] names the
-// fields that its operation sets.
+// Result is the outcome of one operation. Each type of package op names the
+// fields that it sets.
 type Result struct {
 	// Code refuses the operation as a whole unless it is protocol.CodeOK.
 	Code protocol.Code
@@ -25,6 +28,13 @@ type Result struct {
 	ExpiresAt int64
 	Number    uint64
 	Cursor    Cursor
+	// Record is the encoding of a type that the operation names. The caller must not modify it.
+	Record []byte
+}
+
+// BuildOutcome returns the fields that the sender of an op.Request receives.
+func (r *Result) BuildOutcome() op.Outcome {
+	return op.Outcome{Duplicate: r.Duplicate, Generation: r.Cursor.Generation, Amount: r.Amount, Number: cmp.Or(r.Number, r.Cursor.Offset), Record: r.Record}
 }
 
 // Grant is the outcome of one chain of an open. If Code is protocol.CodeOK, Length

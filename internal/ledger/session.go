@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -36,14 +37,56 @@ func (s *Shard) isExpired(session *session) bool {
 	return s.servingTime-session.lastUsed > s.policy.SessionTimeout
 }
 
-func (s *Shard) startSession(op *operation, result *Result) protocol.Code {
-	accountIndex, row := s.ensureAccount(&op.account)
+func init() { registerHandler((*Shard).startSession) }
+
+func (s *Shard) startSession(start *op.StartSession, result *Result) protocol.Code {
+	accountIndex, row := s.ensureAccount(&start.Account)
+	index := s.createSession(accountIndex, 0)
+	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(s.sessions.readRow(index).reuseCount)<<32 | uint64(index)}
+	result.Balance = s.readBalance(&row.value)
+	return protocol.CodeOK
+}
+
+// ensureClientSession creates the session of request if its client named it and it does not exist.
+func (s *Shard) ensureClientSession(request *op.RequestIdentity) {
+	if s.version >= op.Version2 && request.Session.IsClientSession() {
+		if _, found := s.findSession(request); !found {
+			accountIndex, _ := s.ensureAccount(&request.Account)
+			s.createSession(accountIndex, request.Session.Number)
+		}
+	}
+}
+
+// createSession returns the row of a new session. name is 0 unless the client named it.
+func (s *Shard) createSession(accountIndex uint32, name uint64) uint32 {
 	index := s.allocateSession(accountIndex)
 	slot := s.sessions.editRow(&s.versions, index)
 	*slot = session{accountIndex: accountIndex, reuseCount: slot.reuseCount + 1, lastUsed: s.servingTime}
-	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(slot.reuseCount)<<32 | uint64(index)}
-	result.Balance = s.readBalance(&row.value)
-	return protocol.CodeOK
+	for name != 0 && s.sessionNames.rowCount <= index {
+		s.sessionNames.appendRow(&s.versions)
+	}
+	if index < s.sessionNames.rowCount {
+		*s.sessionNames.editRow(&s.versions, index) = name
+	}
+	return index
+}
+
+// findSession returns the row of the session of request, which may be expired or belong to another account.
+func (s *Shard) findSession(request *op.RequestIdentity) (index uint32, found bool) {
+	id := request.Session
+	if !id.IsClientSession() {
+		index = uint32(id.Number)
+		return index, id.Shard == s.id && id.Generation == s.generation && index < s.sessions.rowCount &&
+			s.sessions.readRow(index).reuseCount == uint32(id.Number>>32)
+	}
+	if accountIndex, exists := s.accounts.findRow((*[16]byte)(&request.Account)); exists {
+		for index := range s.sessionIndex.listRows(accountIndex) {
+			if index < s.sessionNames.rowCount && *s.sessionNames.readRow(index) == id.Number {
+				return index, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // allocateSession returns a row for a new session, listed under accountIndex.
@@ -92,28 +135,28 @@ func (s *Shard) findExpiredSession() (index uint32, found bool) {
 // request is new, the session records it, and the caller must record its
 // outcome, a refusal included: otherwise a delayed copy of a refused request
 // could succeed. If it is a retry, result.Duplicate is set.
-func (s *Shard) beginRequest(op *operation, result *Result) (*session, *accountRow, protocol.Code) {
-	index := uint32(op.session.Number)
-	if op.session.Shard != s.id || op.session.Generation != s.generation || index >= s.sessions.rowCount {
+func (s *Shard) beginRequest(request *op.RequestIdentity, result *Result) (*session, *accountRow, protocol.Code) {
+	index, found := s.findSession(request)
+	if !found {
 		return nil, nil, protocol.CodeUnknownSession
 	}
 	session := s.sessions.editRow(&s.versions, index)
 	row := s.accounts.editRow(&s.versions, session.accountIndex)
-	if session.reuseCount != uint32(op.session.Number>>32) || row.key != op.account || s.isExpired(session) {
+	if row.key != request.Account || s.isExpired(session) {
 		return nil, nil, protocol.CodeUnknownSession
 	}
 	tariff := &s.entry.tariff
 	switch {
-	case op.sequence == 0 || op.sequence < session.sequence:
+	case request.Sequence == 0 || request.Sequence < session.sequence:
 		return nil, nil, protocol.CodeStaleSequence
-	case op.sequence == session.sequence && op.digest != session.digest:
+	case request.Sequence == session.sequence && request.Digest != session.digest:
 		return nil, nil, protocol.CodeConflict
-	case op.sequence == session.sequence:
+	case request.Sequence == session.sequence:
 		result.Duplicate = true
 	case tariff.Validate() != nil:
 		return nil, nil, protocol.CodeUnavailable
 	default:
-		session.sequence, session.digest = op.sequence, op.digest
+		session.sequence, session.digest = request.Sequence, request.Digest
 		session.price, session.fee, session.keyID = tariff.Price, tariff.Fee, tariff.KeyID
 	}
 	session.lastUsed = s.servingTime

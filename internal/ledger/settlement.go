@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -49,7 +50,9 @@ func codeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int) {
 	for index := range codec.List(c, "settlement items", items, limit) {
 		item := &(*items)[index]
 		c.Fields(itemSize).Uint8((*uint8)(&item.kind)).Uint16(&item.generation).Uint64(&item.sequence).Uint32(&item.value).End()
-		if item.kind < itemClosed || item.kind > itemSuperseded {
+		switch item.kind {
+		case itemClosed, itemEnded, itemSealed, itemSuperseded:
+		default:
 			c.Fail(fmt.Errorf("%w: settlement item kind %d", codec.ErrInvalid, item.kind))
 		}
 	}
@@ -114,15 +117,20 @@ func (s *state) countItemsBefore(peer *peer, cursor Cursor) int {
 	return 0
 }
 
-func (s *Shard) acknowledgeItems(op *operation) protocol.Code {
-	if op.peer >= s.shardCount {
+func init() {
+	registerHandler((*Shard).acknowledgeItems)
+	registerHandler((*Shard).deliverMessage)
+}
+
+func (s *Shard) acknowledgeItems(acknowledgement *op.Acknowledge, _ *Result) protocol.Code {
+	if acknowledgement.Destination >= s.shardCount {
 		return protocol.CodeInvalidArgument
 	}
 	if s.retainsOutbox {
 		return protocol.CodeOK
 	}
-	peer := &s.peers[op.peer]
-	count := s.countItemsBefore(peer, Cursor{Generation: op.generation, Offset: op.number})
+	peer := &s.peers[acknowledgement.Destination]
+	count := s.countItemsBefore(peer, Cursor{Generation: acknowledgement.Generation, Offset: acknowledgement.Offset})
 	peer.outboxOffset += uint64(count)
 	if len(peer.outbox) <= maxItemsPerMessage {
 		peer.outbox = slices.Delete(peer.outbox, 0, count)
@@ -141,9 +149,9 @@ func (s *Shard) sendItem(destination uint16, item settlementItem) {
 	}
 }
 
-func (s *Shard) deliverMessage(op *operation, result *Result) protocol.Code {
+func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Code {
 	message := &s.message
-	c := codec.NewDecoder(op.payload)
+	c := codec.NewDecoder(delivery.Message)
 	message.code(&c)
 	if c.Finish() != nil || message.destination != s.id || message.source == s.id || message.source >= s.shardCount {
 		return protocol.CodeMalformed

@@ -8,16 +8,13 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/sys/prefetch"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Shard is the state of one shard. Its methods are safe for concurrent use.
@@ -39,7 +36,11 @@ type Shard struct {
 
 // scratch is the working memory for one entry.
 type scratch struct {
-	entry            decodedEntry
+	entry   decodedEntry
+	results *Results
+	// operator and text belong to the operation that is being applied.
+	operator         string
+	text             []byte
 	message          settlementMessage
 	discardedResults Results
 	event            Event
@@ -64,8 +65,9 @@ func (s *Shard) unlockWithScratch() {
 // state is everything that a snapshot holds.
 type state struct {
 	id, shardCount uint16
+	version        uint16
 	generation     uint16
-	// mayHaveLostEntries is set for good by Batch.StartGeneration.
+	// mayHaveLostEntries is set by an op.StartGeneration, and never cleared.
 	mayHaveLostEntries bool
 	entryCount         uint64
 	historyHash        uint64
@@ -94,6 +96,9 @@ type state struct {
 	deposits    keyedTable[depositRecord]
 	claims      keyedTable[referenceClaim]
 	sessions    table[session]
+	// sessionNames has the Number of each session that its client named, or 0. It
+	// is indexed like sessions, and may be shorter.
+	sessionNames table[uint64]
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	sessionIndex  sessionIndex
@@ -111,7 +116,7 @@ func NewShard(id, shardCount uint16) *Shard {
 }
 
 func newState(id, shardCount uint16) state {
-	s := state{id: id, shardCount: shardCount, policy: DefaultPolicy(), peers: make([]peer, shardCount)}
+	s := state{id: id, shardCount: shardCount, version: op.Version1, policy: DefaultPolicy(), peers: make([]peer, shardCount)}
 	s.epochSealDelay = s.policy.sealDelay()
 	s.rebuildSessionIndex()
 	for index := range s.peers {
@@ -127,115 +132,9 @@ func (s *Shard) Reset() {
 	s.state = newState(s.id, s.shardCount)
 }
 
-// Apply applies the entry that a [Batch] built, and writes the outcomes to
-// results unless that is nil. An error means that the entry cannot be decoded
-// and had no effect. Apply keeps no reference to entry.
-func (s *Shard) Apply(entry []byte, results *Results) error {
-	s.lockWithScratch()
-	defer s.unlockWithScratch()
-	if err := s.entry.decode(entry); err != nil {
-		return err
-	}
-	if s.snapshotCount.Load() == 0 {
-		s.versions.firstPrivate = 0
-	}
-	if results == nil {
-		results = &s.discardedResults
-	}
-	results.reset()
-	s.prefetchPeers(len(s.entry.operations))
-	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
-		s.prefetchOperations(operations)
-		s.discardedResults.reset()
-		outcomes := extendArena(&results.Operations, len(operations))
-		for index := range operations {
-			outcomes[index].Code = s.applyOperation(&operations[index], &outcomes[index], results)
-			operations[index].payload = nil
-		}
-	}
-	s.entryCount, s.historyHash, s.wallMillis = s.entryCount+1, HashEntry(s.historyHash, entry), s.entry.wallMillis
-	return nil
-}
-
-func (s *Shard) applyOperation(op *operation, result *Result, results *Results) protocol.Code {
-	if op.kind <= kindSetFrozen && op.kind != kindClaimReference && op.account.Shard(s.shardCount) != s.id {
-		return protocol.CodeInvalidArgument
-	}
-	switch op.kind {
-	case kindStartSession:
-		return s.startSession(op, result)
-	case kindOpen:
-		return s.openChains(op, result, results)
-	case kindRedeem:
-		return s.redeemClaims(op, result, results)
-	case kindSpend:
-		return s.spendCash(op, result)
-	case kindClaimReference:
-		return s.claimReference(op, result)
-	case kindDeposit:
-		return s.depositCredit(op, result)
-	case kindChargeBack:
-		return s.chargeBackDeposit(op, result)
-	case kindSetBillAmount:
-		return s.setBillAmount(op, result)
-	case kindSetFrozen:
-		return s.setFrozen(op, result)
-	case kindClosePeriod:
-		return s.closePeriod(op, result)
-	case kindTick:
-		return s.advanceServingTime(time.Duration(op.amount))
-	case kindDeliver:
-		return s.deliverMessage(op, result)
-	case kindAcknowledge:
-		return s.acknowledgeItems(op)
-	case kindSetPolicy:
-		return s.setPolicy(op)
-	case kindSetMetadata:
-		return s.setMetadata(op, result)
-	case kindStartGeneration:
-		return s.startGeneration(op, result)
-	}
-	panic(fmt.Sprintf("ledger: operation kind %d is decoded but not applied", op.kind))
-}
-
-func (s *Shard) setPolicy(op *operation) protocol.Code {
-	var policy Policy
-	if codec.Decode(op.payload, &policy) != nil || policy.Validate() != nil {
-		return protocol.CodeInvalidArgument
-	}
-	s.policy = policy
-	if s.hasChainsInEpoch() {
-		s.epochSealDelay = max(s.epochSealDelay, policy.sealDelay())
-	} else {
-		s.epochSealDelay = policy.sealDelay()
-	}
-	return protocol.CodeOK
-}
-
-func (s *Shard) setMetadata(op *operation, result *Result) protocol.Code {
-	result.Number = s.metadataVersion
-	if len(op.payload) > MaxMetadataSize {
-		return protocol.CodeTooLarge
-	}
-	if op.number != s.metadataVersion {
-		return protocol.CodeConflict
-	}
-	s.metadata = bytes.Clone(op.payload)
-	s.metadataVersion++
-	result.Number = s.metadataVersion
-	return protocol.CodeOK
-}
-
-// Metadata returns the record of [Batch.SetMetadata], which the caller must not
-// modify, and its version.
-func (s *Shard) Metadata() (version uint64, record []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.metadataVersion, s.metadata
-}
-
 // Status summarizes a shard.
 type Status struct {
+	Version    uint16
 	Generation uint16
 	// Period is the open billing period.
 	Period uint32
@@ -263,7 +162,7 @@ func (s *Shard) Status() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := Status{
-		Generation: s.generation, Period: s.openPeriod(),
+		Version: s.version, Generation: s.generation, Period: s.openPeriod(),
 		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
 	}
 	for index := range s.peers {

@@ -31,7 +31,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.deposits = keyedTable[depositRecord]{table: s.deposits.clone()}
 	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
-	snapshot.billCredits, snapshot.sessionIndex = s.billCredits.clone(), sessionIndex{}
+	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
 	snapshot.peers = make([]peer, len(s.peers))
 	for index := range s.peers {
 		snapshot.peers[index] = s.peers[index].clone()

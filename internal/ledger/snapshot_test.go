@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -22,7 +23,7 @@ func expectRowSize[Row any](t *testing.T, expected int) {
 	}
 }
 
-// A change of these sizes requires a new snapshotVersion.
+// A change of these sizes requires a new version.
 func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[accountRow](t, 80)
 	expectRowSize[accountExtension](t, 64)
@@ -111,7 +112,7 @@ func TestRestoreRefusesDamage(t *testing.T) {
 func TestUnknownVersionsAreRefused(t *testing.T) {
 	shard, entries := buildBusyShard(t)
 	data := encodeSnapshot(t, shard.Snapshot())
-	data[len(snapshotMagic)]++
+	data[len(snapshotMagic)] = byte(op.LatestVersion + 1)
 	expectEqual(t, "refusal of a snapshot", errors.Is(shard.Restore(bytes.NewReader(data)), ErrUnsupportedVersion), true)
 	entries[0][0]++
 	expectEqual(t, "refusal of an entry", errors.Is(shard.Apply(entries[0], nil), ErrUnsupportedVersion), true)

@@ -14,14 +14,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
 
-// A snapshot is a magic string, a version, a header with the small fields, the
+// A snapshot is a magic string, the shard's version, a header with the small fields, the
 // tables and chain blocks as little-endian memory images, and the XXH3 hash of
 // all that.
 const (
 	snapshotMagic      = "chunkpay ledger\n"
-	snapshotVersion    = 1
 	snapshotBufferSize = 256 << 10
 	minBufferSize      = 64
 )
@@ -114,6 +114,9 @@ type section interface {
 
 func (s *state) listSections() []section {
 	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.table, &s.claims.table, &s.sessions}
+	if s.version >= op.Version2 {
+		sections = append(sections, &s.sessionNames)
+	}
 	for peerIndex := range s.peers {
 		peer := &s.peers[peerIndex]
 		for index := range peer.issued {
@@ -158,7 +161,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 
 func (s *state) write(w *snapshotWriter) {
 	w.writeBytes([]byte(snapshotMagic))
-	w.writeNumber(snapshotVersion)
+	w.writeNumber(uint64(s.version))
 	header := codec.Append(nil, s)
 	w.writeNumber(uint64(len(header)))
 	w.writeBytes(header)
@@ -240,14 +243,15 @@ func readState(input io.Reader) (*state, error) {
 	if r.readBytes(magic); string(magic) != snapshotMagic {
 		r.fail("magic is %q, expected %q", magic, snapshotMagic)
 	}
-	if version := r.readNumber(); r.err == nil && version != snapshotVersion {
-		return nil, fmt.Errorf("%w: snapshot version %d, expected %d", ErrUnsupportedVersion, version, snapshotVersion)
+	version := r.readNumber()
+	if r.err == nil && (version == 0 || version > uint64(op.LatestVersion)) {
+		return nil, fmt.Errorf("%w: snapshot version %d, expected 1 to %d", ErrUnsupportedVersion, version, op.LatestVersion)
 	}
 	var header []byte
 	for size := r.readNumber(); r.err == nil && uint64(len(header)) < size; {
 		r.readBytes(extendArena(&header, int(min(size-uint64(len(header)), snapshotBufferSize))))
 	}
-	s := new(state)
+	s := &state{version: uint16(version)}
 	if err := codec.Decode(header, s); err != nil {
 		r.fail("header: %v", err)
 	}

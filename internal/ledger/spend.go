@@ -1,23 +1,49 @@
 package ledger
 
 import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
 	secondsPerHour = 3600
-	// maxQualitySeconds is the longest entitlement that an account can hold.
-	maxQualitySeconds = 10 * 366 * 24 * secondsPerHour
+	// MaxQualitySeconds is the longest entitlement that an account can hold.
+	MaxQualitySeconds = 10 * 366 * 24 * secondsPerHour
 )
 
-func (s *Shard) spendCash(op *operation, result *Result) protocol.Code {
-	session, row, code := s.beginRequest(op, result)
+func init() {
+	registerHandler((*Shard).spendCash)
+	registerHandler((*Shard).makePurchase)
+}
+
+func (s *Shard) spendCash(spend *op.Spend, result *Result) protocol.Code {
+	return s.executeSpend(spend, result, func(*account) protocol.Code { return protocol.CodeOK })
+}
+
+func (s *Shard) makePurchase(purchase *op.Purchase, result *Result) protocol.Code {
+	return s.executeSpend(&purchase.Spend, result, func(account *account) protocol.Code {
+		state, isQuality := s.readAccount(account), purchase.Purpose == protocol.PurposeQuality
+		switch {
+		case isQuality && purchase.ExpiresAt != state.QualityExpiresAt, !isQuality && purchase.BillSpent != state.BillSpent:
+			return protocol.CodeAlreadyPurchased
+		case isQuality && purchase.QualityPrice != s.entry.tariff.QualityPrice:
+			return protocol.CodePriceChanged
+		}
+		return protocol.CodeOK
+	})
+}
+
+// executeSpend debits the account once, if checkConditions allows it, and records the outcome for retries.
+func (s *Shard) executeSpend(spend *op.Spend, result *Result, checkConditions func(*account) protocol.Code) protocol.Code {
+	session, row, code := s.beginRequest(&spend.RequestIdentity, result)
 	if code != protocol.CodeOK {
 		return code
 	}
 	if !result.Duplicate {
-		session.outcomes[0], session.code = s.debitCash(row, op.purpose, op.amount)
+		if session.outcomes[0], session.code = 0, checkConditions(&row.value); session.code == protocol.CodeOK {
+			session.outcomes[0], session.code = s.debitCash(row, spend.Purpose, spend.Amount)
+		}
 	}
 	result.ExpiresAt, result.Balance = session.outcomes[0], s.readBalance(&row.value)
 	return session.code
@@ -44,15 +70,24 @@ func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int6
 		s.totals.SpentBill += amount
 		s.emitMovement(EventSpentBill, row, payword.Cash, amount)
 	} else {
-		now, seconds := s.entry.wallMillis/1000, amount*secondsPerHour/int64(s.entry.tariff.QualityPrice)
-		expiresAt = max(now, extension.qualityExpiresAt) + seconds
-		if seconds == 0 || expiresAt-now > maxQualitySeconds {
+		if !s.extendQuality(extension, amount*secondsPerHour/int64(s.entry.tariff.QualityPrice)) {
 			return 0, protocol.CodeInvalidArgument
 		}
-		extension.qualityExpiresAt = expiresAt
+		expiresAt = extension.qualityExpiresAt
 		s.totals.SpentQuality += amount
 		s.emitMovement(EventSpentQuality, row, payword.Cash, amount)
 	}
 	account.available.Cash -= amount
 	return expiresAt, protocol.CodeOK
+}
+
+// extendQuality adds seconds to the entitlement, and reports whether that is within the limits.
+func (s *Shard) extendQuality(extension *accountExtension, seconds int64) bool {
+	now := s.entry.wallMillis / 1000
+	expiresAt := max(now, extension.qualityExpiresAt) + seconds
+	if seconds <= 0 || seconds > MaxQualitySeconds || expiresAt-now > MaxQualitySeconds {
+		return false
+	}
+	extension.qualityExpiresAt = expiresAt
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -20,9 +21,7 @@ func TestCheckBatchHelloNamesTheMismatch(t *testing.T) {
 // FuzzPacket checks that every accepted packet and payload has one encoding.
 func FuzzPacket(f *testing.F) {
 	metadata := &Metadata{Directory: protocol.Directory{Version: protocol.Version, Gateways: []string{"a:1"}}, Brokers: []BrokerAddress{{1, "b:2"}}}
-	for _, value := range []codec.Value{metadata, &Command{Kind: CommandDeliver, Payload: []byte{1}}, &Outcome{Number: 3}, &AccountState{}} {
-		f.Add(AppendPacket(nil, PacketMetadata, codec.Append(nil, value)))
-	}
+	f.Add(AppendPacket(nil, PacketMetadata, codec.Append(nil, metadata)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		kind, payload, err := ReadPacket(bytes.NewReader(input), nil, 1<<10)
 		if err != nil {
@@ -31,7 +30,7 @@ func FuzzPacket(f *testing.F) {
 		if encoded := AppendPacket(nil, kind, payload); !bytes.HasPrefix(input, encoded) {
 			t.Errorf("packet %x is encoded as %x", input, encoded)
 		}
-		for _, value := range []codec.Value{new(Metadata), new(Command), new(Outcome), new(AccountState)} {
+		for _, value := range []codec.Value{new(Metadata), new(op.Command), new(op.Request), new(op.Outcome), new(op.AccountState)} {
 			if codec.Decode(payload, value) == nil && !bytes.Equal(codec.Append(nil, value), payload) {
 				t.Errorf("%T %x is encoded as %x", value, payload, codec.Append(nil, value))
 			}

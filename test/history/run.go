@@ -45,7 +45,8 @@ func NewClusterOptions(replicaCount, brokerCount int) cluster.Options {
 	return cluster.Options{BrokerCount: brokerCount, Partitionable: true, Configure: func(settings *config.Cluster) {
 		settings.ReplicaCount, settings.ShardCount = replicaCount, shardCount
 		settings.Payments.SpendWindow, settings.Payments.RedemptionWindow = time.Second, 2*time.Second
-		settings.Payments.EpochLength = epochLength
+		settings.Payments.EpochLength, settings.Payments.AllowShortWindows = epochLength, true
+		settings.Broker.AccountRequestRate = 250_000
 		settings.Broker.RebuildDelay = 1500 * time.Millisecond
 		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
 	}}

@@ -188,6 +188,13 @@ func callViewerOperations(api *checkedAPI) {
 		step.spend.Session = started.Session
 		api.call(http.MethodPost, "/v1/spend", step.spend, step.expectedStatus, nil)
 	}
+	var state protocol.EntitlementState
+	api.call(http.MethodGet, "/v1/entitlement", nil, http.StatusOK, &state)
+	purchase := state.BuildPurchase(protocol.PurposeQuality, 500_000)
+	for index, expectedStatus := range []int{http.StatusOK, http.StatusConflict} {
+		purchase.Session, purchase.Sequence = started.Session, uint32(5+index)
+		api.call(http.MethodPost, "/v1/purchase", purchase, expectedStatus, nil)
+	}
 }
 
 func callClusterOperations(api *checkedAPI) {

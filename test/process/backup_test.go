@@ -16,9 +16,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -144,7 +144,7 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 	brokers := router.Connect(h.Config, network, router.Options{Logger: slog.New(slog.DiscardHandler)})
 	defer brokers.Close()
 	h.waitUntil("shard 0 has closed the period", func() bool {
-		return brokers.Call(h.ctx, 0, payword.AccountID{}, &wire.Command{Kind: wire.CommandClosePeriod, Number: 1}, new(wire.Outcome)) == nil
+		return brokers.Call(h.ctx, 0, payword.AccountID{}, &op.Request{Operation: &op.ClosePeriod{Period: 1}}, new(op.Outcome)) == nil
 	})
 	h.applyToBrokers(h.Kill)
 	h.restartBrokers()

@@ -46,6 +46,7 @@ func startCluster(t *testing.T) *harness {
 		settings.ShardCount = 4
 		settings.Payments.Price, settings.Payments.Fee = price, fee
 		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
+		settings.Broker.AccountRequestRate = 250_000
 	}})
 }
 

@@ -47,7 +47,7 @@ func startReleasedCluster(t *testing.T, release string) *harness {
 		if err := runExecutable(release, directory, "init --shards 4 --origin "+settings.Origin.Address); err != nil {
 			return err
 		}
-		replacements := []string{"per_minute = 1200", "per_minute = 60000"}
+		replacements := []string{"per_minute = 1200", "per_minute = 60000", "account_request_rate = 500", "account_request_rate = 250000"}
 		for firstPort, nodes := range map[int][]config.Node{7100: settings.Brokers, 7200: settings.Gateways} {
 			for index, node := range nodes {
 				replacements = append(replacements,

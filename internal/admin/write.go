@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Write is an item of a bulk write, which becomes one ledger operation. A field
+// without omitempty or omitzero is required in a request.
+type Write interface {
+	// Route is the same for all items of a type.
+	Route() *WriteRoute
+	// Subject returns the login subject of the account.
+	Subject() string
+	// Validate returns an error that names each field out of range.
+	Validate() error
+	// BuildOperation returns the operation on the ID of the account, and its free text.
+	BuildOperation(account payword.AccountID) (op.Operation, op.Note)
+}
+
+// WriteRoute is the POST route of one type of Write.
+type WriteRoute struct {
+	Path string
+	Role auth.Role
+	// DecodeItems passes the address of an ItemList to decode, and returns the items.
+	DecodeItems func(decode func(list any) *protocol.Error) ([]Write, *protocol.Error)
+}
+
+// WriteRoutes lists the routes that defineWriteRoute has returned.
+var WriteRoutes []*WriteRoute
+
+func defineWriteRoute[Item Write](path string, role auth.Role) *WriteRoute {
+	route := &WriteRoute{Path: path, Role: role, DecodeItems: func(decode func(any) *protocol.Error) ([]Write, *protocol.Error) {
+		var list ItemList[Item]
+		failure := decode(&list)
+		items := make([]Write, len(list.Items))
+		for index, item := range list.Items {
+			items[index] = item
+		}
+		return items, failure
+	}}
+	WriteRoutes = append(WriteRoutes, route)
+	return route
+}
+
+// ItemList is the body of a bulk request.
+type ItemList[Item any] struct {
+	Items []Item `json:"items"`
+}
+
+// ResultList answers a bulk request, with one result for each item, in order.
+type ResultList[Item any] struct {
+	Results []Item `json:"results"`
+}
+
+// Result is the outcome of one write.
+type Result struct {
+	Code protocol.Code `json:"code"`
+	// Amount is what the write credited or took.
+	Amount int64 `json:"amount,omitempty"`
+	// Duplicate reports that an earlier attempt already had the effect.
+	Duplicate bool `json:"duplicate,omitempty"`
+}
+
+// NewResult returns the result of an acknowledged write.
+func NewResult(outcome *op.Outcome) Result {
+	return Result{Amount: outcome.Amount, Duplicate: outcome.Duplicate}
+}
+
+// Err returns nil if the write was acknowledged, and otherwise a *protocol.Error.
+func (r Result) Err() error {
+	if r.Code == protocol.CodeOK {
+		return nil
+	}
+	return protocol.NewError(r.Code)
+}
+
+// ValidateAccount returns an error unless subject can name an account.
+func ValidateAccount(subject string) error {
+	return validateText("account", subject, auth.MaxSubjectLength)
+}
+
+func validateReference(reference string) error {
+	return validateText("reference", reference, MaxReferenceLength)
+}
+
+func validateText(name, text string, maxLength int) error {
+	switch {
+	case text == "" || len(text) > maxLength:
+		return fmt.Errorf("%s has %d bytes, expected 1 to %d", name, len(text), maxLength)
+	case !utf8.ValidString(text):
+		return fmt.Errorf("%s %q is not valid UTF-8", name, text)
+	}
+	return nil
+}
+
+func validateAmount(name string, amount, minimum int64) error {
+	if amount < minimum || amount > ledger.MaxAmount {
+		return fmt.Errorf("%s %d is not between %d and %d", name, amount, minimum, int64(ledger.MaxAmount))
+	}
+	return nil
+}
+
+func validateClass(class payword.Class) error {
+	if !class.Valid() {
+		return errors.New("class is missing")
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"errors"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Deposit credits an account once for each Reference.
+type Deposit struct {
+	Account string `json:"account"`
+	// Amount is added to cash or promo. For the class allowance, it is the level
+	// to which the allowance is topped up.
+	Amount int64         `json:"amount"`
+	Class  payword.Class `json:"class"`
+	// Reference is unique in the cluster.
+	Reference string `json:"reference"`
+	// Disputable marks a payment that may be charged back.
+	Disputable bool `json:"disputable,omitempty"`
+}
+
+var depositRoute = defineWriteRoute[Deposit]("/v1/deposits", auth.RoleBilling)
+
+// Route implements Write.
+func (Deposit) Route() *WriteRoute { return depositRoute }
+
+// Subject implements Write.
+func (d Deposit) Subject() string { return d.Account }
+
+// Validate implements Write.
+func (d Deposit) Validate() error {
+	classErr := validateClass(d.Class)
+	if d.Disputable && d.Class == payword.Promo {
+		classErr = errors.New("a promo deposit cannot be disputable")
+	}
+	return errors.Join(ValidateAccount(d.Account), validateAmount("amount", d.Amount, 1), classErr, validateReference(d.Reference))
+}
+
+// BuildOperation implements Write.
+func (d Deposit) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
+	reference, note := op.HashReference(d.Reference), op.Note{Reference: d.Reference}
+	return &op.Deposit{Account: account, Reference: reference, Amount: d.Amount, Class: d.Class, Disputable: d.Disputable}, note
+}
+
+// BillAmount sets the most that an account may spend on its bill in a period.
+type BillAmount struct {
+	Account string `json:"account"`
+	Amount  int64  `json:"amount"`
+	// Period must be the open period, or 0 to select it.
+	Period uint32 `json:"period,omitempty"`
+}
+
+var billAmountRoute = defineWriteRoute[BillAmount]("/v1/bill-amounts", auth.RoleBilling)
+
+// Route implements Write.
+func (BillAmount) Route() *WriteRoute { return billAmountRoute }
+
+// Subject implements Write.
+func (b BillAmount) Subject() string { return b.Account }
+
+// Validate implements Write.
+func (b BillAmount) Validate() error {
+	return errors.Join(ValidateAccount(b.Account), validateAmount("amount", b.Amount, 0))
+}
+
+// BuildOperation implements Write.
+func (b BillAmount) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
+	return &op.SetBillAmount{Account: account, Period: b.Period, Amount: b.Amount, Name: []byte(b.Account)}, op.Note{}
+}
+
+// Chargeback reverses the disputable deposit with Reference.
+type Chargeback struct {
+	Account   string `json:"account"`
+	Reference string `json:"reference"`
+}
+
+var chargebackRoute = defineWriteRoute[Chargeback]("/v1/chargebacks", auth.RoleBilling)
+
+// Route implements Write.
+func (Chargeback) Route() *WriteRoute { return chargebackRoute }
+
+// Subject implements Write.
+func (c Chargeback) Subject() string { return c.Account }
+
+// Validate implements Write.
+func (c Chargeback) Validate() error {
+	return errors.Join(ValidateAccount(c.Account), validateReference(c.Reference))
+}
+
+// BuildOperation implements Write.
+func (c Chargeback) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
+	return &op.ChargeBack{Account: account, Reference: op.HashReference(c.Reference)}, op.Note{Reference: c.Reference}
+}
+
+// Freeze stops or resumes the opens and spends of an account.
+type Freeze struct {
+	Account string `json:"account"`
+	Frozen  bool   `json:"frozen"`
+}
+
+var freezeRoute = defineWriteRoute[Freeze]("/v1/freezes", auth.RoleBilling)
+
+// Route implements Write.
+func (Freeze) Route() *WriteRoute { return freezeRoute }
+
+// Subject implements Write.
+func (f Freeze) Subject() string { return f.Account }
+
+// Validate implements Write.
+func (f Freeze) Validate() error { return ValidateAccount(f.Account) }
+
+// BuildOperation implements Write.
+func (f Freeze) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
+	return &op.SetFrozen{Account: account, Frozen: f.Frozen}, op.Note{}
+}

@@ -1,0 +1,62 @@
+package broker
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// clockTolerance is the largest difference between two clocks that agree.
+const clockTolerance = 5 * time.Second
+
+// clusterClock tells the time on which a majority of the brokers agree, so that
+// one wrong clock dates no entitlement, expiry, dispute or period.
+type clusterClock struct {
+	// readLocal returns the time of this host.
+	readLocal func() time.Time
+	// agreement is nil until the clocks have agreed once.
+	agreement atomic.Pointer[clockAgreement]
+}
+
+// clockAgreement holds for as long as the local clock does not jump.
+type clockAgreement struct {
+	// offset is the agreed time less the local time at localTime, when the
+	// monotonic clock read monotonicTime.
+	offset                   time.Duration
+	localTime, monotonicTime time.Time
+}
+
+// read returns the best estimate of the time, and whether the brokers agree on it.
+func (c *clusterClock) read() (now time.Time, isAgreed bool) {
+	local, agreement := c.readLocal().Round(0), c.agreement.Load()
+	if agreement == nil {
+		return local, false
+	}
+	expected := agreement.localTime.Add(time.Since(agreement.monotonicTime))
+	if local.Sub(expected).Abs() > clockTolerance {
+		return expected.Add(agreement.offset), false
+	}
+	return local.Add(agreement.offset), true
+}
+
+// now returns the time for an entry that holds no operation with NeedsClock.
+func (c *clusterClock) now() time.Time {
+	now, _ := c.read()
+	return now
+}
+
+// recordOffsets takes the other brokers' times less the local time. It adopts the
+// time that at least minCount clocks, and a majority, share. Without one, it keeps
+// the last agreement and returns false.
+func (c *clusterClock) recordOffsets(offsets []time.Duration, minCount int) (agreedOffset time.Duration, isAgreed bool) {
+	// The local clock is first, so that it stays unchanged if it is among the majority.
+	candidates := append([]time.Duration{0}, offsets...)
+	for _, candidate := range candidates {
+		agreeing := slices.DeleteFunc(slices.Clone(candidates), func(offset time.Duration) bool { return (offset - candidate).Abs() > clockTolerance })
+		if len(agreeing) >= minCount && 2*len(agreeing) > len(candidates) {
+			c.agreement.Store(&clockAgreement{offset: candidate, localTime: c.readLocal().Round(0), monotonicTime: time.Now()})
+			return candidate, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,101 @@
+package broker
+
+import (
+	"context"
+	"errors"
+	"net/rpc"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// greetingInterval applies once the clocks agree and the ledger is upgraded.
+	greetingInterval = 30 * time.Second
+	greetingTimeout  = time.Second
+)
+
+// greeting is what brokers tell each other to agree on the time and on the ledger's version.
+type greeting struct {
+	Time          time.Time
+	LatestVersion uint16
+}
+
+var greetMethod = defineControlMethod("Greet", func(_ context.Context, b *broker, _ struct{}) greeting {
+	return greeting{Time: b.clock.readLocal(), LatestVersion: op.LatestVersion}
+})
+
+// followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
+func (b *broker) followMembers(ctx context.Context) {
+	var lastGreeting time.Time
+	for running := true; running; running = waitForAlignedTime(ctx, settlementInterval) {
+		if !b.isSettled() || time.Since(lastGreeting) > greetingInterval {
+			lastGreeting = time.Now()
+			b.greetMembers(ctx)
+		}
+	}
+}
+
+// isSettled reports whether a greeting can bring nothing but a more recent time.
+func (b *broker) isSettled() bool {
+	_, isAgreed := b.clock.read()
+	return isAgreed && b.canUpgrade.Load()
+}
+
+func (b *broker) greetMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	members, start := b.node.Status().Members, b.clock.readLocal().Round(0)
+	var offsets []time.Duration
+	upgradedIDs, minClockCount := []uint16{b.id}, min(2, b.cluster.ReplicaCount)
+	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
+		if answer.err == nil {
+			offsets = append(offsets, answer.result.Time.Sub(start))
+			if answer.result.LatestVersion >= op.LatestVersion {
+				upgradedIDs = append(upgradedIDs, answer.node.ID)
+			}
+		} else if _, lacksMethod := errors.AsType[rpc.ServerError](answer.err); lacksMethod {
+			minClockCount = 1 // A broker of an earlier release cannot confirm the time.
+		}
+	}
+	// Offsets from a time before a pause or a jump of the local clock would be wrong.
+	if elapsed := b.clock.readLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
+		b.recordClockOffsets(offsets, minClockCount)
+	}
+	lacksSupport := func(member replica.Member) bool { return !slices.Contains(upgradedIDs, uint16(member.ID)) }
+	if len(members) > 0 && !slices.ContainsFunc(members, lacksSupport) {
+		b.canUpgrade.Store(true)
+	}
+}
+
+func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {
+	offset, isAgreed := b.clock.recordOffsets(offsets, minCount)
+	if isAgreed {
+		b.metrics.clockOffset.Set(offset.Seconds())
+	}
+	if offset != 0 {
+		b.logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
+	}
+}
+
+// finishUpgrade returns an error while every member supports the latest version,
+// but this broker does not yet see the settings that record the upgrade.
+func (b *broker) finishUpgrade(ctx context.Context) error {
+	if !b.isSettled() {
+		b.greetMembers(ctx)
+	}
+	if b.canUpgrade.Load() && !b.settings.Load().hasWindows {
+		if b.refreshSettings(ctx); !b.settings.Load().hasWindows {
+			return errors.New("the upgrade of the ledger is not recorded yet")
+		}
+	}
+	return nil
+}
+
+func newUpgradeRefusal(definition *op.Definition) *protocol.Error {
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"operation %s needs ledger version %d, which starts once every broker is reachable and supports it", definition.Name, definition.MinVersion)
+}

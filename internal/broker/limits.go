@@ -1,0 +1,156 @@
+package broker
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	rateSlotCount = 1 << 14
+	// requestsPerWrite derives the limits on chains and on unpaid writes from the
+	// one on requests. By default, each is then 2 a second; a viewer needs 0.4.
+	requestsPerWrite = 250
+)
+
+// accountLimits holds each account's budget of CPU time and of log space. Each
+// broker counts for the shards that it serves.
+type accountLimits struct {
+	seed  maphash.Seed
+	start time.Time
+	// unpaidWrites counts the operations that enter the log without crediting a token.
+	requests, failures, chains, unpaidWrites rateLimit
+
+	// mutex is taken once for a whole proposal. Atomic stores instead would
+	// serialize the cache misses.
+	mutex sync.Mutex
+	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites rateSlot }
+}
+
+func newAccountLimits(settings config.BrokerSettings) *accountLimits {
+	writeRate := float64(settings.AccountRequestRate) / requestsPerWrite
+	return &accountLimits{
+		seed: maphash.MakeSeed(), start: time.Now(),
+		requests:     newRateLimit("requests", float64(settings.AccountRequestRate), 4*time.Second),
+		failures:     newRateLimit("failed verifications", float64(settings.AccountFailureRate), time.Minute),
+		chains:       newRateLimit("chains", writeRate, 2*time.Minute),
+		unpaidWrites: newRateLimit("writes that credit nothing", writeRate, 5*time.Minute),
+	}
+}
+
+// prepareCharge marks r for admitRequests, and prefetches the account's slot.
+func (l *accountLimits) prepareCharge(r *request, cost int) {
+	r.cost, r.limitKey = int32(cost), maphash.Comparable(l.seed, r.account)
+	prefetch.Value(&l.slots[r.limitKey%rateSlotCount])
+}
+
+// admitRequests charges the account of each request that has a cost, or sets its failure.
+func (l *accountLimits) admitRequests(requests []request, now time.Time) {
+	clock := now.Sub(l.start)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range requests {
+		if r := &requests[index]; r.cost > 0 {
+			r.failure = l.admitLocked(r, clock)
+		}
+	}
+}
+
+func (l *accountLimits) admitLocked(r *request, clock time.Duration) (refusal *protocol.Error) {
+	key := r.limitKey
+	slot := &l.slots[key%rateSlotCount]
+	if refusal = l.requests.check(&slot.requests, key, clock); refusal != nil {
+		return refusal
+	}
+	switch r.definition {
+	case nil:
+	case openDefinition:
+		if refusal = l.chains.check(&slot.chains, key, clock); refusal == nil {
+			l.chains.charge(&slot.chains, key, int(r.count), clock)
+		}
+	case redeemDefinition:
+		// A redemption that credits tokens is never refused for the others.
+		r.isOverBudget = l.unpaidWrites.measureDelay(&slot.unpaidWrites, key, clock) > 0
+		refusal = l.failures.check(&slot.failures, key, clock)
+	default:
+		refusal = l.unpaidWrites.check(&slot.unpaidWrites, key, clock)
+	}
+	if refusal == nil {
+		l.requests.charge(&slot.requests, key, int(r.cost), clock)
+	}
+	return refusal
+}
+
+func (l *accountLimits) recordFailure(account *payword.AccountID, now time.Time) {
+	key := maphash.Comparable(l.seed, *account)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failures.charge(&l.slots[key%rateSlotCount].failures, key, 1, now.Sub(l.start))
+}
+
+func (l *accountLimits) recordUnpaidWrites(key uint64, count int, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.unpaidWrites.charge(&l.slots[key%rateSlotCount].unpaidWrites, key, count, now.Sub(l.start))
+}
+
+// rateLimit limits rates by the generic cell rate algorithm, in fixed memory.
+//
+// Keys that share a slot are not charged for each other: a key takes over the
+// slot if its charge is at least the holder's backlog, and otherwise goes
+// uncounted. A key above the rate therefore keeps its slot, and the error admits
+// too much, never too little.
+type rateLimit struct {
+	subject  string
+	rate     float64
+	interval time.Duration
+	burst    time.Duration
+}
+
+type rateSlot struct {
+	key uint64
+	// paidUntil is the time at which the key's past requests are within the rate.
+	paidUntil time.Duration
+}
+
+func newRateLimit(subject string, rate float64, burst time.Duration) rateLimit {
+	return rateLimit{subject: subject, rate: rate, interval: time.Duration(float64(time.Second) / rate), burst: burst}
+}
+
+// measureDelay returns how long key must wait; a value of 0 or less admits it.
+func (l *rateLimit) measureDelay(slot *rateSlot, key uint64, now time.Duration) time.Duration {
+	if slot.key != key {
+		return 0
+	}
+	return slot.paidUntil - now - l.burst
+}
+
+// check returns a refusal if key must wait.
+func (l *rateLimit) check(slot *rateSlot, key uint64, now time.Duration) *protocol.Error {
+	if delay := l.measureDelay(slot, key, now); delay > 0 {
+		return l.buildRefusal(delay)
+	}
+	return nil
+}
+
+func (l *rateLimit) buildRefusal(delay time.Duration) *protocol.Error {
+	refusal := protocol.Errorf(protocol.CodeRateLimited, "the account exceeded %g %s a second", l.rate, l.subject)
+	refusal.RetryAfterMillis = uint32(delay.Milliseconds() + 1)
+	return refusal
+}
+
+func (l *rateLimit) charge(slot *rateSlot, key uint64, cost int, now time.Duration) {
+	charge := time.Duration(cost) * l.interval
+	if slot.key != key {
+		if slot.paidUntil-now > charge {
+			return
+		}
+		*slot = rateSlot{key: key}
+	}
+	slot.paidUntil = max(slot.paidUntil, now) + charge
+}

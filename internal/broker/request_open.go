@@ -1,0 +1,54 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+var openDefinition = new(op.Open).Definition()
+
+func decodeOpen(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
+	// The list is decoded directly into the spare capacity of p.chains.
+	p.chains = slices.Grow(p.chains, protocol.MaxChainsPerOpen)
+	open := protocol.Open{Chains: p.chains[len(p.chains):]}
+	open.Code(c)
+	if failure := p.finishDecoding(r, c, &r.account); failure != nil {
+		return demand{}, failure
+	}
+	if len(open.Chains) == 0 {
+		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "open has no chains")
+	}
+	r.definition, r.session, r.sequence, r.useCash = openDefinition, open.Session, open.Sequence, open.UseCash
+	r.first, r.count = int32(len(p.chains)), int32(len(open.Chains))
+	p.chains = p.chains[:r.first+r.count]
+	if open.Urgent {
+		return urgentDemand, nil
+	}
+	return normalDemand, nil
+}
+
+func proposeOpen(p *proposal, r *request) {
+	p.batch.Open(r.account, &protocol.Open{
+		Session: r.session, Sequence: r.sequence, UseCash: r.useCash, Chains: p.chains[r.first : r.first+r.count],
+	})
+}
+
+// encodeOpened takes commitments in the order in which collectCommitments built them.
+func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
+	work := w.findKeyWork(result.Tariff.KeyID)
+	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
+	for position := range result.Grants {
+		opened := &w.opened.Results[position]
+		if opened.Code = result.Grants[position].Code; opened.Code == protocol.CodeOK {
+			opened.Commitment = work.commitments[work.sentCount]
+			work.sentCount++
+		}
+		w.counts.chains[opened.Code]++
+	}
+	w.opened.Code(c)
+	return nil
+}

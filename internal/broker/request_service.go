@@ -1,0 +1,90 @@
+package broker
+
+import (
+	"context"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// BuildRequest implements admin.Backend. Until every member is known to support
+// op.Version2, it uses the form that earlier releases read, which has no operator or note.
+func (b *broker) BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error) {
+	if b.canUpgrade.Load() {
+		return router.Request{Shard: shard, Message: request}, nil
+	}
+	command, account := op.BuildCommand(request.Operation)
+	if command == nil {
+		return router.Request{}, newUpgradeRefusal(request.Operation.Definition())
+	}
+	return router.Request{Shard: shard, Account: account, Message: command}, nil
+}
+
+// callShard sends operation to the leader of shard.
+func (b *broker) callShard(ctx context.Context, shard uint16, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
+	request, failure := b.BuildRequest(shard, &op.Request{Operation: operation})
+	if failure == nil {
+		failure = b.router.Call(ctx, shard, request.Account, request.Message, &outcome)
+	}
+	return outcome, failure
+}
+
+func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
+	var request op.Request
+	request.Code(c)
+	if c.Err() == nil {
+		// Its sender has seen every member support op.Version2.
+		p.pipeline.broker.canUpgrade.Store(true)
+	}
+	return p.acceptServiceRequest(r, c, request)
+}
+
+func decodeCommand(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
+	var command op.Command
+	command.Code(c)
+	return p.acceptServiceRequest(r, c, op.Request{Operation: command.BuildOperation(r.account)})
+}
+
+func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.Request) (demand, *protocol.Error) {
+	if request.Operation == nil {
+		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "broker %d does not know the operation", p.pipeline.broker.id)
+	}
+	definition := request.Operation.Definition()
+	if failure := p.finishDecoding(r, c, request.Operation.RoutingKey()); failure != nil {
+		return demand{}, failure
+	}
+	switch {
+	case definition.Sender != op.SenderBroker:
+		return demand{}, protocol.Errorf(protocol.CodeForbidden, "operation %s cannot be requested by a broker", definition.Name)
+	case definition.IsRead:
+		p.addRead(r, request.Operation)
+	default:
+		p.addOperation(r, request)
+	}
+	if definition.IsBulk {
+		return demand{priority: priorityNormal}, nil
+	}
+	return demand{priority: priorityUrgent}, nil
+}
+
+func proposeServiceRequest(p *proposal, r *request) {
+	if p.version >= op.Version2 {
+		p.batch.AppendRequest(&p.operations[r.first])
+	} else {
+		proposeOperation(p, r)
+	}
+}
+
+func encodeOutcome(_ *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
+	if r.definition == nil {
+		if result = p.reads[r.first].result; result.Code != protocol.CodeOK {
+			return protocol.NewError(result.Code)
+		}
+	}
+	outcome := result.BuildOutcome()
+	outcome.Code(c)
+	return nil
+}

@@ -1,0 +1,92 @@
+package broker
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// windowTransition follows a change of the spend window. An uploader may still
+// use the old window or already use the new one on an old chain. So viewers are
+// told the shortest window, and the ledger waits for the longest, until EndsAt.
+type windowTransition struct {
+	ShortestSeconds uint32    `json:"shortest_s"`
+	LongestSeconds  uint32    `json:"longest_s"`
+	EndsAt          time.Time `json:"ends_at"`
+}
+
+// changeWindows sets the windows of s to next, with the transition that keeps accepted tokens redeemable.
+func (s *storedSettings) changeWindows(next admin.Windows, now time.Time) {
+	if next.SpendWindowSeconds != s.SpendWindowSeconds {
+		shortest, longest := s.getSpendWindowRange()
+		endsAt := now.Add(convertSeconds(longest) + convertSeconds(s.RedemptionWindowSeconds))
+		if endsAt.Before(s.Transition.EndsAt) {
+			endsAt = s.Transition.EndsAt
+		}
+		s.Transition = windowTransition{min(shortest, next.SpendWindowSeconds), max(longest, next.SpendWindowSeconds), endsAt.UTC()}
+	}
+	s.Windows = next
+}
+
+func (s *storedSettings) getSpendWindowRange() (shortestSeconds, longestSeconds uint32) {
+	return cmp.Or(s.Transition.ShortestSeconds, s.SpendWindowSeconds), cmp.Or(s.Transition.LongestSeconds, s.SpendWindowSeconds)
+}
+
+func (s *storedSettings) buildPolicy() ledger.Policy {
+	_, longest := s.getSpendWindowRange()
+	policy := ledger.DefaultPolicy()
+	policy.SpendWindow, policy.RedemptionWindow = convertSeconds(longest), convertSeconds(s.RedemptionWindowSeconds)
+	policy.EpochDuration = convertSeconds(s.EpochLengthSeconds)
+	return policy
+}
+
+func convertSeconds(seconds uint32) time.Duration { return time.Duration(seconds) * time.Second }
+
+// selectPolicy returns the policy that state should have. Until the settings have
+// windows, only a shard without accounts takes those of the configuration file.
+func (b *broker) selectPolicy(state *ledger.Shard) ledger.Policy {
+	if settings := b.settings.Load(); settings != nil && settings.hasWindows {
+		return settings.policy
+	}
+	if state.Status().AccountCount == 0 {
+		return (&storedSettings{Settings: admin.Settings{Windows: b.readFileWindows()}}).buildPolicy()
+	}
+	return state.Policy()
+}
+
+func (b *broker) readFileWindows() admin.Windows {
+	payments := &b.cluster.Payments
+	return admin.NewWindows(payments.SpendWindow, payments.RedemptionWindow, payments.EpochLength)
+}
+
+// adoptFileWindows gives settings without windows those of the configuration
+// file, as a change from the ones that the settings shard has applied.
+func (b *broker) adoptFileWindows(settings *storedSettings) {
+	policy := b.selectPolicy(b.shards[settingsShard].ledger)
+	settings.Windows = admin.NewWindows(policy.SpendWindow, policy.RedemptionWindow, policy.EpochDuration)
+	settings.changeWindows(b.readFileWindows(), b.clock.now())
+}
+
+// maintainWindows stores the windows once the ledger can be upgraded, and ends a
+// transition that is due. Only the leader of the settings shard does so.
+func (b *broker) maintainWindows(ctx context.Context) {
+	current := b.settings.Load()
+	now, isAgreed := b.clock.read()
+	if current == nil || !isAgreed || !b.canUpgrade.Load() || !b.shards[settingsShard].isServing() {
+		return
+	}
+	next := current.storedSettings
+	switch {
+	case !current.hasWindows:
+		next.Transition = windowTransition{}
+		b.adoptFileWindows(&next)
+	case next.Transition != windowTransition{} && now.After(next.Transition.EndsAt):
+		next.Transition = windowTransition{}
+	default:
+		return
+	}
+	_ = b.storeSettings(ctx, current, &next) // The next poll repeats it.
+}

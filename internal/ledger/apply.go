@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// handlers holds the function that executes each kind of operation.
+var handlers [256]func(*Shard, op.Operation, *Result) protocol.Code
+
+// registerHandler makes handle execute the operations of its parameter's type.
+func registerHandler[Pointer op.Operation](handle func(*Shard, Pointer, *Result) protocol.Code) {
+	var operation Pointer
+	handlers[operation.Definition().Kind] = func(s *Shard, operation op.Operation, result *Result) protocol.Code {
+		return handle(s, operation.(Pointer), result)
+	}
+}
+
+// Apply applies the entry that a [Batch] built, and writes the outcomes to
+// results unless that is nil. An error means that the entry cannot be decoded
+// and had no effect. The state keeps no reference to entry.
+func (s *Shard) Apply(entry []byte, results *Results) error {
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
+	if err := s.entry.decode(entry); err != nil {
+		return err
+	}
+	if s.snapshotCount.Load() == 0 {
+		s.versions.firstPrivate = 0
+	}
+	if s.results = results; results == nil {
+		s.results = &s.discardedResults
+	}
+	s.results.reset()
+	s.operator = ""
+	s.prefetchPeers(len(s.entry.operations))
+	texts, operationIndex := s.entry.texts, uint32(0)
+	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
+		s.prefetchOperations(operations)
+		s.discardedResults.reset()
+		outcomes := extendArena(&s.results.Operations, len(operations))
+		for index, operation := range operations {
+			if s.text = nil; len(texts) > 0 && texts[0].operationIndex == operationIndex {
+				s.text, texts = texts[0].text, texts[1:]
+			}
+			outcomes[index].Code = s.executeOperation(operation, false, &outcomes[index])
+			operationIndex++
+		}
+	}
+	s.results = nil
+	s.entryCount, s.historyHash, s.wallMillis = s.entryCount+1, HashEntry(s.historyHash, StripTexts(entry)), s.entry.wallMillis
+	return nil
+}
+
+// Read answers an operation whose definition has IsRead.
+func (s *Shard) Read(operation op.Operation) (result Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result.Code = s.executeOperation(operation, true, &result)
+	return result
+}
+
+func (s *Shard) executeOperation(operation op.Operation, isRead bool, result *Result) protocol.Code {
+	definition, key := operation.Definition(), operation.RoutingKey()
+	switch {
+	case definition.IsRead != isRead || key != nil && key.Shard(s.shardCount) != s.id:
+		return protocol.CodeInvalidArgument
+	case definition.MinVersion > s.version:
+		return protocol.CodeUnavailable
+	}
+	return handlers[definition.Kind](s, operation, result)
+}

@@ -1,0 +1,146 @@
+package op
+
+import (
+	"math"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// ClaimReference binds Reference to Account on the shard of the reference, which
+// makes references unique across shards. Another account yields protocol.CodeConflict.
+type ClaimReference struct {
+	Account   payword.AccountID
+	Reference Reference
+}
+
+var claimReferenceDefinition = define[ClaimReference](Definition{Kind: 5, Name: "claim_reference", Sender: SenderBroker, IsBulk: true})
+
+// Definition implements Operation.
+func (*ClaimReference) Definition() *Definition { return claimReferenceDefinition }
+
+// RoutingKey implements Operation.
+func (o *ClaimReference) RoutingKey() *payword.AccountID { return (*payword.AccountID)(&o.Reference) }
+
+// Code implements Operation.
+func (o *ClaimReference) Code(c *codec.Codec) {
+	c.Array(o.Account[:])
+	c.Array(o.Reference[:])
+}
+
+// Deposit credits Account once for each Reference. Its result has the credited
+// Amount and Duplicate. A reference that was used with other values yields protocol.CodeConflict.
+type Deposit struct {
+	Account   payword.AccountID
+	Reference Reference
+	// Amount is added to cash or promo. For allowance it is the level to which
+	// the allowance, including its part in escrow, is topped up.
+	Amount int64
+	Class  payword.Class
+	// Disputable marks a payment that may be charged back. Promo cannot be disputable.
+	Disputable bool
+}
+
+var depositDefinition = define[Deposit](Definition{Kind: 6, Name: "deposit", Sender: SenderBroker, IsBulk: true, NeedsClock: true})
+
+// Definition implements Operation.
+func (*Deposit) Definition() *Definition { return depositDefinition }
+
+// RoutingKey implements Operation.
+func (o *Deposit) RoutingKey() *payword.AccountID { return &o.Account }
+
+// GetReference implements Referenced.
+func (o *Deposit) GetReference() Reference { return o.Reference }
+
+// Code implements Operation.
+func (o *Deposit) Code(c *codec.Codec) {
+	c.Array(o.Account[:])
+	c.Array(o.Reference[:])
+	c.Int64(&o.Amount)
+	c.Uint8((*uint8)(&o.Class))
+	c.Bool(&o.Disputable)
+}
+
+// ChargeBack reverses the disputable deposit with Reference, once. It takes cash
+// and allowance, and records the rest as debt. Its result has Amount and Duplicate.
+type ChargeBack struct {
+	Account   payword.AccountID
+	Reference Reference
+}
+
+var chargeBackDefinition = define[ChargeBack](Definition{Kind: 7, Name: "charge_back", Sender: SenderBroker})
+
+// Definition implements Operation.
+func (*ChargeBack) Definition() *Definition { return chargeBackDefinition }
+
+// RoutingKey implements Operation.
+func (o *ChargeBack) RoutingKey() *payword.AccountID { return &o.Account }
+
+// Code implements Operation.
+func (o *ChargeBack) Code(c *codec.Codec) {
+	c.Array(o.Account[:])
+	c.Array(o.Reference[:])
+}
+
+// SetBillAmount sets the most that Account may spend on its bill in Period. Its
+// result has the open period as Number.
+type SetBillAmount struct {
+	Account payword.AccountID
+	// Period must be the open period, or 0 to select it.
+	Period uint32
+	Amount int64
+	// Name identifies the account in the export of bill credits.
+	Name []byte `json:"-"`
+}
+
+var setBillAmountDefinition = define[SetBillAmount](Definition{Kind: 8, Name: "set_bill_amount", Sender: SenderBroker})
+
+// Definition implements Operation.
+func (*SetBillAmount) Definition() *Definition { return setBillAmountDefinition }
+
+// RoutingKey implements Operation.
+func (o *SetBillAmount) RoutingKey() *payword.AccountID { return &o.Account }
+
+// Code implements Operation.
+func (o *SetBillAmount) Code(c *codec.Codec) {
+	c.Array(o.Account[:])
+	c.Uint32(&o.Period)
+	c.Int64(&o.Amount)
+	c.Bytes("name", &o.Name, math.MaxInt32)
+}
+
+// SetFrozen stops or resumes the opens and spends of Account. A frozen account
+// still redeems, and its chains stay redeemable.
+type SetFrozen struct {
+	Account payword.AccountID
+	Frozen  bool
+}
+
+var setFrozenDefinition = define[SetFrozen](Definition{Kind: 9, Name: "set_frozen", Sender: SenderBroker})
+
+// Definition implements Operation.
+func (*SetFrozen) Definition() *Definition { return setFrozenDefinition }
+
+// RoutingKey implements Operation.
+func (o *SetFrozen) RoutingKey() *payword.AccountID { return &o.Account }
+
+// Code implements Operation.
+func (o *SetFrozen) Code(c *codec.Codec) {
+	c.Array(o.Account[:])
+	c.Bool(&o.Frozen)
+}
+
+// ClosePeriod ends Period and opens the next. The first period is 1. Its result
+// has Duplicate, and the open period as Number.
+type ClosePeriod struct {
+	unrouted
+	Period uint32
+}
+
+var closePeriodDefinition = define[ClosePeriod](Definition{Kind: 10, Name: "close_period", Sender: SenderBroker, NeedsClock: true})
+
+// Definition implements Operation.
+func (*ClosePeriod) Definition() *Definition { return closePeriodDefinition }
+
+// Code implements Operation.
+func (o *ClosePeriod) Code(c *codec.Codec) { c.Uint32(&o.Period) }

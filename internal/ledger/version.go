@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// A shard at op.Version1 applies entries and writes snapshots exactly as the
+// releases that know no other version, so their replicas can share a group. Every
+// change to the state's behaviour or format must depend on a later version.
+
+func init() { registerHandler((*Shard).upgrade) }
+
+func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
+	if result.Duplicate = upgrade.Version <= s.version; !result.Duplicate {
+		s.version = upgrade.Version
+	}
+	return protocol.CodeOK
+}
+
+// Version returns the version of the shard's state.
+func (s *Shard) Version() uint16 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version
+}
+
+// Version returns the version of the state.
+func (s *Snapshot) Version() uint16 { return s.version }

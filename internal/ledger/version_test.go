@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// replayVersion1Log applies a log with every kind of operation that commit c3204ff
+// wrote, and checks the hash that it computed after each entry.
+func replayVersion1Log(t *testing.T) *fixture {
+	var records []struct {
+		Shard uint16
+		Entry []byte
+		Hash  uint64 `json:",string"`
+	}
+	file := testutil.Must(gzip.NewReader(bytes.NewReader(testutil.Must(os.ReadFile("testdata/version-1-log.json.gz")))))
+	testutil.RequireNoError(t, json.NewDecoder(file).Decode(&records))
+	f := newFixture(t, 2)
+	for index, record := range records {
+		testutil.RequireNoError(t, f.shards[record.Shard].Apply(record.Entry, nil))
+		expectEqual(t, fmt.Sprint("hash after entry ", index), hashShard(f.shards[record.Shard]), record.Hash)
+	}
+	return f
+}
+
+func (f *fixture) upgradeShards() {
+	for shard := range f.shardCount() {
+		f.applyBatch(shard, func(b *Batch) { b.Append(&op.Upgrade{Version: op.LatestVersion}) })
+	}
+}
+
+func TestVersion1LogReplaysToTheSameStateAndUpgrades(t *testing.T) {
+	f := replayVersion1Log(t)
+	before := f.expectBalanced()
+	f.upgradeShards()
+	for _, shard := range f.shards {
+		restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+		expectEqual(t, "version", shard.Version(), op.LatestVersion)
+	}
+	expectEqual(t, "available credit after the upgrade", f.expectBalanced().Available, before.Available)
+}
+
+func TestEveryOperationHasAHandlerAndWaitsForItsVersion(t *testing.T) {
+	for definition := range op.ListDefinitions() {
+		if handlers[definition.Kind] == nil || definition.New().Definition() != definition {
+			t.Errorf("operation %s has no handler, or returns another definition", definition.Name)
+		} else if definition.MinVersion > op.Version1 {
+			result := newFixture(t, 1).applyBatch(0, func(b *Batch) { b.Append(definition.New()) })
+			expectEqual(t, "code of "+definition.Name+" before the upgrade", result.Code, protocol.CodeUnavailable)
+		}
+	}
+}
+
+func TestClientNamedSessionStartsWithItsFirstOpen(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fundAccount(payer, payword.Cash, 1e9)
+	d := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	first := d.buildOpen(payee, 5)
+	expectEqual(t, "code before the upgrade", d.applyOpen(first).Code, protocol.CodeUnknownSession)
+	f.upgradeShards()
+	grant := d.applyOpen(first).Grants[0]
+	restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
+	expectEqual(t, "grant of a retry", d.applyOpen(first).Grants[0], grant)
+	d.openChain(payee, 5)
+	expectEqual(t, "code of a delayed copy", d.applyOpen(first).Code, protocol.CodeStaleSequence)
+	expectEqual(t, "escrow", f.getBalance(payer).Escrow, 1000)
+
+	other := &device{fixture: f, account: payee, session: d.session, sequence: 5}
+	expectEqual(t, "code of a later sequence in an unknown session", other.applyOpen(other.buildOpen(payer, 1)).Code, protocol.CodeUnknownSession)
+	for range MaxSessionsPerAccount * 2 {
+		f.startDevice(payer)
+	}
+	expectEqual(t, "code in a replaced session", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
+}
