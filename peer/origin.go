@@ -115,14 +115,30 @@ func (p *Peer) runOriginFetch(ctx context.Context, chunk *manifest.Chunk) {
 
 func (p *Peer) fetchWithRetries(ctx context.Context, chunk *manifest.Chunk, buffer []byte) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, originTimeout)
+		// The timeout doubles, so that a link too slow for the first still plays.
+		attemptCtx, cancel := context.WithTimeout(ctx, originTimeout<<(attempt-1))
 		data, err := p.title.FetchChunk(attemptCtx, chunk, buffer)
 		cancel()
-		if err == nil || attempt == originAttemptCount || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
+		if err == nil || attempt == originAttemptCount || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) || !p.hasWaiter(chunk.ID) {
 			return data, err
 		}
 		if err := sleep.For(ctx, time.Duration(attempt)*originRetryDelay); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// hasWaiter reports whether a read is blocked on id. A prefetch is not repeated at
+// once, because that would multiply the load on an origin that is failing.
+func (p *Peer) hasWaiter(id manifest.ChunkID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.waiters[id]) > 0
+}
+
+// IsEnabled reports whether neither Settings.OriginOnly nor the operator's rollout has switched peers off.
+func (p *Peer) IsEnabled() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peersEnabled && !p.settings.OriginOnly
 }

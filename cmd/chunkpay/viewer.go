@@ -2,15 +2,14 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 // newViewerConfig returns the client configuration of an account, with a wallet
@@ -21,7 +20,7 @@ func newViewerConfig(settings *config.Cluster, account, loginToken, walletName s
 	if err != nil {
 		return client.Config{}, err
 	}
-	directory, err := createViewerDirectory(settings, account)
+	directory, err := watch.CreateAccountDirectory(settings.Directory, account)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -39,12 +38,4 @@ func newViewerConfig(settings *config.Cluster, account, loginToken, walletName s
 		viewer.Login = func(context.Context) (string, error) { return issuer.IssueToken(account, time.Hour, auth.Claims{}) }
 	}
 	return viewer, auth.ValidateSubject(account)
-}
-
-// createViewerDirectory returns the directory of an account's local files. Its
-// name is a hash, because an account name can hold any character.
-func createViewerDirectory(settings *config.Cluster, account string) (string, error) {
-	digest := sha256.Sum256([]byte(account))
-	directory := filepath.Join(settings.Directory, "viewers", fmt.Sprintf("%x", digest[:16]))
-	return directory, os.MkdirAll(directory, 0o700)
 }

@@ -2,104 +2,163 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
-	"path"
+	"net/url"
 	"strings"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/origin"
+	"github.com/novellastream/chunkpay/internal/playlist"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+	"github.com/novellastream/chunkpay/peer/playback"
 )
 
-// keySize is the size of an AES-128 key.
-const keySize = 16
+// outageTimeout is how long a player's request waits for an unavailable origin.
+// Many players skip a segment, or stop, at the first error status.
+const outageTimeout = 5 * time.Minute
+
+// exchange is one request of the player.
+type exchange struct {
+	resource
+	writer  *deferredResponse
+	request *http.Request
+	// requested is the URL that the player would request without chunkpay, and
+	// upstream is that URL with the title's query and the host of a pathway clone.
+	requested, upstream *url.URL
+	// titlePath is "" for a URL outside the title.
+	titlePath string
+}
 
 // NewHandler returns the handler that serves the title's files at their own paths.
 func (v *Viewer) NewHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", http.RedirectHandler(v.FormatEntryURL(""), http.StatusFound))
-	mux.HandleFunc("GET /{path...}", v.serveFile)
-	return httpserver.RestrictToLoopback(mux)
+	// A ServeMux would clean the path, and so change a signed URL.
+	return httpserver.RestrictToLoopback(http.HandlerFunc(v.handleRequest))
 }
 
-func (v *Viewer) serveFile(writer http.ResponseWriter, request *http.Request) {
-	filePath := request.PathValue("path")
-	// ServeContent reads several ranges in a goroutine that may outlive it. No
-	// player asks for several, and a server may ignore the header.
-	if strings.Contains(request.Header.Get("Range"), ",") {
-		request.Header.Del("Range")
+func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	uri := request.RequestURI
+	if !strings.HasPrefix(uri, "/") {
+		uri = request.URL.RequestURI()
 	}
-	response := &deferredResponse{ResponseWriter: writer}
-	content, err := v.openContent(request, filePath)
-	if err == nil {
-		writer.Header().Set("Content-Type", origin.FindContentType(filePath))
-		reader := &errorRecorder{ReadSeeker: content}
-		http.ServeContent(response, request, "", time.Time{}, reader)
-		err = reader.err
+	target := v.routes.parseLocalURI(uri)
+	switch {
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+		http.Error(writer, fmt.Sprintf("method is %s, expected GET or HEAD", request.Method), http.StatusMethodNotAllowed)
+	case request.URL.Path == "/" && v.entryURL != nil:
+		http.Redirect(writer, request, v.FormatEntryURL(""), http.StatusFound)
+	case target == nil:
+		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
+	default:
+		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
+		current.upstream, current.titlePath = v.routes.addTitleQuery(v.routes.applyClonedHost(target)), v.routes.findPath(current.logicalURL)
+		v.finishResponse(current, v.serveResource(current))
 	}
-	if err == nil || request.Context().Err() != nil {
-		response.sendHeader()
+}
+
+func (v *Viewer) serveResource(current *exchange) error {
+	switch {
+	case current.role == playlist.Steering:
+		return v.serveSteering(current)
+	case current.role == playlist.Rendition || playlist.IsPath(current.titlePath):
+		return v.servePlaylist(current)
+	case !v.isVerifying():
+		return v.servePlain(current)
+	}
+	err := v.serveVerified(current)
+	// A gateway may have switched peers off since the check above.
+	if mayBypass := errors.Is(err, manifest.ErrNotListed) && current.mayBeUnlisted || err != nil && !v.isVerifying(); mayBypass && !current.writer.isHeaderSent {
+		clear(current.writer.Header())
+		return v.servePlain(current)
+	}
+	return err
+}
+
+func (v *Viewer) finishResponse(current *exchange, err error) {
+	if err == nil || current.request.Context().Err() != nil {
+		current.writer.sendHeader()
 		return
 	}
 	status := http.StatusBadGateway
 	switch {
 	case errors.Is(err, manifest.ErrForbidden):
 		status = http.StatusForbidden
-	case errors.Is(err, manifest.ErrNotListed):
+	case errors.Is(err, manifest.ErrNotListed), errors.Is(err, fs.ErrNotExist):
 		status = http.StatusNotFound
 	default:
-		v.logger.Warn("cannot serve a file", "path", filePath, "error", err)
+		v.logger.Warn("cannot serve a file", "url", httpsource.DescribeURL(current.upstream), "error", err)
 	}
-	if response.isHeaderSent {
+	if current.writer.isHeaderSent {
 		// Only a broken connection tells the player that the body is incomplete.
 		panic(http.ErrAbortHandler)
 	}
-	writer.Header().Del("Content-Range")
-	http.Error(writer, err.Error(), status)
+	current.writer.Header().Del("Content-Range")
+	http.Error(current.writer.ResponseWriter, err.Error(), status)
 }
 
-func (v *Viewer) openContent(request *http.Request, filePath string) (io.ReadSeeker, error) {
-	track, isTrack := v.FindTrack(filePath)
-	// Refusing the playlist, rather than the first segment, makes ffmpeg skip the
-	// rendition and play the others.
-	if isTrack && v.Title.Tracks()[track].Premium && !v.isEntitled() {
-		return nil, fmt.Errorf("%s is a premium rendition, which needs an entitlement that has not expired: %w", filePath, manifest.ErrForbidden)
+func (v *Viewer) serveVerified(current *exchange) error {
+	ctx := current.request.Context()
+	if current.titlePath == "" {
+		return fmt.Errorf("%s is %w", httpsource.DescribeURL(current.upstream), manifest.ErrNotListed)
 	}
-	if isTrack || filePath == v.Title.Entry() || strings.EqualFold(path.Ext(filePath), ".m3u8") {
-		data, err := v.ReadPlaylist(request.Context(), filePath)
-		return bytes.NewReader(data), err
+	var file *playback.File
+	err := retryWhileUnavailable(ctx, outageTimeout, func() (err error) {
+		file, err = v.Open(ctx, current.titlePath, 0)
+		return err
+	})
+	if errors.Is(err, manifest.ErrNotListed) && !current.mayBeUnlisted {
+		return v.serveKey(current, err)
 	}
-	file, err := v.Open(request.Context(), filePath, 0)
-	if !errors.Is(err, manifest.ErrNotListed) || manifest.ValidatePath(filePath) != nil {
-		return file, err
+	if err != nil {
+		return err
 	}
-	// Decryption keys are not in the manifest, so that no peer holds them. They
-	// are the only unlisted files that pass, and their size identifies them.
+	v.routes.setRequestedURL(current.titlePath, current.upstream)
+	reader := &retryingReader{ReadSeeker: file, ctx: ctx}
+	current.serveContent(origin.FindContentType(current.titlePath), reader)
+	return reader.err
+}
+
+// serveKey serves an unlisted file if it has the size of an AES-128 key, and
+// otherwise returns notListedErr. The player may have its playlist from an earlier run.
+func (v *Viewer) serveKey(current *exchange, notListedErr error) error {
+	const keySize = 16
 	key := make([]byte, keySize+1)
-	size, keyErr := v.source.ReadRange(request.Context(), filePath, 0, key)
-	if keyErr != nil && !errors.Is(keyErr, fs.ErrNotExist) {
-		return nil, keyErr
+	if size, _ := v.source.ReadRange(current.request.Context(), current.titlePath, 0, key); size != keySize {
+		return notListedErr
 	}
-	if size != keySize {
-		return nil, err
-	}
-	return bytes.NewReader(key[:size]), nil
+	current.serveContent("application/octet-stream", bytes.NewReader(key[:keySize]))
+	return nil
 }
 
-// errorRecorder keeps the read error that http.ServeContent discards.
-type errorRecorder struct {
+func (e *exchange) serveContent(contentType string, content io.ReadSeeker) {
+	// ServeContent reads several ranges in a goroutine that may outlive it. No
+	// player asks for several, and a server may ignore the header.
+	if strings.Contains(e.request.Header.Get("Range"), ",") {
+		e.request.Header.Del("Range")
+	}
+	e.writer.Header().Set("Content-Type", contentType)
+	http.ServeContent(e.writer, e.request, "", time.Time{}, content)
+}
+
+// retryingReader waits for the end of an outage, and keeps the read error that http.ServeContent discards.
+type retryingReader struct {
 	io.ReadSeeker
+	ctx context.Context
 	err error
 }
 
-func (r *errorRecorder) Read(buffer []byte) (int, error) {
-	size, err := r.ReadSeeker.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
+func (r *retryingReader) Read(buffer []byte) (size int, err error) {
+	err = retryWhileUnavailable(r.ctx, outageTimeout, func() (err error) {
+		size, err = r.ReadSeeker.Read(buffer)
+		return err
+	})
+	if err != nil && err != io.EOF { //nolint:errorlint // The error of a closed connection wraps io.EOF.
 		r.err = err
 	}
 	return size, err

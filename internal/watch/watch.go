@@ -1,17 +1,27 @@
 // Package watch runs a native peer behind a loopback HTTP server, so that any
-// HLS player can play a title through it.
+// HLS or DASH player can play a title through it.
 package watch
 
 import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/cookiejar"
 	"net/url"
+	"os"
+	"path"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/publicsuffix"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/playlist"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/payword"
@@ -22,6 +32,12 @@ import (
 
 const (
 	manifestTimeout = 30 * time.Second
+	// optionalTimeout bounds the requests at the start that playback can do without.
+	optionalTimeout = 3 * time.Second
+	// responseHeaderTimeout ends a request on a connection that an outage has broken.
+	responseHeaderTimeout = 15 * time.Second
+	// minRetryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
+	minRetryDelay = 100 * time.Millisecond
 	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
 	originConnectionCount = 8
 )
@@ -29,71 +45,275 @@ const (
 // Options configures a Viewer.
 type Options struct {
 	Name string
-	// TitleURL is the title's directory on the origin.
+	// TitleURL is the title's directory on the origin, or a playlist or MPD in that directory.
 	TitleURL      string
 	PublisherKeys []ed25519.PublicKey
+	// Stitching is nil unless the playlists are rewritten for each viewer.
+	Stitching *Stitching
 	// CacheDirectory must not be shared with another title or process.
 	CacheDirectory string
-	// Entitlement is nil for a viewer without premium renditions.
+	// Entitlement may be nil. The Viewer also reads the account's own from the ledger.
 	Entitlement *payword.Entitlement
+	// EntitlementCarrier defaults to CarrierQuery.
+	EntitlementCarrier Carrier
 	// Peer configures the peer, except for its Title and Store.
 	Peer peer.Config
 }
 
-// Viewer is a running peer. The caller must close its Peer.
-type Viewer struct {
-	playback.Files
-	source      manifest.Source
-	entitlement *payword.Entitlement
-	logger      *slog.Logger
+// Stitching describes playlists that the publisher did not sign, because a server
+// writes them for each viewer. Each segment that they list must be a file of the
+// title, which is verified, or be on an advert host.
+type Stitching struct {
+	// PlaylistURL is this viewer's top playlist or MPD.
+	PlaylistURL string
+	// BaseURLs lists further URLs of the title's directory. "*" matches any text without a slash.
+	BaseURLs []string
+	// AdvertHosts lists host names, in which "*" matches any text.
+	AdvertHosts []string
 }
 
-// Start verifies the title's manifest and starts the peer. It does not wait for a gateway.
+// Viewer is a running peer. The caller must call Close.
+type Viewer struct {
+	// Title and Peer are nil if peers were switched off and the title has no usable manifest.
+	playback.Files
+	source       *httpsource.Source
+	routes       *routeTable
+	stitching    *Stitching
+	entryURL     *url.URL
+	entitlements *entitlementHolder
+	logger       *slog.Logger
+	// plainBytes counts the origin's bytes while there is no Peer to count them.
+	plainBytes atomic.Int64
+	stop       func()
+}
+
+// Start verifies the title's manifest and starts the peer. With a valid manifest,
+// it does not wait for a gateway.
 func Start(ctx context.Context, options Options) (*Viewer, error) {
-	viewer := &Viewer{entitlement: options.Entitlement, logger: cmp.Or(options.Peer.Logger, slog.Default())}
+	titleURL, entryURL, err := parseTitleURL(options.TitleURL)
+	if err != nil {
+		return nil, err
+	}
+	viewer := &Viewer{
+		routes: newRouteTable(titleURL), stitching: options.Stitching, entryURL: entryURL,
+		logger: cmp.Or(options.Peer.Logger, slog.Default()),
+	}
+	if viewer.entitlements, err = newEntitlementHolder(options.Entitlement, options.EntitlementCarrier); err != nil {
+		return nil, err
+	}
+	if err := viewer.applyStitching(); err != nil {
+		return nil, err
+	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = originConnectionCount
-	var err error
-	if viewer.source, err = httpsource.New(&http.Client{Transport: transport}, options.TitleURL, viewer.addEntitlement); err != nil {
+	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = originConnectionCount, responseHeaderTimeout
+	// Some CDNs answer the first signed URL with a cookie that admits the others.
+	jar, _ := cookiejar.New(&cookiejar.Options{PublicSuffixList: publicsuffix.List}) // It cannot fail.
+	if viewer.source, err = httpsource.New(&http.Client{Transport: transport, Jar: jar}, titleURL.String(), nil); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
-	defer cancel()
-	if viewer.Title, err = manifest.Open(ctx, viewer.source, options.Name, options.PublisherKeys); err != nil {
+	viewer.source.Locate, viewer.source.Authorize, viewer.source.SpoolDirectory = viewer.routes.listCandidates, viewer.authorizeRequest, options.CacheDirectory
+	backgroundCtx, cancel := context.WithCancel(context.Background())
+	viewer.stop = func() {
+		cancel()
+		viewer.source.Close()
+		transport.CloseIdleConnections()
+	}
+	if err := viewer.startPeer(ctx, options); err != nil {
+		viewer.stop()
 		return nil, err
 	}
-	config := options.Peer
-	config.Title = viewer.Title
-	if config.Store, err = diskstore.Open(options.CacheDirectory, viewer.Title.ID()); err != nil {
-		return nil, fmt.Errorf("open the cache: %w", err)
+	if viewer.Peer != nil {
+		go viewer.refreshEntitlement(backgroundCtx)
 	}
-	if viewer.Peer, err = peer.New(config); err != nil {
-		return nil, err
-	}
-	if viewer.isEntitled() {
-		viewer.Peer.SetEntitlement(*options.Entitlement)
+	if viewer.entryURL != nil {
+		viewer.routes.addResource(viewer.entryURL, resource{role: playlist.Rendition, logicalURL: viewer.entryURL})
 	}
 	return viewer, nil
 }
 
-// FormatEntryURL returns the URL of the top playlist on the server at baseURL.
+// parseTitleURL returns the title's directory, and the playlist if text names one.
+func parseTitleURL(text string) (directory, entry *url.URL, err error) {
+	if entry, err = httpsource.ParseURL(text); err == nil && playlist.IsPath(entry.Path) {
+		text = entry.ResolveReference(&url.URL{Path: "./", RawQuery: entry.RawQuery}).String()
+	} else {
+		entry = nil
+	}
+	if directory, err = httpsource.ParseDirectoryURL(text); err != nil {
+		return nil, nil, fmt.Errorf("title URL: %w", err)
+	}
+	return directory, entry, nil
+}
+
+func (v *Viewer) applyStitching() (err error) {
+	if v.stitching == nil {
+		return nil
+	}
+	if _, err := httpsource.ParseDirectoryURL(v.stitching.PlaylistURL); err != nil {
+		return fmt.Errorf("stitched playlist: %w", err)
+	}
+	v.entryURL, _ = httpsource.ParseURL(v.stitching.PlaylistURL) // It has just been parsed.
+	for _, text := range v.stitching.BaseURLs {
+		base, err := httpsource.ParseDirectoryURL(text)
+		if err != nil {
+			return fmt.Errorf("base URL: %w", err)
+		}
+		v.routes.basePatterns = append(v.routes.basePatterns, httpsource.DescribeURL(base))
+	}
+	for _, pattern := range v.stitching.AdvertHosts {
+		if _, err := path.Match(pattern, ""); err != nil || pattern != path.Base(pattern) {
+			return fmt.Errorf("advert host %q is not a host name such as ads.example.com or *.example.com", pattern)
+		}
+	}
+	return nil
+}
+
+func (v *Viewer) startPeer(ctx context.Context, options Options) error {
+	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
+		return fmt.Errorf("open the cache: %w", err)
+	}
+	title, err := v.openTitle(ctx, options)
+	if err != nil {
+		if ctx.Err() != nil || !options.Peer.Settings.OriginOnly && !isOutsideRollout(ctx, options.Peer.Client, options.Name) {
+			return err
+		}
+		v.logger.Warn("peers are switched off, so the title plays without its manifest", "error", err)
+		return nil
+	}
+	v.routes.addSignedBases(title.ListBaseURLs())
+	if v.Title = title; v.entryURL == nil {
+		v.entryURL = httpsource.JoinPath(v.routes.titleURL, title.Entry())
+	}
+	config := options.Peer
+	config.Title = title
+	if config.Store, err = diskstore.Open(options.CacheDirectory, title.ID()); err != nil {
+		return fmt.Errorf("open the cache: %w", err)
+	}
+	if v.Peer, err = peer.New(config); err != nil {
+		return err
+	}
+	if entitlement := v.entitlements.getValid(); entitlement != nil {
+		v.Peer.SetEntitlement(*entitlement)
+	}
+	return nil
+}
+
+// openTitle repeats its request for a few seconds only, since a mistyped URL looks like an outage.
+func (v *Viewer) openTitle(ctx context.Context, options Options) (title *manifest.Title, err error) {
+	timeout := manifestTimeout
+	if options.Peer.Settings.OriginOnly {
+		timeout = optionalTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = retryWhileUnavailable(ctx, optionalTimeout, func() (err error) {
+		title, err = manifest.Open(ctx, v.source, options.Name, options.PublisherKeys)
+		return err
+	})
+	return title, err
+}
+
+// isOutsideRollout asks a gateway whether the operator has switched peers off for the account.
+func isOutsideRollout(ctx context.Context, config *client.Config, name string) bool {
+	if config == nil {
+		return false
+	}
+	var isOff atomic.Bool
+	ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
+	defer cancel()
+	probe, err := client.New(client.Config{
+		Directory: config.Directory, Login: config.Login, Dialer: config.Dialer, Title: name,
+		Handlers: client.Handlers{Connected: func(welcome client.Welcome) {
+			isOff.Store(!welcome.PeersEnabled)
+			cancel()
+		}},
+	})
+	if err != nil {
+		return false
+	}
+	defer probe.Abort()
+	<-ctx.Done()
+	return isOff.Load()
+}
+
+// isVerifying is false while peers are switched off. The Viewer is then a plain proxy.
+func (v *Viewer) isVerifying() bool { return v.Peer != nil && v.Peer.IsEnabled() }
+
+// FormatEntryURL returns the URL of the top playlist on the server at baseURL. If
+// neither a manifest nor Options names one, it returns that of the title's directory.
 func (v *Viewer) FormatEntryURL(baseURL string) string {
-	return baseURL + (&url.URL{Path: "/" + v.Title.Entry()}).EscapedPath()
+	if v.entryURL == nil {
+		return baseURL + "/"
+	}
+	entry := *v.entryURL
+	// The handler adds the title's query again, so that no signature is printed.
+	if entry.RawQuery == v.routes.titleURL.RawQuery && v.routes.isInTitleDirectory(&entry) {
+		entry.RawQuery = ""
+	}
+	return baseURL + v.routes.formatLocalURI(&entry)
 }
 
-func (v *Viewer) isEntitled() bool {
-	return v.entitlement != nil && time.Now().Unix() < v.entitlement.ExpiresAt
+// Client returns the gateway client, or nil if there is none.
+func (v *Viewer) Client() *client.Client {
+	if v.Peer == nil {
+		return nil
+	}
+	return v.Peer.Client()
 }
 
-// addEntitlement appends to the query without encoding it again, which could
-// invalidate a CDN's signature.
-func (v *Viewer) addEntitlement(request *http.Request) {
-	if !v.isEntitled() {
-		return
+// Status is a snapshot of a Viewer. Spent, Earned and Lost are in micro-credits.
+type Status struct {
+	Connected     bool   `json:"connected"`
+	PeerCount     int    `json:"peers"`
+	PeerBytes     int64  `json:"peer_bytes"`
+	OriginBytes   int64  `json:"origin_bytes"`
+	UploadedBytes int64  `json:"uploaded_bytes"`
+	Spent         uint64 `json:"spent"`
+	Earned        uint64 `json:"earned"`
+	Lost          uint64 `json:"lost"`
+}
+
+// GetStatus returns the current status. It also works after Close.
+func (v *Viewer) GetStatus() Status {
+	if v.Peer == nil {
+		return Status{OriginBytes: v.plainBytes.Load()}
 	}
-	text, _ := v.entitlement.MarshalText() // It cannot fail.
-	if request.URL.RawQuery != "" {
-		request.URL.RawQuery += "&"
+	statistics := v.Peer.Statistics()
+	return Status{
+		Connected: v.Client() != nil && v.Client().Connected(), PeerCount: statistics.UploaderCount + statistics.DownloaderCount,
+		PeerBytes: statistics.PeerBytes, OriginBytes: statistics.OriginBytes, UploadedBytes: statistics.UploadedBytes,
+		Spent: statistics.Spent, Earned: statistics.Earned, Lost: statistics.Lost,
 	}
-	request.URL.RawQuery += manifest.EntitlementParameter + "=" + string(text)
+}
+
+// Close closes the Peer, which redeems the earnings, and releases the Viewer's resources.
+func (v *Viewer) Close(ctx context.Context) error {
+	defer v.stop()
+	if v.Peer == nil {
+		return nil
+	}
+	return v.Peer.Close(ctx)
+}
+
+// retryWhileUnavailable repeats operation during an outage of the network or the
+// origin, for at most timeout. The Source spaces the requests.
+func retryWhileUnavailable(ctx context.Context, timeout time.Duration, operation func() error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		if err := operation(); !errors.Is(err, manifest.ErrUnavailable) || !time.Now().Before(deadline) || sleep.For(ctx, minRetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+// waitForSwitchOff reports whether peers are switched off, once a gateway has had
+// time to say so. A player's first request may come before the gateway's welcome.
+func (v *Viewer) waitForSwitchOff(ctx context.Context) bool {
+	if v.Client() != nil {
+		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
+		defer cancel()
+		if v.Client().WaitConnected(ctx) == nil {
+			// The Peer learns the setting from a handler that runs after the login.
+			_ = sleep.For(ctx, 100*time.Millisecond)
+		}
+	}
+	return !v.isVerifying()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/peer"
 )
 
 // fixture is an origin with one title, and the options of a viewer without a gateway.
@@ -38,10 +36,9 @@ func startOrigin(t *testing.T, titleDirectory string, premiumPlaylists ...string
 		LoadEntitlementKey: func(uint16) (ed25519.PublicKey, error) { return publishtest.PublicKeys[0], nil },
 	}))
 	t.Cleanup(server.Close)
-	return &fixture{filepath.Join(directory, "title"), watch.Options{
-		Name: "title", TitleURL: origin.FormatTitleURL(server.URL, "title"), PublisherKeys: publishtest.PublicKeys,
-		CacheDirectory: t.TempDir(), Peer: peer.Config{Logger: slog.New(slog.DiscardHandler)},
-	}}
+	started := newFixture(t, origin.FormatTitleURL(server.URL, "title"))
+	started.installedDirectory = filepath.Join(directory, "title")
+	return started
 }
 
 func (f *fixture) startViewer(t *testing.T) (viewer *watch.Viewer, baseURL string) {
@@ -51,7 +48,7 @@ func (f *fixture) startViewer(t *testing.T) (viewer *watch.Viewer, baseURL strin
 	server := httptest.NewServer(viewer.NewHandler())
 	t.Cleanup(func() {
 		server.Close()
-		viewer.Peer.Abort()
+		_ = viewer.Close(context.Background()) // Some tests have closed it.
 	})
 	return viewer, server.URL
 }

@@ -1,4 +1,4 @@
-// Package playback presents a Peer's title as the files that an HLS player asks
+// Package playback presents a Peer's title as the files that a player asks
 // for. Every byte that it returns has been verified against the manifest.
 package playback
 
@@ -69,19 +69,24 @@ func (f Files) ReadRange(ctx context.Context, path string, offset, length, maxLe
 	return data, nil
 }
 
-// ReadPlaylist returns a playlist, without a byte order mark.
+// ReadPlaylist returns a playlist or an MPD, without a byte order mark.
 func (f Files) ReadPlaylist(ctx context.Context, path string) ([]byte, error) {
+	f.PrefetchTrack(ctx, path)
+	data, err := f.ReadRange(ctx, path, 0, 0, manifest.MaxPlaylistSize)
+	return manifest.TrimByteOrderMark(data), err
+}
+
+// PrefetchTrack starts to load the first manifest page of the media playlist at
+// path. The player asks for a segment next, so this saves it a round trip.
+func (f Files) PrefetchTrack(ctx context.Context, path string) {
 	if track, found := f.FindTrack(path); found {
-		// The player asks for a segment next, so this saves it a round trip. That
-		// read repeats a failed load, and reports the error.
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pagePrefetchTimeout)
 			defer cancel()
+			// The read of the segment repeats a failed load, and reports the error.
 			_, _ = f.Title.LoadChunk(ctx, manifest.ChunkID{Track: track})
 		}()
 	}
-	data, err := f.ReadRange(ctx, path, 0, 0, manifest.MaxPlaylistSize)
-	return manifest.TrimByteOrderMark(data), err
 }
 
 // FindTrack returns the track whose media playlist is at path.

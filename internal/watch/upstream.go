@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+)
+
+// textTimeout bounds one attempt to fetch a playlist or a steering manifest.
+const textTimeout = time.Minute
+
+// plainResponseHeaders are copied from the origin's response to a file that is not verified.
+var plainResponseHeaders = []string{"Accept-Ranges", "Content-Encoding", "Content-Length", "Content-Range", "Content-Type", "ETag", "Last-Modified"}
+
+// sendUpstream requests target with the player's headers, which may hold its credentials.
+func (v *Viewer) sendUpstream(ctx context.Context, current *exchange, method string, target *url.URL, omittedHeaders ...string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = current.request.Header.Clone()
+	for _, name := range append(omittedHeaders, "Connection") {
+		request.Header.Del(name)
+	}
+	// The plain player does not depend on the manifest's pages.
+	if err := v.authorizeRequest(request, current.titlePath); err != nil && v.isVerifying() {
+		return nil, err
+	}
+	return v.source.Do(request)
+}
+
+// servePlain relays a file without verification: a key, an advert, or anything while peers are switched off.
+func (v *Viewer) servePlain(current *exchange) error {
+	ctx := current.request.Context()
+	var response *http.Response
+	err := retryWhileUnavailable(ctx, outageTimeout, func() (err error) {
+		response, err = v.sendUpstream(ctx, current, current.request.Method, current.upstream) //nolint:bodyclose // It is closed below.
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for _, name := range plainResponseHeaders {
+		if value := response.Header.Get(name); value != "" {
+			current.writer.Header().Set(name, value)
+		}
+	}
+	current.writer.WriteHeader(response.StatusCode)
+	byteCount, err := io.Copy(current.writer, response.Body)
+	if v.Peer != nil {
+		v.Peer.AddOriginBytes(byteCount)
+	} else {
+		v.plainBytes.Add(byteCount)
+	}
+	return err
+}
+
+// fetchText returns a whole playlist or steering manifest, and its URL after redirects.
+func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout time.Duration) (data []byte, finalURL *url.URL, err error) {
+	err = retryWhileUnavailable(current.request.Context(), timeout, func() error {
+		ctx, cancel := context.WithTimeout(current.request.Context(), textTimeout)
+		defer cancel()
+		response, err := v.sendUpstream(ctx, current, http.MethodGet, v.source.ChooseURL(candidates), "Range", "If-Range", "If-None-Match", "If-Modified-Since", "Accept-Encoding")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
+			return err
+		}
+		finalURL = response.Request.URL
+		if data, err = io.ReadAll(io.LimitReader(response.Body, manifest.MaxPlaylistSize+1)); err != nil {
+			return fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
+		}
+		return nil
+	})
+	if err == nil && len(data) > manifest.MaxPlaylistSize {
+		err = fmt.Errorf("the response has more than %d bytes", manifest.MaxPlaylistSize)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("GET %s: %w", httpsource.DescribeURL(current.upstream), err)
+	}
+	return data, finalURL, nil
+}
