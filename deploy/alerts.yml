@@ -50,6 +50,15 @@ groups:
         annotations:
           summary: The backup is more than 5 s behind the ledger, or is not running.
           runbook: docs/monitoring.md#archivebehind
+      - alert: HistoryIncomplete
+        expr: >-
+          sum(chunkpay_archive_damaged_files) > 0 or sum(delta(chunkpay_archive_gaps{kind="history"}[1d])) > 0
+          or sum(chunkpay_broker_missing_history_files) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
+          runbook: docs/monitoring.md#historyincomplete
       - alert: GatewayNearLimit
         expr: chunkpay_gateway_connections / chunkpay_gateway_connection_limit > 0.9
         for: 5m

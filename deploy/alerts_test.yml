@@ -139,3 +139,15 @@ tests:
             exp_annotations:
               summary: One more reboot of a broker would stop a shard.
               runbook: docs/monitoring.md#shardatminimumquorum
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_archive_gaps{kind="history"}', values: 2x30 3x30}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: HistoryIncomplete}
+      - eval_time: 50m
+        alertname: HistoryIncomplete
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
+              runbook: docs/monitoring.md#historyincomplete

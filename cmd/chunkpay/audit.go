@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,13 +65,32 @@ func printAudit(command *cobra.Command, audit any, result *ledger.AuditResult, e
 		if result.Balanced {
 			fmt.Fprintf(output, "Balanced: %d accounts; %s.\n", result.AccountCount, evidence)
 		}
-		if result.UnfundedCredit > 0 || result.LostCredit > 0 {
-			fmt.Fprintf(output, "After lost entries, %d micro-credits were credited without escrow, and %d were paid but not credited.\n",
-				result.UnfundedCredit, result.LostCredit)
+		for _, line := range describeLosses(result.Losses) {
+			fmt.Fprintln(output, line)
+		}
+		if len(result.Losses) > 0 {
+			fmt.Fprintf(output, "Credit without escrow: %v. Credit that was lost: %v.\n", result.UnfundedCredit, result.LostCredit)
 		}
 	})
 	if err == nil && !result.Balanced {
 		err = fmt.Errorf("the audit found %d violations", len(result.Violations))
 	}
 	return err
+}
+
+// describeLosses returns one line for each generation, with the earliest time of its shards.
+func describeLosses(losses []ledger.Loss) (lines []string) {
+	byGeneration := map[uint16][]ledger.Loss{}
+	for _, loss := range losses {
+		byGeneration[loss.Generation] = append(byGeneration[loss.Generation], loss)
+	}
+	for _, generation := range slices.Sorted(maps.Keys(byGeneration)) {
+		group := byGeneration[generation]
+		first, span := slices.MinFunc(group, func(a, b ledger.Loss) int { return a.LostAfter.Compare(b.LostAfter) }), "of an unknown time"
+		if !first.LostAfter.IsZero() {
+			span = "after " + first.LostAfter.Format(time.RFC3339Nano) + " and before " + first.ResumedAt.Format(time.RFC3339)
+		}
+		lines = append(lines, fmt.Sprintf("A restore or an override started generation %d on %d shards. Writes %s may be lost.", generation, len(group), span))
+	}
+	return lines
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,13 +64,14 @@ func newBackupCommand() *cobra.Command {
 		Long: "Copy the ledger's feed into an archive, and continue an existing archive where it ends.\n" +
 			"The archive serves restore, statement, events, rings and audit --offline.\n" +
 			"It holds no keys: back up the cluster directory's configuration and keys separately.",
-		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow --retain 48h",
+		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow",
 		Args:    cobra.NoArgs,
 	}
 	addArchiveFlag(command)
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
-	retention := command.Flags().Duration("retain", 0, "delete the entries and snapshots that are older, such as 48h; statements keep all days (default: delete nothing)")
+	retention := command.Flags().Duration("retain", archive.DefaultRetention,
+		"delete the entries and snapshots that are older, or 0 to keep them; statements keep all days")
 	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
@@ -79,24 +81,48 @@ func newBackupCommand() *cobra.Command {
 		}
 		ctx, source := command.Context(), client.NewFeedClient()
 		return updateArchive(command, func(writer *archive.Writer) error {
-			writer.Retention = *retention
+			if command.Flags().Changed("retain") {
+				writer.Retention = *retention
+			} else if writer.Retention == 0 {
+				slog.Warn("this archive was created before 0.3.0, so nothing is deleted from it until you pass --retain")
+			}
 			if err := writer.Fetch(ctx, source); err != nil {
 				return err
 			}
 			if *follow {
-				slog.Info("archive is current; following the feed", "archive", getArchiveDirectory(command))
+				slog.Info("following the feed", "archive", getArchiveDirectory(command))
 				if err := followFeed(ctx, writer, source, *metricsAddress); err != nil {
 					return err
 				}
 			} else if err := writer.Summarize(ctx, source); err != nil {
 				return err
 			}
-			ends := writer.ListEnds()
-			return printResult(command, ends, func(output io.Writer) {
-				fmt.Fprintf(output, "Archived %d shards in %s.\n", len(ends), getArchiveDirectory(command))
-			})
+			return printBackup(command, writer.ListReports())
 		})
 	})
+}
+
+// printBackup returns an error if a report has damage. The log has the details of each gap.
+func printBackup(command *cobra.Command, reports []archive.ShardReport) error {
+	var entryGapCount, historyGapCount int
+	var damage []string
+	for _, report := range reports {
+		entryGapCount, historyGapCount = entryGapCount+report.EntryGapCount, historyGapCount+len(report.HistoryGaps)
+		damage = append(damage, report.Damage...)
+	}
+	err := printResult(command, reports, func(output io.Writer) {
+		fmt.Fprintf(output, "Archived %d shards in %s.\n", len(reports), getArchiveDirectory(command))
+		if entryGapCount > 0 {
+			fmt.Fprintf(output, "The entries have %d gaps, in which `events` and `rings` lack single chunk payments.\n", entryGapCount)
+		}
+		if historyGapCount > 0 {
+			fmt.Fprintf(output, "The history has %d gaps, which statements show as unitemized.\n", historyGapCount)
+		}
+	})
+	if err == nil && len(damage) > 0 {
+		err = fmt.Errorf("the new entries are archived, but %w:\n%s", archive.ErrDamaged, strings.Join(damage, "\n"))
+	}
+	return err
 }
 
 // followFeed keeps the archive current until ctx ends, and serves its monitoring
@@ -111,6 +137,6 @@ func followFeed(ctx context.Context, writer *archive.Writer, source archive.Sour
 		slog.Info("serving metrics", "address", listener.Addr())
 		group.Go(func() error { return httpserver.Serve(ctx, listener, writer.NewMonitoringHandler()) })
 	}
-	group.Go(func() error { return writer.Follow(ctx, source, slog.Default()) })
+	group.Go(func() error { return writer.Follow(ctx, source) })
 	return group.Wait()
 }

@@ -9,16 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/archive"
-	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
 func init() { registerCommand(newEventsCommand) }
-
-type eventLine struct {
-	Shard  uint16         `json:"shard"`
-	Cursor archive.Cursor `json:"cursor"`
-	*ledger.Event
-}
 
 func newEventsCommand() *cobra.Command {
 	var shard uint16
@@ -43,12 +36,11 @@ func newEventsCommand() *cobra.Command {
 			if oneShard {
 				return printEvents(command, stored, shard, after)
 			}
-			for _, end := range stored.ListEnds() {
-				if err := printEvents(command, stored, end.Shard, after); err != nil {
-					return err
-				}
+			for _, report := range stored.ListReports() {
+				// Damage in one shard does not withhold the others.
+				err = errors.Join(err, printEvents(command, stored, report.Shard, after))
 			}
-			return nil
+			return err
 		},
 	}
 	addArchiveFlag(command)
@@ -62,8 +54,8 @@ func printEvents(command *cobra.Command, stored *archive.Archive, shard uint16, 
 	defer cancel(nil)
 	output := bufio.NewWriter(command.OutOrStdout())
 	encoder := json.NewEncoder(output)
-	err := stored.ReplayShard(ctx, shard, after, func(cursor archive.Cursor, event *ledger.Event) {
-		if err := encoder.Encode(eventLine{shard, cursor, event}); err != nil {
+	err := stored.ReplayShard(ctx, shard, after, func(event *archive.Event) {
+		if err := encoder.Encode(event); err != nil {
 			cancel(err)
 		}
 	})

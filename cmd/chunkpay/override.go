@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,8 +16,8 @@ import (
 const overrideRisks = `An override makes one replica the only voter of a shard, and rebuilds the others from it.
 Writes that this replica lacks are lost for good, even acknowledged ones: deposits, earnings and
 spends can vanish, and tokens whose credit was lost can be redeemed again. Chains that it lacks are
-refused. The audit reports the resulting unfunded and lost credit. If the missing brokers can
-come back with their disks, start them instead: nothing is lost then.`
+refused. Their amount cannot be known; the command and the audit print the time after which they were made.
+If the missing brokers can come back with their disks, start them instead: nothing is lost then.`
 
 func newBrokerOverrideCommand() *cobra.Command {
 	var shards []uint
@@ -48,14 +49,20 @@ func newBrokerOverrideCommand() *cobra.Command {
 			command.PrintErrf("\n%s\n\n", overrideRisks)
 			return "", errors.New("nothing was changed; repeat with --accept-data-loss to override")
 		}
+		var lines []string
 		for _, shard := range selected {
 			result, err := client.OverrideShard(command.Context(), admin.Override{Shard: shard.Shard, Broker: id, AcceptDataLoss: true})
 			if err != nil {
+				command.PrintErrln(strings.Join(lines, "\n"))
 				return "", fmt.Errorf("shard %d: %w", shard.Shard, err)
 			}
-			command.PrintErrf("shard %d starts generation %d\n", shard.Shard, result.Generation)
+			lostAfter := "the time that `chunkpay audit` prints"
+			if !result.LostAfter.IsZero() {
+				lostAfter = result.LostAfter.Format(time.RFC3339Nano)
+			}
+			lines = append(lines, fmt.Sprintf("Shard %d starts generation %d. Writes after %s are lost; their amount is unknown.", shard.Shard, result.Generation, lostAfter))
 		}
-		return fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected)), nil
+		return strings.Join(append(lines, fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected))), "\n"), nil
 	})
 }
 

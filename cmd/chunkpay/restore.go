@@ -29,7 +29,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := openArchive(command); err != nil {
+			if err := archive.CheckExists(getArchiveDirectory(command), options.AcceptDataLoss); err != nil {
 				return err
 			}
 			if err := broker.CheckRestoreTargets(settings); err != nil {
@@ -38,7 +38,7 @@ func newRestoreCommand() *cobra.Command {
 			return updateArchive(command, func(writer *archive.Writer) error {
 				restored, err := writer.Restore(command.Context(), options)
 				if err == nil {
-					err = broker.FormatRestored(settings, restored.Shards)
+					err = broker.FormatRestored(settings, restored.Shards, restored.Stores)
 				}
 				if err != nil {
 					return err
@@ -51,14 +51,19 @@ func newRestoreCommand() *cobra.Command {
 	addJSONFlag(command)
 	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
 		"drop the acknowledged entries after the last consistent cut, so that nothing is taken from the fees")
-	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0,
-		"lowest generation to start; needed if the cluster had generations that this archive never saw")
+	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "restore what is readable of a damaged archive")
+	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0, "lowest generation to start")
 	return command
 }
 
 func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {
 	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
 		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
+	fmt.Fprintf(output, "Writes that were acknowledged after %s may be lost: deposits, spends and earnings. Their amount is unknown.\n",
+		restored.Time.Format(time.RFC3339Nano))
+	for _, damage := range restored.Damage {
+		fmt.Fprintln(output, "Damage:", damage)
+	}
 	switch {
 	case restored.UnmatchedEntryCount > 0 && stopAtCut:
 		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
@@ -69,6 +74,6 @@ func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool)
 			restored.UnmatchedEntryCount, restored.UnfundedCredit, restored.RefundedCredit)
 	}
 	if !restored.Consistent {
-		fmt.Fprintln(output, "The backup stopped just after it downloaded a snapshot, so `chunkpay audit` reports differences between shards as a loss.")
+		fmt.Fprintln(output, "The shards could not be reconciled exactly, so `chunkpay audit` reports their differences as a loss.")
 	}
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -12,14 +14,15 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/archive"
+	"github.com/novellastream/chunkpay/internal/history"
 )
 
 func init() { registerCommand(newStatementCommand) }
 
 type accountStatement struct {
 	Account string `json:"account"`
-	*archive.Statement
-	// RecentChange is the change of the total since the archive was summarized.
+	*history.Statement
+	// RecentChange is the change of the total between the reads of the escrow and the statement.
 	RecentChange int64 `json:"recent_change"`
 	*admin.Escrow
 }
@@ -28,20 +31,22 @@ func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "statement ACCOUNT",
 		GroupID: groupMoney,
-		Short:   "Explain an account's balance by day, and list its open escrow",
-		Long: "Explain an account's balance by UTC day, in micro-credits, and list its open escrow.\n" +
-			"The days come from the archive. Unless `chunkpay backup` is running, later movements are replayed from\n" +
-			"the brokers' feed. What that does not reach within --timeout appears as one sum, in the row `since`.",
+		Short:   "Explain an account's balance by day, with each deposit, spend and adjustment",
+		Long: "Explain an account's balance by UTC day, in micro-credits, and list its deposits, spends, adjustments and open escrow.\n" +
+			fmt.Sprintf("The brokers keep %d days. Earlier ones come from the archive, if it is present.", history.RetainedDayCount),
 		Example: "  chunkpay statement alice\n  chunkpay statement alice --days 7 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	addArchiveFlag(command)
-	dayCount := command.Flags().Uint16("days", 90, "number of days to itemize")
-	timeout := command.Flags().Duration("timeout", 700*time.Millisecond, "time after which movements that the archive has not summarized are left as a sum")
+	dayCount := command.Flags().Uint16("days", history.DefaultDayCount, "number of days to itemize")
+	command.Flags().Duration("timeout", 0, "")
+	_ = command.Flags().MarkDeprecated("timeout", "a statement no longer replays the feed") // the flag exists
 	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
-		replayContext, cancel := context.WithTimeout(command.Context(), *timeout)
-		defer cancel()
 		settings, err := loadCluster(command)
+		if err != nil {
+			return err
+		}
+		accountHistory, err := client.GetHistory(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
@@ -49,36 +54,58 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		directory := getArchiveDirectory(command)
-		history, err := archive.ReadHistory(directory, settings.ID, settings.ShardCount, escrow.ID)
-		if err != nil {
-			return err
-		}
-		if !archive.IsLocked(directory) {
-			if err := history.CatchUp(replayContext, client.NewFeedClient()); err != nil {
-				slog.Warn("movements since the last backup are not itemized; run `chunkpay backup`, or raise --timeout", "archive", directory, "error", err)
+		statement := accountHistory.BuildStatement(time.Now(), int(*dayCount))
+		if slices.ContainsFunc(statement.Gaps, func(gap history.Gap) bool { return gap.Cause != history.CauseLostWrites }) {
+			parts, err := archive.ReadHistory(getArchiveDirectory(command), settings.ID, escrow.ID)
+			if err != nil && (len(parts) > 0 || !errors.Is(err, fs.ErrNotExist) || command.Flags().Changed("archive")) {
+				slog.Warn("the archive cannot supply all earlier days", "error", err)
 			}
+			accountHistory.AddArchive(parts)
+			statement = accountHistory.BuildStatement(time.Now(), int(*dayCount))
 		}
-		statement := history.BuildStatement(time.Now().AddDate(0, 0, 1-int(*dayCount)))
-		result := accountStatement{arguments[0], statement, archive.SumBalance(escrow.Balance) - statement.ClosingTotal, escrow}
+		result := accountStatement{arguments[0], statement, history.SumBalance(escrow.Balance) - statement.ClosingTotal, escrow}
 		return printResult(command, result, func(output io.Writer) { printStatement(output, &result) })
 	})
+}
+
+func printMovements(output io.Writer, statement *history.Statement) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if len(statement.Movements) > 0 {
+		fmt.Fprintln(table, "\nTIME\tMOVEMENT\tCLASS\tCHANGE\tDETAILS")
+	}
+	for _, movement := range statement.Movements {
+		fmt.Fprintf(table, "%s\t%s\t%v\t%+d\t", movement.Time.Format(time.RFC3339), movement.Kind, movement.Class, movement.Change)
+		for _, detail := range [][2]string{{"reference", movement.Reference}, {"reason", movement.Reason}, {"operator", movement.Operator}} {
+			if detail[1] != "" {
+				fmt.Fprintf(table, "%s %q ", detail[0], detail[1])
+			}
+		}
+		fmt.Fprintln(table)
+	}
+	table.Flush()
+	if statement.OmittedMovementCount > 0 {
+		fmt.Fprintf(output, "%d earlier movements are only in the daily totals.\n", statement.OmittedMovementCount)
+	}
+	for _, gap := range statement.Gaps {
+		fmt.Fprintf(output, "Gap: %v.\n", gap)
+	}
 }
 
 func printStatement(output io.Writer, statement *accountStatement) {
 	fmt.Fprintf(output, "Statement of %s, in micro-credits. Earnings are net of fees; refunds return from escrow.\n\n", statement.Account)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "DATE\tDEPOSITED\tPAID\tREFUNDED\tEARNED\tFEES\tQUALITY\tBILL\tCHARGED BACK\tUNITEMIZED\tTOTAL\t")
-	fmt.Fprintf(table, "before\t\t\t\t\t\t\t\t\t\t%d\t\n", statement.OpeningTotal)
+	fmt.Fprintln(table, "DATE\tDEPOSITED\tPAID\tREFUNDED\tEARNED\tFEES\tQUALITY\tBILL\tCHARGED BACK\tADJUSTED\tUNITEMIZED\tTOTAL\t")
+	fmt.Fprintf(table, "before\t\t\t\t\t\t\t\t\t\t\t%d\t\n", statement.OpeningTotal)
 	for _, day := range statement.Days {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", day.Date, day.Deposited, day.Paid, day.Refunded,
-			day.Earned, day.Fees, day.SpentQuality, day.SpentBill, day.ChargedBack, day.Unitemized, day.ClosingTotal)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", day.Date, day.Deposited, day.Paid, day.Refunded,
+			day.Earned, day.Fees, day.SpentQuality, day.SpentBill, day.ChargedBack, day.Adjusted, day.Unitemized, day.ClosingTotal)
 	}
-	balance, total := statement.Balance, archive.SumBalance(statement.Balance)
+	balance, total := statement.Balance, history.SumBalance(statement.Balance)
 	if statement.RecentChange != 0 {
-		fmt.Fprintf(table, "since\t\t\t\t\t\t\t\t\t%d\t%d\t\n", statement.RecentChange, total)
+		fmt.Fprintf(table, "since\t\t\t\t\t\t\t\t\t\t%d\t%d\t\n", statement.RecentChange, total)
 	}
 	table.Flush()
+	printMovements(output, statement.Statement)
 	fmt.Fprintf(output, "\nTotal %d = cash %d + allowance %d + promo %d + escrow %d - debt %d\n",
 		total, balance.Cash, balance.Allowance, balance.Promo, balance.Escrow, balance.Debt)
 	if len(statement.Chains) > 0 {

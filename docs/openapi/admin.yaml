@@ -216,6 +216,34 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/BillCreditPage'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/accounts/{account}/statement:
+    parameters:
+    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    get:
+      operationId: getStatement
+      summary: Explain an account's total by day, with each deposit, spend and adjustment
+      x-roles: [support, billing]
+      parameters:
+      - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 65535, default: 90}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Statement'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/shards/{shard}/history:
+    parameters:
+    - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: readHistoryFile
+      summary: Read a history file, for an archive
+      x-roles: [billing, operator]
+      parameters:
+      - {name: name, in: query, schema: {type: string, description: 'Without it, the items that are in no file yet.'}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/shards/{shard}/entries:
     parameters:
     - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
@@ -426,7 +454,7 @@ components:
     Audit:
       type: object
       additionalProperties: false
-      required: [balanced, violations, account_count, open_chain_count, totals, available, escrow, debt, unfunded_credit, lost_credit, compared_replica_count]
+      required: [balanced, violations, account_count, open_chain_count, totals, available, escrow, debt, unfunded_credit, lost_credit, losses, compared_replica_count]
       properties:
         balanced: {type: boolean}
         violations: {type: array, items: {type: string}}
@@ -436,8 +464,19 @@ components:
         available: {$ref: '#/components/schemas/ClassAmounts'}
         escrow: {$ref: '#/components/schemas/ClassAmounts'}
         debt: {type: integer, format: int64}
-        unfunded_credit: {type: integer, format: int64}
-        lost_credit: {type: integer, format: int64}
+        unfunded_credit: {type: integer, format: int64, nullable: true, description: 'A lower bound after a loss, or null if it is unknown.'}
+        lost_credit: {type: integer, format: int64, nullable: true, description: 'A lower bound after a loss, or null if it is unknown.'}
+        losses:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [shard, generation]
+            properties:
+              shard: {type: integer, format: int64}
+              generation: {type: integer, format: int64}
+              lost_after: {type: string, format: date-time}
+              resumed_at: {type: string, format: date-time}
         compared_replica_count: {type: integer, format: int64}
     Totals:
       type: object
@@ -503,12 +542,66 @@ components:
         shard: {type: integer, format: int64}
         broker: {type: integer, format: int64}
         accept_data_loss: {type: boolean}
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [opening_total, days, closing_total, movements, gaps]
+      properties:
+        opening_total: {type: integer, format: int64}
+        closing_total: {type: integer, format: int64, description: 'All classes plus escrow, less debt.'}
+        omitted_movement_count: {type: integer, format: int64, description: 'The earlier movements beyond 10,000.'}
+        days:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [date, deposited, paid, refunded, earned, fees, spent_quality, spent_bill, charged_back, adjusted, unitemized, closing_total]
+            properties:
+              date: {type: string, format: date}
+              deposited: {type: integer, format: int64}
+              paid: {type: integer, format: int64}
+              refunded: {type: integer, format: int64}
+              earned: {type: integer, format: int64}
+              fees: {type: integer, format: int64}
+              spent_quality: {type: integer, format: int64}
+              spent_bill: {type: integer, format: int64}
+              charged_back: {type: integer, format: int64}
+              adjusted: {type: integer, format: int64}
+              unitemized: {type: integer, format: int64}
+              closing_total: {type: integer, format: int64}
+        movements:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, kind, change]
+            properties:
+              time: {type: string, format: date-time}
+              kind: {type: string}
+              class: {type: string, enum: [allowance, promo, cash]}
+              change: {type: integer, format: int64}
+              seconds: {type: integer, format: int64}
+              reference: {type: string}
+              reference_digest: {type: string}
+              reason: {type: string}
+              operator: {type: string}
+        gaps:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [cause, until]
+            properties:
+              cause: {type: string, enum: [not_kept, unreadable, lost_writes]}
+              after: {type: string, format: date-time}
+              until: {type: string, format: date-time}
     OverrideResult:
       type: object
       additionalProperties: false
       required: [generation]
       properties:
         generation: {type: integer, format: int64}
+        lost_after: {type: string, format: date-time, description: Writes after this time are lost.}
     PeriodReport:
       type: object
       additionalProperties: false

@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -37,8 +40,13 @@ const (
 type FeedBackend interface {
 	// ReadPosition is a linearizable read. It fails unless the broker leads shard.
 	ReadPosition(shard uint16) (ledger.Position, *protocol.Error)
-	// TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
-	TakeSnapshot(shard uint16) (*ledger.Snapshot, *protocol.Error)
+	// TakeArchiveSnapshot is a linearizable read. It fails unless the broker leads shard.
+	TakeArchiveSnapshot(shard uint16) (*history.Snapshot, *protocol.Error)
+	// ReadHistoryFile returns the history file with name, or the items of the open
+	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
+	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
+	// ReadAccountHistory is a linearizable read, on whichever broker leads the account's shard.
+	ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error)
 	// ReadSpool returns the records that follow after, if the broker has any.
 	ReadSpool(shard uint16, after ledger.Position) ([]byte, error)
 }
@@ -56,7 +64,7 @@ func parsePosition(text string) (position ledger.Position, err error) {
 
 func (s *Server) addFeed() {
 	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
-		"entries": s.serveEntries, "snapshot": s.serveSnapshot,
+		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile,
 	} {
 		s.mux.HandleFunc("GET "+pathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
@@ -105,7 +113,7 @@ func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request,
 }
 
 func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
-	snapshot, failure := s.options.Backend.TakeSnapshot(shard)
+	snapshot, failure := s.options.Backend.TakeArchiveSnapshot(shard)
 	if failure != nil {
 		return failure
 	}
@@ -114,6 +122,14 @@ func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set(headerPosition, formatPosition(snapshot.Position()))
 	_, _ = snapshot.WriteTo(writer) // fails only if the client has gone
 	return nil
+}
+
+func (s *Server) serveHistoryFile(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
+	data, failure := s.options.Backend.ReadHistoryFile(shard, request.FormValue("name"))
+	if failure == nil {
+		_, _ = writer.Write(data) // fails only if the client has gone
+	}
+	return failure
 }
 
 // FeedClient reads the feed and the snapshots of shards. It tries each broker
@@ -155,6 +171,27 @@ func (f *FeedClient) ReadSnapshot(ctx context.Context, shard uint16, consume fun
 		}
 		return consume(*position, body)
 	})
+}
+
+// ReadHistoryFile returns the file of a closed segment. It fails with
+// protocol.CodeNotFound if the brokers' history does not have that segment.
+func (f *FeedClient) ReadHistoryFile(ctx context.Context, shard uint16, segment history.Segment) ([]byte, error) {
+	return f.readResource(ctx, shard, "history?name="+url.QueryEscape(segment.FormatName()))
+}
+
+// ReadOpenItems returns the items of the open segment, as a history file.
+func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error) {
+	return f.readResource(ctx, shard, "history")
+}
+
+func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) (data []byte, err error) {
+	// The response has no position, which must not turn the feed away from the leader.
+	independent := &FeedClient{client: f.client, http: f.http}
+	err = independent.requestResource(ctx, shard, resource, snapshotReadTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, err
 }
 
 type consumeBody func(body io.Reader, position *ledger.Position) error

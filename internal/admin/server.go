@@ -95,6 +95,8 @@ func (s *Server) listRoutes() []route {
 		{"POST " + pathOverrides, operator, s.handleOverride},
 		{"GET " + pathAccounts + "{account}", accountReaders, s.handleAccount},
 		{"GET " + pathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
+		{"GET " + pathAccounts + "{account}/statement", accountReaders, s.handleStatement},
+		{"GET " + pathAccounts + "{account}/history", accountReaders, s.handleHistory},
 		{"POST " + pathBalances, accountReaders, s.handleBalances},
 		{"POST " + pathPeriods + "{period}/close", billing, s.handleClosePeriod},
 		{"GET " + pathPeriods + "{period}", billing, s.handleGetPeriod},

@@ -6,6 +6,8 @@
 package admin
 
 import (
+	"time"
+
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -130,4 +132,7 @@ type Override struct {
 // OverrideResult answers Override.
 type OverrideResult struct {
 	Generation uint16 `json:"generation"`
+	// LostAfter is the time of the replica's last entry. Later writes are lost. It
+	// is zero if the replica is still applying its log; the audit then has it.
+	LostAfter time.Time `json:"lost_after,omitzero"`
 }

@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,39 +15,60 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (c *testCluster) readHistory(directory string, account payword.AccountID) *History {
+// allDays is the span of a statement that covers every test.
+const allDays = 10_000
+
+// buildStatement does what the command statement does. With directory "", it uses no archive.
+func (c *testCluster) buildStatement(directory string, account payword.AccountID) *history.Statement {
 	c.t.Helper()
-	history, err := ReadHistory(directory, testClusterID, testShardCount, account)
-	testutil.RequireNoError(c.t, err)
-	return history
+	accountHistory := c.keepers[account.Shard(testShardCount)].ReadAccount(account)
+	if directory != "" {
+		accountHistory.AddArchive(testutil.Must(ReadHistory(directory, testClusterID, account)))
+	}
+	return accountHistory.BuildStatement(c.now, allDays)
 }
 
-// expectStatements checks every account's statement against its balance, and
-// returns the number of days with an unitemized change.
-func (c *testCluster) expectStatements(directory string, since time.Time) (unitemizedCount int) {
+// expectStatements checks that every statement explains its balance, with nothing unitemized.
+func (c *testCluster) expectStatements(directory string) {
 	c.t.Helper()
 	for _, account := range c.accounts {
-		statement := c.readHistory(directory, account).BuildStatement(since)
-		total := statement.OpeningTotal
+		statement := c.buildStatement(directory, account)
+		var total int64
 		for _, day := range statement.Days {
-			if total += day.sumChange(); day.Date < since.Format(time.DateOnly) {
-				c.t.Fatalf("statement since %v lists %s", since, day.Date)
-			}
-			if day.Unitemized != 0 {
-				unitemizedCount++
+			if total += day.SumChange(); day.Unitemized != 0 || day.ClosingTotal != total {
+				c.t.Fatalf("day %+v has an unitemized change, or does not close at %d", day, total)
 			}
 		}
-		if expected := SumBalance(c.getBalance(account)); total != expected || statement.ClosingTotal != expected {
+		if expected := history.SumBalance(c.getBalance(account)); total != expected || statement.ClosingTotal != expected {
 			c.t.Fatalf("statement %+v sums to %d, expected %d", statement, total, expected)
 		}
 	}
-	return unitemizedCount
+}
+
+// expectExactStatements also compares each day with the events, so it holds only without a restore.
+func (c *testCluster) expectExactStatements(directory string) {
+	c.t.Helper()
+	c.expectStatements(directory)
+	for _, account := range c.accounts {
+		statement, days := c.buildStatement(directory, account), map[string]history.Totals{}
+		var itemized, expectedItemized int64
+		for _, day := range statement.Days {
+			days[day.Date], expectedItemized = day.Totals, expectedItemized+day.SumChange()-day.Earned+day.Paid
+		}
+		for _, movement := range statement.Movements {
+			itemized += movement.Change
+		}
+		if !maps.Equal(days, c.expectedDays[account]) || itemized != expectedItemized || len(statement.Gaps) > 0 {
+			c.t.Fatalf("statement is %+v, expected no gap and the days %+v", statement, c.expectedDays[account])
+		}
+	}
 }
 
 func (c *testCluster) expectAudit(directory string, expectedGapCount int) {
@@ -84,70 +105,99 @@ func TestStatementsExplainEveryBalance(t *testing.T) {
 		if round%2 == 0 {
 			c.forceSnapshots(directory)
 		}
-		if count := c.expectStatements(directory, c.now.Add(-48*time.Hour)); count != 0 {
-			t.Fatalf("%d days have unitemized changes, expected none", count)
-		}
+		c.expectExactStatements("")
 	}
 	if paths := listFiles(t, directory, "timeline-*/*.snapshot"); len(paths) != 2 {
 		t.Errorf("snapshots are %q, expected the first and the last", paths)
 	}
 	c.expectAudit(directory, 0)
 
-	testutil.RequireNoError(t, os.RemoveAll(listFiles(t, directory, summaryDirectoryName)[0]))
+	testutil.RequireNoError(t, os.RemoveAll(listFiles(t, directory, historyDirectoryName)[0]))
 	c.backUp(directory)
-	c.expectStatements(directory, time.Time{})
+	c.expectAudit(directory, 0)
 }
 
-func TestGapIsBookedAsUnitemized(t *testing.T) {
+// runDays runs traffic on each of the next dayCount days.
+func (c *testCluster) runDays(dayCount, stepCount int) {
+	for range dayCount {
+		c.now = c.now.Add(24 * time.Hour)
+		for shard := range uint16(testShardCount) {
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(time.Millisecond) })
+		}
+		c.runSteps(stepCount)
+	}
+}
+
+func (c *testCluster) listReports(directory string) (reports []ShardReport) {
+	c.updateArchive(directory, func(writer *Writer) {
+		testutil.RequireNoError(c.t, errors.Join(writer.Fetch(c.t.Context(), c), writer.Summarize(c.t.Context(), c)))
+		reports = writer.ListReports()
+	})
+	return reports
+}
+
+func (c *testCluster) sumDepositEvents(directory string) (sum int64) {
+	for shard := range uint16(testShardCount) {
+		testutil.RequireNoError(c.t, c.openArchive(directory).ReplayShard(c.t.Context(), shard, Cursor{}, func(event *Event) {
+			if event.Kind == ledger.EventDeposited {
+				sum += event.Amount
+			}
+		}))
+	}
+	return sum
+}
+
+func TestHistorySurvivesAnOverrunOfTheFeed(t *testing.T) {
 	c, directory := newTestCluster(t, 2), t.TempDir()
 	c.runSteps(300)
 	c.backUp(directory)
 	c.runSteps(300)
+	c.runDays(2, 300)
 	c.dropRecords()
-	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
-	c.runSteps(300)
-	c.backUp(directory)
-	c.backUp(directory)
-	if c.expectStatements(directory, time.Time{}) == 0 {
-		t.Error("no day has an unitemized change")
+	for _, report := range c.listReports(directory) {
+		if report.EntryGapCount != 1 || len(report.HistoryGaps) > 0 || len(report.Damage) > 0 {
+			t.Errorf("report is %+v, expected only one gap in the entries", report)
+		}
 	}
 	c.expectAudit(directory, testShardCount)
-}
-
-func TestCatchUpEqualsABackup(t *testing.T) {
-	c, directory := newTestCluster(t, 11), filepath.Join(t.TempDir(), "missing")
-	fetchEntries := func() {
-		c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+	var deposited int64
+	for _, shard := range c.shards {
+		deposited += shard.Status().Totals.Deposited.Sum()
 	}
-	for round, prepare := range []func(){func() {}, fetchEntries, func() { c.forceSnapshots(directory) }, func() { c.dropRecords(); fetchEntries() }} {
-		c.runSteps(200)
-		prepare()
-		c.now = c.now.Add(15 * time.Hour)
-		c.runSteps(200)
-		var statements []*Statement
-		for _, account := range c.accounts {
-			history := c.readHistory(directory, account)
-			testutil.RequireNoError(t, history.CatchUp(t.Context(), c))
-			statements = append(statements, history.BuildStatement(time.Time{}))
-		}
-		c.backUp(directory)
-		for index, account := range c.accounts {
-			if expected := c.readHistory(directory, account).BuildStatement(time.Time{}); !reflect.DeepEqual(statements[index], expected) {
-				t.Fatalf("round %d: statement is %+v, expected %+v", round, statements[index], expected)
-			}
-		}
+	testutil.RequireEqual(t, "deposits among the events", c.sumDepositEvents(directory), deposited)
+
+	// The brokers then forget those days, and only the archive has them.
+	c.runDays(history.RetainedDayCount, 2)
+	c.backUp(directory)
+	c.expectExactStatements(directory)
+	if gaps := c.buildStatement("", c.accounts[0]).Gaps; len(gaps) != 1 || gaps[0].Cause != history.CauseNotKept {
+		t.Errorf("statement without the archive has the gaps %+v, expected the days that the brokers do not keep", gaps)
 	}
 }
 
-func TestCatchUpEndsWithItsContext(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	source := scriptedSource{readEntries: func(uint16, ledger.Position) ([]byte, error) {
-		cancel()
-		<-t.Context().Done()
-		return nil, t.Context().Err()
-	}}
-	if err := newTestCluster(t, 12).readHistory(t.TempDir(), testPayer).CatchUp(ctx, source); !errors.Is(err, context.Canceled) {
-		t.Errorf("CatchUp returned %v, expected context.Canceled", err)
+func TestOutageBeyondTheBrokersHistoryIsReported(t *testing.T) {
+	c, directory := newTestCluster(t, 4), t.TempDir()
+	c.runSteps(300)
+	c.backUp(directory)
+	lastBackup := c.now
+	c.runDays(1, 300)
+	c.runDays(history.RetainedDayCount+1, 1)
+	c.dropRecords()
+	for _, report := range c.listReports(directory) {
+		if len(report.HistoryGaps) != 1 || !report.HistoryGaps[0].After.Equal(lastBackup) {
+			t.Errorf("report is %+v, expected one gap in the history after %v", report, lastBackup)
+		}
+	}
+	lostDate := lastBackup.AddDate(0, 0, 1).Format(time.DateOnly)
+	for _, account := range c.accounts {
+		statement, lost := c.buildStatement(directory, account), c.expectedDays[account][lostDate]
+		var unitemized int64
+		for _, day := range statement.Days {
+			unitemized += day.Unitemized
+		}
+		if len(statement.Gaps) != 1 || unitemized != lost.SumChange() || statement.OpeningTotal != 0 {
+			t.Fatalf("statement is %+v, expected one gap with a change of %d", statement, lost.SumChange())
+		}
 	}
 }
 
@@ -171,7 +221,7 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 				}
 			}
 		})
-		c.expectStatements(directory, time.Time{})
+		c.expectExactStatements(directory)
 	}
 	if paths := listFiles(t, directory, "timeline-000000/*"); len(paths) != 0 {
 		t.Errorf("timeline 0 still has %q", paths)
@@ -187,8 +237,8 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 func TestEventsResumeAtACursor(t *testing.T) {
 	c, directory := newTestCluster(t, 3), t.TempDir()
 	listEvents := func(after Cursor) (events []ledger.Event, last Cursor) {
-		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(cursor Cursor, event *ledger.Event) {
-			events, last = append(events, *event), cursor
+		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(event *Event) {
+			events, last = append(events, event.Event), event.Cursor
 		}))
 		return events, last
 	}
@@ -213,46 +263,16 @@ func TestEventsResumeAtACursor(t *testing.T) {
 func TestAuditDetectsEventsThatDoNotExplainABalance(t *testing.T) {
 	c := newTestCluster(t, 5)
 	auditor := &shardAuditor{balances: map[payword.AccountID]protocol.Balance{}}
-	c.shards[0].SetObserver(func(event *ledger.Event) {
+	c.keepers[0].Observer = func(event *ledger.Event) {
 		if event.Kind != ledger.EventSpentQuality {
 			auditor.applyEvent(event)
 		}
-	})
+	}
 	c.runSteps(1000)
 	snapshot := c.shards[0].Snapshot()
 	defer snapshot.Release()
 	if auditor.compareBalances(snapshot); len(auditor.violations) == 0 {
 		t.Fatal("the audit found no violation although spends were omitted")
-	}
-}
-
-func TestDamageIsReported(t *testing.T) {
-	c, directory := newTestCluster(t, 6), t.TempDir()
-	c.runSteps(300)
-	c.backUp(directory)
-	flipBit := func(path string) {
-		data, err := os.ReadFile(path)
-		testutil.RequireNoError(t, err)
-		data[len(data)/2] ^= 1
-		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-	}
-	flipBit(listFiles(t, directory, "summaries/*"+summarySuffix)[0])
-	if !slices.ContainsFunc(c.accounts, func(account payword.AccountID) bool {
-		_, err := ReadHistory(directory, testClusterID, testShardCount, account)
-		return err != nil
-	}) {
-		t.Error("no statement failed on a damaged summary")
-	}
-
-	// A second segment makes the damage in the first differ from a torn write.
-	segment := listFiles(t, directory, "timeline-*/*.entries")[0]
-	data, err := os.ReadFile(segment)
-	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(segment, append(data, 0), 0o600)))
-	c.runSteps(100)
-	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
-	flipBit(segment)
-	if _, err := c.openArchive(directory).Audit(t.Context()); err == nil || !strings.Contains(err.Error(), "damaged or missing") {
-		t.Errorf("Audit returned %v, expected a damaged entry", err)
 	}
 }
 
@@ -284,7 +304,7 @@ func TestFollowEndsWhenItsTokenExpires(t *testing.T) {
 		return nil, protocol.NewError(protocol.CodeLoginExpired)
 	}}
 	newTestCluster(t, 9).updateArchive(t.TempDir(), func(writer *Writer) {
-		if err := writer.Follow(t.Context(), source, slog.New(slog.DiscardHandler)); !hasCode(err, protocol.CodeLoginExpired) {
+		if err := writer.Follow(t.Context(), source); !hasCode(err, protocol.CodeLoginExpired) {
 			t.Errorf("Follow returned %v, expected login_expired", err)
 		}
 	})
@@ -325,16 +345,5 @@ func TestReadinessFollowsTheSlowestShard(t *testing.T) {
 			testutil.RequireNoError(t, writer.fetchShard(t.Context(), c, writer.shards[0]))
 			testutil.RequireEqual(t, "status after a fetch of one shard", readStatus(), http.StatusServiceUnavailable)
 		})
-	})
-}
-
-func FuzzSummary(f *testing.F) {
-	f.Add((&summaryRow{}).appendTo([]byte(summaryMagic + strings.Repeat("\x00", 16))))
-	path := filepath.Join(f.TempDir(), "day"+summarySuffix)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-		if _, err := findMovements(path, payword.AccountID{}); err == nil && (len(data)-summaryHeaderSize)%summaryRowSize != 0 {
-			t.Fatalf("a summary of %d bytes was accepted", len(data))
-		}
 	})
 }

@@ -3,9 +3,12 @@ package archive
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
+	"slices"
 	"sync"
 
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -35,15 +38,13 @@ type shardAuditor struct {
 // Audit replays the whole archive up to its last consistent cut. It recomputes
 // every balance from the events, checks after each event that none is negative,
 // compares them with the ledger's accounts, and checks conservation exactly.
+// Every damaged or missing file is a violation.
 func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
-	replayers, err := a.newReplayers(acceptNone)
-	if err != nil {
-		return nil, err
-	}
+	replayers := a.newReplayers(acceptNone)
 	auditors := make([]*shardAuditor, len(replayers))
 	for id, r := range replayers {
 		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]protocol.Balance{}}
-		r.state.SetObserver(auditors[id].applyEvent)
+		r.recorder.Observer = auditors[id].applyEvent
 		r.onGap = auditors[id].crossGap
 	}
 	if err := advanceToCut(ctx, replayers); err != nil {
@@ -56,6 +57,9 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 			snapshot := replayers[id].state.Snapshot()
 			defer snapshot.Release()
 			auditor.compareBalances(snapshot)
+			for _, err := range replayers[id].verifyRemainingFiles() {
+				auditor.violations = append(auditor.violations, err.Error())
+			}
 		})
 	}
 	comparisons.Wait()
@@ -68,10 +72,36 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	return audit, nil
 }
 
+// verifyRemainingFiles reads what a replay up to the cut has not, and returns all damage.
+func (r *replayer) verifyRemainingFiles() []error {
+	s := r.archive
+	r.recorder.Observer, r.onGap = nil, nil
+	replayErr := r.advance(context.Background(), nil)
+	for _, file := range s.listSnapshots() {
+		verify := func(io.Reader) error { return nil }
+		if file.Checksum == 0 {
+			verify = history.NewRecorder(s.id, s.shardCount).Restore
+		}
+		if err := file.read(verify); err != nil && s.isStillListed(file) {
+			r.addDamage(file, func() error { return err })
+		}
+	}
+	_, notesErr := s.readOpenNotes()
+	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr), s.verifyHistory(func(history.Segment) bool { return true }))
+}
+
+// isStillListed is false for a snapshot that a running backup has superseded.
+func (s *shardArchive) isStillListed(file snapshotFile) bool {
+	var current inventory
+	return readCheckedFile(s.getInventoryPath(), &current) != nil || slices.ContainsFunc(current.Timelines, func(record timelineRecord) bool {
+		return slices.Contains(record.Snapshots, file.snapshotRecord)
+	})
+}
+
 func auditShards(replayers []*replayer) ledger.AuditResult {
 	var reports []ledger.Report
 	for _, r := range replayers {
-		snapshot := r.state.Snapshot()
+		snapshot := r.recorder.Snapshot()
 		reports = append(reports, snapshot.Report())
 		snapshot.Release()
 	}

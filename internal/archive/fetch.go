@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
+	"os"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -25,7 +26,7 @@ const (
 	fetchInterval = time.Second
 	// shortRoundDuration is about the time from an open to its first redemption.
 	shortRoundDuration = 100 * time.Millisecond
-	// Follow rewrites the day's summaries at most a tenth of the time, within these intervals.
+	// Follow updates the history at most a tenth of the time, within these intervals.
 	minSummaryInterval, maxSummaryInterval = 5 * time.Second, time.Minute
 	// fetchRetryTimeout is long enough for an election.
 	fetchRetryTimeout = 10 * time.Second
@@ -36,6 +37,8 @@ const (
 type Source interface {
 	ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error)
 	ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error
+	ReadHistoryFile(ctx context.Context, shard uint16, segment history.Segment) ([]byte, error)
+	ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error)
 }
 
 // Fetch archives, durably, every entry that was committed before the call.
@@ -74,6 +77,9 @@ func forEachShard[Shard any](shards []Shard, run func(Shard) error) error {
 }
 
 func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArchive) error {
+	if err := w.storeInventories(); err != nil {
+		return err
+	}
 	shard.fetchMutex.Lock()
 	defer shard.fetchMutex.Unlock()
 	var target *ledger.Position
@@ -95,7 +101,7 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 			// Followers do not extend the deadline: ticks give them new entries for ever.
 			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
 		}
-		if _, end := shard.findEnd(); target != nil && end.EntryCount >= target.EntryCount {
+		if _, end := shard.findReadableEnd(); target != nil && end.EntryCount >= target.EntryCount {
 			shard.currentAsOf.Store(start.UnixNano())
 			return nil
 		}
@@ -109,12 +115,15 @@ func hasCode(err error, codes ...protocol.Code) bool {
 
 // fetchEntries makes one request, and returns the shard's position if the leader answered.
 func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
-	timeline, end := s.findEnd()
+	timeline, end := s.findReadableEnd()
 	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
 	if err != nil || len(records) == 0 {
 		return current, err
 	}
-	return current, errors.Join(timeline.log.Append(records), timeline.log.Sync())
+	if err := errors.Join(timeline.log.Append(records), timeline.log.Sync()); err != nil {
+		return nil, err
+	}
+	return current, s.editInventory(func() { timeline.extend(timeline.log.End()) })
 }
 
 // readVerifiedEntries is source.ReadEntries, but fails unless all records continue the hash chain from after.
@@ -132,24 +141,32 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	if err := w.editManifest(markIncomplete); err != nil {
 		return nil, err
 	}
-	last, _ := shard.findEnd()
+	last, end := shard.findReadableEnd()
 	next, err := shard.openTimeline(last.number + 1)
+	if err == nil {
+		// An interrupted download may have left a snapshot that is not listed.
+		err = os.RemoveAll(next.directory)
+	}
 	if err != nil {
 		return nil, err
 	}
 	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
 		start = &position
-		return shard.addSnapshot(snapshotFile{next, position}, func(output io.Writer) error {
+		return shard.addSnapshot(next, position, func(output io.Writer) error {
 			_, err := io.Copy(output, input)
 			return err
 		})
 	})
+	if err == nil {
+		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
+			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)
+	}
 	return start, errors.Join(err, w.editManifest(markIncomplete))
 }
 
 // Follow keeps the archive current until ctx ends. It logs failures and retries,
 // but returns the error if the brokers refuse its token, which no retry changes.
-func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger) error {
+func (w *Writer) Follow(ctx context.Context, source Source) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	repeatTask := func(findDelay func(lastDuration time.Duration) time.Duration, task func() error) {
 		tasks.Go(func() error {
@@ -160,7 +177,7 @@ func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger)
 					return err
 				}
 				if err != nil && ctx.Err() == nil {
-					logger.Error("archive is falling behind", "error", err)
+					w.Logger.Error("archive is falling behind", "error", err)
 				}
 				delay = findDelay(time.Since(start))
 			}
@@ -178,19 +195,4 @@ func (w *Writer) Follow(ctx context.Context, source Source, logger *slog.Logger)
 	}
 	repeatTask(findSummaryDelay, func() error { return w.Summarize(ctx, source) })
 	return tasks.Wait()
-}
-
-// End is the last archived state of one shard.
-type End struct {
-	Shard  uint16 `json:"shard"`
-	Cursor Cursor `json:"cursor"`
-}
-
-// ListEnds returns the end of each shard.
-func (a *Archive) ListEnds() (ends []End) {
-	for _, shard := range a.shards {
-		timeline, position := shard.findEnd()
-		ends = append(ends, End{Shard: shard.id, Cursor: Cursor{timeline.number, position.EntryCount}})
-	}
-	return ends
 }

@@ -5,13 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
@@ -33,29 +36,63 @@ type testCluster struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	now      time.Time
+	keepers  []*history.Keeper
 	shards   []*ledger.Shard
 	records  [testShardCount][]feed.Record
 	accounts []payword.AccountID
 	chains   []payword.Terms
+	// expectedDays sums the events of each account and date, without package history.
+	expectedDays map[payword.AccountID]map[string]history.Totals
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	t.Logf("seed %d", seed)
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2027, 3, 1, 12, 0, 0, 0, time.UTC)}
-	for id := range uint16(testShardCount) {
-		c.shards = append(c.shards, ledger.NewShard(id, testShardCount))
-	}
+	c.expectedDays = map[payword.AccountID]map[string]history.Totals{}
+	c.resetShards()
 	for number := range testAccountCount {
 		c.accounts = append(c.accounts, payword.DeriveAccountID(nil, fmt.Sprint(number)))
 	}
 	return c
 }
 
+func (c *testCluster) resetShards() {
+	c.keepers, c.shards = nil, nil
+	for id := range uint16(testShardCount) {
+		keeper := history.NewKeeper(id, testShardCount)
+		keeper.Store.Directory, keeper.Observer = c.t.TempDir(), c.sumEvent
+		c.keepers, c.shards = append(c.keepers, keeper), append(c.shards, keeper.Ledger)
+	}
+}
+
+func (c *testCluster) sumEvent(event *ledger.Event) {
+	if c.expectedDays[event.Account] == nil {
+		c.expectedDays[event.Account] = map[string]history.Totals{}
+	}
+	date := c.now.Format(time.DateOnly)
+	totals := c.expectedDays[event.Account][date]
+	switch event.Kind {
+	case ledger.EventDeposited:
+		totals.Deposited += event.Amount
+	case ledger.EventSettled:
+		totals.Paid, totals.Refunded = totals.Paid+event.Amount, totals.Refunded+event.Refund
+	case ledger.EventEarned:
+		totals.Earned, totals.Fees = totals.Earned+event.Amount, totals.Fees+event.Fee
+	case ledger.EventSpentQuality:
+		totals.SpentQuality += event.Amount
+	case ledger.EventChargedBack, ledger.EventDebtIncurred:
+		totals.ChargedBack += event.Amount
+	default:
+		return
+	}
+	c.expectedDays[event.Account][date] = totals
+}
+
 func (c *testCluster) applyBatch(shard uint16, build func(*ledger.Batch)) ledger.Result {
 	batch, results := ledger.NewBatch(testShardCount), new(ledger.Results)
 	build(batch)
 	entry, previousHash := batch.Finish(c.now, ledger.DefaultTariff()), c.shards[shard].Position().Hash
-	if err := c.shards[shard].Apply(entry, results); err != nil {
+	if err := c.keepers[shard].Apply(entry, results); err != nil {
 		panic(err)
 	}
 	c.records[shard] = append(c.records[shard], feed.Record{Position: c.shards[shard].Position(), PreviousHash: previousHash, Entry: entry})
@@ -136,7 +173,8 @@ func (c *testCluster) ReadEntries(_ context.Context, shard uint16, after ledger.
 func (c *testCluster) ReadSnapshot(_ context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error {
 	c.mutex.Lock()
 	c.runSteps(c.stepsPerRead)
-	snapshot := c.shards[shard].Snapshot()
+	snapshot := c.keepers[shard].Snapshot()
+	snapshot.RemoveNotes()
 	c.mutex.Unlock()
 	defer snapshot.Release()
 	var buffer bytes.Buffer
@@ -146,12 +184,24 @@ func (c *testCluster) ReadSnapshot(_ context.Context, shard uint16, consume func
 	return consume(snapshot.Position(), &buffer)
 }
 
+func (c *testCluster) ReadHistoryFile(_ context.Context, shard uint16, segment history.Segment) ([]byte, error) {
+	if !slices.Contains(c.keepers[shard].GetCatalog().Closed, segment) {
+		return nil, protocol.NewError(protocol.CodeNotFound)
+	}
+	return c.keepers[shard].ReadFile(segment)
+}
+
+func (c *testCluster) ReadOpenItems(_ context.Context, shard uint16) ([]byte, error) {
+	return history.EncodeFile(c.keepers[shard].ListOpenItems()), nil
+}
+
 // updateArchive opens the archive as a new process would.
 func (c *testCluster) updateArchive(directory string, update func(*Writer)) {
 	c.t.Helper()
 	writer, err := OpenWriter(directory, testClusterID, testShardCount)
 	testutil.RequireNoError(c.t, err)
 	defer func() { testutil.RequireNoError(c.t, writer.Close()) }()
+	writer.Logger = slog.New(slog.DiscardHandler)
 	update(writer)
 }
 
@@ -178,9 +228,21 @@ func (c *testCluster) restore(directory string, options RestoreOptions) (restore
 		restored, err = writer.Restore(c.t.Context(), options)
 		testutil.RequireNoError(c.t, err)
 	})
-	c.shards = restored.Shards
-	c.dropRecords()
+	c.startRestored(restored)
 	return restored
+}
+
+func (c *testCluster) startRestored(restored *Restored) {
+	c.resetShards()
+	c.dropRecords()
+	for id, keeper := range c.keepers {
+		var buffer bytes.Buffer
+		snapshot := restored.Shards[id].Snapshot()
+		testutil.Must(snapshot.WriteTo(&buffer))
+		snapshot.Release()
+		testutil.RequireNoError(c.t, keeper.Restore(&buffer))
+		testutil.RequireNoError(c.t, restored.Stores[id].CopyTo(keeper.Store, keeper.GetCatalog()))
+	}
 }
 
 func (c *testCluster) getBalance(account payword.AccountID) protocol.Balance {

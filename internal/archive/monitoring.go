@@ -29,6 +29,19 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "chunkpay_archive_lag_seconds", Help: "Every entry that was committed this long ago is archived."},
 		func() float64 { return w.measureLag().Seconds() }))
+	addCount := func(name, help string, labels prometheus.Labels, count func(*ShardReport) int) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() (sum float64) {
+			for _, report := range w.ListReports() {
+				sum += float64(count(&report))
+			}
+			return sum
+		}))
+	}
+	const gapsName, gapsHelp = "chunkpay_archive_gaps", "Spans that the archive lacks, of entries or of the history that statements need."
+	addCount(gapsName, gapsHelp, prometheus.Labels{"kind": "entries"}, func(report *ShardReport) int { return report.EntryGapCount })
+	addCount(gapsName, gapsHelp, prometheus.Labels{"kind": "history"}, func(report *ShardReport) int { return len(report.HistoryGaps) })
+	addCount("chunkpay_archive_damaged_files", "Files that this backup has found damaged or missing, and has not replaced.", nil,
+		func(report *ShardReport) int { return len(report.Damage) })
 	mux := http.NewServeMux()
 	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
 		if lag := w.measureLag(); lag > maxReadyLag {

@@ -1,23 +1,26 @@
 package archive
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
 // replayer applies the archived entries of one shard. Where they end before a
-// later snapshot, it crosses the gap by loading that snapshot.
+// later snapshot, it crosses the gap by loading that snapshot. It continues past
+// damage as far as it can, and its user must report that damage.
 type replayer struct {
 	archive  *shardArchive
+	recorder *history.Recorder
+	// state is the ledger of recorder.
 	state    *ledger.Shard
 	timeline *timeline
 	// cursor is that of the entry or snapshot being applied, or else of the last one.
@@ -26,38 +29,53 @@ type replayer struct {
 	pending []byte
 	// replayedSize counts the bytes of applied entries.
 	replayedSize int64
-	// onGap, if set, receives the states on both sides of each gap.
-	onGap func(before, after *ledger.Snapshot)
+	// damage has one error for each damaged file, and damagedAt what they refer to.
+	damage    []error
+	damagedAt map[any]bool
+	// beforeGap and onGap, if set, are called on both sides of each gap, and
+	// afterEntry after each entry.
+	beforeGap  func()
+	onGap      func(before, after *ledger.Snapshot)
+	afterEntry func() error
 }
 
-// newReplayer starts at the last snapshot that accept accepts, or else at the empty shard.
-func (s *shardArchive) newReplayer(accept func(snapshotFile) bool) (*replayer, error) {
+// newReplayer starts at the last intact snapshot that accept accepts, or else at the empty shard.
+func (s *shardArchive) newReplayer(accept func(snapshotFile) bool) *replayer {
+	r := &replayer{archive: s, recorder: history.NewRecorder(s.id, s.shardCount), damagedAt: map[any]bool{}}
 	s.mutex.Lock()
-	r := &replayer{archive: s, state: ledger.NewShard(s.id, s.shardCount), timeline: s.timelines[0]}
+	r.state, r.timeline = r.recorder.Ledger, s.timelines[0]
 	s.mutex.Unlock()
+	r.damage = appendError(nil, s.inventoryErr)
 	for _, file := range slices.Backward(s.listSnapshots()) {
-		if accept(file) {
-			return r, r.loadSnapshot(file)
+		if accept(file) && r.loadSnapshot(file) {
+			break
 		}
 	}
-	return r, nil
+	return r
 }
 
 func acceptAny(snapshotFile) bool { return true }
 
 func acceptNone(snapshotFile) bool { return false }
 
-func (r *replayer) loadSnapshot(file snapshotFile) error {
-	input, err := os.Open(file.getPath())
-	if err != nil {
-		return err
+// addDamage records the result of describe, once for each key.
+func (r *replayer) addDamage(key any, describe func() error) {
+	if !r.damagedAt[key] {
+		r.damagedAt[key], r.damage = true, append(r.damage, describe())
 	}
-	defer input.Close()
-	if err := r.state.Restore(input); err != nil {
-		return fmt.Errorf("%s: %w", file.getPath(), err)
+}
+
+// loadSnapshot reports whether file was intact.
+func (r *replayer) loadSnapshot(file snapshotFile) bool {
+	if r.damagedAt[file] {
+		return false
+	}
+	if err := file.read(r.recorder.Restore); err != nil {
+		r.addDamage(file, func() error { return err })
+		return false
 	}
 	r.timeline, r.cursor = file.timeline, file.getCursor()
-	return nil
+	return true
 }
 
 // advance applies entries until the archive ends or, unless frontiers is nil, an
@@ -73,23 +91,6 @@ func (r *replayer) advance(ctx context.Context, frontiers []ledger.Frontier) err
 	}
 }
 
-// advanceFromSource applies the entries that source committed before the call,
-// without archiving them.
-func (r *replayer) advanceFromSource(ctx context.Context, source Source) error {
-	var target *ledger.Position
-	for target == nil || r.cursor.EntryCount < target.EntryCount {
-		records, current, err := readVerifiedEntries(ctx, source, r.archive.id, r.state.Position())
-		if err != nil {
-			return err
-		}
-		target, r.pending = cmp.Or(target, current), records
-		if err := r.applyPending(ctx, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // applyPending is advance on r.pending alone.
 func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier) error {
 	for ctx.Err() == nil && len(r.pending) > 0 {
@@ -99,8 +100,7 @@ func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier
 			ready, err = r.state.HasDependencies(record.Entry, frontiers)
 		}
 		if err == nil && ready {
-			r.cursor.EntryCount = record.Position.EntryCount
-			err = r.state.Apply(record.Entry, nil)
+			err = r.applyRecord(&record)
 		}
 		if err != nil {
 			return fmt.Errorf("entry %d in %s: %w", record.Position.EntryCount, r.timeline.directory, err)
@@ -113,6 +113,27 @@ func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier
 	return ctx.Err()
 }
 
+func (r *replayer) applyRecord(record *feed.Record) error {
+	r.cursor.EntryCount = record.Position.EntryCount
+	if err := r.recorder.Apply(record.Entry, nil); err != nil {
+		return err
+	}
+	if record.Position != r.state.Position() {
+		// No checksum covers a record's generation, on which a replay does not depend.
+		r.addDamage(record.Position, func() error {
+			return fmt.Errorf("%s at entry %d, but nothing is lost", r.timeline.log.Locate(r.cursor.EntryCount-1), r.cursor.EntryCount)
+		})
+	}
+	if r.cursor == r.archive.getCatalog().Summarized {
+		// The history continues exactly where the summaries end.
+		r.recorder.CloseSegment()
+	}
+	if r.afterEntry != nil {
+		return r.afterEntry()
+	}
+	return nil
+}
+
 // isBlocked reports, after advance, whether the next entry lacks its dependencies.
 func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
 
@@ -122,45 +143,69 @@ func (r *replayer) applyUnmatched(reconciler *ledger.Reconciler) error {
 	if err != nil {
 		return err
 	}
-	r.pending, r.cursor.EntryCount = rest, record.Position.EntryCount
-	return reconciler.ApplyUnmatched(r.state, func() error { return r.state.Apply(record.Entry, nil) })
+	r.pending = rest
+	return reconciler.ApplyUnmatched(r.state, func() error { return r.applyRecord(&record) })
 }
 
 // readMore fills pending or crosses a gap, and reports whether it did either.
 func (r *replayer) readMore() (more bool, err error) {
-	// Both are read before the log, which a concurrent fetch may extend.
-	snapshots, end := r.archive.listSnapshots(), r.timeline.log.End()
+	// These are read before the log, which a concurrent fetch may extend.
+	s := r.archive
+	s.mutex.Lock()
+	snapshots, endCount, isDeleted := slices.Clone(s.snapshots), r.timeline.end.EntryCount, s.retainedFrom.isAfter(r.cursor)
+	s.mutex.Unlock()
 	if r.pending, err = r.timeline.log.Read(r.state.Position()); err != nil || len(r.pending) > 0 {
 		return true, err
 	}
-	if index := slices.IndexFunc(snapshots, func(file snapshotFile) bool { return file.getCursor().isAfter(r.cursor) }); index >= 0 {
-		return true, r.crossGap(snapshots[index])
+	stop, log := r.cursor, r.timeline.log
+	for _, file := range snapshots {
+		if file.getCursor().isAfter(stop) && r.crossGap(file) {
+			break
+		}
 	}
-	if end.EntryCount > r.cursor.EntryCount {
-		return false, fmt.Errorf("entry %d in %s is damaged or missing; delete the .entries files from the one that holds it on, and back up again",
-			r.cursor.EntryCount+1, r.timeline.directory)
+	if r.cursor.Timeline == stop.Timeline && r.cursor != stop {
+		endCount = r.cursor.EntryCount
 	}
-	return false, nil
+	if endCount > stop.EntryCount && !isDeleted {
+		r.addDamage(stop, func() error {
+			return fmt.Errorf("%s, so entries %d to %d of shard %d cannot be replayed", log.Locate(stop.EntryCount), stop.EntryCount+1, endCount, s.id)
+		})
+	}
+	return r.cursor != stop, nil
 }
 
-func (r *replayer) crossGap(file snapshotFile) error {
+// crossGap reports whether file was intact.
+func (r *replayer) crossGap(file snapshotFile) bool {
+	if r.damagedAt[file] {
+		return false
+	}
+	if r.beforeGap != nil {
+		r.beforeGap()
+	}
 	before := r.state.Snapshot()
 	defer before.Release()
-	if err := r.loadSnapshot(file); err != nil || r.onGap == nil {
-		return err
+	if !r.loadSnapshot(file) {
+		return false
 	}
-	after := r.state.Snapshot()
-	defer after.Release()
-	r.onGap(before, after)
-	return nil
+	if r.onGap != nil {
+		after := r.state.Snapshot()
+		defer after.Release()
+		r.onGap(before, after)
+	}
+	return true
 }
 
-func (a *Archive) newReplayers(accept func(snapshotFile) bool) ([]*replayer, error) {
+// hasReachedEnd reports, after advance, whether no damage has ended the replay early.
+func (r *replayer) hasReachedEnd(end Cursor) bool { return r.isBlocked() || !end.isAfter(r.cursor) }
+
+func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
 	replayers := make([]*replayer, len(a.shards))
-	return replayers, forEachShard(a.shards, func(shard *shardArchive) (err error) {
-		replayers[shard.id], err = shard.newReplayer(accept)
-		return err
-	})
+	var loads sync.WaitGroup
+	for _, shard := range a.shards {
+		loads.Go(func() { replayers[shard.id] = shard.newReplayer(accept) })
+	}
+	loads.Wait()
+	return replayers
 }
 
 // advanceToCut advances the replayers of all shards, concurrently, to the last
@@ -187,46 +232,22 @@ func advanceToCut(ctx context.Context, replayers []*replayer) error {
 }
 
 // ReplayCluster passes to observe the events of all shards from since on, one
-// at a time, each after the events that caused it.
+// at a time, each after the events that caused it. It reports damage at the end.
 func (a *Archive) ReplayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
-	replayers, err := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
-	if err != nil {
-		return err
-	}
+	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	var mutex sync.Mutex
 	for _, r := range replayers {
-		r.state.SetObserver(func(event *ledger.Event) {
+		r.recorder.Observer = func(event *ledger.Event) {
 			if event.TimeMillis >= since.UnixMilli() {
 				mutex.Lock()
 				defer mutex.Unlock()
 				observe(event)
 			}
-		})
-	}
-	return advanceToCut(ctx, replayers)
-}
-
-// EventGap is the kind of an event that stands for entries that the archive lacks.
-const EventGap ledger.EventKind = "gap"
-
-// ReplayShard passes to observe the events of shard that come after the cursor
-// after, in order, each with the cursor of its entry.
-func (a *Archive) ReplayShard(ctx context.Context, shard uint16, after Cursor, observe func(Cursor, *ledger.Event)) error {
-	if int(shard) >= len(a.shards) {
-		return fmt.Errorf("shard %d is not between 0 and %d", shard, len(a.shards)-1)
-	}
-	r, err := a.shards[shard].newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(after) })
-	if err != nil {
-		return err
-	}
-	emitEvent := func(event *ledger.Event) {
-		if r.cursor.isAfter(after) {
-			observe(r.cursor, event)
 		}
 	}
-	r.state.SetObserver(emitEvent)
-	r.onGap = func(_, next *ledger.Snapshot) {
-		emitEvent(&ledger.Event{Kind: EventGap, TimeMillis: next.Time().UnixMilli()})
+	err := advanceToCut(ctx, replayers)
+	for _, r := range replayers {
+		err = errors.Join(err, errors.Join(r.damage...))
 	}
-	return r.advance(ctx, nil)
+	return err
 }

@@ -2,32 +2,47 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
+
+// ErrDamaged reports an archive that has lost data.
+var ErrDamaged = errors.New("the archive is damaged")
 
 // RestoreOptions configures [Writer.Restore].
 type RestoreOptions struct {
 	// StopAtCut skips the entries after the last consistent cut, although they
 	// were acknowledged. No credit is then left without escrow.
 	StopAtCut bool
-	// MinGeneration raises the new generation, which must exceed every one that
-	// the cluster has had.
+	// MinGeneration raises the new generation.
 	MinGeneration uint16
+	// AcceptDataLoss restores what is readable of a damaged archive.
+	AcceptDataLoss bool
 }
 
 // Restored is the state from which a restored cluster starts.
 type Restored struct {
-	Shards     []*ledger.Shard `json:"-"`
+	Shards []*history.Recorder `json:"-"`
+	// Stores has the files that the catalog of each shard lists.
+	Stores     []history.Store `json:"-"`
 	Generation uint16          `json:"generation"`
-	// Time is that of the last restored entry of the shard that ends first.
+	// Time is that of the last restored entry of the shard that ends first. Writes
+	// that were acknowledged after it may be lost, and their amount is unknown.
 	Time time.Time `json:"time"`
-	// Consistent is false if a downloaded snapshot may depend on entries that
+	// LostAfter equals Time.
+	LostAfter time.Time `json:"lost_after"`
+	// Damage describes the damaged files that the restore needed.
+	Damage []string `json:"damage"`
+	// Consistent is false if a snapshot may depend on entries that
 	// the archive lacks. Such differences between shards cannot be reconciled.
 	Consistent bool `json:"consistent"`
 	// UnmatchedEntryCount is the number of archived entries after the last
@@ -41,36 +56,47 @@ type Restored struct {
 // reconciles the shards, and starts a new generation, in which no lost chain can
 // be redeemed.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
-	replayers, err := w.newReplayers(acceptAny)
-	if err == nil {
-		err = advanceToCut(ctx, replayers)
+	replayers := w.newReplayers(acceptAny)
+	restored := &Restored{Consistent: !w.manifest.Incomplete, Damage: []string{}}
+	var ledgers []*ledger.Shard
+	writeErrors := make([]error, len(replayers))
+	for id, r := range replayers {
+		restored.Shards, restored.Stores, ledgers = append(restored.Shards, r.recorder), append(restored.Stores, r.archive.store), append(ledgers, r.state)
+		r.recorder.OnClose = func(closed *history.ClosedSegment) {
+			_, err := r.archive.deriveFile(closed)
+			writeErrors[id] = errors.Join(writeErrors[id], err)
+		}
 	}
-	if err != nil {
+	if err := advanceToCut(ctx, replayers); err != nil {
 		return nil, err
 	}
-	restored := &Restored{Consistent: !w.manifest.Incomplete}
 	newestGeneration := w.manifest.RestoredGeneration
 	for _, r := range replayers {
-		_, end := r.archive.findEnd()
-		restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
-		restored.Shards = append(restored.Shards, r.state)
-		newestGeneration = max(newestGeneration, end.Generation)
+		end, generation := r.archive.findEnd()
+		if r.isBlocked() && end.Timeline == r.cursor.Timeline {
+			restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
+		}
+		newestGeneration = max(newestGeneration, generation)
 	}
 	if !options.StopAtCut {
-		if err := restored.applyUnmatchedEntries(ctx, replayers); err != nil {
+		if err := restored.applyUnmatchedEntries(ctx, replayers, ledgers); err != nil {
 			return nil, err
 		}
 	}
-	ledger.ReclaimReferences(restored.Shards)
-	restored.Time = findEarliestTime(restored.Shards)
-	for _, shard := range restored.Shards {
+	restored.Time = findEarliestTime(ledgers)
+	restored.LostAfter = restored.Time
+	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
+		return nil, err
+	}
+	ledger.ReclaimReferences(ledgers)
+	for _, shard := range ledgers {
 		newestGeneration = max(newestGeneration, slices.Max(shard.Status().PeerGenerations))
 	}
 	if newestGeneration == math.MaxUint16 {
 		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)
 	}
 	restored.Generation = max(newestGeneration+1, options.MinGeneration)
-	if err := restored.startGeneration(); err != nil {
+	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...)); err != nil {
 		return nil, err
 	}
 	if restored.Audit = auditShards(replayers); !restored.Audit.Balanced {
@@ -79,11 +105,44 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
 }
 
+// checkDamage refuses damage that costs entries or history, unless isAccepted.
+// Damage that other files made up for is only listed.
+func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
+	var mutex sync.Mutex
+	var losesEntries, losesHistory bool
+	_ = forEachShard(replayers, func(shard *replayer) error { // cannot fail
+		s := shard.archive
+		_, historyErr := s.readOpenNotes()
+		for _, segment := range shard.recorder.GetCatalog().Closed {
+			_, err := s.store.Read(segment)
+			historyErr = errors.Join(historyErr, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		end, _ := s.findEnd()
+		losesEntries = losesEntries || !shard.hasReachedEnd(end) || s.inventoryErr != nil
+		losesHistory = losesHistory || historyErr != nil
+		for _, err := range appendError(shard.damage, historyErr) {
+			r.Damage = append(r.Damage, err.Error())
+		}
+		return nil
+	})
+	r.Consistent = r.Consistent && !losesEntries
+	if isAccepted || !losesEntries && !losesHistory {
+		return nil
+	}
+	loss := "A restore would keep every balance, but not those statements"
+	if losesEntries {
+		loss = "A restore could lose any write after " + r.Time.Format(time.RFC3339)
+	}
+	return fmt.Errorf("%w:\n%s\n%s. Use another copy of the archive, or repeat with --accept-data-loss", ErrDamaged, strings.Join(r.Damage, "\n"), loss)
+}
+
 // applyUnmatchedEntries advances every replayer from the cut to its end, and
 // reconciles the shards. It keeps them as close to a cut as it can, so that the
 // reconciler holds only the differences, even if one archive ends hours early.
-func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer) error {
-	reconciler := ledger.NewReconciler(r.Shards)
+func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer, ledgers []*ledger.Shard) error {
+	reconciler := ledger.NewReconciler(ledgers)
 	for slices.ContainsFunc(replayers, (*replayer).isBlocked) {
 		for _, blocked := range replayers {
 			if !blocked.isBlocked() {
@@ -116,7 +175,7 @@ func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
 // chains survived before any shard serves.
 func (r *Restored) startGeneration() error {
 	batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
-	applyBatch := func(shard *ledger.Shard) error {
+	applyBatch := func(shard *history.Recorder) error {
 		defer batch.Reset()
 		return shard.Apply(batch.Finish(time.Now(), ledger.DefaultTariff()), results)
 	}
@@ -130,12 +189,12 @@ func (r *Restored) startGeneration() error {
 		if err := applyBatch(shard); err != nil {
 			return err
 		}
-		shard.SetIncarnation(incarnation)
+		shard.Ledger.SetIncarnation(incarnation)
 	}
 	for _, source := range r.Shards {
 		for id, destination := range r.Shards {
 			for {
-				message, itemCount := source.AppendSettlement(nil, uint16(id), ledger.Cursor{})
+				message, itemCount := source.Ledger.AppendSettlement(nil, uint16(id), ledger.Cursor{})
 				if itemCount == 0 {
 					break
 				}

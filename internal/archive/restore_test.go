@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
@@ -91,7 +92,7 @@ func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
 		c.backUp(directory)
 		c.runSteps(100)
 		c.backUp(directory)
-		c.expectStatements(directory, time.Time{})
+		c.expectStatements(directory)
 		c.expectAudit(directory, testShardCount*int(2-seed%2))
 	}
 }
@@ -201,7 +202,7 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 		c.runSteps(300)
 		c.expectExactConservation()
 		c.backUp(directory)
-		c.expectStatements(directory, time.Time{})
+		c.expectStatements(directory)
 		c.expectAudit(directory, testShardCount)
 	}
 	if sum.UnfundedCredit == 0 || sum.RefundedCredit == 0 {
@@ -228,4 +229,20 @@ func TestRestoresFromTwoCopiesShareNoChain(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "tokens credited from a new chain", c.redeemChain(funded, 7, true).TokenCount, 7)
 	c.expectExactConservation()
+}
+
+func TestRestoreStatesItsLoss(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runDays(1, 100)
+	c.backUp(directory)
+	lastBackup := c.now
+	c.runDays(1, 100)
+	restored := c.restore(directory, RestoreOptions{})
+	if !restored.LostAfter.Equal(lastBackup) || restored.Audit.LostCredit != ledger.UnknownAmount || len(restored.Audit.Losses) != testShardCount {
+		t.Errorf("Restore = %+v, expected a loss of unknown amount on each shard after %v", restored, lastBackup)
+	}
+	gaps := c.buildStatement("", c.accounts[0]).Gaps
+	if len(gaps) != 1 || gaps[0].Cause != history.CauseLostWrites || !gaps[0].After.Equal(lastBackup) {
+		t.Errorf("statement has the gaps %+v, expected lost writes after %v", gaps, lastBackup)
+	}
 }

@@ -1,21 +1,29 @@
 package archive
 
 import (
+	"io"
 	"math"
 	"slices"
 	"time"
 )
 
-// deleteFilesBefore deletes the entries and snapshots that precede the last summarized
-// snapshot written before limit. It keeps the summaries, on which statements depend.
+// deleteFilesBefore deletes the entries and snapshots that precede the last indexed
+// snapshot written before limit. It keeps the history, on which statements depend.
 func (s *shardArchive) deleteFilesBefore(limit time.Time) error {
 	snapshots := s.listSnapshots()
 	for index, oldestKept := range slices.Backward(snapshots) {
 		if oldestKept.getCursor().isAfter(s.indexer.cursor) || !oldestKept.isWrittenBefore(limit) {
 			continue
 		}
-		// Entries go first: a timeline without a snapshot is not loaded, so after a
-		// crash nothing would delete its entries.
+		if s.retainedFrom != oldestKept.getCursor() {
+			// The entries before it are the only other way to this state.
+			if err := oldestKept.read(func(io.Reader) error { return nil }); err != nil {
+				continue
+			}
+			if err := s.editInventory(func() { s.retainedFrom = oldestKept.getCursor() }); err != nil {
+				return err
+			}
+		}
 		if err := s.deleteEntriesThrough(oldestKept.getCursor()); err != nil {
 			return err
 		}

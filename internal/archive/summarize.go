@@ -1,15 +1,17 @@
 package archive
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -19,29 +21,34 @@ const (
 	minSnapshotDistance = 1 << 20
 )
 
-// indexer replays one shard to maintain its day summaries and snapshots.
+// indexer replays one shard to maintain its history and snapshots.
 type indexer struct {
 	*replayer
-	// pendingDays holds the movements since the last write, by day number.
-	pendingDays map[int64]*pendingDay
+	// segments is the next value of the catalog's list.
+	segments []catalogSegment
+	// awaitsNotes and fileErrors hold what is known about single files.
+	awaitsNotes map[history.Segment]bool
+	fileErrors  map[history.Segment]error
+	// notesVersion identifies the items for which the open notes were fetched.
+	notesVersion notesVersion
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
-	// err is the first failure to read a day's summary during a replay.
+	// err is the first failure to write a file during a replay.
 	err error
 }
 
-type pendingDay struct {
-	// stored is the cursor up to which the day's file is complete. A replay
-	// starts at a snapshot, which may be earlier.
-	stored    Cursor
-	movements map[payword.AccountID]*Movements
+type notesVersion struct {
+	startCount              uint64
+	itemCount, erasureCount int
 }
 
-// Summarize brings the day summaries up to the archived entries, adds snapshots
-// where they are due, and applies w.Retention. Calls must not be concurrent.
+// Summarize brings the history up to the archived entries, adds snapshots where
+// they are due, and applies w.Retention. Calls must not be concurrent.
 func (w *Writer) Summarize(ctx context.Context, source Source) error {
-	err := forEachShard(w.shards, func(shard *shardArchive) error { return shard.updateSummaries(ctx) })
-	if err != nil {
+	if err := w.storeInventories(); err != nil {
+		return err
+	}
+	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexOrRestart(ctx, source, shard) }); err != nil {
 		return err
 	}
 	// A restore starts from the last snapshots, so the entries of other shards
@@ -55,50 +62,60 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 				return err
 			}
 		}
-		if w.Retention > 0 {
-			if err := shard.deleteFilesBefore(time.Now().Add(-w.Retention)); err != nil {
-				return err
-			}
-		}
 	}
-	return nil
-}
-
-func (s *shardArchive) updateSummaries(ctx context.Context) (err error) {
-	defer func() {
-		if err != nil {
-			s.indexer = nil
-		}
-	}()
-	if s.indexer == nil {
-		if s.indexer, err = s.newIndexer(); err != nil {
+	return forEachShard(w.shards, func(shard *shardArchive) error {
+		if err := shard.indexEntries(ctx); err != nil {
 			return err
 		}
-	}
-	i := s.indexer
-	if err := cmp.Or(i.advance(ctx, nil), i.err); err != nil {
-		return err
-	}
-	for day, pending := range i.pendingDays {
-		if len(pending.movements) > 0 {
-			if err := mergeSummary(s.getSummaryPath(day), i.cursor, pending.movements); err != nil {
-				return err
-			}
+		err := shard.indexer.updateHistory(ctx, source)
+		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
+			return err
 		}
-	}
-	clear(i.pendingDays)
-	return writeSummarizedCursor(s, i.cursor)
+		return shard.deleteFilesBefore(time.Now().Add(-w.Retention))
+	})
 }
 
-func (s *shardArchive) newIndexer() (*indexer, error) {
-	// A downloaded snapshot may be ahead of the summaries.
-	summarized, err := readSummarizedCursor(s)
-	if err != nil {
-		return nil, err
+// indexOrRestart starts a new timeline if damage keeps a replay from the end,
+// since no restore could reach the entries after it either.
+func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shardArchive) error {
+	end, _ := shard.findEnd()
+	if err := shard.indexEntries(ctx); err != nil || shard.indexer.hasReachedEnd(end) {
+		return err
 	}
-	i := &indexer{pendingDays: map[int64]*pendingDay{}, snapshotDistance: minSnapshotDistance}
-	i.replayer, err = s.newReplayer(func(file snapshotFile) bool {
-		if file.getCursor().isAfter(summarized) {
+	shard.fetchMutex.Lock()
+	defer shard.fetchMutex.Unlock()
+	_, err := w.startTimeline(ctx, source, shard)
+	return err
+}
+
+// indexEntries replays the new entries, and lists the segments that they close.
+func (s *shardArchive) indexEntries(ctx context.Context) error {
+	if s.indexer == nil {
+		s.indexer = s.newIndexer()
+	}
+	i := s.indexer
+	err := errors.Join(i.advance(ctx, nil), i.err)
+	if i.mergeSegments(); err == nil {
+		err = i.storeCatalog(s.getCatalog().HasOpenNotes)
+	}
+	if err != nil {
+		s.indexer = nil
+	}
+	return err
+}
+
+func (s *shardArchive) newIndexer() *indexer {
+	stored := s.getCatalog()
+	i := &indexer{
+		segments: stored.Segments, snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
+		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
+	}
+	for _, segment := range stored.Segments {
+		i.awaitsNotes[segment.Segment] = segment.AwaitsNotes
+	}
+	// A downloaded snapshot may be ahead of the catalog.
+	i.replayer = s.newReplayer(func(file snapshotFile) bool {
+		if file.getCursor().isAfter(stored.Indexed) {
 			return false
 		}
 		if info, err := os.Stat(file.getPath()); err == nil {
@@ -106,60 +123,125 @@ func (s *shardArchive) newIndexer() (*indexer, error) {
 		}
 		return true
 	})
+	if len(i.damage) > 0 {
+		i.snapshotDistance = 0
+	}
+	i.recorder.OnClose = func(closed *history.ClosedSegment) {
+		awaitsNotes, err := s.deriveFile(closed)
+		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)
+	}
+	// The brokers' history usually supersedes the segment that this closes.
+	i.beforeGap = func() {
+		if !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+			i.recorder.CloseSegment()
+			i.mergeSegments()
+		}
+	}
+	return i
+}
+
+// mergeSegments adds the recorder's closed segments to those of earlier days.
+func (i *indexer) mergeSegments() {
+	if i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+		return // damage has ended the replay before the catalog's end
+	}
+	current := i.recorder.GetCatalog()
+	var recent []catalogSegment
+	for _, segment := range append(slices.Clip(current.Closed), current.Open) {
+		recent = append(recent, catalogSegment{Segment: segment})
+	}
+	i.segments = slices.DeleteFunc(history.Merge(i.segments, recent), func(segment catalogSegment) bool { return segment.Segment == current.Open })
+}
+
+func (i *indexer) storeCatalog(hasOpenNotes bool) error {
+	content := *i.archive.getCatalog()
+	content.Segments, content.HasOpenNotes = slices.Clone(i.segments), hasOpenNotes
+	if i.cursor.isAfter(content.Indexed) {
+		content.Indexed = i.cursor
+	}
+	for index := range content.Segments {
+		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]
+	}
+	return i.archive.storeCatalog(&content)
+}
+
+// updateHistory fetches the files and notes that entries do not yield, and applies erasures.
+func (i *indexer) updateHistory(ctx context.Context, source Source) error {
+	s, current := i.archive, i.recorder.GetCatalog()
+	segments := s.getCatalog().listSegments()
+	if len(segments) > 0 {
+		// Reading one file in each round finds damage while the brokers still have a copy.
+		segment := segments[rand.IntN(len(segments))]
+		_, i.fileErrors[segment] = s.store.Read(segment)
+	}
+	var fetchErr error
+	for _, segment := range segments {
+		if !s.store.HasFile(segment) {
+			_, i.fileErrors[segment] = s.store.Read(segment)
+		}
+		if (i.awaitsNotes[segment] || i.fileErrors[segment] != nil) && slices.Contains(current.Closed, segment) {
+			fetchErr = errors.Join(fetchErr, i.fetchFile(ctx, source, segment, current.Erasures))
+		}
+	}
+	if fetchErr == nil {
+		fetchErr = i.fetchOpenNotes(ctx, source, &current)
+	}
+	return errors.Join(fetchErr, i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
+		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
+}
+
+func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.Segment, erasures []history.Erasure) error {
+	data, err := source.ReadHistoryFile(ctx, i.archive.id, segment)
+	if hasCode(err, protocol.CodeNotFound) {
+		delete(i.awaitsNotes, segment)
+		return nil
+	}
+	if err == nil {
+		err = i.archive.store.Install(segment, data, erasures)
+	}
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("fetch %s: %w", i.archive.store.GetPath(segment), err)
 	}
-	i.state.SetObserver(func(event *ledger.Event) { i.editMovements(event.TimeMillis, event.Account).addEvent(event) })
-	i.onGap = i.recordGap
-	return i, nil
+	delete(i.awaitsNotes, segment)
+	delete(i.fileErrors, segment)
+	return nil
 }
 
-// editMovements returns where to add a movement of the entry being applied.
-func (i *indexer) editMovements(timeMillis int64, account payword.AccountID) *Movements {
-	day := timeMillis / millisPerDay
-	pending := i.pendingDays[day]
-	if pending == nil {
-		stored, err := readSummaryCursor(i.archive.getSummaryPath(day))
-		pending, i.err = &pendingDay{stored, map[payword.AccountID]*Movements{}}, cmp.Or(i.err, err)
-		i.pendingDays[day] = pending
+func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *history.Catalog) error {
+	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
+	if version == i.notesVersion {
+		return nil
 	}
-	movements := pending.movements[account]
-	if movements == nil {
-		movements = new(Movements)
-		if i.cursor.isAfter(pending.stored) {
-			pending.movements[account] = movements
+	segment, records := current.Open, []history.Record(nil)
+	if version.itemCount > 0 {
+		data, err := source.ReadOpenItems(ctx, i.archive.id)
+		if err == nil {
+			segment, records, err = history.DecodeFile(data)
+		}
+		// Brokers without a history have no notes.
+		if err != nil && !hasCode(err, protocol.CodeNotFound) {
+			return fmt.Errorf("fetch the notes of shard %d: %w", i.archive.id, err)
+		}
+		if segment.Start.EntryCount >= current.Open.End.EntryCount {
+			return nil // the brokers have closed the segment, and the next round fetches its file
 		}
 	}
-	return movements
-}
-
-// recordGap books the change of each balance across a gap as unitemized.
-func (i *indexer) recordGap(before, after *ledger.Snapshot) {
-	changes := map[payword.AccountID]int64{}
-	for account, balance := range before.Balances() {
-		changes[account] = -SumBalance(balance)
+	err := i.archive.writeOpenNotes(segment, records)
+	if err == nil {
+		i.notesVersion = version
 	}
-	for account, balance := range after.Balances() {
-		changes[account] += SumBalance(balance)
-	}
-	for account, change := range changes {
-		if change != 0 {
-			i.editMovements(after.Time().UnixMilli(), account).Unitemized += change
-		}
-	}
+	return err
 }
 
 // writeSnapshot also deletes the previous snapshot, unless that is the first of
 // its timeline or the last of an earlier day.
 func (i *indexer) writeSnapshot() error {
-	snapshot := i.state.Snapshot()
+	snapshot := i.recorder.Snapshot()
 	defer snapshot.Release()
-	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool { return file.timeline != i.timeline })
-	file := snapshotFile{i.timeline, snapshot.Position()}
-	if slices.Contains(earlier, file) {
-		return nil
-	}
-	err := i.archive.addSnapshot(file, func(output io.Writer) error {
+	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool {
+		return file.timeline != i.timeline || !i.cursor.isAfter(file.getCursor())
+	})
+	err := i.archive.addSnapshot(i.timeline, snapshot.Position(), func(output io.Writer) error {
 		size, err := snapshot.WriteTo(output)
 		i.replayedSize, i.snapshotDistance = 0, minSnapshotDistance+snapshotSpacing*size
 		return err
@@ -168,9 +250,8 @@ func (i *indexer) writeSnapshot() error {
 		return err
 	}
 	previous := earlier[len(earlier)-1]
-	info, err := os.Stat(previous.getPath())
-	if err != nil || info.ModTime().UnixMilli()/millisPerDay != time.Now().UnixMilli()/millisPerDay {
-		return err
+	if previous.isWrittenBefore(time.Now().UTC().Truncate(24 * time.Hour)) {
+		return nil
 	}
 	return i.archive.removeSnapshot(previous)
 }

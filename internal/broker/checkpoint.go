@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -42,7 +43,7 @@ type checkpointStore struct {
 
 // capture computes the checkpoint of state in the background. It skips the
 // checkpoint if too many are being computed, as when a long log is replayed.
-func (s *checkpointStore) capture(index uint64, state *ledger.Shard, includeReport bool) {
+func (s *checkpointStore) capture(index uint64, state *history.Recorder, includeReport bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.computingCount == maxCheckpoints {

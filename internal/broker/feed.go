@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/protocol"
@@ -16,18 +18,25 @@ import (
 // restart applies the unflushed entries again.
 const spoolFlushInterval = time.Second
 
+func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }
+
+// openSpools also tells each shard where its history is.
 func (b *broker) openSpools(dataDirectory string) (err error) {
 	maxSize := int64(b.cluster.Broker.FeedRetentionMiB) << 20 / int64(len(b.shards))
 	for _, s := range b.shards {
-		if s.spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", fmt.Sprintf("shard-%04d", s.id)), maxSize); err != nil {
+		s.history.Store = locateHistory(dataDirectory, s.id)
+		if s.spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", formatShardName(s.id)), maxSize); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// flushSpools runs until ctx ends, and then closes the spools.
+// flushSpools runs until ctx ends, and then closes the spools. It also maintains the history.
 func (b *broker) flushSpools(ctx context.Context) {
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	maintenance.Go(func() { b.maintainHistory(ctx) })
 	ticker := time.NewTicker(spoolFlushInterval)
 	defer ticker.Stop()
 	for write, stopped := (*feed.Spool).Flush, false; !stopped; {
@@ -65,7 +74,15 @@ func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *
 	return position, failure
 }
 
-// TakeSnapshot implements admin.FeedBackend.
+// TakeArchiveSnapshot implements admin.FeedBackend.
+func (b *broker) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
+	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].history.Snapshot() }); failure == nil {
+		snapshot.RemoveNotes()
+	}
+	return snapshot, failure
+}
+
+// TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
 func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
 	return snapshot, failure

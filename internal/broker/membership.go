@@ -87,7 +87,7 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 	if failure := changeOnBroker(ctx, b, override.Broker, overrideMethod, start); failure != nil {
 		return nil, failure
 	}
-	return &admin.OverrideResult{Generation: start.Generation}, nil
+	return &admin.OverrideResult{Generation: start.Generation, LostAfter: b.waitForLoss(ctx, override.Broker, start)}, nil
 }
 
 // generationStart is the argument of overrideMethod.

@@ -70,7 +70,7 @@ func (b *broker) newRegistry() *prometheus.Registry {
 	m, registry := b.metrics, prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
-		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, m.clockOffset, stateCollector{b},
+		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, m.clockOffset, stateCollector{b}, b.newHistoryGauge(),
 	)
 	return registry
 }

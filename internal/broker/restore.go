@@ -7,11 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/replica"
 )
 
@@ -47,24 +48,34 @@ func replaceFounders(cluster *config.Cluster) error {
 }
 
 // FormatRestored creates the disk of every broker of cluster with the state of
-// shards, and records these brokers as the founders.
-func FormatRestored(cluster *config.Cluster, shards []*ledger.Shard) error {
+// shards and the history in stores, and records these brokers as the founders.
+func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores []history.Store) error {
 	if err := replaceFounders(cluster); err != nil {
 		return err
 	}
-	snapshots := make([]*ledger.Snapshot, len(shards))
+	snapshots := make([]*history.Snapshot, len(shards))
 	for id, state := range shards {
 		snapshots[id] = state.Snapshot()
 		defer snapshots[id].Release()
 	}
-	getState := func(group replica.GroupID) io.WriterTo { return snapshots[group] }
 	var formats errgroup.Group
 	for _, founder := range cluster.Broker.Founders {
 		formats.Go(func() error {
 			if err := RemoveRuntimeRecord(cluster, founder.ID); err != nil {
 				return err
 			}
-			return replica.FormatWithState(cluster.DataDirectory(founder.ID), replica.NodeID(founder.ID), buildLayout(cluster), getState)
+			var hosted sync.Map
+			directory := cluster.DataDirectory(founder.ID)
+			err := replica.FormatWithState(directory, replica.NodeID(founder.ID), buildLayout(cluster), func(group replica.GroupID) io.WriterTo {
+				hosted.Store(int(group), true)
+				return snapshots[group]
+			})
+			for id, state := range shards {
+				if _, isHosted := hosted.Load(id); isHosted && err == nil {
+					err = stores[id].CopyTo(locateHistory(directory, uint16(id)), state.GetCatalog())
+				}
+			}
+			return err
 		})
 	}
 	return formats.Wait()

@@ -1,18 +1,22 @@
 package broker
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/feed"
+	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
 // shard is this broker's copy of one shard. It implements replica.StateMachine.
 type shard struct {
-	id          uint16
-	shardCount  uint16
+	id         uint16
+	shardCount uint16
+	// history applies the entries, and ledger is its ledger, for reading.
+	history     *history.Keeper
 	ledger      *ledger.Shard
 	spool       *feed.Spool
 	checkpoints checkpointStore
@@ -22,7 +26,8 @@ type shard struct {
 }
 
 func newShard(id, shardCount uint16) *shard {
-	return &shard{id: id, shardCount: shardCount, ledger: ledger.NewShard(id, shardCount)}
+	keeper := history.NewKeeper(id, shardCount)
+	return &shard{id: id, shardCount: shardCount, history: keeper, ledger: keeper.Ledger}
 }
 
 func (s *shard) isServing() bool { return s.servingChanges.Load()%2 == 1 }
@@ -43,13 +48,13 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 		results = &p.results
 	}
 	previousHash := s.ledger.Position().Hash
-	if err := s.ledger.Apply(entry, results); err != nil {
+	if err := s.history.Apply(entry, results); err != nil {
 		return err
 	}
 	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: ledger.StripTexts(entry)})
 	if isCheckpointEntry(entry) {
 		appliedIndex, isProposer := proposalContext.(*uint64)
-		s.checkpoints.capture(index, s.ledger, isProposer)
+		s.checkpoints.capture(index, s.history.Recorder, isProposer)
 		if isProposer {
 			*appliedIndex = index
 		}
@@ -58,26 +63,27 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 }
 
 // Snapshot implements replica.StateMachine.
-func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.ledger.Snapshot(), s.spool} }
+func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.history.Snapshot(), s} }
 
 // Restore implements replica.StateMachine.
-func (s *shard) Restore(snapshot io.Reader) error { return s.ledger.Restore(snapshot) }
+func (s *shard) Restore(snapshot io.Reader) error { return s.history.Restore(snapshot) }
 
 // Reset implements replica.StateMachine.
-func (s *shard) Reset() { s.ledger.Reset() }
+func (s *shard) Reset() { s.history.Reset() }
 
 // singleUseSnapshot releases its snapshot once it is written.
 type singleUseSnapshot struct {
-	snapshot *ledger.Snapshot
-	spool    *feed.Spool
+	snapshot *history.Snapshot
+	shard    *shard
 }
 
 func (s singleUseSnapshot) WriteTo(writer io.Writer) (int64, error) {
 	defer s.snapshot.Release()
-	// A restart does not apply the entries in the snapshot again, so the spool
-	// must have them. A gap in one spool is no reason to let the log grow.
-	if err := s.spool.Sync(); err != nil {
-		slog.Error("feed cannot be synced", "error", err)
+	// A restart does not apply the entries in the snapshot again, so the spool and
+	// the history files must have them. Other brokers have both too, so a failure
+	// is no reason to let the log grow.
+	if err := errors.Join(s.shard.spool.Sync(), s.shard.history.Flush()); err != nil {
+		slog.Error("feed or history cannot be synced", "error", err)
 	}
 	return s.snapshot.WriteTo(writer)
 }

@@ -77,7 +77,7 @@ func OpenLog(directory string, options LogOptions) (*Log, error) {
 		if err != nil {
 			return nil, err
 		}
-		if start, err := findStart(data); err == nil {
+		if start, err := findStart(data); err == nil && start.EntryCount == candidate.startCount {
 			var size int
 			size, l.end = MeasureRun(data, start)
 			l.appendable = index == len(l.segments)-1 && size == len(data)
@@ -223,6 +223,53 @@ func (l *Log) Read(after ledger.Position) ([]byte, error) {
 		}
 	}
 	return nil, nil
+}
+
+// Locate names the file in which Read expects the record after entryCount, and says
+// what is wrong with it.
+func (l *Log) Locate(entryCount uint64) string {
+	l.mutex.Lock()
+	segments := slices.Clone(l.segments)
+	l.mutex.Unlock()
+	missing := segment{startCount: entryCount}
+	if len(segments) > 0 {
+		missing.serial = max(segments[0].serial, 1) - 1
+	}
+	for _, s := range slices.Backward(segments) {
+		if s.startCount > entryCount {
+			continue
+		}
+		data, err := l.readSegment(s)
+		start, startErr := findStart(data)
+		if size, end := MeasureRun(data, start); err != nil || startErr != nil || size < len(data) || end.EntryCount != entryCount {
+			return l.getPath(s) + " is damaged"
+		}
+		missing.serial = s.serial + 1
+		return fmt.Sprintf("%s is truncated, or %s is missing", l.getPath(s), l.getPath(missing))
+	}
+	return l.getPath(missing) + " is missing"
+}
+
+// HasCorruptTail reports whether the last file has a whole record after End, which
+// an interrupted write does not leave.
+func (l *Log) HasCorruptTail() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.appendable || len(l.segments) == 0 {
+		return false
+	}
+	data, _ := l.readSegment(l.segments[len(l.segments)-1]) // OpenLog has read it
+	start, _ := findStart(data)                             // the same failure follows below
+	size, _ := MeasureRun(data, start)
+	_, _, err := ParseRecord(data[size:])
+	return err == nil || errors.Is(err, ErrChecksum)
+}
+
+// HasFirstEntry reports whether a file starts at the empty shard.
+func (l *Log) HasFirstEntry() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.segments) > 0 && l.segments[0].startCount == 0
 }
 
 // listCandidates returns the newest segments that start at or before after.

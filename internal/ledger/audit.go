@@ -12,6 +12,9 @@ type Report struct {
 	// MayHaveLostEntries turns this shard's differences from others into reported losses.
 	MayHaveLostEntries bool   `json:"may_have_lost_entries"`
 	Totals             Totals `json:"totals"`
+	Generation         uint16 `json:"generation"`
+	// Losses is set by package history, which knows their times.
+	Losses []Loss `json:"losses,omitempty"`
 
 	AccountCount int64 `json:"account_count"`
 	// OverdrawnCount is the number of accounts with a negative amount.
@@ -48,6 +51,7 @@ func (s *Snapshot) ReportPeers() Report {
 // Report scans all accounts and chains.
 func (s *Snapshot) Report() Report {
 	report := s.ReportPeers()
+	report.Generation = s.generation
 	report.MayHaveLostEntries, report.Totals, report.AccountCount = s.mayHaveLostEntries, s.totals, int64(s.accounts.rowCount)
 	for index := range s.accounts.rowCount {
 		account := &s.accounts.readRow(index).value
@@ -102,10 +106,11 @@ type AuditResult struct {
 	Escrow         ClassAmounts `json:"escrow"`
 	Debt           int64        `json:"debt"`
 	// UnfundedCredit is credit whose escrow a payer's shard lost, and LostCredit is
-	// settled escrow whose credit a payee's shard lost, in an override or an unreconciled
-	// restore. Both are final once the epochs from before that are sealed.
-	UnfundedCredit int64 `json:"unfunded_credit"`
-	LostCredit     int64 `json:"lost_credit"`
+	// settled escrow whose credit a payee's shard lost. After Losses, they are lower
+	// bounds, or UnknownAmount if the remaining records give none.
+	UnfundedCredit LossAmount `json:"unfunded_credit"`
+	LostCredit     LossAmount `json:"lost_credit"`
+	Losses         []Loss     `json:"losses"`
 }
 
 // Audit checks that no credit was created or lost. Each argument has one report
@@ -115,7 +120,7 @@ type AuditResult struct {
 // the smaller side from the first round with the larger side from the second.
 // On an idle cluster, or with first equal to second, those bounds are exact.
 func Audit(first, second []Report) AuditResult {
-	result := AuditResult{Violations: []string{}}
+	result := AuditResult{Violations: []string{}, Losses: []Loss{}}
 	if !coversAllShards(first, len(second)) || !coversAllShards(second, len(second)) {
 		result.addViolation("%d and %d reports do not cover every shard in order", len(first), len(second))
 		return result
@@ -133,6 +138,7 @@ func Audit(first, second []Report) AuditResult {
 		result.Escrow.Add(report.ChainEscrow)
 		result.Debt += report.Debt
 	}
+	result.addLosses(second)
 	result.Balanced = len(result.Violations) == 0
 	return result
 }
@@ -181,8 +187,8 @@ func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
 	earlyPayee, latePayee := &first[payee].Peers[payer], &second[payee].Peers[payer]
 	funded := latePayer.Escrowed - latePayer.Refunded
 	if payer != payee && (second[payer].MayHaveLostEntries || second[payee].MayHaveLostEntries) {
-		r.UnfundedCredit += max(0, earlyPayee.Redeemed-funded)
-		r.LostCredit += max(0, earlyPayer.Settled-latePayee.Redeemed)
+		r.UnfundedCredit += LossAmount(max(0, earlyPayee.Redeemed-funded))
+		r.LostCredit += LossAmount(max(0, earlyPayer.Settled-latePayee.Redeemed))
 		return
 	}
 	checkAtMost := func(name string, actual int64, limitName string, limit int64) {

@@ -7,9 +7,10 @@ import "slices"
 // forms the upper bits of every later chain sequence. A cluster that was never
 // restored has the incarnation 0.
 const (
-	incarnationShift = 44
-	// MaxIncarnation is the limit on the argument of [Shard.SetIncarnation].
-	MaxIncarnation = 1<<(64-incarnationShift) - 2
+	incarnationShift = 40
+	// MaxIncarnation is the limit on the argument of [Shard.SetIncarnation]. It
+	// keeps sequences exact in the JSON numbers of the HTTP API.
+	MaxIncarnation = 1<<(53-incarnationShift) - 1
 )
 
 // SetIncarnation sets the incarnation of the current generation, which must not

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,7 +71,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	following, stopFollowing := context.WithCancel(h.ctx)
 	var follower errgroup.Group
-	follower.Go(func() error { return writer.Follow(following, h.admin.NewFeedClient(), slog.New(slog.DiscardHandler)) })
+	follower.Go(func() error { return writer.Follow(following, h.admin.NewFeedClient()) })
 	defer func() { testutil.RequireNoError(t, follower.Wait()) }()
 	defer stopFollowing()
 	h.redeemUntilFinal(payee, closed.buildRedeem(30, true))
@@ -82,10 +81,9 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	depositor := h.createAccount(payword.Cash, 777)
 	testutil.RequireNoError(t, h.Restart(failed))
 	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
-	payeeID := payee.Handle().Account
-	h.waitUntil("the archive has summarized the last redemption", func() bool {
-		history, err := archive.ReadHistory(directory, h.Config.ID, h.Config.ShardCount, payeeID)
-		return err == nil && history.BuildStatement(time.Time{}).ClosingTotal == 40*earning
+	h.waitUntil("the archive has the last redemption", func() bool {
+		output, _ := h.runCommand("events")
+		return strings.Count(output, `"kind":"earned"`) == 2
 	})
 	stopFollowing()
 	testutil.RequireNoError(t, follower.Wait())
@@ -97,7 +95,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.applyToBrokers(h.Kill)
 	h.requireOutput("restore", false, "is not empty")
 	h.applyToBrokers(h.WipeDisk)
-	h.requireOutput("restore", true, "in generation 1")
+	h.requireOutput("restore", true, "may be lost")
 	h.restartBrokers()
 
 	testutil.RequireEqual(t, "code of a closed chain", h.redeemUntilFinal(payee, closed.buildRedeem(90, false)).Code, protocol.CodeAlreadyFinal)
@@ -108,7 +106,9 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")
 	h.requireBalancedAudit()
 
-	h.requireOutput("statement --timeout 1m "+payee.subject, true, "not itemized")
+	h.requireOutput("audit --json", true, `"lost_credit": null`)
+	h.requireOutput("audit", true, "started generation 1 on 4 shards. Writes after")
+	h.requireOutput("statement --timeout 1m "+payee.subject, true, "Gap: a restore or an override")
 	h.requireOutput("backup --retain 48h", true, "Archived")
 	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
 	h.requireOutput("audit --offline", true, "across 4 gaps")

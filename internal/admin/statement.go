@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// GetStatement returns the statement of the last dayCount days, as far as the brokers keep them.
+func (c *Client) GetStatement(ctx context.Context, subject string, dayCount int) (*history.Statement, error) {
+	return Call[history.Statement](ctx, c, http.MethodGet, buildAccountPath(subject)+"/statement?days="+strconv.Itoa(dayCount), nil)
+}
+
+// GetHistory returns what GetStatement is built from, so that an archive can extend it.
+func (c *Client) GetHistory(ctx context.Context, subject string) (*history.AccountHistory, error) {
+	return Call[history.AccountHistory](ctx, c, http.MethodGet, buildAccountPath(subject)+"/history", nil)
+}
+
+func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+	dayCount, failure := history.ParseDayCount(cmp.Or(request.FormValue("days"), strconv.Itoa(history.DefaultDayCount)))
+	if failure != nil {
+		return nil, failure
+	}
+	accountHistory, failure := s.readHistory(request)
+	if failure != nil {
+		return nil, failure
+	}
+	return accountHistory.BuildStatement(time.Now(), dayCount), nil
+}
+
+func (s *Server) handleHistory(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+	return s.readHistory(request)
+}
+
+func (s *Server) readHistory(request *http.Request) (*history.AccountHistory, *protocol.Error) {
+	subject := request.PathValue("account")
+	if err := auth.ValidateSubject(subject); err != nil {
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	ctx, account := request.Context(), payword.DeriveAccountID(s.accountKey, subject)
+	return retryUntilFinal(ctx, func() (*history.AccountHistory, *protocol.Error) {
+		return s.options.Backend.ReadAccountHistory(ctx, account)
+	})
+}

@@ -1,0 +1,199 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Keeper is a broker's Recorder with the files of its closed segments. It writes
+// them in the background, and replaces those that are missing or damaged.
+type Keeper struct {
+	*Recorder
+	Store Store
+
+	// writeMutex orders the writes to Store, and is taken before queueMutex.
+	writeMutex sync.Mutex
+	// unwritten holds the segments whose write has failed.
+	unwritten []unwrittenSegment
+	// verifyCount selects the next file for VerifyNextFile.
+	verifyCount int
+	// missingCount is the number of files that the last Repair left missing.
+	missingCount atomic.Int64
+
+	queueMutex sync.Mutex
+	queue      []*ClosedSegment
+	// damaged holds the segments whose file has failed a read.
+	damaged map[Segment]bool
+}
+
+type unwrittenSegment struct {
+	segment Segment
+	records []Record
+}
+
+// FetchFile returns the file of segment from another replica.
+type FetchFile func(ctx context.Context, segment Segment) ([]byte, error)
+
+// NewKeeper returns the empty shard id of shardCount. The caller sets its Store.
+func NewKeeper(id, shardCount uint16) *Keeper {
+	k := &Keeper{Recorder: NewRecorder(id, shardCount), damaged: map[Segment]bool{}}
+	k.OnClose = func(closed *ClosedSegment) {
+		k.queueMutex.Lock()
+		defer k.queueMutex.Unlock()
+		k.queue = append(k.queue, closed)
+	}
+	return k
+}
+
+// Flush makes every closed segment durable. A snapshot must not be stored before
+// that, because a restart does not apply its entries again.
+func (k *Keeper) Flush() error {
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	k.queueMutex.Lock()
+	queue := k.queue
+	k.queue = nil
+	k.queueMutex.Unlock()
+	for _, closed := range queue {
+		k.unwritten = append(k.unwritten, unwrittenSegment{closed.Segment, closed.BuildRecords()})
+	}
+	for len(k.unwritten) > 0 {
+		if err := k.Store.Write(k.unwritten[0].segment, k.unwritten[0].records, k.GetCatalog().Erasures); err != nil {
+			return err
+		}
+		k.unwritten = slices.Delete(k.unwritten, 0, 1)
+	}
+	return nil
+}
+
+// ApplyErasures removes the notes of erased accounts from all files, and deletes
+// the files that have left the catalog.
+func (k *Keeper) ApplyErasures() error {
+	catalog := k.GetCatalog()
+	if err := k.Flush(); err != nil {
+		return err
+	}
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	// A file beyond the catalog belongs to entries that a restart is about to apply again.
+	return errors.Join(k.Store.DeleteOthers(catalog.Closed, catalog.Open.Start.EntryCount), k.Store.ApplyErasures(catalog.Closed, catalog.Erasures))
+}
+
+// DeleteFiles is for a shard that the broker no longer hosts.
+func (k *Keeper) DeleteFiles() error {
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	return os.RemoveAll(k.Store.Directory)
+}
+
+// ListMissing returns the segments whose file is missing or known to be damaged, newest first.
+func (k *Keeper) ListMissing() (missing []Segment, err error) {
+	closed := k.GetCatalog().Closed
+	err = k.Flush()
+	for _, segment := range slices.Backward(closed) {
+		k.queueMutex.Lock()
+		isDamaged := k.damaged[segment]
+		k.queueMutex.Unlock()
+		if isDamaged || !k.Store.HasFile(segment) {
+			missing = append(missing, segment)
+		}
+	}
+	return missing, err
+}
+
+// Repair fetches the files that ListMissing returns.
+func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
+	missing, firstErr := k.ListMissing()
+	k.missingCount.Store(int64(len(missing)))
+	for _, segment := range missing {
+		if err := k.repairFile(ctx, segment, fetch); err == nil {
+			k.missingCount.Add(-1)
+		} else if firstErr == nil {
+			firstErr = err
+		}
+	}
+	return firstErr
+}
+
+func (k *Keeper) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
+	data, err := fetch(ctx, segment)
+	if err != nil {
+		return k.Store.describeFailure(segment, err)
+	}
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	if err = k.Store.Install(segment, data, k.GetCatalog().Erasures); err == nil {
+		k.setDamaged(segment, false)
+	}
+	return err
+}
+
+func (k *Keeper) setDamaged(segment Segment, isDamaged bool) {
+	k.queueMutex.Lock()
+	defer k.queueMutex.Unlock()
+	if delete(k.damaged, segment); isDamaged {
+		k.damaged[segment] = true
+	}
+}
+
+// CountMissing returns the number of files that Repair has not replaced.
+func (k *Keeper) CountMissing() int64 { return k.missingCount.Load() }
+
+// VerifyNextFile reads one file, in rotation, so that Repair replaces a damaged
+// one while other replicas are intact. Calls must not be concurrent.
+func (k *Keeper) VerifyNextFile() {
+	if closed := k.GetCatalog().Closed; len(closed) > 0 {
+		k.verifyCount++
+		_, _ = k.ReadFile(closed[k.verifyCount%len(closed)]) // marks a damaged file
+	}
+}
+
+// ReadFile returns the verified file of segment.
+func (k *Keeper) ReadFile(segment Segment) ([]byte, error) {
+	if err := k.Flush(); err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(k.Store.GetPath(segment))
+	if err == nil {
+		_, err = decodeSegment(segment, data)
+		k.setDamaged(segment, err != nil)
+	}
+	return data, k.Store.describeFailure(segment, err)
+}
+
+// ReadAccount returns the history of account. It marks the parts whose file it
+// cannot read, and leaves their repair to Repair.
+func (k *Keeper) ReadAccount(account payword.AccountID) *AccountHistory {
+	catalog, open := k.ReadOpenRecord(account)
+	_ = k.Flush() // a failure shows as an unreadable part
+	history := &AccountHistory{Total: open.ClosingTotal, Losses: catalog.Losses}
+	for _, segment := range catalog.Closed {
+		record, err := k.Store.FindRecord(segment, account)
+		if err != nil {
+			k.setDamaged(segment, true)
+		} else if record != nil && len(record.Items) > 0 {
+			// An erasure reaches the files only a moment after it is acknowledged.
+			EraseNotes([]Record{*record}, filterErasures(catalog.Erasures, account))
+		}
+		part := NewPart(segment, record)
+		part.Unreadable = err != nil
+		history.Parts = append(history.Parts, part)
+	}
+	history.Parts = append(history.Parts, NewPart(catalog.Open, open))
+	return history
+}
+
+func filterErasures(erasures []Erasure, account payword.AccountID) (selected []Erasure) {
+	for _, erasure := range erasures {
+		if erasure.Account == account {
+			selected = append(selected, erasure)
+		}
+	}
+	return selected
+}

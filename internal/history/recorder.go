@@ -1,0 +1,274 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// RetainedDayCount is the number of days whose closed segments a broker keeps.
+	// Days are counted, not aged, so that a wrong clock deletes nothing.
+	RetainedDayCount = 100
+	// maxSegmentItemCount bounds the memory of the open segment during an import.
+	maxSegmentItemCount = 1 << 16
+
+	eventErased ledger.EventKind = "erased"
+)
+
+// Erasure removes the notes of an account's items up to an entry.
+type Erasure struct {
+	Account    payword.AccountID
+	EntryCount uint64
+}
+
+// Catalog is the part of a shard's history that outlasts a segment. Its slices
+// are never modified.
+type Catalog struct {
+	// Closed lists the segments of the last RetainedDayCount days, in order.
+	Closed   []Segment
+	Open     Segment
+	Erasures []Erasure
+	Losses   []ledger.Loss
+}
+
+type accountItem struct {
+	account payword.AccountID
+	Item
+}
+
+// Recorder is a ledger shard together with its history. Its methods are safe for
+// concurrent use, but all entries and snapshots must pass through it.
+type Recorder struct {
+	// Ledger is for reading.
+	Ledger *ledger.Shard
+	// Observer, if set, receives every event, as with ledger.Shard.SetObserver.
+	Observer func(*ledger.Event)
+	// OnClose, if set, receives each segment that closes, during Apply. It must
+	// not call the Recorder, and must release the segment.
+	OnClose func(*ClosedSegment)
+
+	id      uint16
+	mutex   sync.Mutex
+	catalog Catalog
+	totals  totalsTable
+	// items is shared with snapshots, so it is only appended to or replaced.
+	items []accountItem
+}
+
+// NewRecorder returns the empty shard id of a cluster of shardCount shards.
+func NewRecorder(id, shardCount uint16) *Recorder {
+	r := &Recorder{Ledger: ledger.NewShard(id, shardCount), id: id}
+	r.Ledger.SetObserver(r.recordEvent)
+	return r
+}
+
+// Reset replaces the state with that of a new shard.
+func (r *Recorder) Reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.Ledger.Reset()
+	r.catalog, r.totals, r.items = Catalog{}, totalsTable{}, nil
+}
+
+// Apply is [ledger.Shard.Apply]. Segment boundaries depend only on the entries.
+func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
+	timeMillis, err := ledger.ReadEntryTime(entry)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	open := &r.catalog.Open
+	previousMillis, previousVersion := open.EndMillis, r.Ledger.Version()
+	if timeMillis/MillisPerDay != open.StartMillis/MillisPerDay {
+		r.closeSegmentLocked()
+	}
+	if err := r.Ledger.Apply(entry, results); err != nil {
+		return err
+	}
+	if open.isEmpty() {
+		open.StartMillis = timeMillis
+	}
+	open.End, open.EndMillis = r.Ledger.Position(), timeMillis
+	startsGeneration := open.End.Generation != open.Start.Generation
+	if startsGeneration {
+		r.catalog.Losses = append(slices.Clip(r.catalog.Losses), ledger.Loss{
+			Shard: r.id, Generation: open.End.Generation, LostAfter: convertMillis(previousMillis), ResumedAt: convertMillis(timeMillis),
+		})
+	}
+	// Replicas start their histories at different entries during an upgrade, and agree from its end on.
+	if startsGeneration || r.Ledger.Version() != previousVersion || len(r.items) >= maxSegmentItemCount {
+		r.closeSegmentLocked()
+	}
+	return nil
+}
+
+func (r *Recorder) recordEvent(event *ledger.Event) {
+	switch event.Kind {
+	case ledger.EventEscrowed, ledger.EventDebtRepaid:
+		// These move credit within the account's total.
+	case ledger.EventSettled:
+		r.totals.add(event.Account, ChainTotals{Paid: event.Amount, Refunded: event.Refund})
+	case ledger.EventEarned:
+		r.totals.add(event.Account, ChainTotals{Earned: event.Amount, Fees: event.Fee})
+	default:
+		r.recordItem(event)
+	}
+	if r.Observer != nil {
+		r.Observer(event)
+	}
+}
+
+func (r *Recorder) recordItem(event *ledger.Event) {
+	var change protocol.Balance
+	event.ApplyTo(&change)
+	entryCount := r.catalog.Open.End.EntryCount + 1
+	r.totals.add(event.Account, ChainTotals{})
+	r.items = append(r.items, accountItem{event.Account, Item{
+		EntryCount: entryCount, TimeMillis: event.TimeMillis, Kind: event.Kind, Class: event.Class,
+		Amount: event.Amount, Change: SumBalance(change), Reference: event.Reference, Operator: event.Operator, Note: bytes.Clone(event.Note),
+	}})
+	if event.Kind == eventErased {
+		r.catalog.Erasures = append(r.catalog.Erasures, Erasure{event.Account, entryCount})
+		r.items = removeNotes(r.items, func(account payword.AccountID) bool { return account == event.Account })
+	}
+}
+
+// removeNotes copies items if it has to change one.
+func removeNotes(items []accountItem, isSelected func(payword.AccountID) bool) []accountItem {
+	copied := false
+	for index := range items {
+		if len(items[index].Note) > 0 && isSelected(items[index].account) {
+			if !copied {
+				items, copied = slices.Clone(items), true
+			}
+			items[index].Note = nil
+		}
+	}
+	return items
+}
+
+// CloseSegment adds a boundary that other replicas do not have.
+func (r *Recorder) CloseSegment() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.closeSegmentLocked()
+}
+
+func (r *Recorder) closeSegmentLocked() {
+	segment := r.catalog.Open
+	if segment.isEmpty() {
+		return
+	}
+	if r.OnClose != nil {
+		r.totals.flush()
+		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, totals: r.totals, items: r.items, balances: r.Ledger.Snapshot()})
+	}
+	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))
+	r.catalog.Open = newEmptySegment(segment.End, segment.EndMillis)
+	r.totals, r.items = totalsTable{}, nil
+}
+
+func newEmptySegment(position ledger.Position, timeMillis int64) Segment {
+	return Segment{Start: position, End: position, StartMillis: timeMillis, EndMillis: timeMillis}
+}
+
+func retainLastDays(segments []Segment) []Segment {
+	days := map[int64]bool{}
+	for index, segment := range slices.Backward(segments) {
+		if days[segment.StartMillis/MillisPerDay] = true; len(days) > RetainedDayCount {
+			return segments[index+1:]
+		}
+	}
+	return segments
+}
+
+// GetCatalog returns the current catalog.
+func (r *Recorder) GetCatalog() Catalog {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.catalog
+}
+
+// ReadOpenRecord returns the current catalog, and the record of account in its
+// open segment.
+func (r *Recorder) ReadOpenRecord(account payword.AccountID) (Catalog, *Record) {
+	r.mutex.Lock()
+	r.totals.flush()
+	record := &Record{Account: account, ClosingTotal: SumBalance(r.Ledger.Balance(account))}
+	if index, found := r.totals.findRow(account); found {
+		record.Chains = r.totals.rows[index].ChainTotals
+	}
+	catalog, items := r.catalog, r.items
+	r.mutex.Unlock()
+	for index := range items {
+		if items[index].account == account {
+			record.Items = append(record.Items, items[index].Item)
+		}
+	}
+	return catalog, record
+}
+
+// CountOpenItems returns the number of items in the open segment.
+func (r *Recorder) CountOpenItems() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.items)
+}
+
+// ListOpenItems returns the open segment, and one record for each of its items.
+// The records have neither totals nor a closing total.
+func (r *Recorder) ListOpenItems() (segment Segment, records []Record) {
+	r.mutex.Lock()
+	segment, items := r.catalog.Open, r.items
+	r.mutex.Unlock()
+	for index := range items {
+		records = append(records, Record{Account: items[index].account, Items: []Item{items[index].Item}})
+	}
+	return segment, records
+}
+
+// ClosedSegment is a segment that is not in a file yet.
+type ClosedSegment struct {
+	Segment
+	// Erasures lists those up to the end of the segment.
+	Erasures []Erasure
+	totals   totalsTable
+	items    []accountItem
+	balances *ledger.Snapshot
+}
+
+// HasReferences reports whether an item has a reference, and so may have a note.
+func (s *ClosedSegment) HasReferences() bool {
+	return slices.ContainsFunc(s.items, func(item accountItem) bool { return item.Reference != ledger.Reference{} })
+}
+
+// Release ends the use of the ledger's snapshot.
+func (s *ClosedSegment) Release() { s.balances.Release() }
+
+// BuildRecords scans the shard's accounts, on any goroutine, and calls Release.
+func (s *ClosedSegment) BuildRecords() []Record {
+	defer s.Release()
+	if len(s.totals.rows) == 0 {
+		return nil
+	}
+	records := make([]Record, len(s.totals.rows))
+	for account, balance := range s.balances.Balances() {
+		if index, found := s.totals.findRow(account); found {
+			records[index].ClosingTotal = SumBalance(balance)
+		}
+	}
+	for index, row := range s.totals.rows {
+		records[index].Account, records[index].Chains = row.account, row.ChainTotals
+	}
+	for _, item := range s.items {
+		index, _ := s.totals.findRow(item.account)
+		records[index].Items = append(records[index].Items, item.Item)
+	}
+	return records
+}

@@ -1,0 +1,106 @@
+package process_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func (h *harness) listPaths(pattern string) []string {
+	return testutil.Must(filepath.Glob(filepath.Join(h.Config.Directory, pattern)))
+}
+
+func TestStatementSurvivesAnOverrunAndTheLossOfEveryDisk(t *testing.T) {
+	h := startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount, settings.Broker.FeedRetentionMiB = 1, 1
+	}})
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("deposit alice 500000 --reference invoice-1", true, "")
+	h.requireOutput("spend alice 500000 --on quality", true, "")
+	// This import overruns the feed, and moves the two movements into a history file.
+	deposits := make([]admin.Deposit, 70_000)
+	for index := range deposits {
+		deposits[index] = admin.Deposit{Account: fmt.Sprint("other-", index), Amount: 1, Class: payword.Cash, Reference: fmt.Sprint("import-", index)}
+	}
+	testutil.Must(h.admin.Deposit(h.ctx, deposits))
+	requireStatement := func() {
+		t.Helper()
+		for _, expected := range []string{`"deposited": 500000`, `"spent_quality": 500000`, `"kind": "spent_quality"`, `"reference": "invoice-1"`} {
+			h.requireOutput("statement --json alice", true, expected)
+		}
+	}
+	backupOutput := testutil.Must(h.runCommand("backup"))
+	requireStatement()
+	if !strings.Contains(backupOutput, "The entries have 1 gaps") || strings.Contains(backupOutput, "The history has") {
+		t.Errorf("backup printed %q, expected a gap in only the entries", backupOutput)
+	}
+	h.requireOutput("events", true, `"kind":"spent_quality"`)
+	h.requireOutput("events", true, `"reference":"invoice-1"`)
+
+	closedCount := len(h.listPaths("archive/*/history/*.history"))
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		testutil.RequireNoError(t, h.Kill(broker))
+		testutil.RequireNoError(t, h.WipeDisk(broker))
+		testutil.RequireNoError(t, h.Restart(broker))
+		h.waitUntil("the broker is rebuilt with its history", func() bool {
+			status, err := h.admin.GetStatus(h.ctx)
+			isRebuilt := err == nil && len(status.Shards[0].Replicas) == 3 && len(h.listPaths("data/*/history/*/*.history")) >= 3*closedCount
+			for index := 0; isRebuilt && index < 3; index++ {
+				replica := status.Shards[0].Replicas[index]
+				isRebuilt = replica.WaitReason == "" && (replica.Role == "leader" || replica.Role == "follower")
+			}
+			return isRebuilt
+		})
+	}
+	h.requireOutput("statement --json --archive missing alice", true, `"gaps": []`)
+	requireStatement()
+	h.restoreFromArchive()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(h.Config.Directory, "archive")))
+	requireStatement()
+}
+
+func TestCommandsReportADamagedArchive(t *testing.T) {
+	h := startCluster(t)
+	for range 60 {
+		h.createAccount(payword.Cash, 777)
+	}
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	path := h.listPaths("archive/shard-0001/*/*.entries")[0]
+	data := testutil.Must(os.ReadFile(path))
+	data[len(data)/2] ^= 1
+	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	for _, line := range []string{"audit --offline", "events", "rings", "restore"} {
+		h.requireOutput(line, false, path)
+	}
+	h.requireOutput("restore --accept-data-loss", true, "Damage: "+path)
+	h.restartBrokers()
+	h.requireOutput("audit", true, "Credit that was lost: ")
+}
+
+func TestOverrideStatesItsLoss(t *testing.T) {
+	h := startCluster(t)
+	for range 60 {
+		h.createAccount(payword.Cash, 777)
+	}
+	h.requireBalancedAudit()
+	for _, broker := range h.ListRole(config.RoleBroker)[1:] {
+		testutil.RequireNoError(t, h.Kill(broker))
+	}
+	h.waitUntil("no shard is served", func() bool {
+		status, err := h.admin.GetStatus(h.ctx)
+		return err == nil && status.Brokers[0].LeaderCount == 0
+	})
+	h.requireOutput("broker override 1 --accept-data-loss", true, "Shard 3 starts generation 1. Writes after 20")
+	h.requireOutput("audit --json", true, `"lost_credit": null`)
+	h.requireOutput("audit --json", true, `"lost_after": "20`)
+}
