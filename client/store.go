@@ -17,6 +17,15 @@ type Store interface {
 	Close() error
 }
 
+// UrgentStore is a Store whose Save may not complete once its process is ending.
+type UrgentStore interface {
+	Store
+	// SaveUrgently is called by Client.Suspend, possibly during a Save. It stores data
+	// as well as it can without blocking, and must not call the client. Open returns
+	// data until a Save that starts later has succeeded.
+	SaveUrgently(data []byte)
+}
+
 // MemoryStore is a Store that outlives a Client but not the process. The zero
 // value is an empty wallet.
 type MemoryStore struct {

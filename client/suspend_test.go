@@ -97,6 +97,33 @@ func TestReturningWalletFinalizesWhatItsWriterEnded(t *testing.T) {
 	})
 }
 
+// blockedStore is an UrgentStore whose saves never complete before release is closed.
+type blockedStore struct {
+	MemoryStore
+	release chan struct{}
+}
+
+func (s *blockedStore) Save([]byte) error {
+	<-s.release
+	return errDiskFull
+}
+
+func (s *blockedStore) SaveUrgently(data []byte) { _ = s.MemoryStore.Save(data) }
+
+func TestSuspendSavesUrgentlyDuringAnotherSave(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := &blockedStore{release: make(chan struct{})}
+		defer close(wallet.release)
+		uploader := f.startClient("uploader", withWallet(wallet))
+		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
+		uploader.Disconnect(time.Hour)
+		completeExchange()
+		uploader.Suspend()
+		f.startClient("uploader", withWallet(wallet.Clone()))
+		f.requireSettlement(5)
+	})
+}
+
 func TestExpiredTokensAreReported(t *testing.T) {
 	const lostCredit = 5 * (testPrice - testFee)
 	for name, restart := range map[string]bool{"same process": false, "returning wallet": true} {

@@ -57,6 +57,9 @@ func (w *wallet) markChanged(now time.Time) {
 
 // saveSoon starts a save now, or as soon as the one in progress has ended.
 func (w *wallet) saveSoon(now time.Time) {
+	if store, isUrgent := w.store.(UrgentStore); isUrgent && !w.host.isStopped() {
+		store.SaveUrgently(new(w.host.collectWalletContents()).encode())
+	}
 	w.dueAt = now
 	w.startDueSave(now)
 }

@@ -44,6 +44,8 @@ export interface CoreSwarm {
 export interface CoreWallet {
   readonly contents: Uint8Array | undefined;
   save(contents: Uint8Array): Promise<void>;
+  /** Stores `contents` before it returns, if it can. Must not throw. */
+  saveUrgently(contents: Uint8Array): void;
 }
 
 /** The value with which the module's promises reject. */

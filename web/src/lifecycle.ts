@@ -1,11 +1,24 @@
 // Settles a session whenever the browser may end its page without further notice.
 import type { CoreMoney } from "./money.js";
 
+/** A page that still runs this long after `beforeunload` has stayed, as after a download or a cancelled exit. */
+const UNLOAD_TIMEOUT_MS = 10_000;
+
 /** Follows the life cycle of the page until the returned function is called. */
 export function followPageLifecycle(session: CoreMoney, handleReturn: () => void): () => void {
-  // After these events, no timer and no reply is certain to arrive.
-  const suspendSession = () => void session.suspend();
+  let resumeTimer: number | undefined;
   const resumeSession = () => void session.resume();
+  // After these events, no timer and no reply is certain to arrive.
+  const suspendSession = () => {
+    clearTimeout(resumeTimer);
+    void session.suspend();
+  };
+  // `pagehide` is too late in Firefox. On a navigation it has closed the WebSocket by then, and when a tab closes it
+  // may abort the handler.
+  const handleBeforeUnload = () => {
+    suspendSession();
+    resumeTimer = setTimeout(resumeSession, UNLOAD_TIMEOUT_MS);
+  };
   const handleVisibilityChange = () => {
     // A hidden page still uploads, but a phone may discard it with no event. Unredeemed tokens stay in the wallet,
     // and lost ones are reported by the session.
@@ -13,6 +26,7 @@ export function followPageLifecycle(session: CoreMoney, handleReturn: () => void
     else handleReturn();
   };
   const listeners: [EventTarget, string, () => void][] = [
+    [window, "beforeunload", handleBeforeUnload],
     [window, "pagehide", suspendSession],
     [document, "freeze", suspendSession],
     [window, "pageshow", resumeSession],
@@ -20,5 +34,8 @@ export function followPageLifecycle(session: CoreMoney, handleReturn: () => void
     [document, "visibilitychange", handleVisibilityChange],
   ];
   for (const [target, type, listener] of listeners) target.addEventListener(type, listener);
-  return () => listeners.forEach(([target, type, listener]) => target.removeEventListener(type, listener));
+  return () => {
+    clearTimeout(resumeTimer);
+    for (const [target, type, listener] of listeners) target.removeEventListener(type, listener);
+  };
 }

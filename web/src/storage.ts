@@ -2,6 +2,9 @@
 //
 // A wallet belongs to one session at a time, which holds its Web Lock. An account therefore has as many wallets as it
 // had tabs open. A new session adopts one that is free, and drains and deletes the others.
+//
+// Firefox aborts the transactions of a page that is closing, so a wallet's last state goes to localStorage, which is
+// synchronous. It supersedes IndexedDB until the next save there.
 import type { CoreWallet } from "./core.js";
 import type { Entitlement } from "./types.js";
 
@@ -18,7 +21,13 @@ export interface Wallet extends CoreWallet {
 /** A wallet that lasts as long as the page. */
 export function createMemoryWallet(): Wallet {
   const resolve = () => Promise.resolve();
-  return { contents: undefined, save: resolve, delete: resolve, unlock: () => undefined };
+  return {
+    contents: undefined,
+    save: resolve,
+    saveUrgently: () => undefined,
+    delete: resolve,
+    unlock: () => undefined,
+  };
 }
 
 export class AccountStorage {
@@ -47,8 +56,11 @@ export class AccountStorage {
   /** Locks a wallet that no session uses, or a new one. */
   async acquireWallet(): Promise<Wallet> {
     for await (const wallet of this.lockFreeWallets()) return wallet;
-    const wallet = await this.lockWallet([this.account, crypto.getRandomValues(new Uint32Array(4)).join("-")]);
+    const key = [this.account, crypto.getRandomValues(new Uint32Array(4)).join("-")];
+    const wallet = await this.lockWallet(key);
     if (!wallet) throw new Error("a new wallet is already locked");
+    // The key makes an urgent save findable. If this write fails, the first save reports the cause.
+    this.runRequest("wallets", "readwrite", (store) => store.put(undefined, key)).catch(() => undefined);
     return wallet;
   }
 
@@ -75,19 +87,34 @@ export class AccountStorage {
   }
 
   private async lockWallet(key: IDBValidKey): Promise<Wallet | undefined> {
-    const unlock = await requestLock(`${DATABASE_NAME} wallet ${JSON.stringify(key)}`);
+    const name = `${DATABASE_NAME} wallet ${JSON.stringify(key)}`;
+    const unlock = await requestLock(name);
     if (!unlock) return undefined;
     try {
+      const readUrgentSave = () => accessLocalStorage((storage) => storage.getItem(name));
+      const removeUrgentSave = () => accessLocalStorage((storage) => storage.removeItem(name));
+      const urgentSave = readUrgentSave();
       return {
-        contents: await this.runRequest(
-          "wallets",
-          "readonly",
-          (store) => store.get(key) as IDBRequest<Uint8Array | undefined>,
-        ),
+        contents: urgentSave
+          ? Uint8Array.from(urgentSave, (character) => character.charCodeAt(0))
+          : await this.runRequest(
+              "wallets",
+              "readonly",
+              (store) => store.get(key) as IDBRequest<Uint8Array | undefined>,
+            ),
         save: async (contents) => {
+          const superseded = readUrgentSave();
           await this.runRequest("wallets", "readwrite", (store) => store.put(contents, key));
+          if (superseded && superseded === readUrgentSave()) removeUrgentSave();
         },
-        delete: () => this.runRequest("wallets", "readwrite", (store) => store.delete(key)),
+        saveUrgently: (contents) => {
+          const text = Array.from(contents, (byte) => String.fromCharCode(byte)).join("");
+          accessLocalStorage((storage) => storage.setItem(name, text));
+        },
+        delete: () => {
+          removeUrgentSave();
+          return this.runRequest("wallets", "readwrite", (store) => store.delete(key));
+        },
         unlock,
       };
     } catch (error) {
@@ -105,11 +132,18 @@ export class AccountStorage {
     return new Promise((resolve, reject) => {
       const transaction = this.database.transaction(name, mode, { durability: "strict" });
       const request = createRequest(transaction.objectStore(name));
-      // An automatic commit needs a later turn of the event loop, which a page that is closing does not get.
-      if ("commit" in IDBTransaction.prototype) transaction.commit();
       transaction.oncomplete = () => resolve(request.result);
       transaction.onabort = () => reject(transaction.error ?? new Error(`the transaction on ${name} was aborted`));
     });
+  }
+}
+
+/** Returns undefined in a browser that blocks or has filled its localStorage. */
+export function accessLocalStorage<Result>(access: (storage: Storage) => Result): Result | undefined {
+  try {
+    return access(localStorage);
+  } catch {
+    return undefined;
   }
 }
 

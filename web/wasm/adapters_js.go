@@ -26,7 +26,7 @@ func (s manifestSource) ReadRange(ctx context.Context, path string, offset int64
 	return js.CopyBytesToGo(buffer, data.Call("subarray", offset)), nil
 }
 
-// walletStore implements client.Store with a CoreWallet, which its caller has
+// walletStore implements client.UrgentStore with a CoreWallet, which its caller has
 // locked and loaded, and unlocks afterwards.
 type walletStore struct{ wallet js.Value }
 
@@ -42,6 +42,10 @@ func (s walletStore) Save(data []byte) error {
 	defer cancel()
 	_, err := jsbridge.Await(ctx, s.wallet, "save", jsbridge.NewByteArray(data))
 	return err
+}
+
+func (s walletStore) SaveUrgently(data []byte) {
+	s.wallet.Call("saveUrgently", jsbridge.NewByteArray(data))
 }
 
 func (walletStore) Close() error { return nil }
