@@ -227,7 +227,7 @@ const (
 	SignalGone
 )
 
-// Signal is relayed between two viewers of one gateway.
+// Signal is relayed between two viewers, whatever their gateways.
 type Signal struct {
 	// Peer is the receiver on the way to the gateway, and the sender on the way from it.
 	Peer PeerID

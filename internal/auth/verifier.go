@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -95,6 +96,10 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 	claims.Subject, _ = content[subjectClaim].(string)
 	if err := ValidateSubject(claims.Subject); err != nil {
 		return fmt.Errorf("claim %q must be a string: %w", subjectClaim, err)
+	}
+	// The JSON decoder turns all invalid text into this character, so two subjects could share an account.
+	if strings.ContainsRune(claims.Subject, utf8.RuneError) {
+		return fmt.Errorf("claim %q is not valid Unicode", subjectClaim)
 	}
 	// Issuers use this name for their own purposes. A value of another form grants no role.
 	roleNames, _ := readList(content["roles"])

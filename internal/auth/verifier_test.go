@@ -70,6 +70,7 @@ func TestVerifyToken(t *testing.T) {
 		{"jti is a number", signWithClaim("jti", 7), protocol.CodeOK},
 		{"titles is a number", signWithClaim("titles", 7), protocol.CodeUnauthenticated},
 		{"no expiry", signWithClaim("exp", nil), protocol.CodeUnauthenticated},
+		{"lone surrogate in the subject", signWithClaim("sub", json.RawMessage(`"Ren\ud800"`)), protocol.CodeUnauthenticated},
 		{"no subject", signWithClaim("sub", nil), protocol.CodeUnauthenticated},
 		{"other issuer", signWithClaim("iss", "other"), protocol.CodeUnauthenticated},
 		{"other audience", signWithClaim("aud", "other"), protocol.CodeUnauthenticated},

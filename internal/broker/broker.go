@@ -27,6 +27,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
@@ -70,6 +71,7 @@ type broker struct {
 	// router reaches the leaders of all shards, this broker included.
 	router  *router.Router
 	settler *settler
+	tracker *tracker.Service
 
 	// canUpgrade is set once every member is known to support op.LatestVersion.
 	canUpgrade atomic.Bool
@@ -147,8 +149,10 @@ func Run(ctx context.Context, options Options) error {
 		Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
 	})
 	defer b.router.Close()
+	registry := b.newRegistry()
+	registry.MustRegister(b.tracker.Collectors()...)
 	adminServer, err := admin.NewServer(admin.ServerOptions{
-		Cluster: b.cluster, Router: b.router, Backend: b, Metrics: b.newRegistry(), Logger: b.logger,
+		Cluster: b.cluster, Router: b.router, Backend: b, Metrics: registry, Logger: b.logger,
 	})
 	if err != nil {
 		return errors.Join(err, b.node.Close())
@@ -163,6 +167,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.followSettings(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.settler.run(serving) })
+	goroutines.Go(func() { b.tracker.Run(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 
@@ -211,7 +216,7 @@ func newBroker(options Options) (*broker, error) {
 	if err := b.openSpools(options.DataDirectory); err != nil {
 		return nil, err
 	}
-	b.pipeline, b.settler = newPipeline(b), newSettler(b)
+	b.pipeline, b.settler, b.tracker = newPipeline(b), newSettler(b), newTracker(cluster)
 	return b, nil
 }
 

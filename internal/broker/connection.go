@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -37,16 +38,21 @@ type connection struct {
 	trusted bool
 	// writeSignal tells the writer that output is not empty.
 	writeSignal chan struct{}
+	// stop ends the connection.
+	stop context.CancelFunc
 
 	mutex  sync.Mutex
 	output []byte
 	closed bool
+	// trackerSession is nil unless the router has asked for the tracker.
+	trackerSession *tracker.Session
 }
 
 // serveBatches returns when the connection has ended.
 func (b *broker) serveBatches(ctx context.Context, stream net.Conn, peer config.Identity) {
 	c := &connection{broker: b, stream: stream, trusted: peer.Role == config.RoleBroker, writeSignal: make(chan struct{}, 1)}
 	ctx, stop := context.WithCancel(ctx)
+	c.stop = stop
 	context.AfterFunc(ctx, func() {
 		_ = stream.SetReadDeadline(time.Unix(1, 0))
 		time.AfterFunc(finalWriteTimeout, func() { stream.Close() })
@@ -96,12 +102,25 @@ func (c *connection) readPackets(reader io.Reader) error {
 		return err
 	}
 	defer c.register()()
+	var session *tracker.Session
+	if wire.HasHelloFlag(payload, wire.HelloWantsTracker) {
+		session = c.openTracker()
+		defer session.Close()
+	}
 	for {
 		batch := newInboundBatch(c)
 		if kind, batch.packet, err = wire.ReadPacket(reader, batch.packet, wire.MaxRequestsSize); err != nil {
 			return err
 		}
+		if session != nil {
+			session.RecordPacket()
+		}
 		switch kind {
+		case wire.PacketTracker, wire.PacketUrgentTracker:
+			err := handleTrackerPacket(session, kind, batch.packet)
+			if batch.release(); err != nil {
+				return err
+			}
 		case wire.PacketPing:
 			batch.release()
 			c.sendLeadership()
@@ -126,7 +145,9 @@ func (c *connection) writePackets(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		packets, c.output = c.output, packets[:0]
-		last = last || c.closed
+		if last = last || c.closed; c.trackerSession != nil {
+			packets = c.trackerSession.AppendOutput(packets)
+		}
 		c.mutex.Unlock()
 		if len(packets) > 0 {
 			_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout))

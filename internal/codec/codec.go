@@ -207,13 +207,14 @@ func (c *Codec) Bytes(name string, value *[]byte, limit int) {
 	}
 }
 
-// String codes a length and at most limit bytes.
+// String codes a length and at most limit bytes. A decoder allocates only if they
+// differ from value.
 func (c *Codec) String(name string, value *string, limit int) {
 	length := c.Length(name, len(*value), limit)
-	if c.decoding {
-		*value = string(c.consume(length))
-	} else {
+	if !c.decoding {
 		c.buffer = append(c.buffer, *value...)
+	} else if field := c.consume(length); string(field) != *value {
+		*value = string(field)
 	}
 }
 

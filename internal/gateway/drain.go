@@ -30,7 +30,7 @@ func (h *hub) drainViewers() {
 func (h *hub) drainRound(remainingRounds int) int {
 	quota := max(minDrainCount, h.viewers.countViewers()/remainingRounds+1)
 	for _, v := range h.viewers.slots {
-		if v != nil && v.pendingLedgerCount == 0 {
+		if v != nil && v.pendingCount == 0 {
 			h.writeOutput(v)
 			h.removeViewer(v, causeShutdown)
 			if quota--; quota == 0 {

@@ -29,6 +29,9 @@ const (
 	// overdueTickDivisor shortens the tick while a broker's reply is late. Waiting for a
 	// whole tick would cost the viewer's next request a batch window.
 	overdueTickDivisor = 5
+	// minUrgentDelay is the first wait for the reply to a joiner. Each further wait is as
+	// long as those before it together.
+	minUrgentDelay = time.Millisecond
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
@@ -57,6 +60,8 @@ type loopDriver struct {
 	streams []*loopStream
 	// blocked is true while the loop needs an event to run again.
 	blocked bool
+	// alarmAt is the end of the loop's present or last sleep, by the hub's clock.
+	alarmAt time.Duration
 	scratch webSocketScratch
 	// input fits a partial record and a read.
 	input [tlsrecord.MaxRecordSize + maxReadSize]byte
@@ -90,7 +95,20 @@ func (d *loopDriver) scheduleFlush() {
 	if d.blocked {
 		d.blocked = false
 		d.poller.wake()
+	} else if d.hub.urgentCount > 0 {
+		if delay := d.findUrgentDelay(); d.hub.now+delay < d.alarmAt {
+			d.setAlarm(delay)
+		}
 	}
+}
+
+func (d *loopDriver) findUrgentDelay() time.Duration {
+	return max(d.hub.now-d.hub.urgentAt, minUrgentDelay)
+}
+
+func (d *loopDriver) setAlarm(delay time.Duration) {
+	d.alarmAt = d.hub.now + delay
+	d.sleeper.SetAlarm(delay)
 }
 
 func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
@@ -157,7 +175,14 @@ func (d *loopDriver) runLoop() {
 }
 
 func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick time.Duration) []unix.EpollEvent {
-	d.sleeper.Sleep(pacing.FindAlignedDelay(time.Now().Add(tickLead), tick))
+	d.hub.lock()
+	delay := pacing.FindAlignedDelay(d.hub.wallTime.Add(tickLead), tick)
+	if d.hub.urgentCount > 0 {
+		delay = min(delay, d.findUrgentDelay())
+	}
+	d.setAlarm(delay)
+	d.hub.unlock()
+	d.sleeper.Wait()
 	return d.poller.pollEvents(buffer)
 }
 

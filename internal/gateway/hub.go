@@ -8,15 +8,14 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
-	// maxPendingLedgerRequests limits the unanswered ledger requests of a connection.
-	maxPendingLedgerRequests = 64
+	// maxPendingRequests limits the requests of a connection that brokers and trackers have not answered.
+	maxPendingRequests = 64
 	// maxDeferredInputSize limits the input that waits for the check of a Hello.
 	maxDeferredInputSize = 4 * protocol.MaxFrameSize
 )
@@ -58,7 +57,14 @@ type hub struct {
 	metadata *wire.Metadata
 	viewers  viewerTable
 	accounts *accountTable
-	tracker  *tracker.Tracker
+	// trackers holds the available trackers. trackerEpoch increases when it changes.
+	trackers     []*trackerLink
+	trackerEpoch uint32
+	// instance tells this process from another that has drawn the same route.
+	instance uint64
+	// urgentCount is the number of unanswered requests of joiners, the last from urgentAt.
+	urgentCount int
+	urgentAt    time.Duration
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.
@@ -67,8 +73,8 @@ type hub struct {
 	sweepCount  int
 	// duePings holds, for each phase of the sweep, the viewers that may then need a Ping.
 	duePings [sweepsPerCycle][]*viewer
-	// candidates is reused between FindPeers requests.
-	candidates []protocol.Candidate
+	// scratch is reused between the items for trackers.
+	scratch []byte
 }
 
 func newHub(options hubOptions) *hub {
@@ -76,7 +82,8 @@ func newHub(options hubOptions) *hub {
 		hubOptions: options,
 		startTime:  time.Now(),
 		accounts:   newAccountTable(options.settings),
-		tracker:    tracker.New(rand.Uint64()),
+		viewers:    viewerTable{route: drawRoute()},
+		instance:   rand.Uint64(),
 	}
 }
 
@@ -114,7 +121,7 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 	}
 	v.closed = true
 	h.releaseOutput(v)
-	h.tracker.Remove(&v.member)
+	h.leaveSwarm(v)
 	h.viewers.removeViewer(v)
 	if v.account != nil {
 		h.accounts.removeConnection(v.account)
@@ -133,6 +140,10 @@ func (h *hub) rejectViewer(v *viewer, requestID uint32, refusal *protocol.Error)
 // close disconnects all viewers, now and in future.
 func (h *hub) close() {
 	h.closed = true
+	h.disconnectViewers()
+}
+
+func (h *hub) disconnectViewers() {
 	for _, v := range h.viewers.slots {
 		if v != nil {
 			h.writeOutput(v)
@@ -165,6 +176,9 @@ func (h *hub) handleMessages(v *viewer, input []byte) {
 			v.deferredInput = append(v.deferredInput, message...)
 		}
 		input = rest
+	}
+	if v.membership.changed {
+		h.syncMember(v)
 	}
 }
 
@@ -203,16 +217,15 @@ func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *protocol.Error
 }
 
 func (h *hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *protocol.Error {
-	if v.pendingLedgerCount >= maxPendingLedgerRequests {
-		return protocol.Errorf(protocol.CodeOverloaded, "the connection has %d unanswered ledger requests", maxPendingLedgerRequests)
+	if refusal := v.checkPendingCount(); refusal != nil {
+		return refusal
 	}
 	shard, refusal := wire.RouteRequest(message, v.account.id, h.shardCount)
 	if refusal == nil {
-		refusal = h.submitRequest(shard, v.account.id, message, uint64(v.member.Peer))
+		refusal = h.submitRequest(shard, v.account.id, message, uint64(v.peer))
 	}
 	if refusal == nil {
-		h.beginHold(v)
-		v.pendingLedgerCount++
+		h.beginRequest(v)
 	}
 	return refusal
 }
@@ -230,7 +243,7 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 			if v == nil {
 				continue
 			}
-			v.pendingLedgerCount--
+			v.pendingCount--
 			if reply.Message.Type() == protocol.TypeError && len(reply.Message.Body()) > 0 {
 				h.metrics.countRefusal(protocol.Code(reply.Message.Body()[0]))
 			}

@@ -69,10 +69,15 @@ type hubFixture struct {
 	*hub
 	t           *testing.T
 	submissions []submission
+	// fleet holds the trackers and the other gateways.
+	fleet *fleetFixture
 }
 
-func newHubFixture(t *testing.T) *hubFixture {
-	f := &hubFixture{t: t}
+// newHubFixture returns the first gateway of a fleet with three trackers.
+func newHubFixture(t *testing.T) *hubFixture { return newFleetFixture(t).addGateway() }
+
+func (fleet *fleetFixture) addGateway() *hubFixture {
+	f := &hubFixture{t: fleet.t, fleet: fleet}
 	f.hub = newHub(hubOptions{
 		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: newMetrics(prometheus.NewRegistry()),
 		verifyLogin: verifyTestLogin, peerTicketKey: testutil.Must(derivePeerTicketKey([]byte("secret"))),
@@ -83,6 +88,7 @@ func newHubFixture(t *testing.T) *hubFixture {
 		scheduleFlush: func() { f.flushOutput() },
 	})
 	f.applyMetadata(newTestMetadata(1, 100))
+	fleet.connectGateway(f)
 	time.Sleep(time.Second)
 	return f
 }
@@ -97,6 +103,7 @@ func (f *hubFixture) advanceClock(duration time.Duration, responsive ...*fakeVie
 	for range duration / sweepPeriod {
 		time.Sleep(sweepPeriod)
 		f.sweepViewers()
+		f.fleet.deliverItems()
 		for _, v := range responsive {
 			v.send(&protocol.Pong{})
 		}
@@ -169,7 +176,7 @@ func newAnnounce(title string) *protocol.Announce {
 }
 
 func newOffer(receiver *fakeViewer) *protocol.Signal {
-	return &protocol.Signal{Peer: receiver.viewer.member.Peer, Kind: protocol.SignalOffer, Payload: []byte("offer")}
+	return &protocol.Signal{Peer: receiver.viewer.peer, Kind: protocol.SignalOffer, Payload: []byte("offer")}
 }
 
 // newRelease returns the signal with which payer returns a commitment to payee at peer.
@@ -198,11 +205,12 @@ func (v *fakeViewer) send(messages ...protocol.Message) { v.sendBytes(buildFrame
 
 func (v *fakeViewer) sendBytes(frame []byte) {
 	v.fixture.update(func() { v.fixture.receiveFrame(v.viewer, frame) })
-	synctest.Wait()
+	v.fixture.fleet.deliverItems()
 }
 
 func (v *fakeViewer) disconnect() {
 	v.fixture.update(func() { v.fixture.removeViewer(v.viewer, causeDisconnected) })
+	v.fixture.fleet.deliverItems()
 }
 
 // expect decodes the next received message into message, and returns its request ID.
@@ -262,4 +270,4 @@ func (v *fakeViewer) expectCandidateCount(expected int) {
 	}
 }
 
-func (v *fakeViewer) findPeerID() protocol.PeerID { return v.viewer.member.Peer }
+func (v *fakeViewer) findPeerID() protocol.PeerID { return v.viewer.peer }

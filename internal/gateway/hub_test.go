@@ -99,12 +99,12 @@ func TestInvalidMessageIsRefusedAndTheConnectionContinues(t *testing.T) {
 func TestPendingLedgerRequestsAreBounded(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")
-		v.send(slices.Repeat([]protocol.Message{&protocol.GetBalance{}}, maxPendingLedgerRequests+1)...)
+		v.send(slices.Repeat([]protocol.Message{&protocol.GetBalance{}}, maxPendingRequests+1)...)
 		v.expectRefusal(protocol.CodeOverloaded)
 		// The replies exceed one frame, which fakeViewer.sendFrame checks.
 		f.answerSubmissions(protocol.Errorf(protocol.CodeUnknown, "%600s", ""))
-		if len(v.received) != maxPendingLedgerRequests {
-			t.Errorf("received %d replies, expected %d", len(v.received), maxPendingLedgerRequests)
+		if len(v.received) != maxPendingRequests {
+			t.Errorf("received %d replies, expected %d", len(v.received), maxPendingRequests)
 		}
 	})
 }
@@ -176,7 +176,7 @@ func TestTimeouts(t *testing.T) {
 		silent.expect(&protocol.Ping{})
 		responsive.expect(&protocol.Ping{})
 		responsive.send(&protocol.Pong{})
-		f.advanceClock(41 * time.Second)
+		f.advanceClock(protocol.IdleTimeout - protocol.HeartbeatInterval + 8*time.Second)
 		silent.expectNothing()
 		silent.expectClosed(true)
 		responsive.expectClosed(false)
@@ -195,7 +195,7 @@ func TestRolloutChangeReachesConnectedViewers(t *testing.T) {
 			viewers = append(viewers, f.joinSwarm(fmt.Sprint("viewer-", index)))
 		}
 		f.applyMetadata(newTestMetadata(2, 50))
-		if count := f.tracker.UploaderCount(); count < 70 || count > 130 {
+		if count := f.fleet.readGauge("uploaders"); count < 70 || count > 130 {
 			t.Errorf("%d of 200 uploaders remain at 50%%", count)
 		}
 		f.applyMetadata(newTestMetadata(3, 0))
@@ -218,27 +218,26 @@ func TestRolloutChangeReachesConnectedViewers(t *testing.T) {
 func TestOutputWaitsBrieflyForRelatedReplies(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		f.holdTime = 100 * time.Millisecond
-		payer, uploader := f.joinSwarm("alice"), f.joinSwarm("bob")
-		payer.frameCount = 0
-		payer.send(newOffer(uploader), &protocol.Open{})
+		v := f.joinSwarm("alice")
+		v.frameCount = 0
+		v.send(&protocol.Open{}, &protocol.FindPeers{}, &protocol.IssueTicket{})
+		v.expectNothing()
 		f.answerSubmissions(&protocol.Opened{})
-		payer.expectNothing()
-		uploader.send(&protocol.Signal{Peer: uploader.expectSignal(protocol.SignalOffer).Peer, Kind: protocol.SignalAnswer})
-		payer.expect(&protocol.Opened{})
-		payer.expectSignal(protocol.SignalAnswer)
-		if payer.frameCount != 1 {
-			t.Errorf("the replies took %d frames, expected 1", payer.frameCount)
+		v.expect(&protocol.TicketIssued{})
+		v.expect(&protocol.Peers{})
+		v.expect(&protocol.Opened{})
+		if v.frameCount != 1 {
+			t.Errorf("the replies took %d frames, expected 1", v.frameCount)
 		}
 
-		// Neither a missing answer nor later requests extend the wait.
-		payer.send(newOffer(uploader), &protocol.Open{})
-		f.answerSubmissions(&protocol.Opened{})
+		// Neither a missing reply nor later requests extend the wait.
+		v.send(&protocol.Open{}, &protocol.FindPeers{})
 		time.Sleep(f.holdTime / 2)
-		payer.send(newOffer(uploader))
-		payer.expectNothing()
+		v.send(&protocol.Open{})
+		v.expectNothing()
 		time.Sleep(f.holdTime / 2)
-		payer.send(newOffer(uploader))
-		payer.expect(&protocol.Opened{})
+		v.send(&protocol.Open{})
+		v.expect(&protocol.Peers{})
 	})
 }
 

@@ -98,8 +98,8 @@ func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 	if verified.claims.Titles != nil {
 		v.titleClaims = &auth.Claims{Titles: verified.claims.Titles}
 	}
-	if !v.allowsTitle(v.member.Title()) {
-		h.tracker.Remove(&v.member)
+	if !v.allowsTitle(v.membership.announce.Title) {
+		h.leaveSwarm(v)
 	}
 	return nil
 }
@@ -117,7 +117,7 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	}
 	h.accounts.addConnection(entry)
 	v.link.endAnonymity()
-	v.account, v.member.Handle.Account = entry, id
+	v.account = entry
 	v.peersEnabled = h.metadata.PeersEnabled(id)
 	return nil
 }
@@ -141,7 +141,7 @@ func (h *hub) applyMetadata(metadata *wire.Metadata) {
 			}
 			enabled := metadata.PeersEnabled(v.account.id)
 			if !enabled {
-				h.tracker.Remove(&v.member)
+				h.leaveSwarm(v)
 			}
 			if parametersChanged || enabled != v.peersEnabled {
 				v.peersEnabled = enabled

@@ -77,14 +77,11 @@ func (h *hub) writeOutput(v *viewer) {
 	}
 }
 
-// beginHold lets the output of v wait for the reply to the request being handled.
-// Output that is already waiting keeps its deadline, so no message waits longer
-// than holdTime.
-func (h *hub) beginHold(v *viewer) {
-	if h.now >= v.holdUntil {
-		v.awaitsAnswer = false
-	}
-	if !v.held {
+// beginRequest counts a request that a broker or tracker will answer, and lets the output
+// of v wait for the reply. Output that is already waiting keeps its deadline, so no
+// message waits longer than holdTime.
+func (h *hub) beginRequest(v *viewer) {
+	if v.pendingCount++; !v.held {
 		v.holdUntil = h.now + h.holdTime
 	}
 }

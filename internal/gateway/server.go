@@ -1,7 +1,6 @@
-// Package gateway terminates the connections of viewers. It authenticates them,
-// tracks their swarms, relays their signalling, and forwards their ledger requests
-// to the brokers in batches, without decoding them. It holds no money state and no
-// key of the ledger, so losing a gateway loses nothing.
+// Package gateway terminates the connections of viewers. It authenticates them, and
+// forwards their requests to the ledger and the trackers in batches. It holds no swarm, no
+// money and no key of the ledger, so any viewer can use any gateway, and losing one loses nothing.
 //
 // The package has three layers. A driver moves bytes between sockets and webSocket
 // values; webSocket converts them to and from frames; and the hub holds all message
@@ -106,7 +105,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
-		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, FlushDelay: flushDelay, ShedLoad: true, Logger: logger,
+		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, Trackers: s.hub,
+		FlushDelay: flushDelay, ShedLoad: true, Logger: logger,
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()
@@ -136,8 +136,8 @@ func (s *Server) addGauges() {
 		})
 	}
 	addHubGauge("viewers", "Open WebSockets.", s.hub.viewers.countViewers)
-	addHubGauge("swarms", "Swarms with at least one member.", s.hub.tracker.SwarmCount)
-	addHubGauge("uploaders", "Viewers that the tracker can introduce.", s.hub.tracker.UploaderCount)
+	addHubGauge("uploaders", "Viewers that a tracker can introduce.", s.hub.viewers.countUploaders)
+	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers) })
 	s.metrics.addGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
 	s.metrics.addGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
 	s.metrics.addGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
@@ -149,8 +149,8 @@ func (s *Server) newAdminHandler() http.Handler {
 	return mux
 }
 
-// checkReadiness requires no shard leader, because a gateway without a ledger
-// still tracks swarms and relays signalling.
+// checkReadiness requires no shard leader. During an outage of the ledger, a load
+// balancer must not take every gateway out of service.
 func (s *Server) checkReadiness() (string, error) {
 	if s.draining.Load() {
 		return "", errors.New("the gateway is draining")

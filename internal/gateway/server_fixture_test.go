@@ -16,7 +16,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ratelimit"
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -78,7 +80,11 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 				t.Errorf("gateway %d: %v", node.ID, err)
 			}
 		})
-		testutil.WaitUntil(t, testTimeout, "the gateway has a leader", func() bool { return server.router.CountServedShards() > 0 })
+		testutil.WaitUntil(t, testTimeout, "the gateway has a leader", func() bool {
+			server.hub.lock()
+			defer server.hub.unlock()
+			return server.router.CountServedShards() > 0 && len(server.hub.trackers) > 0
+		})
 	}
 	f.tls = testutil.Must(f.cluster.LoadViewerTLS())
 	f.client = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tls}}
@@ -94,6 +100,7 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 	for shard := range leadership {
 		leadership[shard] = 1
 	}
+	service := tracker.NewService(ratelimit.NewLimit(1000, 1000), 0)
 	for {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -102,6 +109,9 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 		go func() {
 			defer raw.Close()
 			connection, _, err := network.AcceptNode(ctx, raw, wire.BatchProtocol)
+			link := &fakeTrackerConnection{connection: connection}
+			link.session = service.Connect(link)
+			defer link.session.Close()
 			for err == nil {
 				kind, payload, readErr := wire.ReadPacket(connection, nil, wire.MaxRequestsSize)
 				if readErr != nil {
@@ -109,14 +119,38 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 				}
 				output := wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, newTestMetadata(1, 100)))
 				output = wire.AppendPacket(output, wire.PacketLeadership, leadership)
-				if kind == wire.PacketRequests {
+				switch kind {
+				case wire.PacketHello:
+					output = wire.AppendPacket(output, wire.PacketTrackerReady, []byte{1, 0})
+				case wire.PacketRequests:
 					output = answerBatch(payload)
+				case wire.PacketTracker, wire.PacketUrgentTracker:
+					err = link.session.HandleItems(payload, false)
+					continue
 				}
 				_, err = connection.Write(output)
 			}
 		}()
 	}
 }
+
+// fakeTrackerConnection writes the output of session to a gateway.
+type fakeTrackerConnection struct {
+	connection net.Conn
+	session    *tracker.Session
+	mutex      sync.Mutex
+}
+
+func (c *fakeTrackerConnection) Flush() {
+	go func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		// The reader notices a failure.
+		_, _ = c.connection.Write(c.session.AppendOutput(nil))
+	}()
+}
+
+func (c *fakeTrackerConnection) Close() { go c.connection.Close() }
 
 func answerBatch(payload []byte) []byte {
 	batchID, shard, requests, _ := wire.SplitRequests(payload)
@@ -219,9 +253,10 @@ func (c *testClient) expect(message protocol.Message) {
 func (c *testClient) findPeer() protocol.PeerID {
 	c.t.Helper()
 	var peers protocol.Peers
-	c.send(&protocol.FindPeers{Count: 1})
-	if c.expect(&peers); len(peers.Candidates) != 1 {
-		c.t.Fatalf("received %d candidates, expected 1", len(peers.Candidates))
-	}
+	testutil.WaitUntil(c.t, testTimeout, "the tracker has a candidate", func() bool {
+		c.send(&protocol.FindPeers{Count: 1})
+		c.expect(&peers)
+		return len(peers.Candidates) == 1
+	})
 	return peers.Candidates[0].Peer
 }

@@ -35,7 +35,7 @@ func runServerTest(t *testing.T, test func(t *testing.T, f *serverFixture)) {
 
 func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		alice, bob := f.joinSwarm(0, "alice"), f.joinSwarm(0, "bob")
+		alice, bob := f.joinSwarm(0, "alice"), f.joinSwarm(1, "bob")
 		payload := make([]byte, protocol.MaxSignalSize)
 		rand.Read(payload)
 		alice.send(&protocol.Signal{Peer: alice.findPeer(), Kind: protocol.SignalOffer, Payload: payload})
@@ -100,19 +100,20 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 
 func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		other, slow := f.joinSwarm(0, "bob"), f.logInRawClient()
+		slow := f.logInRawClient()
 		stream := f.findStream(0, "alice")
 		// Each of these requests is refused, with its own request ID.
 		requestCount := uint32(0)
 		for queuedBytes := 0; queuedBytes == 0; {
 			var frame []byte
-			for range 200 {
+			for range 1000 {
 				requestCount++
 				frame = protocol.BeginMessage(frame, protocol.TypeWelcome, requestCount)
 			}
 			slow.sendSegment(slow.encryptRecords(encodeClientFrame(ws.OpBinary, true, frame)))
-			other.send(&protocol.Hello{})
-			testutil.Must(other.readMessage())
+			testutil.WaitUntil(t, testTimeout, "the gateway has read the frame", func() bool {
+				return promtestutil.ToFloat64(f.servers[0].metrics.messages[protocol.TypeWelcome]) == float64(requestCount)
+			})
 			f.servers[0].hub.update(func() { queuedBytes = max(stream.countQueuedBytes()-maxSignalBacklog, 0) })
 		}
 		for requestID := uint32(1); requestID <= requestCount; {

@@ -115,7 +115,6 @@ func (s *loopStream) writeQueue() bool {
 func (s *loopStream) prefetchRead() {
 	s.session.PrefetchReadKey()
 	prefetch.Value(s.webSocket.viewer.account)
-	s.webSocket.viewer.member.PrefetchSwarm()
 }
 
 func (s *loopStream) prefetchWrite() { s.session.PrefetchWriteKey() }

@@ -43,8 +43,8 @@ func TestUndeliverableOfferReturnsGone(t *testing.T) {
 				alice, bob := f.joinSwarm("alice"), f.joinSwarm("bob")
 				prepareReceiver(bob)
 				alice.send(newOffer(bob))
-				if gone := alice.expectSignal(protocol.SignalGone); gone.Peer != bob.viewer.member.Peer {
-					t.Errorf("SignalGone names peer %d, expected %d", gone.Peer, bob.viewer.member.Peer)
+				if gone := alice.expectSignal(protocol.SignalGone); gone.Peer != bob.viewer.peer {
+					t.Errorf("SignalGone names peer %d, expected %d", gone.Peer, bob.viewer.peer)
 				}
 				bob.expectNothing()
 			})
@@ -119,6 +119,10 @@ func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
 		valid := newPremiumAnnounce("alice", 20*time.Second)
 		alice.send(valid)
 		alice.expectCandidateCount(1)
+		// Premium viewers may use the uploaders of other renditions.
+		basic := f.joinSwarm("carol")
+		alice.send(newOffer(basic))
+		basic.expectSignal(protocol.SignalOffer)
 		f.advanceClock(30 * time.Second)
 		alice.send(valid, newOffer(bob))
 		alice.expectRefusal(protocol.CodeNotEntitled)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/tracker"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -11,7 +10,7 @@ const (
 	// sweepPeriod is the time between calls of sweepViewers.
 	sweepPeriod = time.Second
 	// sweepsPerCycle is the number of calls that visit every viewer once.
-	sweepsPerCycle = int(tracker.RefreshInterval / sweepPeriod)
+	sweepsPerCycle = 8
 	// offerTimeout is the silence after an offer that stops further introductions.
 	offerTimeout = 4 * time.Second
 	// loginGraceSeconds is how long a connection outlives its token, to refresh it.
@@ -58,17 +57,16 @@ func (h *hub) checkViewer(v *viewer) {
 	}
 
 	expired := h.hasLoginExpired(v)
-	if expired || (v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout) {
-		h.tracker.Unlist(&v.member)
-	} else {
-		h.tracker.Refresh(&v.member, h.now)
+	if m := &v.membership; m.unlisted != h.mustUnlist(v) {
+		m.changed = true
+		h.syncMember(v)
 	}
 	if expired && !v.expiryReported {
 		v.expiryReported = true
 		h.sendRefusal(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 	}
-	if v.member.Premium() && h.hasEntitlementExpired(v) {
-		h.tracker.Remove(&v.member)
+	if v.membership.announce.Premium && h.hasEntitlementExpired(v) {
+		h.leaveSwarm(v)
 		h.sendRefusal(v, 0, protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired"))
 	}
 	if delay := h.checkHeartbeat(v); delay > 0 && delay <= sweepPeriod*time.Duration(sweepsPerCycle-1) {
@@ -76,6 +74,11 @@ func (h *hub) checkViewer(v *viewer) {
 		phase := (h.sweepCount + int((delay-1)/sweepPeriod)) % sweepsPerCycle
 		h.duePings[phase] = append(h.duePings[phase], v)
 	}
+}
+
+// mustUnlist reports whether an introduction to v would be wasted.
+func (h *hub) mustUnlist(v *viewer) bool {
+	return h.hasLoginExpired(v) || v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout
 }
 
 // checkHeartbeat sends a Ping if one is due, and otherwise returns the time until then.

@@ -27,7 +27,7 @@ func (h *hub) handleIssueTicket(v *viewer, message protocol.RawMessage) *protoco
 		return refusal
 	}
 	ticket := protocol.Ticket{
-		Account: v.account.id, Key: request.Key, Title: protocol.DigestTitle(v.member.Title()), Premium: v.member.Premium(),
+		Account: v.account.id, Key: request.Key, Title: protocol.DigestTitle(v.membership.announce.Title), Premium: v.membership.announce.Premium,
 		ExpiresAt: min(h.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
@@ -38,7 +38,7 @@ func (h *hub) handleIssueTicket(v *viewer, message protocol.RawMessage) *protoco
 	}
 	ticket.Sign(h.peerTicketKey)
 	h.sendMessage(v, message.RequestID(), &protocol.TicketIssued{
-		Ticket: ticket, IssuedAt: h.wallTime.Unix(), Peer: v.member.Peer,
+		Ticket: ticket, IssuedAt: h.wallTime.Unix(), Peer: v.peer,
 		Keys: []protocol.TicketKey{protocol.TicketKey(h.peerTicketKey.Public().(ed25519.PublicKey))},
 	})
 	return nil

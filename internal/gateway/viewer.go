@@ -7,7 +7,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sys/prefetch"
-	"github.com/novellastream/chunkpay/internal/tracker"
+	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -29,6 +29,7 @@ type link interface {
 // viewer is the hub's state for one connection.
 type viewer struct {
 	link link
+	peer protocol.PeerID
 	// account is nil before the first login.
 	account *account
 	// output holds the messages of the next frame, or is nil.
@@ -44,12 +45,12 @@ type viewer struct {
 	offeredAt time.Duration
 
 	// anonymousCost is the input before the login.
-	anonymousCost      int32
-	pendingLedgerCount uint8
-	// awaitsAnswer is true from an offer until any answer, or the end of the hold.
-	// Waiting for every offer would let one silent uploader delay the others.
-	awaitsAnswer bool
-	closed       bool
+	anonymousCost int32
+	// pendingCount is the number of requests that brokers and trackers have not answered.
+	pendingCount uint8
+	// hasSearched is false until the first FindPeers, which a joiner waits for.
+	hasSearched bool
+	closed      bool
 	// dirty is true while the viewer is in hub.dirtyViewers.
 	dirty bool
 	// held is true if a flush has skipped output.
@@ -61,7 +62,7 @@ type viewer struct {
 	expiryReported bool
 	peersEnabled   bool
 
-	member        tracker.Member
+	membership    membership
 	signals       signalLog
 	deferredInput []byte
 	// titleClaims is nil if the login allows every title.
@@ -69,21 +70,31 @@ type viewer struct {
 }
 
 // awaitsReplies reports whether more output is expected soon.
-func (v *viewer) awaitsReplies() bool { return v.pendingLedgerCount > 0 || v.awaitsAnswer }
+func (v *viewer) awaitsReplies() bool { return v.pendingCount > 0 }
+
+func (v *viewer) checkPendingCount() *protocol.Error {
+	if v.pendingCount >= maxPendingRequests {
+		return protocol.Errorf(protocol.CodeOverloaded, "the connection has %d unanswered requests", maxPendingRequests)
+	}
+	return nil
+}
 
 func (v *viewer) allowsTitle(title string) bool {
 	return v.titleClaims == nil || v.titleClaims.AllowsTitle(title)
 }
 
-// slotMask selects the slot index in the low bits of a peer ID.
-const slotMask = config.MaxGatewayConnections - 1
+// Each connection needs a slot.
+const _ = uint(wire.MaxSlotCount - config.MaxGatewayConnections)
 
-// viewerTable finds viewers by peer ID without hashing. The high bits of an ID are
-// random, so a stale ID does not address a later viewer of its slot, and no ID can be guessed.
+// viewerTable finds viewers by peer ID without hashing. Part of an ID is random, so a
+// stale ID does not address a later viewer of its slot, and IDs cannot be enumerated.
 type viewerTable struct {
 	slots     []*viewer
 	freeSlots []uint32
+	route     wire.Route
 }
+
+func drawRoute() wire.Route { return rand.N(wire.MaxRoute + 1) }
 
 // addViewer stores v and assigns its peer ID.
 func (t *viewerTable) addViewer(v *viewer) {
@@ -94,27 +105,37 @@ func (t *viewerTable) addViewer(v *viewer) {
 	} else {
 		t.slots = append(t.slots, v)
 	}
-	v.member.Peer = protocol.PeerID(rand.Uint64()&^slotMask | uint64(slot))
+	v.peer = wire.BuildPeerID(t.route, slot, rand.Uint64())
 }
 
 func (t *viewerTable) removeViewer(v *viewer) {
-	slot := uint32(v.member.Peer & slotMask)
+	slot := uint32(wire.FindSlot(v.peer))
 	t.slots[slot] = nil
 	t.freeSlots = append(t.freeSlots, slot)
 }
 
 // findViewer returns the viewer with the given ID, or nil.
 func (t *viewerTable) findViewer(id protocol.PeerID) *viewer {
-	if slot := int(id & slotMask); slot < len(t.slots) && t.slots[slot] != nil && t.slots[slot].member.Peer == id {
+	if slot := wire.FindSlot(id); slot < len(t.slots) && t.slots[slot] != nil && t.slots[slot].peer == id {
 		return t.slots[slot]
 	}
 	return nil
 }
 
 func (t *viewerTable) prefetchViewer(id protocol.PeerID) {
-	if slot := int(id & slotMask); slot < len(t.slots) {
+	if slot := wire.FindSlot(id); slot < len(t.slots) {
 		prefetch.Value(t.slots[slot])
 	}
 }
 
 func (t *viewerTable) countViewers() int { return len(t.slots) - len(t.freeSlots) }
+
+// countUploaders returns the number of viewers that a tracker can introduce.
+func (t *viewerTable) countUploaders() (count int) {
+	for _, v := range t.slots {
+		if v != nil && v.membership.tracker != nil && v.membership.announce.SpareKbps > 0 && !v.membership.unlisted {
+			count++
+		}
+	}
+	return count
+}

@@ -47,9 +47,14 @@ func (p *Pacer) RecordRequests(now time.Time, count int) {
 	p.lightAt, p.lastAction = now.Add(min(excess, 2*lightBurst)), now
 }
 
+// IsLight reports whether the load is too light for actions to wait.
+func (p *Pacer) IsLight(now time.Time) bool {
+	return p.Interval == 0 || p.lightAt.Sub(now) <= lightBurst
+}
+
 // FindDelay returns the time until the next action is due.
 func (p *Pacer) FindDelay(now time.Time) time.Duration {
-	if p.Interval == 0 || p.lightAt.Sub(now) <= lightBurst {
+	if p.IsLight(now) {
 		return 0
 	}
 	if delay := FindAlignedDelay(now.Add(-p.Offset), p.Interval); delay > p.Tolerance || now.Sub(p.lastAction) < p.Tolerance {

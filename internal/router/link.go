@@ -49,6 +49,10 @@ type link struct {
 	// wire.PacketLeadership.
 	suspected   bool
 	suspectedAt time.Time
+	// tracker is nil unless the broker has offered one on the current connection.
+	tracker *trackerChannel
+	// hasWritten is true if the writer has taken output since the last heartbeat.
+	hasWritten bool
 }
 
 func (r *Router) startLink(address string) *link {
@@ -99,7 +103,11 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	l.disconnect = disconnect
-	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, wire.EncodeBatchHello(r.options.ShardCount))
+	hello := wire.EncodeBatchHello(r.options.ShardCount)
+	if r.options.Trackers != nil {
+		hello = append(hello, wire.HelloWantsTracker)
+	}
+	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, hello)
 	l.suspectLocked(time.Now())
 	r.mutex.Unlock()
 
@@ -132,6 +140,7 @@ func (l *link) writePackets(ctx context.Context, connection net.Conn) {
 		}
 		l.router.mutex.Lock()
 		packets, l.output = l.output, packets[:0]
+		l.hasWritten = l.hasWritten || len(packets) > 0
 		l.router.mutex.Unlock()
 		if len(packets) == 0 {
 			continue
@@ -186,13 +195,23 @@ func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool)
 
 func (l *link) readPackets(reader io.Reader) error {
 	var buffer []byte
+	var tracker *trackerChannel
+	defer func() {
+		if tracker != nil {
+			tracker.close()
+		}
+	}()
 	for {
 		kind, payload, err := wire.ReadPacket(reader, buffer, wire.MaxRepliesSize)
 		if err != nil {
 			return err
 		}
-		buffer = payload
+		if buffer = payload; tracker != nil {
+			tracker.recordPacket()
+		}
 		switch kind {
+		case wire.PacketTrackerReady, wire.PacketTracker:
+			tracker, err = l.handleTrackerPacket(tracker, kind, payload)
 		case wire.PacketReplies:
 			err = l.handleReplies(payload)
 		case wire.PacketLeadership:

@@ -46,6 +46,8 @@ type Options struct {
 	Deliver func(replies []Reply)
 	// OnMetadata, if set, receives each newer revision of the metadata, in order.
 	OnMetadata func(*wire.Metadata)
+	// Trackers, if set, receives the tracker of each broker.
+	Trackers TrackerHandler
 	// FlushDelay is the longest time that a request waits for others to join
 	// its batch. With 0, the caller must call Flush after Submit.
 	FlushDelay time.Duration
@@ -100,6 +102,8 @@ type Router struct {
 	pacer       pacing.Pacer
 	// openBytes is the size of the open batches.
 	openBytes int
+	// hasTrackerItems is true if a tracker may have items that wait for the window.
+	hasTrackerItems bool
 	// flushScheduled and sendScheduled are true while their timers run.
 	flushScheduled, sendScheduled bool
 	// sweeping is true while the deadline goroutine polls.
@@ -128,6 +132,9 @@ func New(options Options) *Router {
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
 	r.SetAddresses(options.Addresses)
 	r.goroutines.Go(r.enforceDeadlines)
+	if options.Trackers != nil {
+		r.goroutines.Go(r.sendHeartbeats)
+	}
 	return r
 }
 
@@ -209,15 +216,19 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if state.open == nil {
 		state.open = r.newBatchLocked(shard)
 		r.startSweepingLocked()
-		if r.options.FlushDelay > 0 && !r.flushScheduled && !r.sendScheduled {
-			r.flushScheduled = true
-			r.flushTimer.Reset(r.options.FlushDelay)
-		}
+		r.scheduleFlushLocked()
 	}
 	state.open.add(account, message, to)
 	r.addQueuedBytesLocked(shard, size)
 	r.openBytes += size
 	return nil
+}
+
+func (r *Router) scheduleFlushLocked() {
+	if r.options.FlushDelay > 0 && !r.flushScheduled && !r.sendScheduled {
+		r.flushScheduled = true
+		r.flushTimer.Reset(r.options.FlushDelay)
+	}
 }
 
 func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
@@ -230,7 +241,7 @@ func (r *Router) Flush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flushScheduled = false
-	if r.openBytes == 0 {
+	if r.openBytes == 0 && !r.hasTrackerItems {
 		return
 	}
 	if delay := r.pacer.FindDelay(time.Now()); delay == 0 || r.openBytes >= maxPacedBytes {
@@ -253,6 +264,13 @@ func (r *Router) dispatchAllLocked() {
 	for shard := range r.options.ShardCount {
 		if r.shards[shard].open != nil {
 			r.dispatchLocked(shard)
+		}
+	}
+	// A broker reads in order, and the ledger's requests have a round to catch.
+	r.hasTrackerItems = false
+	for _, l := range r.links {
+		if l.tracker != nil {
+			l.tracker.dispatchLocked(false)
 		}
 	}
 }

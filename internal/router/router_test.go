@@ -20,7 +20,7 @@ import (
 // The tests run in virtual time, so their durations are exact.
 
 // fakeBroker is a broker of a cluster with one shard. It answers each request
-// with a balance whose Cash is the first byte of the account.
+// with a balance whose Cash is the first byte of the account, and echoes tracker items.
 type fakeBroker struct {
 	mutex      sync.Mutex
 	connection net.Conn
@@ -32,6 +32,8 @@ type fakeBroker struct {
 	// dropsBatches answers only pings.
 	dropsBatches bool
 	batchCount   int
+	// owesTracker is true until the broker has offered the tracker that a hello asked for.
+	owesTracker bool
 }
 
 func (f *fakeBroker) update(change func()) {
@@ -55,6 +57,10 @@ func (f *fakeBroker) sendLocked(packet []byte) {
 }
 
 func (f *fakeBroker) sendLeadershipLocked() {
+	if f.owesTracker && !f.paused {
+		f.owesTracker = false
+		f.sendLocked(wire.AppendPacket(nil, wire.PacketTrackerReady, []byte{1, 0}))
+	}
 	serving := []byte{0}
 	if f.claiming {
 		serving[0] = 1
@@ -85,6 +91,12 @@ func (f *fakeBroker) dial() (net.Conn, error) {
 func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if kind == wire.PacketHello {
+		f.owesTracker = wire.HasHelloFlag(payload, wire.HelloWantsTracker)
+	}
+	if kind == wire.PacketTracker || kind == wire.PacketUrgentTracker {
+		f.sendLocked(wire.AppendPacket(nil, wire.PacketTracker, payload))
+	}
 	if kind == wire.PacketPing {
 		f.sendLeadershipLocked()
 	}

@@ -1,9 +1,9 @@
-// Package tracker matches the viewers of one gateway with uploaders that hold
-// the chunks they need next. Its state is soft: viewers rebuild it by announcing.
+// Package tracker matches viewers with uploaders that hold the chunks they need next.
+// Its state is soft: gateways rebuild it by repeating their viewers' announcements.
 //
-// The time of every operation has a bound that is independent of the size of the
-// swarm. The package reads no clock; now is the time since any fixed instant. Its
-// types are not safe for concurrent use.
+// [Tracker] is the index. The time of each of its operations has a bound that is
+// independent of the size of the swarm. It reads no clock, so now is the time since any
+// fixed instant, and it is not safe for concurrent use. [Service] serves it to gateways.
 package tracker
 
 import (
@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -28,7 +27,7 @@ const (
 	minIndexedKbps = 500
 )
 
-// Tracker holds the swarms of one gateway.
+// Tracker holds the swarms of some titles.
 type Tracker struct {
 	// Invariant: every swarm has at least one member.
 	swarms        map[swarmKey]*swarm
@@ -97,16 +96,6 @@ func (m *Member) computeIndexedRange(now time.Duration) chunkRange {
 
 func clampChunk(chunk int64) uint32 { return uint32(min(max(chunk, 0), math.MaxUint32)) }
 
-// CanReach reports whether m may ask uploader for a connection: both watch the
-// same title, and m has proved an entitlement if the uploader's rendition needs one.
-func (m *Member) CanReach(uploader *Member) bool {
-	if m == uploader || m.swarm == nil || uploader.swarm == nil {
-		return false
-	}
-	own, other := &m.swarm.key, &uploader.swarm.key
-	return own.title == other.title && (own.premium || !other.premium)
-}
-
 // Title returns the title that m watches, or "" outside a swarm.
 func (m *Member) Title() string {
 	if m.swarm == nil {
@@ -114,12 +103,6 @@ func (m *Member) Title() string {
 	}
 	return m.swarm.key.title
 }
-
-// PrefetchSwarm requests the memory, outside m, that most operations on m read first.
-func (m *Member) PrefetchSwarm() { prefetch.Value(m.swarm) }
-
-// Premium reports whether m is in the swarm of a premium rendition.
-func (m *Member) Premium() bool { return m.swarm != nil && m.swarm.key.premium }
 
 // Announce records the state of member, moving it between swarms if necessary.
 // The caller has checked the member's access to the title and rendition.
@@ -133,7 +116,7 @@ func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time
 		t.joinSwarm(member, key)
 	}
 	if announce.SpareKbps == 0 || announce.Network != member.network {
-		t.Unlist(member)
+		t.unlist(member)
 	}
 	member.Handle.Nonce = announce.Nonce
 	member.announcedAt = now
@@ -164,8 +147,8 @@ func (t *Tracker) Refresh(member *Member, now time.Duration) {
 	member.swarm.setRange(member, member.computeIndexedRange(now))
 }
 
-// Unlist stops introducing member until the next Announce or Refresh.
-func (t *Tracker) Unlist(member *Member) {
+// unlist stops introducing member until the next Announce or Refresh.
+func (t *Tracker) unlist(member *Member) {
 	if member.listed {
 		member.swarm.removeUploader(member)
 		t.uploaderCount--
@@ -177,7 +160,7 @@ func (t *Tracker) Remove(member *Member) {
 	if member.swarm == nil {
 		return
 	}
-	t.Unlist(member)
+	t.unlist(member)
 	member.swarm.memberCount--
 	if member.swarm.memberCount == 0 {
 		delete(t.swarms, member.swarm.key)

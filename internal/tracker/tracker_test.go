@@ -164,24 +164,6 @@ func TestFlashCrowdSpreadsOverUploaders(t *testing.T) {
 	}
 }
 
-func TestCanReachRequiresTitleAndEntitlement(t *testing.T) {
-	f := newFixture()
-	premiumAnnounce, otherAnnounce := newAnnounce(0, 1), newAnnounce(0, 1)
-	premiumAnnounce.Premium, otherAnnounce.Title = true, "pilot"
-	basic, premium, other := f.addMember(newAnnounce(0, 1)), f.addMember(premiumAnnounce), f.addMember(otherAnnounce)
-	outside := f.addMember(protocol.Announce{})
-	for _, asker := range f.members {
-		for _, uploader := range f.members {
-			if expected := asker == premium && uploader == basic; asker.CanReach(uploader) != expected {
-				t.Errorf("peer %d CanReach peer %d = %t (other title: %d, no swarm: %d)",
-					asker.Peer, uploader.Peer, !expected, other.Peer, outside.Peer)
-			}
-		}
-	}
-}
-
-// TestRandomOperationsKeepIndexesConsistent compares the tracker with a map of
-// the last announcements.
 func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	const seed = 20
 	t.Logf("seed %d", seed)

@@ -28,7 +28,7 @@ type PacketKind uint8
 // The kinds of packet.
 const (
 	// PacketHello is the first packet of a router: BatchVersion and the shard
-	// count, 2 bytes each.
+	// count, 2 bytes each. A byte of flags may follow, which older brokers ignore.
 	PacketHello PacketKind = iota + 1
 	// PacketRefusal ends a connection. Its payload is the cause, as text.
 	PacketRefusal
@@ -46,7 +46,16 @@ const (
 	// code is CodeOK, one message for each request, in order. Any other code
 	// applies to every request of the batch.
 	PacketReplies
+	// PacketTrackerReady answers HelloWantsTracker with the broker's ID, in 2 bytes.
+	PacketTrackerReady
+	// PacketTracker holds items for or from the broker's tracker; see tracker.go.
+	PacketTracker
+	// PacketUrgentTracker is a PacketTracker whose replies do not wait for the batch window.
+	PacketUrgentTracker
 )
+
+// HelloWantsTracker is the flag with which a gateway asks for a broker's tracker.
+const HelloWantsTracker = 1
 
 // Sizes and limits of the batch protocol.
 const (
@@ -100,6 +109,9 @@ func ReadPacket(reader io.Reader, buffer []byte, limit int) (PacketKind, []byte,
 func EncodeBatchHello(shardCount uint16) []byte {
 	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(nil, BatchVersion), shardCount)
 }
+
+// HasHelloFlag reports whether the payload of a PacketHello sets flag.
+func HasHelloFlag(payload []byte, flag byte) bool { return len(payload) > 4 && payload[4]&flag != 0 }
 
 // CheckBatchHello checks the first packet of a connection.
 func CheckBatchHello(kind PacketKind, payload []byte, shardCount uint16) error {

@@ -30,10 +30,14 @@ type swarmMember struct {
 }
 
 func (h *harness) joinSwarm(subject string, spareKbps uint32) swarmMember {
+	return h.joinSwarmThrough(client.CacheDirectory(client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS), time.Hour), subject, spareKbps)
+}
+
+func (h *harness) joinSwarmThrough(directory client.DirectorySource, subject string, spareKbps uint32) swarmMember {
 	member := swarmMember{peers: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 8)}
 	member.device = h.connectDevice(subject, 0, func(settings *client.Config) {
 		settings.Title = "title"
-		settings.Directory = client.CacheDirectory(client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS), time.Hour)
+		settings.Directory = directory
 		settings.Handlers.Peers = func(candidates []client.Candidate) { member.peers <- candidates }
 		settings.Handlers.Signal = func(signal client.Signal) { member.signals <- signal }
 	})
@@ -105,4 +109,38 @@ func TestClientRefreshesItsLoginOnOneConnection(t *testing.T) {
 	})
 	h.readBalance(viewer)
 	testutil.RequireEqual(t, "connection count", viewer.Stats().Connections, connectionCount)
+}
+
+func TestViewersOfDifferentGatewaysPairWhicheverTrackerFails(t *testing.T) {
+	h := startCluster(t)
+	useGateway := func(index int) client.DirectorySource { return client.StaticGateways(h.Config.Gateways[index].Address) }
+	downloader := h.joinSwarmThrough(useGateway(0), h.createAccount(payword.Allowance, ampleFunds), 0)
+	uploader := h.joinSwarmThrough(useGateway(1), h.createAccount(payword.Cash, 0), 20_000)
+	for index, node := range h.Config.Brokers {
+		broker := cluster.Broker(node.ID)
+		stop, start := h.Kill, h.Restart
+		if index == 0 {
+			stop, start = h.Pause, h.Resume
+		}
+		testutil.RequireNoError(t, stop(broker))
+		// An offer is lost if it is sent before both gateways have noticed.
+		h.waitUntil("the uploader receives an offer", func() bool {
+			downloader.FindPeers(1)
+			candidates := receiveEvent(h, downloader.peers)
+			if len(candidates) == 0 {
+				return false
+			}
+			testutil.RequireNoError(t, downloader.SendSignal(candidates[0].Peer, client.SignalOffer, []byte{byte(index)}))
+			select {
+			case offer := <-uploader.signals:
+				return offer.Payload[0] == byte(index)
+			case <-downloader.signals:
+			case <-time.After(time.Second):
+			}
+			return false
+		})
+		testutil.RequireNoError(t, start(broker))
+		testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, broker))
+	}
+	testutil.RequireEqual(t, "connections", downloader.Stats().Connections+uploader.Stats().Connections, 2)
 }

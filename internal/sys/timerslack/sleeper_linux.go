@@ -31,20 +31,22 @@ func NewSleeper() (*Sleeper, error) {
 	return s, nil
 }
 
-// Sleep returns after duration, or at once if s is closed.
-func (s *Sleeper) Sleep(duration time.Duration) {
-	// A busy scheduler does not poll files, but it does check deadlines. Errors
-	// mean that the deadline has passed or that s is closed.
+// SetAlarm makes Wait return after duration. It replaces the previous alarm, also
+// during a Wait in another goroutine.
+func (s *Sleeper) SetAlarm(duration time.Duration) {
+	// A busy scheduler does not poll files, but it does check deadlines. Errors mean that s is closed.
 	_ = s.timer.SetReadDeadline(time.Now().Add(duration))
-	armed := false
-	_ = s.raw.Read(func(fd uintptr) (expired bool) {
-		if expired, armed = armed, true; !expired {
-			// An ordinary system call would wake the runtime's monitor thread.
-			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}
-			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		}
-		return expired
+	_ = s.raw.Control(func(fd uintptr) {
+		// An ordinary system call would wake the runtime's monitor thread.
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
+}
+
+// Wait returns at the alarm, or at once if s is closed.
+func (s *Sleeper) Wait() {
+	// The timerfd wakes the runtime, which then finds that the deadline has passed.
+	_ = s.raw.Read(func(uintptr) bool { return false })
 }
 
 // Close releases the timer.

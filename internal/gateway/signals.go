@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// maxSignalBacklog is the unsent output above which a viewer receives no signals.
+// It is far below maxQueuedBytes, so other viewers cannot get a slow one disconnected.
+const maxSignalBacklog = 2 * protocol.MaxFrameSize
+
+// handleSignal passes a signal, under the sender's authenticated identity, to a tracker,
+// which passes it to the receiver's gateway. If any of them refuses it, the sender
+// receives SignalGone, which does not reveal the cause.
+func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var relay wire.Relay
+	signal, decoder := &relay.Signal, codec.NewDecoder(message.Body())
+	signal.Code(&decoder)
+	if refusal := protocol.ClassifyDecodeError(protocol.TypeSignal, decoder.Finish()); refusal != nil {
+		return refusal
+	}
+	if signal.Kind < protocol.SignalOffer || signal.Kind >= protocol.SignalGone {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, protocol.SignalOffer, protocol.SignalGone-1)
+	}
+	receiver := signal.Peer
+	signal.Peer, signal.Account = v.peer, v.account.id
+	// Choosing by account spreads the signals of a popular title over all brokers.
+	tracker := h.selectTracker(v.account.id[:])
+	admitted := tracker != nil && receiver != v.peer
+	var refusal *protocol.Error
+	var title [protocol.MaxTitleLength]byte
+	switch announce := &v.membership.announce; {
+	case !admitted:
+	case signal.Kind == protocol.SignalOffer:
+		// An offer starts new work, so it is the first thing that congestion refuses.
+		if admitted = announce.Title != "" && !tracker.IsCongested(); admitted {
+			refusal = h.charge(v.account, offerResource, 1)
+		}
+		relay.Title, relay.Premium = append(title[:0], announce.Title...), announce.Premium
+	case signal.Kind == protocol.SignalRelease:
+		_, admitted = findReleasePayee(signal)
+	default:
+		admitted = v.signals.takeOffer(receiver)
+	}
+	if admitted && refusal == nil {
+		h.sendRelay(tracker, receiver, &relay)
+	} else {
+		h.sendSignal(v, &wire.BuildGone(receiver).Signal)
+	}
+	return refusal
+}
+
+func (h *hub) sendRelay(tracker *trackerLink, receiver protocol.PeerID, relay *wire.Relay) {
+	h.scratch = wire.AppendRelay(wire.BeginItem(h.scratch[:0], receiver), relay)
+	tracker.Send(h.scratch, false)
+}
+
+// findReleasePayee reports whether signal carries a commitment of its sender, and to
+// whom. The payee checks the signature.
+func findReleasePayee(signal *protocol.Signal) (payee payword.AccountID, valid bool) {
+	var commitment payword.Commitment
+	valid = codec.Decode(signal.Payload, &commitment) == nil && commitment.Terms.Payer == signal.Account
+	return commitment.Terms.Payee.Account, valid
+}
+
+// deliverSignal handles a signal that tracker has passed on.
+func (h *hub) deliverSignal(tracker *trackerLink, receiver protocol.PeerID, relay *wire.Relay) {
+	if v := h.viewers.findViewer(receiver); v != nil && h.admitSignal(v, relay) {
+		h.sendSignal(v, &relay.Signal)
+	} else if relay.Signal.Kind != protocol.SignalGone {
+		h.sendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
+	}
+}
+
+// admitSignal applies the rules and the budget of the receiver.
+func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
+	if receiver.account == nil || h.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.countQueuedBytes() > maxSignalBacklog {
+		return false
+	}
+	switch signal, announce := &relay.Signal, &receiver.membership.announce; signal.Kind {
+	case protocol.SignalOffer:
+		if announce.Title != string(relay.Title) || announce.Premium && !relay.Premium || !receiver.signals.admitSignal(signal, h.now) {
+			return false
+		}
+		if receiver.offeredAt == 0 {
+			receiver.offeredAt = h.now
+		}
+	case protocol.SignalRelease:
+		payee, _ := findReleasePayee(signal)
+		return payee == receiver.account.id && receiver.signals.admitSignal(signal, h.now)
+	}
+	// Any other kind follows one signal of the receiver.
+	return true
+}
+
+// sendSignal is sendMessage without its allocations.
+func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
+	h.metrics.signals[min(signal.Kind, protocol.SignalGone)].Inc()
+	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypeSignal, 0))
+	signal.Code(&encoder)
+	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
+}
