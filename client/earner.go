@@ -31,6 +31,10 @@ type earner struct {
 	redeemer *redeemer
 	handles  handleList
 	payees   []*Payee
+	// hadPayee is true once any payer has reached this process.
+	hadPayee bool
+	// retiring is true while a protocol.RetireHandles has no outcome.
+	retiring bool
 	// nonpayments is ordered by age, oldest first.
 	nonpayments []nonpayment
 }
@@ -72,7 +76,7 @@ func (e *earner) rotateHandles(now time.Time) {
 func (e *earner) newPayee(payer payword.AccountID) *Payee {
 	payee := &Payee{earner: e, payer: payer, closed: e.host.isClosing()}
 	if !payee.closed {
-		e.payees = append(e.payees, payee)
+		e.payees, e.hadPayee = append(e.payees, payee), true
 	}
 	return payee
 }

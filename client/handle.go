@@ -21,6 +21,8 @@ type handleState struct {
 	nonce payword.Nonce
 	// createdAt has a monotonic reading, and createdAtWall has none.
 	createdAt, createdAtWall time.Time
+	// retired handles accept no more tokens.
+	retired bool
 	// seenChains holds every chain that was shown under the handle.
 	seenChains map[payword.ChainID]struct{}
 }

@@ -74,7 +74,10 @@ func (c *Client) publishHandle(handle payword.Handle, deadline time.Time) {
 }
 
 func (c *Client) reportRedemption(event RedeemEvent, loss *Error) {
-	queueCallback(c, c.config.Observer.Redeem, event)
+	// A cancellation carries no token, and is expected to fail while its payee is present.
+	if event.Source != SourcePayer || !event.Final || event.Code == CodeOK {
+		queueCallback(c, c.config.Observer.Redeem, event)
+	}
 	if loss != nil {
 		c.config.Logger.Warn("the ledger refused earned tokens", "chain", event.Terms.Chain, "error", loss)
 		queueCallback(c, c.config.Handlers.Refused, loss)

@@ -70,6 +70,9 @@ func (p *Payee) addChain(added *claim) error {
 	if p.closed {
 		return ErrClosed
 	}
+	if p.earner.handles.findHandle(terms.Payee.Nonce).retired {
+		return fmt.Errorf("%w: chain %v", ErrUnknownHandle, terms.Chain)
+	}
 	if int64(terms.Price)-int64(terms.Fee) < int64(policy.MinTokenEarning) || policy.RefusePromo && terms.Class == payword.Promo {
 		return fmt.Errorf("%w: class %v, price %d, fee %d", ErrTermsRefused, terms.Class, terms.Price, terms.Fee)
 	}

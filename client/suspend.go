@@ -35,7 +35,9 @@ func (c *Client) Resume() {
 	defer c.mutex.Unlock()
 	if c.suspended {
 		c.suspended, c.closing = false, false
-		c.schedule(time.Now())
+		now := time.Now()
+		c.earner.renewHandle(now)
+		c.schedule(now)
 	}
 }
 
@@ -47,5 +49,6 @@ func (c *Client) closePairs(now time.Time, abandoned bool) {
 		c.payers[0].close(now, abandoned)
 	}
 	c.earner.closePayees(now)
+	c.retireHandles(now)
 	c.redeemer.flush(now)
 }

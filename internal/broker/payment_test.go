@@ -22,6 +22,7 @@ func TestRequests(t *testing.T) {
 	f.run("payment settles across shards", testPaymentSettles)
 	f.run("retried open receives the same terms", testRetriedOpen)
 	f.run("only the parties redeem and only the payee finalizes", testRedemptionAuthorization)
+	f.run("a payer finalizes only what its payee has given up", testRetiredHandle)
 	f.run("invalid redemptions do not affect valid ones", testInvalidRedemptions)
 	f.run("failed verifications are limited per account", testFailureLimit)
 	f.run("quality is a signed entitlement", testQuality)
@@ -81,6 +82,28 @@ func testRedemptionAuthorization(f *fixture) {
 	if earned, expected := f.readBalance(payee).Earned, 3*int64(chain.commitment.Terms.Price-chain.commitment.Terms.Fee); earned != expected {
 		f.Errorf("payee earned %d, expected %d", earned, expected)
 	}
+}
+
+func testRetiredHandle(f *fixture) {
+	payer, payee, thirdParty := f.createAccount(0), f.createAccount(1), f.createAccount(1)
+	unseen, kept := f.open(payer, payee), f.open(payer, payee)
+	cancellations := []payword.Redemption{unseen.buildRedemption(0, true), kept.buildRedemption(0, true)}
+	retire := func(sender *account, retirement protocol.RetireHandles) {
+		if code := f.call(sender.shard, sender.id, &retirement, new(protocol.HandlesRetired)); code != protocol.CodeOK {
+			f.Fatalf("RetireHandles returned %v, expected ok", code)
+		}
+	}
+	nonces := []payword.Nonce{unseen.commitment.Terms.Payee.Nonce, kept.commitment.Terms.Payee.Nonce}
+	retire(payer, protocol.RetireHandles{Nonces: nonces})
+	retire(payee, protocol.RetireHandles{Nonces: []payword.Nonce{{1, 2, 3}}})
+	f.redeem(payer, cancellations, protocol.CodeForbidden, protocol.CodeForbidden)
+
+	retire(payee, protocol.RetireHandles{Nonces: nonces, Kept: []payword.ChainID{kept.commitment.Terms.Chain}})
+	f.redeem(thirdParty, cancellations[:1], protocol.CodeForbidden)
+	f.redeem(payer, cancellations, protocol.CodeOK, protocol.CodeForbidden)
+	f.redeem(payee, []payword.Redemption{kept.buildRedemption(7, true)}, protocol.CodeOK)
+	expected := protocol.Balance{Cash: initialFunds - 7*int64(kept.commitment.Terms.Price)}
+	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == expected })
 }
 
 func testInvalidRedemptions(f *fixture) {

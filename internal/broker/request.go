@@ -92,6 +92,9 @@ var requestHandlers = [256]*requestHandler{
 		name: "purchase", replyType: protocol.TypePurchased, needsTariff: true,
 		decode: decodePurchase, propose: proposeOperation, encodeReply: encodeSpent,
 	},
+	protocol.TypeRetireHandles: {
+		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,
+	},
 	op.TypeRequest: {
 		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
 		decode: decodeServiceRequest, propose: proposeServiceRequest, encodeReply: encodeOutcome,

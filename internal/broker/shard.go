@@ -20,6 +20,7 @@ type shard struct {
 	ledger      *ledger.Shard
 	spool       *feed.Spool
 	checkpoints checkpointStore
+	retirements retirementTable
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64

@@ -67,7 +67,7 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index := range p.requests {
 			if r := &p.requests[index]; r.definition == redeemDefinition && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
-					w.collectCheck(&r.account, &p.redemptions[item], &p.redeemResults[item])
+					w.collectCheck(p.shard, &r.account, &p.redemptions[item], &p.redeemResults[item])
 				}
 			}
 		}
@@ -92,9 +92,9 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 
 // collectCheck refuses a redemption that sender may not submit, and otherwise
 // queues its verification.
-func (w *worker) collectCheck(sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
+func (w *worker) collectCheck(s *shard, sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
 	terms := &redemption.Terms
-	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final) {
+	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final && !s.retirements.permitsPayerFinal(terms)) {
 		result.Code = protocol.CodeForbidden
 		return
 	}

@@ -30,7 +30,7 @@ var (
 		protocol.TypeSignal: "signal", protocol.TypePong: "pong", protocol.TypeReport: "report", protocol.TypeIssueTicket: "issue_ticket",
 		protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
-		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase",
+		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
 	}
 )
 

@@ -52,7 +52,8 @@ func (m *Metadata) PeersEnabled(account payword.AccountID) bool {
 // refuses every other type of message.
 func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardCount uint16) (uint16, *protocol.Error) {
 	switch message.Type() {
-	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend, protocol.TypeGetEntitlement, protocol.TypePurchase:
+	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend, protocol.TypeGetEntitlement, protocol.TypePurchase,
+		protocol.TypeRetireHandles:
 		return account.Shard(shardCount), nil
 	case protocol.TypeRedeem:
 		if len(message.Body()) < 2 {

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Only a payee can finalize a chain, and only one whose commitment it has seen. A payee
+// that leaves therefore retires its handles, and a payer cancels each commitment that it
+// releases. The ledger accepts the cancellation if the payee has retired its handle
+// without listing the chain (journal/session-endings.md).
+
+// retireHandles stops accepting tokens under the current handles, and returns the message
+// that says so, or nil if there is none to send. No payee may be open.
+func (e *earner) retireHandles() *protocol.RetireHandles {
+	retirement := &protocol.RetireHandles{Kept: e.redeemer.listEarnedChains()}
+	for _, handle := range e.handles {
+		if !handle.retired {
+			handle.retired, retirement.Nonces = true, append(retirement.Nonces, handle.nonce)
+		}
+	}
+	if len(retirement.Nonces) == 0 || len(retirement.Kept) > protocol.MaxKeptChains {
+		return nil
+	}
+	retirement.Nonces = retirement.Nonces[max(len(retirement.Nonces)-protocol.MaxRetiredNonces, 0):]
+	return retirement
+}
+
+// renewHandle replaces the current handle if it is retired.
+func (e *earner) renewHandle(now time.Time) {
+	if e.handles.getCurrent().retired {
+		e.handles = append(e.handles, newHandleState(now))
+		e.host.publishHandle(e.getHandle(), now)
+	}
+}
+
+func (r *redeemer) listEarnedChains() (chains []payword.ChainID) {
+	for _, claim := range r.claims {
+		if claim.source == SourceEarned {
+			chains = append(chains, claim.redemption.Terms.Chain)
+		}
+	}
+	return chains
+}
+
+// retireHandles lets payers free the chains that they opened for this process and that
+// it will never see. A viewer that has offered no upload has none.
+func (c *Client) retireHandles(now time.Time) {
+	if !c.earner.hadPayee && c.published.SpareKbps == 0 || c.link == nil {
+		return
+	}
+	if retirement := c.earner.retireHandles(); retirement != nil {
+		c.earner.retiring = true
+		// One attempt is enough for a message that only hastens a refund.
+		c.startRequest(now, retirement, new(protocol.HandlesRetired), func(Timing, *Error) { c.earner.retiring = false }).once = true
+	}
+}

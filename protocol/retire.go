@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Types of the messages with which a payee leaves.
+const (
+	TypeRetireHandles Type = iota + 60
+	TypeHandlesRetired
+)
+
+// Limits on the lists of RetireHandles.
+const (
+	MaxRetiredNonces = 4
+	MaxKeptChains    = 256
+)
+
+// RetireHandles states that the sender will never again accept a token under its
+// handles with Nonces. For about a minute, the payer of a chain under one of them may
+// then finalize it, which frees the escrow of a commitment that the sender never saw.
+type RetireHandles struct {
+	Nonces []payword.Nonce
+	// Kept must list every chain that the sender accepted and whose final redemption is
+	// not yet acknowledged. No payer may finalize those.
+	Kept []payword.ChainID
+}
+
+// Type implements Message.
+func (*RetireHandles) Type() Type { return TypeRetireHandles }
+
+// Code implements Message.
+func (m *RetireHandles) Code(c *codec.Codec) {
+	for index := range codec.List(c, "nonces", &m.Nonces, MaxRetiredNonces) {
+		c.Array(m.Nonces[index][:])
+	}
+	for index := range codec.List(c, "kept", &m.Kept, MaxKeptChains) {
+		m.Kept[index].Code(c)
+	}
+}
+
+// HandlesRetired answers RetireHandles.
+type HandlesRetired struct{}
+
+// Type implements Message.
+func (*HandlesRetired) Type() Type { return TypeHandlesRetired }
+
+// Code implements Message.
+func (*HandlesRetired) Code(*codec.Codec) {}
