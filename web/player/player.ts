@@ -1,22 +1,19 @@
 // The player page of a local cluster. The query selects the title and the account: /?title=sample&account=alice.
 import Hls from "hls.js";
-import { Chunkpay, ChunkpayError } from "../src/index.js";
+import { Chunkpay } from "../src/index.js";
 import { RateChart } from "./chart.js";
-import { formatCredits, getElement, setText, showBalance, showNotice, showStatistics } from "./view.js";
+import { Preferences } from "./preferences.js";
+import { Probe } from "./probe.js";
+import { PurchasePanel } from "./purchases.js";
+import { type Observations, showError, showNotice, showStatus } from "./status.js";
+import { getElement, setText, setVisible, showBalance, showStatistics } from "./view.js";
 
-/** The micro-credits that one press of the bill button spends. */
-const BILL_AMOUNT = 100_000;
-const BALANCE_INTERVAL_MS = 5000;
-
-const PURCHASE_FAILURES: Partial<Record<string, string>> = {
-  insufficient_funds: "Not enough cash. Upload to earn more.",
-  bill_limit: "Billing allows no further reduction in this period (see chunkpay bill-amount).",
-  timeout: "No answer yet. Press again to complete this purchase; it is charged at most once.",
-};
+/** Polling shows deposits, prices and outages promptly. A production page would rely on events. */
+const PROBE_INTERVAL_MS = 3000;
+const STATUS_INTERVAL_MS = 250;
 
 interface Catalog {
   publisher_key: string;
-  quality_price_per_hour: number;
   titles: { name: string; entry: string }[];
 }
 
@@ -42,7 +39,9 @@ async function startPage(): Promise<void> {
   if (!Hls.isSupported()) throw new Error("This browser has no Media Source Extensions, which hls.js needs.");
 
   const titleUrl = `/titles/${title.name}/`;
+  const preferences = new Preferences(account);
   const chunkpay = new Chunkpay({
+    settings: preferences.switches,
     title: title.name,
     titleUrl,
     publisherKey: catalog.publisher_key,
@@ -56,7 +55,8 @@ async function startPage(): Promise<void> {
       formatSocketUrl: (address) => `ws://${location.host}/player/v1/connect?gateway=${encodeURIComponent(address)}`,
     },
   });
-  const hls = new Hls(chunkpay.hlsConfig);
+  // A longer buffer buys chunks that a seek or an exit wastes.
+  const hls = new Hls({ ...chunkpay.hlsConfig, maxBufferLength: 10, maxMaxBufferLength: 10 });
   chunkpay.attach(hls);
   hls.loadSource(titleUrl + title.entry.split("/").map(encodeURIComponent).join("/"));
   hls.attachMedia(getElement("video", HTMLVideoElement));
@@ -65,42 +65,41 @@ async function startPage(): Promise<void> {
 
   setText("funding-command", `chunkpay deposit ${account} 5000000 --class allowance`);
   bindStatus(chunkpay, hls);
-  bindSwitches(chunkpay);
+  preferences.bind(chunkpay);
   bindQualityMenu(chunkpay, hls);
-  bindPurchases(chunkpay, catalog.quality_price_per_hour);
 }
 
 function bindStatus(chunkpay: Chunkpay, hls: Hls): void {
   const chart = new RateChart(getElement("chart", Element), getElement("chart-maximum", Element));
-  let isConnected = false;
-  // Polling shows deposits and refunds promptly. A production page would rely on the balance event alone.
-  const refreshBalance = () => void (isConnected && chunkpay.getBalance().catch(() => undefined));
-  setInterval(refreshBalance, BALANCE_INTERVAL_MS);
+  const observed: Pick<Observations, "statistics" | "balance"> = { statistics: undefined, balance: undefined };
+  const origin = new Probe(() => fetchJson("/player/catalog", { cache: "no-store" }), PROBE_INTERVAL_MS);
+  const ledger = new Probe(async () => {
+    if (observed.statistics?.connected) purchases.showQuote(await chunkpay.getQuote());
+  }, PROBE_INTERVAL_MS);
+  const purchases = new PurchasePanel(chunkpay, () => void ledger.run());
+  setInterval(() => {
+    const [isOriginSilent, isLedgerSilent] = [origin.isSilent, ledger.isSilent];
+    const isCurrent = observed.statistics?.connected === true && !isLedgerSilent;
+    showStatus({ ...observed, usesPeers: !chunkpay.settings.originOnly, isOriginSilent, isLedgerSilent });
+    setVisible("stale", observed.balance !== undefined && !isCurrent);
+    purchases.setLedgerAvailable(isCurrent);
+  }, STATUS_INTERVAL_MS);
   chunkpay.on("statistics", (statistics) => {
     showStatistics(statistics);
     chart.addSample(statistics);
-    const hasJustConnected = statistics.connected && !isConnected;
-    isConnected = statistics.connected;
-    if (hasJustConnected) refreshBalance();
+    const hasJustConnected = statistics.connected && !observed.statistics?.connected;
+    observed.statistics = statistics;
+    if (hasJustConnected) void ledger.run();
   });
-  chunkpay.on("balance", showBalance);
-  chunkpay.on("error", (error) => {
-    // The indicator below the video shows the state of the gateway.
-    if (error.code !== "gateway_unreachable") showNotice(`${error.message} (${error.code})`);
-  });
+  chunkpay.on("balance", (balance) => showBalance((observed.balance = balance)));
+  chunkpay.on("entitlement", () => void ledger.run());
+  chunkpay.on("error", showError);
   hls.on(Hls.Events.ERROR, (_, { fatal, error }) => {
-    if (fatal) showNotice(`Playback stopped: ${error.message}`);
+    if (!fatal) return;
+    console.warn(`hls.js: ${error.message}`);
+    showNotice("The video could not be loaded. If it does not continue, reload the page.");
+    hls.once(Hls.Events.FRAG_BUFFERED, () => showNotice(""));
   });
-}
-
-function bindSwitches(chunkpay: Chunkpay): void {
-  const [upload, usePeers] = [getElement("upload", HTMLInputElement), getElement("use-peers", HTMLInputElement)];
-  const applySwitches = () => {
-    chunkpay.updateSettings({ upload: upload.checked, originOnly: !usePeers.checked });
-    if (chunkpay.isMetered) setText("upload-hint", "Paused on this metered connection");
-  };
-  upload.onchange = usePeers.onchange = applySwitches;
-  applySwitches();
 }
 
 function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
@@ -126,31 +125,6 @@ function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
   hls.on(Hls.Events.MANIFEST_PARSED, showMenu);
   hls.on(Hls.Events.LEVEL_SWITCHED, showMenu);
   chunkpay.on("entitlement", showMenu);
-}
-
-function bindPurchases(chunkpay: Chunkpay, qualityPrice: number): void {
-  const buttons = [getElement("buy-quality", HTMLButtonElement), getElement("pay-bill", HTMLButtonElement)] as const;
-  const setButtonsDisabled = (disabled: boolean) => buttons.forEach((button) => (button.disabled = disabled));
-  const runPurchase = async (purpose: "quality" | "bill", amount: number) => {
-    setButtonsDisabled(true);
-    try {
-      await chunkpay.redeem();
-      const resumed = await chunkpay.resumeSpend();
-      const spent = resumed ?? (await chunkpay.spend(purpose, amount));
-      if (!spent.entitlement) setText("purchase", `Your bill is ${formatCredits(BILL_AMOUNT, 2)} lower.`);
-    } catch (error) {
-      setText("purchase", (error instanceof ChunkpayError && PURCHASE_FAILURES[error.code]) || String(error));
-    }
-    setButtonsDisabled(false);
-  };
-  setText("quality-price", formatCredits(qualityPrice, 2));
-  setText("bill-amount", formatCredits(BILL_AMOUNT, 2));
-  buttons[0].onclick = () => runPurchase("quality", qualityPrice);
-  buttons[1].onclick = () => runPurchase("bill", BILL_AMOUNT);
-  setButtonsDisabled(false);
-  chunkpay.on("entitlement", ({ expiresAtMs }) => {
-    setText("purchase", `Premium lasts until ${new Date(expiresAtMs).toLocaleTimeString([], { timeStyle: "short" })}.`);
-  });
 }
 
 startPage().catch((error: unknown) => showNotice(error instanceof Error ? error.message : String(error)));

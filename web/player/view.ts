@@ -7,32 +7,31 @@ export function getElement<Type extends Element>(id: string, type: new () => Typ
   return element;
 }
 
+/** Writes only a change, so that a screen reader does not repeat a status. */
 export function setText(id: string, text: string): void {
-  getElement(id, Element).textContent = text;
+  const element = getElement(id, Element);
+  if (element.textContent !== text) element.textContent = text;
 }
 
-/** Shows a problem above the video, or hides the previous one. */
-export function showNotice(text = ""): void {
-  setText("notice", text);
-  getElement("notice", HTMLElement).hidden = text === "";
+export function setVisible(id: string, isVisible: boolean): void {
+  getElement(id, HTMLElement).hidden = !isVisible;
 }
 
-export function formatCredits(microCredits: number, fractionDigits = 5): string {
-  return (microCredits / 1e6).toFixed(fractionDigits);
+/** Formats micro-credits as credits, exactly and with at least two decimals. */
+export function formatCredits(microCredits: number): string {
+  return (microCredits / 1e6).toFixed(6).replace(/0{1,4}$/, "");
 }
 
 function formatBytes(byteCount: number): string {
   return `${(byteCount / 1e6).toFixed(1)} MB`;
 }
 
-function formatPeerCount(count: number): string {
+export function formatPeerCount(count: number): string {
   return count === 1 ? "1 peer" : `${count} peers`;
 }
 
 export function showStatistics(statistics: Statistics): void {
   const totalBytes = statistics.peerBytes + statistics.originBytes;
-  setText("connection", statistics.connected ? "Connected" : "Origin only");
-  getElement("connection", Element).classList.toggle("connected", statistics.connected);
   setText("peer-share", totalBytes > 0 ? `${Math.round((100 * statistics.peerBytes) / totalBytes)}%` : "–");
   setText("peer-bytes", formatBytes(statistics.peerBytes));
   setText("origin-bytes", formatBytes(statistics.originBytes));
@@ -41,11 +40,16 @@ export function showStatistics(statistics: Statistics): void {
   setText("downloader-count", formatPeerCount(statistics.downloaderCount));
   setText("earned", `+${formatCredits(statistics.earned)}`);
   setText("spent", formatCredits(statistics.spent));
+  setVisible("earned-hint", statistics.earned > 0);
+  setText("lost", formatCredits(statistics.lost));
+  setVisible("lost-row", statistics.lost > 0);
 }
 
 export function showBalance(balance: Balance): void {
-  setText("cash", formatCredits(balance.cash));
-  setText("allowance", formatCredits(balance.allowance + balance.promo));
-  setText("escrow", formatCredits(balance.escrow));
-  getElement("funding-hint", HTMLElement).hidden = balance.allowance + balance.promo + balance.escrow > 0;
+  for (const name of ["cash", "allowance", "promo", "escrow", "debt"] as const) {
+    setText(name, formatCredits(balance[name]));
+  }
+  setVisible("promo-row", balance.promo > 0);
+  setVisible("debt-row", balance.debt > 0);
+  setVisible("funding-hint", balance.allowance + balance.promo + balance.escrow === 0);
 }

@@ -22,15 +22,6 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
   const waitForHeight = (player, height) =>
     player.waitUntil(`the picture has ${height} lines`, (height) => window.video.videoHeight === height, height);
 
-  const pressButton = async (player, selector, expectedText) => {
-    await player.page.click(selector);
-    await player.waitUntil(
-      `the page says "${expectedText}"`,
-      (text) => window.purchase.textContent.includes(text) && !window["pay-bill"].disabled,
-      expectedText,
-    );
-  };
-
   test("seeks and switches renditions, and reports playback to the gateway", async () => {
     const player = await Player.open(context, cluster, "seeker");
     for (const [seconds, height] of [
@@ -55,9 +46,11 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
       page.on("request", (request) => requests.push(`${request.url()} ${request.headers().range}`));
       // With only the first segments from the origin, the module's cache can hold nothing else.
       await page.evaluateOnNewDocument(() => {
-        const fetch = window.fetch;
-        window.fetch = (request, init) =>
-          /segment[1-9]/.test(request.url) ? new Promise(() => {}) : fetch(request, init);
+        const open = XMLHttpRequest.prototype.open;
+        XMLHttpRequest.prototype.open = function (method, url, ...rest) {
+          if (/segment[1-9]/.test(url)) this.send = () => undefined;
+          open.call(this, method, url, ...rest);
+        };
       });
     };
     const player = await Player.open(context, cluster, "starter", { prepare });
@@ -66,29 +59,6 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     await player.waitUntil("the first segment is cached", (size) => window.statistics?.cacheBytes > size, size);
     const titleRequests = requests.filter((request) => request.includes("/titles/"));
     assert.deepEqual(titleRequests, [...new Set(titleRequests)]);
-  });
-
-  test("a purchase unlocks the premium rendition, also after a reload", async () => {
-    const player = await Player.open(context, cluster, "buyer");
-    await waitForHeight(player, 480);
-    const readLock = () => [window.hls.autoLevelCapping, window.quality.querySelector("[value='2']").disabled];
-    assert.deepEqual(await player.page.evaluate(readLock), [1, true]);
-    await player.page.evaluate(() => (window.hls.nextLevel = 2));
-    await player.waitUntil("the origin refuses", () => window.errorCodes.includes("origin_forbidden"));
-    await pressButton(player, "#buy-quality", "Not enough cash");
-
-    await cluster.run("deposit", "buyer", 1_000_000);
-    await pressButton(player, "#buy-quality", "Premium lasts until");
-    assert.deepEqual(await player.page.evaluate(readLock), [-1, false]);
-    await player.page.reload();
-    await player.playFrom(60, "720p");
-    await waitForHeight(player, 720);
-
-    await pressButton(player, "#pay-bill", "no further reduction");
-    await cluster.run("bill-amount", "buyer", 100_000);
-    await pressButton(player, "#pay-bill", "Your bill is 0.10 lower");
-    assert.equal((await cluster.run("balance", "buyer")).cash, 400_000);
-    await player.close();
   });
 
   test("the viewer's and the operator's off switches stop peers with no stall and no lost token", async (t) => {

@@ -1,0 +1,112 @@
+// The purchase buttons. Each buys exactly what its label shows, from the quote that set the label.
+import { type Chunkpay, ChunkpayError, type Order, type Quote, type SpendStatus } from "../src/index.js";
+import { formatCredits, getElement, setText } from "./view.js";
+
+/** How long the buttons ignore clicks after a purchase or a new price, which is longer than any double click. */
+const LOCK_MS = 2000;
+
+const REFUSALS: Partial<Record<string, string>> = {
+  insufficient_funds: "Not enough cash. Upload to earn more.",
+  bill_limit: "Billing allows no further reduction of that size in this period.",
+  price_changed: "The price has changed. The button shows the new one.",
+  already_purchased: "Another tab or device has just made this purchase.",
+  in_debt: "Purchases wait until the debt is repaid.",
+  frozen: "This account is frozen. Contact support.",
+  unavailable: "The payment service did not answer. Try again later.",
+};
+
+function formatTime(timeMs: number): string {
+  const isToday = new Date(timeMs).toDateString() === new Date().toDateString();
+  return new Date(timeMs).toLocaleString([], { dateStyle: isToday ? undefined : "medium", timeStyle: "short" });
+}
+
+function describeSpend({ purpose, amount, state, error }: SpendStatus): string {
+  const payment = `${formatCredits(amount)} for ${purpose === "quality" ? "premium quality" : "your bill"}`;
+  switch (state) {
+    case "pending":
+      return `Paying ${payment}. This completes by itself, and is charged at most once.`;
+    case "completed":
+      return purpose === "quality" ? `You paid ${payment}.` : `Your bill is ${formatCredits(amount)} lower.`;
+    case "refused":
+      return `${REFUSALS[error?.code ?? ""] ?? "The purchase failed."} Nothing was charged.`;
+    case "unknown":
+      return `The payment of ${payment} was interrupted. The figures above show whether it was made.`;
+  }
+}
+
+export class PurchasePanel {
+  readonly #chunkpay: Chunkpay;
+  readonly #requestQuote: () => void;
+  readonly #qualityButton = getElement("buy-quality", HTMLButtonElement);
+  readonly #billButton = getElement("pay-bill", HTMLButtonElement);
+  readonly #billInput = getElement("bill-amount", HTMLInputElement);
+  #quote: Quote | undefined;
+  #isLedgerAvailable = false;
+  #isSpending = false;
+  #lockTimer: number | undefined;
+
+  /** The owner answers `requestQuote` with a call of `showQuote`. */
+  constructor(chunkpay: Chunkpay, requestQuote: () => void) {
+    this.#chunkpay = chunkpay;
+    this.#requestQuote = requestQuote;
+    this.#qualityButton.onclick = () => void this.#buy("quality", this.#quote?.qualityPrice ?? 0);
+    getElement("bill-form", HTMLFormElement).onsubmit = (event) => {
+      event.preventDefault();
+      void this.#buy("bill", Math.round(this.#billInput.valueAsNumber * 1e6));
+    };
+    chunkpay.on("spend", (status) => this.#showSpend(status));
+  }
+
+  showQuote(quote: Quote): void {
+    if (this.#quote && this.#quote.qualityPrice !== quote.qualityPrice) this.#lockButtons();
+    this.#quote = quote;
+    setText("quality-offer", quote.entitlement ? "Add 1 hour of premium" : "Premium for 1 hour");
+    setText("quality-price", formatCredits(quote.qualityPrice));
+    setText("premium", quote.entitlement ? `Premium lasts until ${formatTime(quote.qualityExpiresAtMs)}.` : "");
+    const remaining = Math.max(quote.billAmount - quote.billSpent, 0);
+    const paid = quote.billSpent > 0 ? `You have lowered this bill by ${formatCredits(quote.billSpent)}. ` : "";
+    const limit = remaining > 0 ? `up to ${formatCredits(remaining)}${paid && " more"}` : "no further reduction";
+    setText("bill-hint", `${paid}Billing allows ${limit} in this period.`);
+    this.#updateButtons();
+  }
+
+  setLedgerAvailable(isAvailable: boolean): void {
+    this.#isLedgerAvailable = isAvailable;
+    this.#updateButtons();
+  }
+
+  async #buy(purpose: Order["purpose"], amount: number): Promise<void> {
+    const quote = this.#quote;
+    if (!quote || this.#qualityButton.disabled) return;
+    this.#showSpend({ purpose, amount, state: "pending" });
+    // Recent earnings may complete the amount. If they cannot be redeemed, the spend reports the consequence.
+    if (quote.balance.cash < amount) await this.#chunkpay.redeem().catch(() => undefined);
+    // The event `spend` reports every outcome, and a timeout leaves the spend pending.
+    const isTimeout = (error: unknown) => error instanceof ChunkpayError && error.code === "timeout";
+    let isPending = await this.#chunkpay.spend(purpose, amount, quote).then(() => false, isTimeout);
+    while (isPending) isPending = await this.#chunkpay.resumeSpend().then(() => false, isTimeout);
+  }
+
+  #showSpend(status: SpendStatus): void {
+    setText("purchase", describeSpend(status));
+    this.#isSpending = status.state === "pending";
+    if (!this.#isSpending) {
+      this.#lockButtons();
+      this.#requestQuote();
+    }
+    this.#updateButtons();
+  }
+
+  #lockButtons(): void {
+    clearTimeout(this.#lockTimer);
+    this.#lockTimer = setTimeout(() => {
+      this.#lockTimer = undefined;
+      this.#updateButtons();
+    }, LOCK_MS);
+  }
+
+  #updateButtons(): void {
+    const isReady = this.#quote && this.#isLedgerAvailable && !this.#isSpending && this.#lockTimer === undefined;
+    this.#qualityButton.disabled = this.#billButton.disabled = !isReady;
+  }
+}

@@ -1,0 +1,112 @@
+// Says where the video comes from and what is wrong, from what the page has observed.
+import type { Balance, Statistics } from "../src/index.js";
+import { formatPeerCount, getElement, setText, setVisible } from "./view.js";
+
+export interface Observations {
+  /** Undefined until the session has started. */
+  statistics: Statistics | undefined;
+  balance: Balance | undefined;
+  usesPeers: boolean;
+  isOriginSilent: boolean;
+  /** A read of the ledger is overdue. */
+  isLedgerSilent: boolean;
+}
+
+interface Status {
+  label: string;
+  explanation: string;
+  isHealthy: boolean;
+}
+
+const SAVED_EARNINGS = "Earnings are kept in this browser until it is back.";
+
+function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedgerSilent }: Observations): Status {
+  const peerCount = statistics?.uploaderCount ?? 0;
+  const source = peerCount > 0 ? `Playing from ${formatPeerCount(peerCount)}` : "Playing from the origin";
+  const describeFault = (fault: string, explanation: string) => ({
+    label: `${source}, ${fault}`,
+    explanation,
+    isHealthy: false,
+  });
+  if (isOriginSilent) {
+    return {
+      label: "The origin is not answering",
+      explanation:
+        "The video plays what is buffered and what connected peers have, and then waits. " +
+        "On a local cluster the origin also carries this page's payments. Run chunkpay status to see what is down.",
+      isHealthy: false,
+    };
+  }
+  if (!statistics) return { label: "Starting", explanation: "The video starts from the origin.", isHealthy: true };
+  if (!statistics.connected) {
+    return describeFault(
+      "no gateway",
+      `No gateway is connected, so new peers, the balance and purchases wait. ${SAVED_EARNINGS}`,
+    );
+  }
+  if (isLedgerSilent) {
+    return describeFault(
+      "payments delayed",
+      `The payment service is not answering, so new peers, the balance and purchases wait. ${SAVED_EARNINGS}`,
+    );
+  }
+  if (peerCount > 0) {
+    const explanation = "Each chunk is verified before it is paid for. The origin supplies what peers cannot.";
+    return { label: source, explanation, isHealthy: true };
+  }
+  if (!usesPeers) return { label: source, explanation: "You switched peers off, so you pay nothing.", isHealthy: true };
+  if (!statistics.peersEnabled) return describeFault("peers disabled", "The operator has switched peers off.");
+  if (balance && balance.debt > 0) {
+    return describeFault("account in debt", "Peers cannot be paid until the debt is repaid. Uploading still earns.");
+  }
+  if (balance && balance.allowance + balance.promo + balance.escrow === 0) {
+    return {
+      label: source,
+      explanation: "You have no allowance to pay peers. Uploading still earns.",
+      isHealthy: true,
+    };
+  }
+  return { label: source, explanation: "No other viewer is uploading this part at this quality.", isHealthy: true };
+}
+
+export function showStatus(observations: Observations): void {
+  const { label, explanation, isHealthy } = describeStatus(observations);
+  setText("connection", label);
+  setText("explanation", explanation);
+  getElement("connection", Element).classList.toggle("healthy", isHealthy);
+}
+
+/** The error codes that need a notice. Each has its cause, and what the viewer can expect. */
+const NOTICES: Partial<Record<string, string>> = {
+  integrity: "The origin sent data that the publisher did not sign. It was not played.",
+  origin_forbidden: "The origin refused this quality. Premium qualities need a purchase.",
+  origin_not_found: "The origin lacks a file of this title. Publish the title again.",
+  not_listed: "The playlist names a file that was not published. Publish the title again.",
+  unsupported_version: "This title was published by a later version of chunkpay. Update the player.",
+  wasm_unavailable: "The peer module did not load, so the video plays from the origin. Reload to try again.",
+  webrtc_unavailable: "This browser cannot connect to peers, so the video plays from the origin.",
+  wallet_unavailable: "This browser cannot store a wallet. If it crashes, up to a minute of earnings is lost.",
+  unauthenticated: "The gateway refused this account's login, so the video plays from the origin.",
+  expired: "Some earnings expired, because this browser did not reach the service in time.",
+  chain_lost: "Some earnings were lost when the service was restored from a backup.",
+};
+
+/** The status below the video explains these. */
+const EXPLAINED_CODES = ["gateway_unreachable", "timeout", "disabled", "unavailable", "overloaded"];
+/** How long a notice outlasts the last occurrence of its cause. */
+const NOTICE_MS = 10_000;
+let noticeTimer: number | undefined;
+
+/** Shows a problem above the video until the next call. An empty `text` hides it. */
+export function showNotice(text: string): void {
+  clearTimeout(noticeTimer);
+  setText("notice", text);
+  setVisible("notice", text !== "");
+}
+
+export function showError({ code, message }: { code: string; message: string }): void {
+  console.warn(`chunkpay: ${code}: ${message}`);
+  if (EXPLAINED_CODES.includes(code)) return;
+  showNotice(NOTICES[code] ?? "A request failed, and the video continues. The browser's console has the details.");
+  noticeTimer = setTimeout(() => showNotice(""), NOTICE_MS);
+}

@@ -1,0 +1,186 @@
+// A purchase has one effect, at the price shown, on every device of the account.
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { findSkipReason, launchBrowser, Player } from "./browser.js";
+import { Cluster, waitUntil } from "./cluster.js";
+
+const [CASH, QUALITY_PRICE] = [5_000_000, 500_000];
+
+describe("purchases on the player page", { skip: findSkipReason("chrome") }, () => {
+  let cluster, browser, context;
+
+  before(async () => {
+    cluster = await Cluster.start();
+    browser = await launchBrowser("chrome");
+  });
+  beforeEach(async () => (context = await browser.createBrowserContext()));
+  afterEach(() => context.close());
+  after(async () => {
+    await browser?.close();
+    await cluster?.stop();
+  });
+
+  const waitForButtons = (player) => player.waitUntil("it can buy", () => !window["buy-quality"].disabled);
+  const waitForText = (player, id, text) =>
+    player.waitUntil(`${id} says "${text}"`, (id, text) => window[id].textContent.includes(text), id, text);
+  const readCash = async (account) => (await cluster.run("balance", account)).cash;
+
+  const pressButton = async (player, selector, expectedText) => {
+    await waitForButtons(player);
+    await player.page.click(selector);
+    await waitForText(player, "purchase", expectedText);
+  };
+
+  const openBuyer = async (account) => {
+    await cluster.run("deposit", account, CASH);
+    await cluster.run("bill-amount", account, 2_000_000);
+    const player = await Player.open(context, cluster, account);
+    await waitForButtons(player);
+    return player;
+  };
+
+  test("a purchase unlocks the premium rendition, also after a reload and on other devices", async (t) => {
+    const player = await Player.open(context, cluster, "buyer");
+    await player.waitUntil("the picture has 480 lines", () => window.video.videoHeight === 480);
+    const readLock = () => [window.hls.autoLevelCapping, window.quality.querySelector("[value='2']").disabled];
+    assert.deepEqual(await player.page.evaluate(readLock), [1, true]);
+    await player.page.evaluate(() => (window.hls.nextLevel = 2));
+    await player.waitUntil("the origin refuses", () => window.errorCodes.includes("origin_forbidden"));
+    await pressButton(player, "#buy-quality", "Not enough cash");
+
+    const otherDevice = await browser.createBrowserContext();
+    t.after(() => otherDevice.close());
+    const openTab = await Player.open(otherDevice, cluster, "buyer");
+    await cluster.run("deposit", "buyer", 1_000_000);
+    await pressButton(player, "#buy-quality", "You paid 0.50");
+    assert.deepEqual(await player.page.evaluate(readLock), [-1, false]);
+    await player.page.reload();
+    for (const tab of [player, openTab]) {
+      await tab.playFrom(60, "720p");
+      await tab.waitUntil("the picture has 720 lines", () => window.video.videoHeight === 720);
+      await waitForText(tab, "premium", "Premium lasts until");
+    }
+
+    await pressButton(player, "#pay-bill", "no further reduction");
+    await cluster.run("bill-amount", "buyer", 300_000);
+    await player.page.locator("#bill-amount").fill("0.29");
+    await pressButton(player, "#pay-bill", "Your bill is 0.29 lower");
+    await waitForText(player, "bill-hint", "up to 0.01 more");
+    assert.equal(await readCash("buyer"), 210_000);
+    await player.close();
+  });
+
+  test("the library reads the entitlement by itself, in an empty browser and in an open tab", async () => {
+    const player = await openBuyer("traveller");
+    /** Starts a second Chunkpay, of which the page asks nothing. */
+    const startLibrary = (tab) =>
+      tab.page.evaluate(async () => {
+        const { publisher_key: publisherKey } = await (await fetch("/player/catalog")).json();
+        const body = JSON.stringify({ account: "traveller" });
+        window.library = new window.chunkpay.constructor({
+          title: "sample",
+          titleUrl: "/titles/sample/",
+          publisherKey,
+          swarm: {
+            account: "empty store",
+            gatewayUrl: "/player",
+            login: async () => (await (await fetch("/player/login", { method: "POST", body })).json()).token,
+            formatSocketUrl: () => `ws://${location.host}/player/v1/connect`,
+          },
+        });
+      });
+    await cluster.run("spend", "traveller", QUALITY_PRICE, "--on", "quality");
+    await startLibrary(player);
+    const expiresAtMs = await player.waitUntil("it is entitled", () => window.library.entitlement?.expiresAtMs);
+
+    const otherTab = await Player.open(context, cluster, "traveller");
+    await startLibrary(otherTab);
+    await otherTab.page.evaluate((amount) => window.library.spend("quality", amount), QUALITY_PRICE);
+    await player.waitUntil(
+      "its entitlement is an hour longer",
+      (expected) => window.library.entitlement.expiresAtMs === expected,
+      expiresAtMs + 3_600_000,
+    );
+  });
+
+  test("repeated clicks buy once", async () => {
+    const player = await openBuyer("clicker");
+    for (const [selector, expectedText] of [
+      ["#buy-quality", "You paid"],
+      ["#pay-bill", "lower"],
+    ]) {
+      await waitForButtons(player);
+      await player.page.$eval(selector, async (button) => {
+        for (const delayMs of [0, 150, 250, 350]) {
+          button.click();
+          await new Promise((resolve) => setTimeout(resolve, delayMs));
+        }
+      });
+      await waitForText(player, "purchase", expectedText);
+    }
+    await waitForButtons(player);
+    assert.equal(await readCash("clicker"), CASH - QUALITY_PRICE - 100_000);
+  });
+
+  test("a quote buys once, and only at its price", async (t) => {
+    const tabs = [await openBuyer("quoted"), await Player.open(context, cluster, "quoted")];
+    const getQuote = () => tabs[0].page.evaluate(() => window.chunkpay.getQuote());
+    const buy = (tab, purpose, quote) =>
+      tab.page.evaluate(
+        (purpose, quote) =>
+          window.chunkpay.spend(purpose, quote.qualityPrice, quote).then(
+            () => "ok",
+            (error) => error.code,
+          ),
+        purpose,
+        quote,
+      );
+    for (const purpose of ["quality", "bill"]) {
+      const quote = await getQuote();
+      const codes = await Promise.all(tabs.map((tab) => buy(tab, purpose, quote)));
+      assert.deepEqual(codes.sort(), ["already_purchased", "ok"]);
+    }
+
+    const oldQuote = await getQuote();
+    await cluster.run("settings", "--quality-price", 2_000_000);
+    t.after(() => cluster.run("settings", "--quality-price", QUALITY_PRICE));
+    await waitForText(tabs[1], "quality-price", "2.00");
+    assert.equal(await buy(tabs[0], "quality", oldQuote), "price_changed");
+    await pressButton(tabs[1], "#buy-quality", "You paid 2.00");
+    assert.equal((await getQuote()).qualityExpiresAtMs, oldQuote.qualityExpiresAtMs + 3_600_000);
+    assert.equal(await readCash("quoted"), CASH - 2 * QUALITY_PRICE - 2_000_000);
+  });
+
+  for (const [name, isDelivered] of [
+    ["request", false],
+    ["reply", true],
+  ]) {
+    test(`a purchase whose ${name} is lost blocks the buttons, and is reported after a reload`, async () => {
+      const player = await openBuyer(name);
+      await player.page.evaluate((isDelivered) => {
+        const PURCHASE_TYPE = 44;
+        // A message has a type of 1 byte, a request ID of 4 and a body length of 2.
+        const listMessageTypes = (frame) =>
+          frame.length ? [frame[0], ...listMessageTypes(frame.subarray(7 + frame[5] + 256 * frame[6]))] : [];
+        const send = WebSocket.prototype.send;
+        WebSocket.prototype.send = function (frame) {
+          if (listMessageTypes(frame).includes(PURCHASE_TYPE)) {
+            window.isPurchaseSent = true;
+            this.onmessage = null;
+          }
+          if (isDelivered || !window.isPurchaseSent) send.call(this, frame);
+        };
+      }, isDelivered);
+      await pressButton(player, "#pay-bill", "Paying 0.10 for your bill");
+      await player.waitUntil("the purchase has left", () => window.isPurchaseSent);
+      if (isDelivered) await waitUntil("it is charged", async () => (await readCash(name)) < CASH);
+      await sleep(3000); // Longer than the buttons stay locked after a completed purchase.
+      assert.ok(await player.page.evaluate(() => window["buy-quality"].disabled && window["pay-bill"].disabled));
+
+      await player.page.reload();
+      await waitForText(player, "purchase", "Your bill is 0.10 lower");
+      assert.equal(await readCash(name), CASH - 100_000);
+    });
+  }
+});

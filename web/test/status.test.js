@@ -1,0 +1,129 @@
+// What the player page says is true while the nodes of its cluster are paused and killed.
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { findSkipReason, launchBrowser, Player } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
+  let cluster, browser, player;
+
+  before(async () => {
+    cluster = await Cluster.start();
+    browser = await launchBrowser("chrome");
+    player = await Player.open(browser, cluster, "viewer");
+  });
+  after(async () => {
+    await browser?.close();
+    await cluster?.stop();
+  });
+
+  const signalRole = (role, signal) => cluster.processIds[role].forEach((id) => process.kill(id, signal));
+
+  const waitForStatus = (pattern) =>
+    player.waitUntil(
+      `the status matches ${pattern}`,
+      (source) => new RegExp(source).test(`${window.connection.textContent}. ${window.explanation.textContent}`),
+      pattern.source,
+    );
+
+  const waitForCurrentBalance = (isCurrent) =>
+    player.waitUntil(
+      `the balance is ${isCurrent ? "current" : "marked as old, and nothing can be bought"}`,
+      (isCurrent) => window.stale.hidden === isCurrent && window["buy-quality"].disabled === !isCurrent,
+      isCurrent,
+    );
+
+  test("explains a lack of funds, debt, promo and both off switches", async () => {
+    await waitForStatus(/no allowance to pay peers/);
+    await cluster.run("deposit", "viewer", 700_000, "--reference", "card-1", "--disputable");
+    await cluster.run("spend", "viewer", 500_000, "--on", "quality");
+    await cluster.run("chargeback", "viewer", "card-1");
+    await cluster.run("deposit", "viewer", 250_000, "--class", "promo");
+    await waitForStatus(/account in debt/);
+    const readRows = () => ["debt-row", "promo-row"].map((id) => !window[id].hidden && window[id].innerText);
+    await player.waitUntil("it shows the promo", () => !window["promo-row"].hidden);
+    const [debt, promo] = await player.page.evaluate(readRows);
+    assert.match(debt, /reversed[^]*0\.50$/);
+    assert.match(promo, /only pays peers[^]*0\.25$/);
+    await cluster.run("deposit", "viewer", 500_000);
+    await cluster.grantAllowance("viewer");
+    await waitForStatus(/No other viewer is uploading/);
+    await cluster.run("settings", "--rollout", 0);
+    await waitForStatus(/operator has switched peers off/);
+    await cluster.run("settings", "--rollout", 100);
+    await waitForStatus(/No other viewer is uploading/);
+  });
+
+  test("remembers the switches and the upload cap, from the first request on", async () => {
+    await player.page.click("#upload");
+    await player.page.click("#use-peers");
+    await player.page.select("#upload-cap", "3000000");
+    await player.page.reload();
+    const readSettings = () => window.chunkpay?.settings;
+    const { upload, originOnly, uploadBitsPerSecond } = await player.waitUntil("it has started", readSettings);
+    assert.deepEqual([upload, originOnly, uploadBitsPerSecond], [true, true, 3_000_000]);
+    await waitForStatus(/You switched peers off/);
+    await player.page.click("#use-peers");
+  });
+
+  test("a notice is in plain words, and clears", async () => {
+    const poorer = await Player.open(browser, cluster, "poorer");
+    await poorer.waitForPlayback();
+    await poorer.page.evaluate(() => (window.hls.nextLevel = 2));
+    await poorer.waitUntil("it explains", () => window.notice.textContent.includes("need a purchase"));
+    await poorer.playFrom(10);
+    await poorer.waitUntil("the notice clears", () => window.notice.hidden);
+    await poorer.close();
+  });
+
+  test("the video and its controls fit a phone in both orientations", async () => {
+    for (const [width, height] of [
+      [844, 390],
+      [568, 320],
+      [320, 568],
+    ]) {
+      await player.page.setViewport({ width, height });
+      const extent = await player.page.evaluate(() => {
+        scrollTo(0, 0);
+        return [document.documentElement.scrollWidth, window.quality.getBoundingClientRect().bottom];
+      });
+      assert.ok(extent[0] <= width && extent[1] <= height, `${extent} exceeds ${width} by ${height}`);
+    }
+  });
+
+  for (const [role, pattern] of [
+    ["broker", /payments delayed/],
+    ["gateway", /payments delayed|no gateway/],
+    ["origin", /origin is not answering/],
+  ]) {
+    test(`with each ${role} paused, and then resumed`, async () => {
+      await waitForCurrentBalance(true);
+      signalRole(role, "SIGSTOP");
+      try {
+        await waitForStatus(pattern);
+        await waitForCurrentBalance(false);
+      } finally {
+        signalRole(role, "SIGCONT");
+      }
+      await waitForStatus(/^Playing from the origin\./);
+      await waitForCurrentBalance(true);
+    });
+  }
+
+  test("with the brokers, the gateways and the origin killed while a peer serves", async (t) => {
+    const native = await cluster.startNativePeer("seeder");
+    t.after(() => native.stop("SIGKILL"));
+    for (let index = 0; index < 85; index++) await native.readSegment("480p", index);
+    await player.playFrom(0);
+    await waitForStatus(/^Playing from 1 peer\./);
+    await player.waitForGrowth("peerBytes", 1);
+    signalRole("broker", "SIGKILL");
+    await waitForStatus(/^Playing from 1 peer, payments delayed/);
+    signalRole("gateway", "SIGKILL");
+    await waitForStatus(/^Playing from 1 peer, no gateway/);
+    await player.waitForGrowth("peerBytes", 1);
+    signalRole("origin", "SIGKILL");
+    await waitForStatus(/origin is not answering/);
+    await waitForCurrentBalance(false);
+  });
+});
