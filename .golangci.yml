@@ -4,9 +4,13 @@ linters:
   enable:
     - bodyclose
     - errorlint
+    - exhaustive
     - misspell
     - unconvert
     - wastedassign
+  settings:
+    exhaustive:
+      default-signifies-exhaustive: true
   exclusions:
     presets:
       - std-error-handling

@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 )
 
 // configureAdminCommand adds --admin-token and --json to command, and makes it
 // call run with a client of the admin API.
-func configureAdminCommand(command *cobra.Command, run func(client *admin.Client, arguments []string) error) *cobra.Command {
+func configureAdminCommand(command *cobra.Command, run func(client *adminclient.Client, arguments []string) error) *cobra.Command {
 	token := command.Flags().String("admin-token", "", "token for the admin API (default: signed with the cluster's admin key)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -20,7 +21,7 @@ func configureAdminCommand(command *cobra.Command, run func(client *admin.Client
 		if err != nil {
 			return err
 		}
-		client, err := admin.NewClient(settings, *token)
+		client, err := adminclient.New(settings, *token)
 		if err != nil {
 			return err
 		}

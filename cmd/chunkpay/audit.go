@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -27,7 +27,7 @@ func newAuditCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	offline := command.Flags().Bool("offline", false, "audit the archive, without contacting the cluster")
-	configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+	configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		audit, err := client.RunAudit(command.Context())
 		if err != nil {
 			return err

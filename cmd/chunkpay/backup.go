@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 )
@@ -72,7 +72,7 @@ func newBackupCommand() *cobra.Command {
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
 		"delete the entries and snapshots that are older, or 0 to keep them; statements keep all days")
-	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
 		}

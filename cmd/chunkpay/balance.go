@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -20,7 +20,7 @@ func newBalanceCommand() *cobra.Command {
 		Example: "  chunkpay balance alice\n  chunkpay balance alice --json",
 		Args:    cobra.ExactArgs(1),
 	}
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		account, err := client.GetAccount(command.Context(), arguments[0])
 		if err != nil {
 			return err

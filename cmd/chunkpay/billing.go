@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/depositcsv"
 )
 
@@ -23,7 +24,7 @@ func newBillAmountCommand() *cobra.Command {
 		Example: "  chunkpay bill-amount alice 9990000",
 		Args:    cobra.ExactArgs(2),
 	}
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		amount, err := depositcsv.ParseAmount(arguments[1])
 		if err != nil {
 			return err
@@ -42,7 +43,7 @@ func newChargebackCommand() *cobra.Command {
 		Example: "  chunkpay chargeback alice card-7733",
 		Args:    cobra.ExactArgs(2),
 	}
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		chargeback := admin.Chargeback{Account: arguments[0], Reference: arguments[1]}
 		return writeItem(command, chargeback, client.ChargeBack, func(result admin.Result) string {
 			if result.Duplicate {
@@ -62,7 +63,7 @@ func newFreezeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	undo := command.Flags().Bool("undo", false, "unfreeze the account")
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		return writeItem(command, admin.Freeze{Account: arguments[0], Frozen: !*undo}, client.SetFrozen, func(admin.Result) string {
 			if *undo {
 				return arguments[0] + " is not frozen."

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/depositcsv"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -34,7 +35,7 @@ func newDepositCommand() *cobra.Command {
 	flags.StringVar(&csvPath, "csv", "", "import the deposits in this `file`")
 	command.MarkFlagsMutuallyExclusive("csv", "class")
 	command.MarkFlagsMutuallyExclusive("csv", "reference")
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		switch {
 		case csvPath != "" && len(arguments) == 0:
 			return importDeposits(command, client, csvPath, deposit.Disputable)
@@ -45,7 +46,7 @@ func newDepositCommand() *cobra.Command {
 	})
 }
 
-func sendDeposit(command *cobra.Command, client *admin.Client, deposit admin.Deposit, account, amount string) (err error) {
+func sendDeposit(command *cobra.Command, client *adminclient.Client, deposit admin.Deposit, account, amount string) (err error) {
 	deposit.Account = account
 	if deposit.Amount, err = depositcsv.ParseAmount(amount); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/depositcsv"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -34,7 +35,7 @@ type refusedRow struct {
 	Code protocol.Code `json:"code"`
 }
 
-func importDeposits(command *cobra.Command, client *admin.Client, path string, disputable bool) error {
+func importDeposits(command *cobra.Command, client *adminclient.Client, path string, disputable bool) error {
 	input, err := os.Open(path)
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func importDeposits(command *cobra.Command, client *admin.Client, path string, d
 	return err
 }
 
-func (s *importSummary) sendFile(ctx context.Context, client *admin.Client, file *depositcsv.File) error {
+func (s *importSummary) sendFile(ctx context.Context, client *adminclient.Client, file *depositcsv.File) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(importConcurrency)
 	startRequest := func(rows []depositcsv.Row) { group.Go(func() error { return s.sendRows(ctx, client, rows) }) }
@@ -82,7 +83,7 @@ func (s *importSummary) sendFile(ctx context.Context, client *admin.Client, file
 	return group.Wait()
 }
 
-func (s *importSummary) sendRows(ctx context.Context, client *admin.Client, rows []depositcsv.Row) error {
+func (s *importSummary) sendRows(ctx context.Context, client *adminclient.Client, rows []depositcsv.Row) error {
 	deposits := make([]admin.Deposit, len(rows))
 	for index, row := range rows {
 		deposits[index] = row.Deposit

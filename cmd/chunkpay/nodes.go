@@ -8,15 +8,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
 // configureNodeCommand makes command take the ID of a node, call run, and print
 // the message that run returns.
-func configureNodeCommand(command *cobra.Command, run func(*admin.Client, *config.Cluster, uint16) (string, error)) *cobra.Command {
+func configureNodeCommand(command *cobra.Command, run func(*adminclient.Client, *config.Cluster, uint16) (string, error)) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 16)
 		if err != nil || id == 0 {
 			return fmt.Errorf("ID %q is not between 1 and 65535", arguments[0])
@@ -53,7 +54,7 @@ func newBrokerAddCommand() *cobra.Command {
 	addAddressFlags(command, &node)
 	command.Flags().StringVar(&node.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
 	spare := command.Flags().Bool("spare", false, "host replicas only while too few other brokers are available")
-	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
 		if err := authority.AddNode(settings, config.RoleBroker, node); err != nil {
 			return "", err
@@ -70,7 +71,7 @@ func newBrokerDrainCommand() *cobra.Command {
 		Example: "  chunkpay broker drain 1\n  chunkpay broker drain 1 --cancel",
 	}
 	cancel := command.Flags().Bool("cancel", false, "let the broker host replicas again")
-	return configureNodeCommand(command, func(client *admin.Client, _ *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, _ *config.Cluster, id uint16) (string, error) {
 		if err := client.SetDraining(command.Context(), id, !*cancel); err != nil || *cancel {
 			return fmt.Sprintf("Broker %d may host replicas.", id), err
 		}
@@ -86,7 +87,7 @@ func newBrokerRemoveCommand() *cobra.Command {
 		Short:   "Remove a drained broker from the cluster and from chunkpay.toml",
 		Example: "  chunkpay broker drain 1 && chunkpay broker remove 1",
 	}
-	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		if err := client.RemoveBroker(command.Context(), id); err != nil {
 			return "", err
 		}
@@ -104,7 +105,7 @@ func newGatewayAddCommand() *cobra.Command {
 		Example: "  chunkpay gateway add 3 --address edge2:7200 --admin-address edge2:7201",
 	}
 	addAddressFlags(command, &node)
-	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
 		if err := authority.AddNode(settings, config.RoleGateway, node); err != nil {
 			return "", err
@@ -120,7 +121,7 @@ func newGatewayRemoveCommand() *cobra.Command {
 		Short:   "Remove a gateway from the viewers' directory and from chunkpay.toml",
 		Example: "  chunkpay gateway remove 2",
 	}
-	return configureNodeCommand(command, func(client *admin.Client, settings *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		identity := config.Identity{Role: config.RoleGateway, ID: id}
 		node, err := settings.FindNode(identity)
 		if err != nil {
@@ -142,7 +143,7 @@ func newGatewayPoolCommand() *cobra.Command {
 		Example: "  chunkpay gateway pool peers.example.com:443 && chunkpay renew-certificate public",
 		Args:    cobra.ExactArgs(1),
 	}
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {
 			return err

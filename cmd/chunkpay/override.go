@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
@@ -30,7 +31,7 @@ func newBrokerOverrideCommand() *cobra.Command {
 	}
 	command.Flags().UintSliceVar(&shards, "shards", nil, "shards to override (default: every waiting shard with a replica on the broker)")
 	accepted := command.Flags().Bool("accept-data-loss", false, "carry out the override")
-	return configureNodeCommand(command, func(client *admin.Client, _ *config.Cluster, id uint16) (string, error) {
+	return configureNodeCommand(command, func(client *adminclient.Client, _ *config.Cluster, id uint16) (string, error) {
 		status, err := client.GetStatus(command.Context())
 		if err != nil {
 			return "", err

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/billcsv"
 	"github.com/novellastream/chunkpay/internal/durable"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -29,8 +30,8 @@ func newPeriodCommand() *cobra.Command {
 		Example: "  chunkpay period close 1\n  chunkpay period export 1 --output march.csv",
 	}
 	command.AddCommand(
-		newPeriodReportCommand("close", "Close a period and report on it; a repeat only reports", (*admin.Client).ClosePeriod),
-		newPeriodReportCommand("show", "Report the liability and the movements of a closed period", (*admin.Client).GetPeriod),
+		newPeriodReportCommand("close", "Close a period and report on it; a repeat only reports", (*adminclient.Client).ClosePeriod),
+		newPeriodReportCommand("show", "Report the liability and the movements of a closed period", (*adminclient.Client).GetPeriod),
 		newPeriodExportCommand(),
 	)
 	return command
@@ -44,9 +45,9 @@ func parsePeriod(text string) (uint32, error) {
 	return uint32(period), nil
 }
 
-func newPeriodReportCommand(name, summary string, call func(*admin.Client, context.Context, uint32) (*admin.PeriodReport, error)) *cobra.Command {
+func newPeriodReportCommand(name, summary string, call func(*adminclient.Client, context.Context, uint32) (*admin.PeriodReport, error)) *cobra.Command {
 	command := &cobra.Command{Use: name + " PERIOD", Short: summary, Example: "  chunkpay period " + name + " 1", Args: cobra.ExactArgs(1)}
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		period, err := parsePeriod(arguments[0])
 		if err != nil {
 			return err
@@ -96,7 +97,7 @@ func newPeriodExportCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	path := command.Flags().String("output", "", "write to this `file`, completely or not at all (default: standard output)")
-	configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		period, err := parsePeriod(arguments[0])
 		if err != nil {
 			return err

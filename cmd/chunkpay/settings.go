@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 )
 
 func init() {
@@ -55,7 +56,7 @@ func newSettingsCommand() *cobra.Command {
 			}
 		},
 	}
-	return configureAdminCommand(command, func(client *admin.Client, _ []string) (err error) {
+	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
 		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
 		var settings *admin.Settings
 		if len(changes) == 0 {
@@ -101,7 +102,7 @@ func newRotateKeyCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	delay := command.Flags().Duration("delay", 10*time.Second, "time for viewers to learn the key before it is used")
-	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {
 			return err

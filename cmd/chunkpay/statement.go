@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/history"
 )
@@ -41,7 +42,7 @@ func newStatementCommand() *cobra.Command {
 	dayCount := command.Flags().Uint16("days", history.DefaultDayCount, "number of days to itemize")
 	command.Flags().Duration("timeout", 0, "")
 	_ = command.Flags().MarkDeprecated("timeout", "a statement no longer replays the feed") // the flag exists
-	return configureAdminCommand(command, func(client *admin.Client, arguments []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {
 			return err

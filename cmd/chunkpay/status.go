@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 )
 
 func init() { registerCommand(newStatusCommand) }
@@ -24,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	pageAddress := command.Flags().String("page", "", "serve a live status page, without login, at this `address`")
-	return configureAdminCommand(command, func(client *admin.Client, _ []string) error {
+	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		client.RetryTimeout = 0
 		if *pageAddress != "" {
 			return serveStatusPage(command, client, *pageAddress)

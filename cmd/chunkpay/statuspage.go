@@ -6,13 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/statuspage"
 )
 
 // serveStatusPage serves the status page at address until Ctrl-C.
-func serveStatusPage(command *cobra.Command, client *admin.Client, address string) error {
+func serveStatusPage(command *cobra.Command, client *adminclient.Client, address string) error {
 	settings, err := loadCluster(command)
 	if err != nil {
 		return err

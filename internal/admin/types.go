@@ -1,5 +1,5 @@
-// Package admin is the HTTPS and JSON API for billing, support and operators:
-// its types, its server, which every broker runs, and a Go client.
+// Package admin defines the HTTPS and JSON API for billing, support and operators.
+// Package adminserver serves it, and package adminclient calls it.
 //
 // Accounts are named by their login subject, and amounts are in micro-credits.
 // Every write is idempotent, so a request whose outcome is unknown can be repeated.
@@ -19,18 +19,18 @@ const (
 	MaxItemsPerRequest = 10_000
 	// MaxReferenceLength is the limit on a billing reference, in bytes.
 	MaxReferenceLength = op.MaxReferenceLength
-	maxBodySize        = 16 << 20
+	MaxBodySize        = 16 << 20
 )
 
 // Paths of the API.
 const (
-	pathStatus    = "/v1/status"
-	pathAudit     = "/v1/audit"
-	pathSettings  = "/v1/settings"
-	pathBalances  = "/v1/balances"
-	pathAccounts  = "/v1/accounts/"
-	pathBrokers   = "/v1/brokers/"
-	pathOverrides = "/v1/overrides"
+	PathStatus    = "/v1/status"
+	PathAudit     = "/v1/audit"
+	PathSettings  = "/v1/settings"
+	PathBalances  = "/v1/balances"
+	PathAccounts  = "/v1/accounts/"
+	PathBrokers   = "/v1/brokers/"
+	PathOverrides = "/v1/overrides"
 )
 
 // Account is the result of a linearizable read of one account.

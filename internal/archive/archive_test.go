@@ -17,6 +17,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -122,7 +123,7 @@ func (c *testCluster) runDays(dayCount, stepCount int) {
 	for range dayCount {
 		c.now = c.now.Add(24 * time.Hour)
 		for shard := range uint16(testShardCount) {
-			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(time.Millisecond) })
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: time.Millisecond}) })
 		}
 		c.runSteps(stepCount)
 	}
@@ -318,7 +319,7 @@ func TestFetchFailsIfOnlyFollowersAnswer(t *testing.T) {
 				return nil, protocol.NewError(protocol.CodeUnavailable)
 			}
 			lastTick = time.Now()
-			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(time.Second) })
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: time.Second}) })
 			records, _, err := c.ReadEntries(t.Context(), shard, after)
 			return records, err
 		}}

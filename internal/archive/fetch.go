@@ -33,7 +33,7 @@ const (
 	fetchRetryDelay   = 200 * time.Millisecond
 )
 
-// Source is a running cluster. admin.FeedClient implements it and documents the methods.
+// Source is a running cluster. adminclient.FeedClient implements it and documents the methods.
 type Source interface {
 	ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error)
 	ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -100,7 +101,7 @@ func (c *testCluster) applyBatch(shard uint16, build func(*ledger.Batch)) ledger
 }
 
 func (c *testCluster) startSession(account payword.AccountID) payword.SessionID {
-	return c.applyBatch(account.Shard(testShardCount), func(b *ledger.Batch) { b.StartSession(account) }).Session
+	return c.applyBatch(account.Shard(testShardCount), func(b *ledger.Batch) { b.Append(&op.StartSession{Account: account}) }).Session
 }
 
 func (c *testCluster) openChain(payer, payee payword.AccountID) (terms payword.Terms, granted bool) {
@@ -120,17 +121,17 @@ func (c *testCluster) redeemChain(terms payword.Terms, index uint16, final bool)
 func (c *testCluster) runSteps(count int) {
 	for range count {
 		account := c.accounts[c.random.IntN(len(c.accounts))]
-		shard, reference := account.Shard(testShardCount), ledger.HashReference(fmt.Sprint(account, c.random.IntN(20)))
+		shard, reference := account.Shard(testShardCount), op.HashReference(fmt.Sprint(account, c.random.IntN(20)))
 		switch draw := c.random.IntN(20); {
 		case draw < 3:
 			class := ledger.Classes[c.random.IntN(3)]
-			deposit := &ledger.Deposit{Account: account, Reference: reference, Amount: 50_000, Class: class, Disputable: class != payword.Promo}
-			c.applyBatch(shard, func(b *ledger.Batch) { b.Deposit(deposit) })
+			deposit := &op.Deposit{Account: account, Reference: reference, Amount: 50_000, Class: class, Disputable: class != payword.Promo}
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(deposit) })
 		case draw < 4:
-			c.applyBatch(shard, func(b *ledger.Batch) { b.ChargeBack(account, reference) })
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.ChargeBack{Account: account, Reference: reference}) })
 		case draw < 5:
 			request := &protocol.Spend{Session: c.startSession(account), Sequence: 1, Purpose: protocol.PurposeQuality, Amount: 9000}
-			c.applyBatch(shard, func(b *ledger.Batch) { b.Spend(account, request) })
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(ledger.NewSpend(account, request)) })
 		case draw < 9:
 			if terms, granted := c.openChain(account, c.accounts[c.random.IntN(len(c.accounts))]); granted {
 				c.chains = append(c.chains, terms)
@@ -146,8 +147,8 @@ func (c *testCluster) runSteps(count int) {
 
 func (c *testCluster) deliverSettlement(source, destination uint16) {
 	if message, itemCount := c.shards[source].AppendSettlement(nil, destination, ledger.Cursor{}); itemCount > 0 {
-		cursor := c.applyBatch(destination, func(b *ledger.Batch) { b.Deliver(message) }).Cursor
-		c.applyBatch(source, func(b *ledger.Batch) { b.Acknowledge(destination, cursor) })
+		cursor := c.applyBatch(destination, func(b *ledger.Batch) { b.Append(&op.Deliver{Message: message}) }).Cursor
+		c.applyBatch(source, func(b *ledger.Batch) { b.Append(cursor.BuildAcknowledge(destination)) })
 	}
 }
 

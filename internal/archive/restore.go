@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
 
 // ErrDamaged reports an archive that has lost data.
@@ -182,9 +183,9 @@ func (r *Restored) startGeneration() error {
 	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
 	for _, shard := range r.Shards {
 		if r.Consistent {
-			batch.StartConsistentGeneration(r.Generation)
+			batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: true})
 		} else {
-			batch.StartGeneration(r.Generation)
+			batch.Append(&op.StartGeneration{Generation: r.Generation})
 		}
 		if err := applyBatch(shard); err != nil {
 			return err
@@ -198,11 +199,11 @@ func (r *Restored) startGeneration() error {
 				if itemCount == 0 {
 					break
 				}
-				batch.Deliver(message)
+				batch.Append(&op.Deliver{Message: message})
 				if err := applyBatch(destination); err != nil {
 					return err
 				}
-				batch.Acknowledge(uint16(id), results.Operations[0].Cursor)
+				batch.Append(results.Operations[0].Cursor.BuildAcknowledge(uint16(id)))
 				if err := applyBatch(source); err != nil {
 					return err
 				}

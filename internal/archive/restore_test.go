@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -20,7 +21,7 @@ const payerFunds = 1_000_000
 func newFundedCluster(t *testing.T) (c *testCluster, directory string) {
 	c = newTestCluster(t, 0)
 	c.applyBatch(0, func(b *ledger.Batch) {
-		b.Deposit(&ledger.Deposit{Account: testPayer, Amount: payerFunds, Class: payword.Cash})
+		b.Append(&op.Deposit{Account: testPayer, Amount: payerFunds, Class: payword.Cash})
 	})
 	return c, t.TempDir()
 }
@@ -141,7 +142,7 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 	c.backUp(directory)
 	for range 3 {
 		for shard := range uint16(2) {
-			c.applyBatch(shard, func(b *ledger.Batch) { b.Tick(ledger.MaxTick) })
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: ledger.MaxTick}) })
 			c.deliverAllSettlement()
 		}
 	}
@@ -167,13 +168,13 @@ func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
 
 func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
 	c, directory := newTestCluster(t, 0), t.TempDir()
-	reference := ledger.HashReference("invoice-1")
+	reference := op.HashReference("invoice-1")
 	c.applyBatch(0, func(b *ledger.Batch) {
-		b.Deposit(&ledger.Deposit{Account: testPayer, Reference: reference, Amount: 1, Class: payword.Cash})
+		b.Append(&op.Deposit{Account: testPayer, Reference: reference, Amount: 1, Class: payword.Cash})
 	})
 	c.backUp(directory)
 	c.restore(directory, RestoreOptions{})
-	claim := c.applyBatch(reference.Shard(testShardCount), func(b *ledger.Batch) { b.ClaimReference(reference, c.accounts[0]) })
+	claim := c.applyBatch(reference.Shard(testShardCount), func(b *ledger.Batch) { b.Append(&op.ClaimReference{Account: c.accounts[0], Reference: reference}) })
 	testutil.RequireEqual(t, "code of another account's claim", claim.Code, protocol.CodeConflict)
 }
 
@@ -218,7 +219,7 @@ func TestRestoresFromTwoCopiesShareNoChain(t *testing.T) {
 
 	c.restore(directory, RestoreOptions{})
 	afterRestore, _ := c.openChain(testPayer, testPayee)
-	c.applyBatch(0, func(b *ledger.Batch) { b.StartGeneration(2) })
+	c.applyBatch(0, func(b *ledger.Batch) { b.Append(&op.StartGeneration{Generation: 2}) })
 	afterOverride, _ := c.openChain(testPayer, testPayee)
 	testutil.RequireEqual(t, "tokens credited after an override", c.redeemChain(afterOverride, 3, false).TokenCount, 3)
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -64,7 +65,7 @@ func testInvalidItem(f *fixture) {
 	if !strings.Contains(err.Error(), "item 1: amount -5") || require(f.admin.GetAccount(f.Context(), "valid"))(f).Exists {
 		f.Errorf("error is %q, expected it to name item 1 and no deposit to be applied", err)
 	}
-	_, err = admin.Call[struct{}](f.Context(), f.admin, http.MethodPost, "/v1/deposits", map[string]int{"deposit": 1})
+	_, err = adminclient.Call[struct{}](f.Context(), f.admin, http.MethodPost, "/v1/deposits", map[string]int{"deposit": 1})
 	f.expectCode("unknown field", err, protocol.CodeMalformed)
 }
 
@@ -85,7 +86,7 @@ func testRoles(f *fixture) {
 		auth.RoleOperator: {protocol.CodeForbidden, protocol.CodeForbidden, protocol.CodeOK},
 	} {
 		token := require(issuer.IssueToken("actor-"+string(role), time.Hour, auth.Claims{Roles: []auth.Role{role}}))(f)
-		client := require(admin.NewClient(f.cluster.Config, token))(f)
+		client := require(adminclient.New(f.cluster.Config, token))(f)
 		_, err := client.GetAccount(f.Context(), "alice")
 		f.expectCode(string(role)+" reads an account", err, expected[0])
 		_, err = client.Deposit(f.Context(), []admin.Deposit{{Account: "alice", Amount: 1, Class: payword.Cash, Reference: "by-" + string(role)}})
@@ -94,7 +95,7 @@ func testRoles(f *fixture) {
 		f.expectCode(string(role)+" changes the settings", err, expected[2])
 	}
 	loginToken := require(require(f.cluster.Config.LoadLoginIssuer())(f).IssueToken("alice", time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleSupport}}))(f)
-	_, err := require(admin.NewClient(f.cluster.Config, loginToken))(f).GetStatus(f.Context())
+	_, err := require(adminclient.New(f.cluster.Config, loginToken))(f).GetStatus(f.Context())
 	f.expectCode("login token", err, protocol.CodeUnauthenticated)
 	log := string(require(os.ReadFile(f.cluster.LogPath(cluster.Broker(1))))(f))
 	for _, expected := range []string{"actor-billing", string(require(op.HashReference("by-billing").MarshalText())(f)), "actor-operator"} {

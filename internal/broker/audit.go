@@ -26,7 +26,7 @@ type auditRound struct {
 	comparedCount int
 }
 
-// RunAudit implements admin.Backend. Shards cannot be read at one instant, so
+// RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
 func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
 	first, failure := b.readPeerReports(ctx)

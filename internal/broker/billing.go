@@ -19,7 +19,7 @@ func readSnapshot[Result any](b *broker, shard uint16, read func(*ledger.Snapsho
 	return answer
 }
 
-// ReadClosedPeriods implements admin.BillingBackend.
+// ReadClosedPeriods implements adminserver.BillingBackend.
 func (b *broker) ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *protocol.Error) {
 	return queryLeader(ctx, b, shard, readClosedPeriodsMethod, shard)
 }
@@ -30,7 +30,7 @@ var readClosedPeriodsMethod = defineControlMethod("ReadClosedPeriods", func(_ co
 	})
 })
 
-// ReadBillCredits implements admin.BillingBackend.
+// ReadBillCredits implements adminserver.BillingBackend.
 func (b *broker) ReadBillCredits(ctx context.Context, query admin.BillCreditQuery) (*admin.BillCreditPage, *protocol.Error) {
 	return queryLeader(ctx, b, query.Shard, readBillCreditsMethod, query)
 }
@@ -45,7 +45,7 @@ var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ contex
 	})
 })
 
-// ReadEscrow implements admin.BillingBackend.
+// ReadEscrow implements adminserver.BillingBackend.
 func (b *broker) ReadEscrow(ctx context.Context, account payword.AccountID) (*admin.Escrow, *protocol.Error) {
 	return queryLeader(ctx, b, account.Shard(b.cluster.ShardCount), readEscrowMethod, account)
 }

@@ -23,7 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/router"
@@ -151,7 +151,7 @@ func Run(ctx context.Context, options Options) error {
 	defer b.router.Close()
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
-	adminServer, err := admin.NewServer(admin.ServerOptions{
+	adminServer, err := adminserver.New(adminserver.Options{
 		Cluster: b.cluster, Router: b.router, Backend: b, Metrics: registry, Logger: b.logger,
 	})
 	if err != nil {

@@ -68,13 +68,13 @@ func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *proto
 	return nil
 }
 
-// ReadPosition implements admin.FeedBackend.
+// ReadPosition implements adminserver.FeedBackend.
 func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
 	return position, failure
 }
 
-// TakeArchiveSnapshot implements admin.FeedBackend.
+// TakeArchiveSnapshot implements adminserver.FeedBackend.
 func (b *broker) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
 	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].history.Snapshot() }); failure == nil {
 		snapshot.RemoveNotes()
@@ -88,7 +88,7 @@ func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure 
 	return snapshot, failure
 }
 
-// ReadSpool implements admin.FeedBackend.
+// ReadSpool implements adminserver.FeedBackend.
 func (b *broker) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
 	spool := b.shards[shard].spool
 	if err := spool.Flush(); err != nil {

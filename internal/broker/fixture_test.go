@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -26,7 +27,7 @@ const (
 type fixture struct {
 	*testing.T
 	cluster *cluster.Cluster
-	admin   *admin.Client
+	admin   *adminclient.Client
 	router  *router.Router
 }
 
@@ -38,7 +39,7 @@ func startFixture(t *testing.T, brokerCount int, configure func(*config.Cluster)
 		}
 	}})
 	f := &fixture{T: t, cluster: running}
-	f.admin = require(admin.NewClient(running.Config, ""))(f)
+	f.admin = require(adminclient.New(running.Config, ""))(f)
 	f.router = router.Connect(running.Config, require(running.Config.LoadNetwork(cluster.Gateway(1)))(f), router.Options{})
 	t.Cleanup(f.router.Close)
 	f.waitUntil("the router has metadata", func() bool { return f.router.Metadata() != nil })

@@ -109,7 +109,7 @@ var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ 
 	return data
 })
 
-// ReadHistoryFile implements admin.FeedBackend.
+// ReadHistoryFile implements adminserver.FeedBackend.
 func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
 	keeper := b.shards[shard].history
 	notLeading := b.confirmLeadership(shard)
@@ -131,7 +131,7 @@ func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.E
 	return nil, protocol.Errorf(protocol.CodeNotFound, "the history of shard %d has no file %q", shard, name)
 }
 
-// ReadAccountHistory implements admin.FeedBackend.
+// ReadAccountHistory implements adminserver.FeedBackend.
 func (b *broker) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
 	return queryLeader(ctx, b, account.Shard(b.cluster.ShardCount), readAccountHistoryMethod, account)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// SetBroker implements admin.Backend. The address enters the settings first, so
+// SetBroker implements adminserver.Backend. The address enters the settings first, so
 // that every service can reach the broker before it hosts a replica.
 func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
 	settings, failure := b.GetSettings(ctx)
@@ -37,7 +37,7 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 	return changeOnBroker(ctx, b, b.findLeader(settingsShard), setMemberMethod, member)
 }
 
-// RemoveBroker implements admin.Backend.
+// RemoveBroker implements adminserver.Backend.
 func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	if findMember(b.node.Status().Members, id) != nil {
 		if failure := changeOnBroker(ctx, b, b.findLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
@@ -59,7 +59,7 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 	return slices.DeleteFunc(slices.Clone(brokers), func(broker wire.BrokerAddress) bool { return broker.ID == id })
 }
 
-// OverrideShard implements admin.Backend.
+// OverrideShard implements adminserver.Backend.
 func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
 	answers := b.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)

@@ -10,7 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// BuildRequest implements admin.Backend. Until every member is known to support
+// BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version2, it uses the form that earlier releases read, which has no operator or note.
 func (b *broker) BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error) {
 	if b.canUpgrade.Load() {

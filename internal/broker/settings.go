@@ -139,7 +139,7 @@ func (b *broker) refreshSettings(ctx context.Context) {
 	}
 }
 
-// GetSettings implements admin.Backend.
+// GetSettings implements adminserver.Backend.
 func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
 	current, failure := b.readSettings(ctx)
 	if failure != nil {
@@ -231,7 +231,7 @@ func (b *broker) storeSettings(ctx context.Context, current *activeSettings, nex
 	return failure
 }
 
-// ReplaceSettings implements admin.Backend.
+// ReplaceSettings implements adminserver.Backend.
 func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error) {
 	settings.Revision++
 	for {

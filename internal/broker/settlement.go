@@ -42,7 +42,7 @@ func (m *maintenance) isEmpty() bool { return m.elapsed == 0 }
 
 func (m *maintenance) appendOperations(batch *ledger.Batch) {
 	for _, next := range m.acknowledgements {
-		batch.Append(&op.Acknowledge{Destination: next.destination, Generation: next.cursor.Generation, Offset: next.cursor.Offset})
+		batch.Append(next.cursor.BuildAcknowledge(next.destination))
 	}
 	if !m.isEmpty() {
 		batch.Append(&op.Tick{Elapsed: m.elapsed})

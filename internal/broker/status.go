@@ -46,7 +46,7 @@ func (b *broker) describeBrokers(ctx context.Context) []controlAnswer[descriptio
 	return describeMethod.callEach(ctx, b, b.listMembers(), struct{}{})
 }
 
-// CheckReadiness implements admin.Backend. A broker is ready when it reaches a
+// CheckReadiness implements adminserver.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
 func (b *broker) CheckReadiness() error {
@@ -64,7 +64,7 @@ func (b *broker) CheckReadiness() error {
 	return b.finishUpgrade(context.Background())
 }
 
-// GetStatus implements admin.Backend.
+// GetStatus implements adminserver.Backend.
 func (b *broker) GetStatus(ctx context.Context) *admin.Status {
 	return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
 }

@@ -23,6 +23,7 @@ func ParseName(name string) (config.Identity, error) {
 	switch role := config.Role(name); role {
 	case config.RoleGateway, config.RoleOrigin, config.RoleBackup:
 		return config.Identity{Role: role}, nil
+	default:
 	}
 	identity, err := config.ParseIdentity(name)
 	if err != nil {
@@ -46,6 +47,7 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
 		return append(patterns, "keys/publisher.pub", "keys/ledger-*.pub")
+	default:
 	}
 	return patterns
 }

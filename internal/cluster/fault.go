@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
 )
@@ -114,7 +115,7 @@ func (c *Cluster) SelectTargets(ctx context.Context, target string) ([]config.Id
 
 // rankBrokers returns the brokers that host replicas, most led shards first.
 func (c *Cluster) rankBrokers(ctx context.Context) ([]config.Identity, error) {
-	client, err := admin.NewClient(c.Config, "")
+	client, err := adminclient.New(c.Config, "")
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -31,7 +32,7 @@ func deriveAccount(number int) payword.AccountID {
 func buildDeposits(day, count int) []byte {
 	batch := ledger.NewBatch(1)
 	for number := range count {
-		batch.Deposit(&ledger.Deposit{Account: deriveAccount(number), Reference: ledger.HashReference(fmt.Sprint(day, number)), Amount: 100, Class: payword.Cash})
+		batch.Append(&op.Deposit{Account: deriveAccount(number), Reference: op.HashReference(fmt.Sprint(day, number)), Amount: 100, Class: payword.Cash})
 	}
 	return batch.Finish(firstDay.AddDate(0, 0, day), ledger.DefaultTariff())
 }

@@ -100,6 +100,7 @@ func FindStatus(code protocol.Code) int {
 		return http.StatusForbidden
 	case protocol.CodeNotFound:
 		return http.StatusNotFound
+	default:
 	}
 	if code.Retryable() {
 		return http.StatusServiceUnavailable

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -41,7 +42,7 @@ func newLoadGenerator(t testing.TB, accountCount, viewerCount int) *loadGenerato
 	for shard := range 2 {
 		for number := range accountCount {
 			id := makeAccountID(2*number + shard)
-			g.batch.Deposit(&Deposit{Account: id, Reference: Reference(id), Amount: 1e10, Class: payword.Allowance})
+			g.batch.Append(&op.Deposit{Account: id, Reference: Reference(id), Amount: 1e10, Class: payword.Allowance})
 			if g.batch.Len() == 1024 || number == accountCount-1 {
 				g.flushBatch(uint16(shard))
 			}
@@ -97,9 +98,9 @@ func (g *loadGenerator) redeemBatch(shard uint16, size int, abandonedFraction fl
 		expectEqual(g.t, "credit", result.Credits[0], Credit{TokenCount: 32})
 	}
 	if message, itemCount := g.shards[shard].AppendSettlement(nil, 1-shard, Cursor{}); itemCount > 0 {
-		g.batch.Deliver(message)
+		g.batch.Append(&op.Deliver{Message: message})
 		g.flushBatch(1 - shard)
-		g.batch.Acknowledge(1-shard, g.results.Operations[0].Cursor)
+		g.batch.Append(g.results.Operations[0].Cursor.BuildAcknowledge(1 - shard))
 		g.flushBatch(shard)
 	}
 }
@@ -187,9 +188,9 @@ func BenchmarkApply(b *testing.B) {
 func BenchmarkDeposit(b *testing.B) {
 	g := &loadGenerator{fixture: newFixture(b, 1), batch: NewBatch(1)}
 	for number := range b.N {
-		deposit := Deposit{Account: makeAccountID(number), Reference: g.makeReference(), Amount: 1, Class: payword.Cash}
-		g.batch.ClaimReference(deposit.Reference, deposit.Account)
-		if g.batch.Deposit(&deposit); g.batch.Len() >= 4096 || number == b.N-1 {
+		deposit := op.Deposit{Account: makeAccountID(number), Reference: g.makeReference(), Amount: 1, Class: payword.Cash}
+		g.batch.Append(&op.ClaimReference{Account: deposit.Account, Reference: deposit.Reference})
+		if g.batch.Append(&deposit); g.batch.Len() >= 4096 || number == b.N-1 {
 			g.flushBatch(0)
 		}
 	}

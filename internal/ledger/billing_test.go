@@ -6,28 +6,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestDepositIsIdempotent(t *testing.T) {
 	f := newFixture(t, 1)
-	deposit := Deposit{Account: payer, Reference: f.makeReference(), Amount: 500, Class: payword.Cash}
+	deposit := op.Deposit{Account: payer, Reference: f.makeReference(), Amount: 500, Class: payword.Cash}
 	f.applyDeposit(deposit)
 	if retry := f.applyDeposit(deposit); !retry.Duplicate || retry.Amount != 500 {
 		t.Fatalf("retry returned %+v, expected a duplicate of amount 500", retry)
 	}
 	for name, testCase := range map[string]struct {
-		edit     func(*Deposit)
+		edit     func(*op.Deposit)
 		expected protocol.Code
 	}{
-		"another amount":   {func(d *Deposit) { d.Amount++ }, protocol.CodeConflict},
-		"another class":    {func(d *Deposit) { d.Class = payword.Promo }, protocol.CodeConflict},
-		"another account":  {func(d *Deposit) { d.Account = payee }, protocol.CodeConflict},
-		"negative amount":  {func(d *Deposit) { d.Amount = -1 }, protocol.CodeInvalidArgument},
-		"no class":         {func(d *Deposit) { d.Class = 0 }, protocol.CodeInvalidArgument},
-		"disputable promo": {func(d *Deposit) { d.Class, d.Disputable = payword.Promo, true }, protocol.CodeInvalidArgument},
-		"oversized amount": {func(d *Deposit) { d.Reference, d.Amount = Reference{}, MaxAmount+1 }, protocol.CodeOverflow},
+		"another amount":   {func(d *op.Deposit) { d.Amount++ }, protocol.CodeConflict},
+		"another class":    {func(d *op.Deposit) { d.Class = payword.Promo }, protocol.CodeConflict},
+		"another account":  {func(d *op.Deposit) { d.Account = payee }, protocol.CodeConflict},
+		"negative amount":  {func(d *op.Deposit) { d.Amount = -1 }, protocol.CodeInvalidArgument},
+		"no class":         {func(d *op.Deposit) { d.Class = 0 }, protocol.CodeInvalidArgument},
+		"disputable promo": {func(d *op.Deposit) { d.Class, d.Disputable = payword.Promo, true }, protocol.CodeInvalidArgument},
+		"oversized amount": {func(d *op.Deposit) { d.Reference, d.Amount = Reference{}, MaxAmount+1 }, protocol.CodeOverflow},
 	} {
 		changed := deposit
 		testCase.edit(&changed)
@@ -40,7 +41,7 @@ func TestDepositsCannotOverflow(t *testing.T) {
 	f := newFixture(t, 16)
 	code := protocol.CodeOK
 	for attempt := 0; code == protocol.CodeOK && attempt < 10_000; attempt++ {
-		code = f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: MaxAmount, Class: payword.Cash}).Code
+		code = f.applyDeposit(op.Deposit{Account: payer, Reference: f.makeReference(), Amount: MaxAmount, Class: payword.Cash}).Code
 	}
 	expectEqual(t, "last code", code, protocol.CodeOverflow)
 	f.expectBalanced()
@@ -50,7 +51,7 @@ func TestReferenceIsClaimedByOneAccount(t *testing.T) {
 	f := newFixture(t, 2)
 	reference := f.makeReference()
 	claim := func(account payword.AccountID) protocol.Code {
-		return f.applyBatch(reference.Shard(2), func(b *Batch) { b.ClaimReference(reference, account) }).Code
+		return f.applyBatch(reference.Shard(2), func(b *Batch) { b.Append(&op.ClaimReference{Account: account, Reference: reference}) }).Code
 	}
 	expectEqual(t, "code of the first claim", claim(payer), protocol.CodeOK)
 	expectEqual(t, "code of a retry", claim(payer), protocol.CodeOK)
@@ -62,7 +63,7 @@ func TestAllowanceDoesNotAccumulate(t *testing.T) {
 	d.redeemChain(d.openChain(payee, 100), 30, true)
 	d.drainOutboxes()
 	unused := d.openChain(payee, 100)
-	result := d.applyDeposit(Deposit{Account: payer, Reference: d.makeReference(), Amount: 1_000_000, Class: payword.Allowance})
+	result := d.applyDeposit(op.Deposit{Account: payer, Reference: d.makeReference(), Amount: 1_000_000, Class: payword.Allowance})
 	expectEqual(t, "amount of the top-up", result.Amount, 3000)
 	d.redeemChain(unused, 0, true)
 	d.drainOutboxes()
@@ -87,7 +88,9 @@ func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	const name = "a name of more than one fragment"
 	setBillAmount := func(period uint32) protocol.Code {
-		return d.applyBatch(0, func(b *Batch) { b.SetBillAmount(payer, []byte(name), period, 1000) }).Code
+		return d.applyBatch(0, func(b *Batch) {
+			b.Append(&op.SetBillAmount{Account: payer, Name: []byte(name), Period: period, Amount: 1000})
+		}).Code
 	}
 	expectEqual(t, "code with no bill amount", d.spendCash(protocol.PurposeBill, 1).Code, protocol.CodeBillLimit)
 	setBillAmount(1)
@@ -95,8 +98,8 @@ func TestBillCreditIsLimitedForEachPeriod(t *testing.T) {
 	setBillAmount(1)
 	expectEqual(t, "code beyond the amount", d.spendCash(protocol.PurposeBill, 401).Code, protocol.CodeBillLimit)
 
-	expectEqual(t, "open period after a repeated close", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(1); b.ClosePeriod(1) }).Number, 2)
-	expectEqual(t, "code for a future period", d.applyBatch(0, func(b *Batch) { b.ClosePeriod(3) }).Code, protocol.CodeConflict)
+	expectEqual(t, "open period after a repeated close", d.applyBatch(0, func(b *Batch) { b.Append(&op.ClosePeriod{Period: 1}); b.Append(&op.ClosePeriod{Period: 1}) }).Number, 2)
+	expectEqual(t, "code for a future period", d.applyBatch(0, func(b *Batch) { b.Append(&op.ClosePeriod{Period: 3}) }).Code, protocol.CodeConflict)
 	expectEqual(t, "code in the next period", d.spendCash(protocol.PurposeBill, 1).Code, protocol.CodeBillLimit)
 	expectEqual(t, "code of an amount for a closed period", setBillAmount(1), protocol.CodeConflict)
 	setBillAmount(0)
@@ -121,12 +124,14 @@ func TestEveryClosedPeriodStaysExportable(t *testing.T) {
 		for number := int(period); number <= accountCount; number++ {
 			d, name, amount := f.startDevice(makeAccountID(number)), fmt.Sprint("viewer-", number), int64(period)*100+int64(number)
 			d.fundAccount(d.account, payword.Cash, 1000)
-			d.applyBatch(0, func(b *Batch) { b.SetBillAmount(d.account, []byte(name), period, 1000) })
+			d.applyBatch(0, func(b *Batch) {
+				b.Append(&op.SetBillAmount{Account: d.account, Name: []byte(name), Period: period, Amount: 1000})
+			})
 			d.spendCash(protocol.PurposeBill, amount-1)
 			d.spendCash(protocol.PurposeBill, 1)
 			expected[period] = append(expected[period], BillCredit{name, amount})
 		}
-		f.applyBatch(0, func(b *Batch) { b.ClosePeriod(period) })
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.ClosePeriod{Period: period}) })
 	}
 	restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
 	snapshot := f.shards[0].Snapshot()
@@ -146,11 +151,14 @@ func TestEveryClosedPeriodStaysExportable(t *testing.T) {
 
 func TestChargebackLeavesDebtAndKeepsEscrow(t *testing.T) {
 	d := newFixture(t, 2).startDevice(payer)
-	deposit := Deposit{Account: payer, Reference: d.makeReference(), Amount: 80_000, Class: payword.Cash, Disputable: true}
+	deposit := op.Deposit{Account: payer, Reference: d.makeReference(), Amount: 80_000, Class: payword.Cash, Disputable: true}
 	d.applyDeposit(deposit)
 	terms := d.openChain(payee, 100)
 	d.fundAccount(payer, payword.Allowance, 1000)
-	result := d.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference); b.ChargeBack(payer, deposit.Reference) })
+	result := d.applyBatch(0, func(b *Batch) {
+		b.Append(&op.ChargeBack{Account: payer, Reference: deposit.Reference})
+		b.Append(&op.ChargeBack{Account: payer, Reference: deposit.Reference})
+	})
 	expectEqual(t, "balance after the chargeback", result.Balance, protocol.Balance{Escrow: 10_000, Debt: 9000})
 
 	d.fundAccount(payer, payword.Promo, 5000)
@@ -166,17 +174,17 @@ func TestChargebackLeavesDebtAndKeepsEscrow(t *testing.T) {
 
 func TestChargebackRequiresADisputableDeposit(t *testing.T) {
 	f := newFixture(t, 1)
-	deposit := Deposit{Account: payer, Reference: f.makeReference(), Amount: 1, Class: payword.Cash}
+	deposit := op.Deposit{Account: payer, Reference: f.makeReference(), Amount: 1, Class: payword.Cash}
 	f.applyDeposit(deposit)
-	expectEqual(t, "code", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payer, deposit.Reference) }).Code, protocol.CodeForbidden)
-	expectEqual(t, "code for another account", f.applyBatch(0, func(b *Batch) { b.ChargeBack(payee, deposit.Reference) }).Code, protocol.CodeNotFound)
+	expectEqual(t, "code", f.applyBatch(0, func(b *Batch) { b.Append(&op.ChargeBack{Account: payer, Reference: deposit.Reference}) }).Code, protocol.CodeForbidden)
+	expectEqual(t, "code for another account", f.applyBatch(0, func(b *Batch) { b.Append(&op.ChargeBack{Account: payee, Reference: deposit.Reference}) }).Code, protocol.CodeNotFound)
 }
 
 func TestDisputableDepositsAreCapped(t *testing.T) {
 	f := newFixture(t, 1)
 	policy := DefaultPolicy()
 	deposit := func(amount int64) protocol.Code {
-		return f.applyDeposit(Deposit{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash, Disputable: true}).Code
+		return f.applyDeposit(op.Deposit{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash, Disputable: true}).Code
 	}
 	expectEqual(t, "code of the first deposit", deposit(1), protocol.CodeOK)
 	f.now = f.now.Add(policy.DisputeWindow - time.Second)
@@ -190,11 +198,11 @@ func TestDisputableDepositsAreCapped(t *testing.T) {
 func TestFrozenAccountStillPaysAndEarns(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	terms := d.openChain(payee, 10)
-	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, true) })
-	d.applyBatch(1, func(b *Batch) { b.SetFrozen(payee, true) })
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.SetFrozen{Account: payer, Frozen: true}) })
+	d.applyBatch(1, func(b *Batch) { b.Append(&op.SetFrozen{Account: payee, Frozen: true}) })
 	expectEqual(t, "code of an open", d.applyOpen(d.buildOpen(payee, 1)).Grants[0].Code, protocol.CodeFrozen)
 	expectEqual(t, "code of a spend", d.spendCash(protocol.PurposeQuality, 1000).Code, protocol.CodeFrozen)
 	expectEqual(t, "credit", d.redeemChain(terms, 10, true), Credit{TokenCount: 10})
-	d.applyBatch(0, func(b *Batch) { b.SetFrozen(payer, false) })
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.SetFrozen{Account: payer, Frozen: false}) })
 	d.openChain(payee, 1)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -32,7 +33,7 @@ func newFixture(t testing.TB, shardCount uint16) *fixture {
 
 // makeAccountID returns an ID whose shard is number modulo the shard count.
 func makeAccountID(number int) payword.AccountID {
-	id := payword.AccountID(HashReference(fmt.Sprint("account ", number)))
+	id := payword.AccountID(op.HashReference(fmt.Sprint("account ", number)))
 	binary.LittleEndian.PutUint32(id[:], uint32(number))
 	return id
 }
@@ -65,18 +66,18 @@ func (f *fixture) setPolicy(edit func(*Policy)) {
 	}
 }
 
-func (f *fixture) applyDeposit(deposit Deposit) Result {
-	return f.applyBatch(f.findShard(deposit.Account), func(b *Batch) { b.Deposit(&deposit) })
+func (f *fixture) applyDeposit(deposit op.Deposit) Result {
+	return f.applyBatch(f.findShard(deposit.Account), func(b *Batch) { b.Append(&deposit) })
 }
 
 func (f *fixture) makeReference() Reference {
 	f.referenceCount++
-	return HashReference(fmt.Sprint("reference ", f.referenceCount))
+	return op.HashReference(fmt.Sprint("reference ", f.referenceCount))
 }
 
 func (f *fixture) fundAccount(account payword.AccountID, class payword.Class, amount int64) {
 	f.t.Helper()
-	result := f.applyDeposit(Deposit{Account: account, Reference: f.makeReference(), Amount: amount, Class: class})
+	result := f.applyDeposit(op.Deposit{Account: account, Reference: f.makeReference(), Amount: amount, Class: class})
 	expectEqual(f.t, "Deposit code", result.Code, protocol.CodeOK)
 }
 
@@ -93,7 +94,7 @@ type device struct {
 }
 
 func (f *fixture) startDevice(account payword.AccountID) *device {
-	result := f.applyBatch(f.findShard(account), func(b *Batch) { b.StartSession(account) })
+	result := f.applyBatch(f.findShard(account), func(b *Batch) { b.Append(&op.StartSession{Account: account}) })
 	return &device{fixture: f, account: account, session: result.Session}
 }
 
@@ -130,7 +131,7 @@ func (d *device) openChain(payee payword.AccountID, length uint16) payword.Terms
 func (d *device) spendCash(purpose protocol.Purpose, amount int64) Result {
 	d.sequence++
 	request := &protocol.Spend{Session: d.session, Sequence: d.sequence, Purpose: purpose, Amount: amount}
-	return d.applyBatch(d.findShard(d.account), func(b *Batch) { b.Spend(d.account, request) })
+	return d.applyBatch(d.findShard(d.account), func(b *Batch) { b.Append(NewSpend(d.account, request)) })
 }
 
 func (f *fixture) redeemChain(terms payword.Terms, index uint16, final bool) Credit {
@@ -145,8 +146,8 @@ func (f *fixture) drainOutboxes() {
 		for source := range f.shardCount() {
 			for destination := range f.shardCount() {
 				if message, itemCount := f.shards[source].AppendSettlement(nil, destination, Cursor{}); itemCount > 0 {
-					cursor := f.applyBatch(destination, func(b *Batch) { b.Deliver(message) }).Cursor
-					f.applyBatch(source, func(b *Batch) { b.Acknowledge(destination, cursor) })
+					cursor := f.applyBatch(destination, func(b *Batch) { b.Append(&op.Deliver{Message: message}) }).Cursor
+					f.applyBatch(source, func(b *Batch) { b.Append(cursor.BuildAcknowledge(destination)) })
 					progress = true
 				}
 			}
@@ -158,7 +159,7 @@ func (f *fixture) drainOutboxes() {
 func (f *fixture) serveFor(duration time.Duration) {
 	for range duration / time.Second {
 		for shard := range f.shardCount() {
-			f.applyBatch(shard, func(b *Batch) { b.Tick(time.Second) })
+			f.applyBatch(shard, func(b *Batch) { b.Append(&op.Tick{Elapsed: time.Second}) })
 		}
 		f.drainOutboxes()
 	}

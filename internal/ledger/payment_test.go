@@ -170,7 +170,7 @@ func TestRedemptionWindowIsNeverShortened(t *testing.T) {
 	for name, disturb := range map[string]func(*device){
 		"outage of the payee's shard": func(d *device) {
 			for range 100 {
-				d.applyBatch(0, func(b *Batch) { b.Tick(MaxTick) })
+				d.applyBatch(0, func(b *Batch) { b.Append(&op.Tick{Elapsed: MaxTick}) })
 			}
 			d.drainOutboxes()
 		},
@@ -178,9 +178,9 @@ func TestRedemptionWindowIsNeverShortened(t *testing.T) {
 			d.now = d.now.Add(1000 * time.Hour)
 		},
 		"oversized tick": func(d *device) {
-			d.applyBatch(0, func(b *Batch) { b.Tick(MaxTick) })
+			d.applyBatch(0, func(b *Batch) { b.Append(&op.Tick{Elapsed: MaxTick}) })
 			d.drainOutboxes()
-			d.applyBatch(1, func(b *Batch) { b.Tick(time.Hour); b.Tick(time.Hour) })
+			d.applyBatch(1, func(b *Batch) { b.Append(&op.Tick{Elapsed: time.Hour}); b.Append(&op.Tick{Elapsed: time.Hour}) })
 		},
 		"shorter policy": func(d *device) {
 			d.setPolicy(func(policy *Policy) {
@@ -204,12 +204,12 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 	backup := encodeSnapshot(t, d.shards[0].Snapshot())
 	lost := d.openChain(payee, 100)
 	d.redeemChain(lost, 7, false)
-	d.applyBatch(0, func(b *Batch) { b.StartGeneration(1) })
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
 	lostGeneration := d.startDevice(payer).openChain(payee, 100)
 	d.drainOutboxes()
 
 	restoreShard(t, d.shards[0], backup)
-	d.applyBatch(0, func(b *Batch) { b.StartGeneration(2) })
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 2}) })
 	d.drainOutboxes()
 	expectEqual(t, "generation known to the payee's shard", d.shards[1].Status().PeerGenerations[0], 2)
 	expectEqual(t, "code of an old session", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
@@ -229,7 +229,7 @@ func TestServingBeforeTheGenerationNoticeCreatesNoFurtherCredit(t *testing.T) {
 	backup := encodeSnapshot(t, d.shards[0].Snapshot())
 	lost := d.openChain(payee, 100)
 	restoreShard(t, d.shards[0], backup)
-	d.applyBatch(0, func(b *Batch) { b.StartGeneration(1) })
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
 
 	// The notice is not delivered, and the new chain has the sequence of the lost one.
 	opened := d.startDevice(payer).openChain(payee, 100)
@@ -250,7 +250,7 @@ func TestRestoredPayeeShardStillSeals(t *testing.T) {
 	d.serveFor(10 * time.Second)
 
 	restoreShard(t, d.shards[1], backup)
-	d.applyBatch(1, func(b *Batch) { b.StartGeneration(1) })
+	d.applyBatch(1, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
 	d.serveFor(time.Minute)
 	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_300})
 	expectEqual(t, "lost credit", d.expectBalanced().LostCredit, 700)
@@ -258,10 +258,10 @@ func TestRestoredPayeeShardStillSeals(t *testing.T) {
 
 func TestMetadataIsComparedAndSwapped(t *testing.T) {
 	f := newFixture(t, 1)
-	expectEqual(t, "first version", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("first")) }).Number, 1)
-	expectEqual(t, "code of a stale write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(0, []byte("second")) }).Code, protocol.CodeConflict)
+	expectEqual(t, "first version", f.applyBatch(0, func(b *Batch) { b.Append(&op.SetMetadata{ExpectedVersion: 0, Record: []byte("first")}) }).Number, 1)
+	expectEqual(t, "code of a stale write", f.applyBatch(0, func(b *Batch) { b.Append(&op.SetMetadata{ExpectedVersion: 0, Record: []byte("second")}) }).Code, protocol.CodeConflict)
 	oversized := make([]byte, MaxMetadataSize+1)
-	expectEqual(t, "code of an oversized write", f.applyBatch(0, func(b *Batch) { b.SetMetadata(1, oversized) }).Code, protocol.CodeTooLarge)
+	expectEqual(t, "code of an oversized write", f.applyBatch(0, func(b *Batch) { b.Append(&op.SetMetadata{ExpectedVersion: 1, Record: oversized}) }).Code, protocol.CodeTooLarge)
 	if read := f.shards[0].Read(&op.GetMetadata{}); read.Number != 1 || string(read.Record) != "first" {
 		t.Fatalf("GetMetadata = (%d, %q), expected (1, \"first\")", read.Number, read.Record)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -56,7 +57,7 @@ type simulation struct {
 	chains   []*modelChain
 	chainIDs map[payword.ChainID]bool
 	opens    []sentOpen
-	deposits []Deposit
+	deposits []op.Deposit
 	packets  []packet
 	cursors  map[[2]uint16]Cursor
 	// followers apply the same entries, and are restored from snapshots at random.
@@ -101,7 +102,7 @@ func (s *simulation) drawDevice() *device { return s.devices[s.random.IntN(len(s
 func (s *simulation) drawShard() uint16 { return uint16(s.random.IntN(len(s.shards))) }
 
 func (s *simulation) stepDeposit() {
-	deposit := Deposit{
+	deposit := op.Deposit{
 		Account: s.drawDevice().account, Reference: s.makeReference(), Amount: 1 + s.random.Int64N(300_000), Class: Classes[s.random.IntN(3)],
 	}
 	deposit.Disputable = deposit.Class != payword.Promo
@@ -119,7 +120,7 @@ func (s *simulation) stepChargeBack() {
 		return
 	}
 	deposit := drawElement(s.random, s.deposits)
-	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.ChargeBack(deposit.Account, deposit.Reference) })
+	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.Append(&op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference}) })
 	if result.Code == protocol.CodeOK && !result.Duplicate {
 		s.accounts[deposit.Account].paid -= result.Amount
 	}
@@ -200,7 +201,7 @@ func (s *simulation) stepSpend() {
 }
 
 func (s *simulation) stepTick() {
-	s.applyBatch(s.drawShard(), func(b *Batch) { b.Tick(time.Duration(s.random.Int64N(int64(3 * time.Second)))) })
+	s.applyBatch(s.drawShard(), func(b *Batch) { b.Append(&op.Tick{Elapsed: time.Duration(s.random.Int64N(int64(3 * time.Second)))}) })
 }
 
 func (s *simulation) stepSend() {
@@ -218,13 +219,13 @@ func (s *simulation) stepReceive() {
 	}
 	received := drawElement(s.random, s.packets)
 	if received.message != nil {
-		cursor := s.applyBatch(received.destination, func(b *Batch) { b.Deliver(received.message) }).Cursor
+		cursor := s.applyBatch(received.destination, func(b *Batch) { b.Append(&op.Deliver{Message: received.message}) }).Cursor
 		s.packets = append(s.packets, packet{source: received.source, destination: received.destination, cursor: cursor})
 		return
 	}
 	s.cursors[[2]uint16{received.source, received.destination}] = received.cursor
 	if s.random.IntN(2) == 0 {
-		s.applyBatch(received.source, func(b *Batch) { b.Acknowledge(received.destination, received.cursor) })
+		s.applyBatch(received.source, func(b *Batch) { b.Append(received.cursor.BuildAcknowledge(received.destination)) })
 	}
 }
 

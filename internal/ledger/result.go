@@ -61,6 +61,11 @@ type Cursor struct {
 	Offset uint64
 }
 
+// BuildAcknowledge returns the operation that passes the cursor of destination to the sending shard.
+func (m Cursor) BuildAcknowledge(destination uint16) *op.Acknowledge {
+	return &op.Acknowledge{Destination: destination, Generation: m.Generation, Offset: m.Offset}
+}
+
 // Results receives the outcomes of one entry. The zero value is ready for use.
 // [Shard.Apply] overwrites it and reuses its memory.
 type Results struct {

@@ -76,20 +76,24 @@ func buildBusyShard(t testing.TB) (shard *Shard, entries [][]byte) {
 		}
 	}
 	f.setPolicy(useShortWindows)
-	deposit := Deposit{Account: payer, Reference: Reference{}, Amount: 1_000_000, Class: payword.Cash, Disputable: true}
+	deposit := op.Deposit{Account: payer, Reference: Reference{}, Amount: 1_000_000, Class: payword.Cash, Disputable: true}
 	f.applyBatch(0, func(b *Batch) {
-		b.ClaimReference(deposit.Reference, payer)
-		b.Deposit(&deposit)
-		b.SetBillAmount(payer, []byte("payer"), 0, 5)
-		b.SetMetadata(0, []byte("metadata"))
-		b.StartGeneration(1)
+		b.Append(&op.ClaimReference{Account: payer, Reference: deposit.Reference})
+		b.Append(&deposit)
+		b.Append(&op.SetBillAmount{Account: payer, Name: []byte("payer"), Period: 0, Amount: 5})
+		b.Append(&op.SetMetadata{ExpectedVersion: 0, Record: []byte("metadata")})
+		b.Append(&op.StartGeneration{Generation: 1})
 	})
 	d := f.startDevice(payer)
 	d.spendCash(protocol.PurposeBill, 5)
 	f.redeemChain(d.openChain(payee, 10), 3, true)
 	f.redeemChain(d.openChain(payer, 10), 3, false)
 	f.serveFor(6 * time.Second)
-	f.applyBatch(0, func(b *Batch) { b.ClosePeriod(1); b.SetFrozen(payer, false); b.ChargeBack(payer, deposit.Reference) })
+	f.applyBatch(0, func(b *Batch) {
+		b.Append(&op.ClosePeriod{Period: 1})
+		b.Append(&op.SetFrozen{Account: payer, Frozen: false})
+		b.Append(&op.ChargeBack{Account: payer, Reference: deposit.Reference})
+	})
 	return f.shards[0], entries
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
@@ -48,7 +49,7 @@ type view struct {
 // name it by IP address or as localhost, which rules out DNS rebinding.
 type Page struct {
 	cluster *config.Cluster
-	admin   *admin.Client
+	admin   *adminclient.Client
 	scraper *http.Client
 
 	mutex             sync.Mutex
@@ -57,7 +58,7 @@ type Page struct {
 }
 
 // New returns the page of cluster. The audit needs the operator or billing role.
-func New(cluster *config.Cluster, client *admin.Client) (*Page, error) {
+func New(cluster *config.Cluster, client *adminclient.Client) (*Page, error) {
 	tlsConfig, err := cluster.LoadAdminTLS()
 	if err != nil {
 		return nil, err

@@ -64,6 +64,7 @@ func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardC
 			return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, shardCount)
 		}
 		return shard, nil
+	default:
 	}
 	return 0, protocol.Errorf(protocol.CodeMalformed, "message type %d is not a ledger request", message.Type())
 }

@@ -102,6 +102,7 @@ func (s *accountState) applyOnce(o *Operation, totalStepCount int) {
 			s.funds[commitment.Terms.Class] -= value
 			s.opened += value
 		}
+	default:
 	}
 }
 

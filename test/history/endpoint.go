@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -131,14 +132,14 @@ func (e *httpEndpoint) call(ctx context.Context, sender *login, method, path str
 // adminEndpoint is the admin API of one broker.
 type adminEndpoint struct {
 	node   config.Node
-	client atomic.Pointer[admin.Client]
+	client atomic.Pointer[adminclient.Client]
 }
 
 // replaceClient installs a client that knows only e.node and never retries, so
 // that each call is one attempt.
 func (e *adminEndpoint) replaceClient(settings config.Cluster) error {
 	settings.Brokers = []config.Node{e.node}
-	client, err := admin.NewClient(&settings, "")
+	client, err := adminclient.New(&settings, "")
 	if err == nil {
 		client.RetryTimeout = 0
 		e.client.Store(client)

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -25,7 +25,7 @@ type injector struct {
 	ctx     context.Context
 	random  *rand.Rand
 	cluster *cluster.Cluster
-	admin   *admin.Client
+	admin   *adminclient.Client
 	// otherRelease is Options.OtherRelease.
 	otherRelease string
 	// shuffled holds all brokers, in a new order for each fault.

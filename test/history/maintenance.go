@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -93,7 +94,7 @@ func (n *injector) rotateAuthority() {
 	for step := authority.Step(0); step != authority.AuthorityRetired && n.err == nil; {
 		n.waitUntil("the authority's rotation takes a step", func(ctx context.Context) (err error) {
 			if step, err = authority.Rotate(ctx, settings, false); err == nil {
-				n.admin, err = admin.NewClient(settings, "")
+				n.admin, err = adminclient.New(settings, "")
 				err = errors.Join(err, n.loadAuthorities(n.ctx, settings))
 			}
 			return err

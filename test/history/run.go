@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -94,7 +94,7 @@ func newInjector(ctx context.Context, running *cluster.Cluster, options Options)
 	if err != nil {
 		return nil, err
 	}
-	client, err := admin.NewClient(running.Config, "")
+	client, err := adminclient.New(running.Config, "")
 	return &injector{
 		recorder: r, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		cluster: running, admin: client, otherRelease: options.OtherRelease, shuffled: running.ListRole(config.RoleBroker),

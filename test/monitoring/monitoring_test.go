@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
@@ -75,7 +76,7 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 
 	t.Run("rules and dashboard use exported metrics", func(t *testing.T) {
 		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(settings.LoadAdminTLS())}}
-		testutil.Must(testutil.Must(admin.NewClient(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
+		testutil.Must(testutil.Must(adminclient.New(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
 		writer := testutil.Must(archive.OpenWriter(t.TempDir(), settings.ID, settings.ShardCount))
 		defer writer.Close()
 		backup := httptest.NewServer(writer.NewMonitoringHandler())
@@ -92,7 +93,7 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 	})
 
 	t.Run("status page", func(t *testing.T) {
-		page := testutil.Must(statuspage.New(settings, testutil.Must(admin.NewClient(settings, ""))))
+		page := testutil.Must(statuspage.New(settings, testutil.Must(adminclient.New(settings, ""))))
 		foreign := httptest.NewRecorder()
 		if page.ServeHTTP(foreign, httptest.NewRequest(http.MethodGet, "http://example.com:7000/", nil)); foreign.Code != http.StatusForbidden {
 			t.Errorf("status under a foreign host name = %d, expected 403", foreign.Code)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -39,7 +40,7 @@ const (
 // and accounts, which are named after it.
 type fixture struct {
 	*cluster.Cluster
-	admin     *admin.Client
+	admin     *adminclient.Client
 	catalog   *synthetic.Catalog
 	originURL string
 	settings  *admin.Settings
@@ -50,7 +51,7 @@ func startFixture(t *testing.T) *fixture {
 		Cluster: clustertest.Start(t, cluster.Options{GatewayCount: 1}),
 		catalog: testutil.Must(synthetic.NewCatalog(1, 1, chunkCount*synthetic.ChunkDuration)),
 	}
-	f.admin = testutil.Must(admin.NewClient(f.Config, ""))
+	f.admin = testutil.Must(adminclient.New(f.Config, ""))
 	f.settings = testutil.Must(f.admin.GetSettings(t.Context()))
 	server := httptest.NewServer(origin.NewHandler(origin.Options{Synthetic: f.catalog}))
 	t.Cleanup(server.Close)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -35,7 +36,7 @@ type harness struct {
 	*cluster.Cluster
 	t         *testing.T
 	ctx       context.Context
-	admin     *admin.Client
+	admin     *adminclient.Client
 	issuer    *auth.Issuer
 	viewerTLS *tls.Config
 }
@@ -54,7 +55,7 @@ func startClusterWith(t *testing.T, options cluster.Options) *harness {
 	t.Helper()
 	h := &harness{Cluster: clustertest.Start(t, options)}
 	var err error
-	h.admin, err = admin.NewClient(h.Config, "")
+	h.admin, err = adminclient.New(h.Config, "")
 	testutil.RequireNoError(t, err)
 	h.issuer, err = h.Config.LoadLoginIssuer()
 	testutil.RequireNoError(t, err)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -59,7 +59,7 @@ func TestAuthorityRotationRefusesALeakedCertificate(t *testing.T) {
 	}
 
 	h.requireOutput("rotate-authority", true, "Step 1 of 3")
-	h.viewerTLS, h.admin = testutil.Must(h.Config.LoadViewerTLS()), testutil.Must(admin.NewClient(h.Config, ""))
+	h.viewerTLS, h.admin = testutil.Must(h.Config.LoadViewerTLS()), testutil.Must(adminclient.New(h.Config, ""))
 	leaked := testutil.Must(h.copyConfiguration().LoadNetwork(cluster.Gateway(1)))
 	h.runUnderTraffic(func() {
 		h.waitForOutput("rotate-authority", "Step 2 of 3")

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -151,7 +152,7 @@ func startStoredCluster(t *testing.T, path string) (h *harness, expected expecta
 	}
 	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
 	// The issuer of admin tokens is the cluster's ID.
-	h.admin, err = admin.NewClient(h.Config, "")
+	h.admin, err = adminclient.New(h.Config, "")
 	testutil.RequireNoError(t, err)
 	return h, expected
 }

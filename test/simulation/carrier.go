@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
@@ -27,11 +28,11 @@ func (p *process) carrySettlement() {
 			continue
 		}
 		r := p.newRequest(core.GroupID(index))
-		r.batch.Tick(carrierInterval)
+		r.batch.Append(&op.Tick{Elapsed: carrierInterval})
 		r.operations = append(r.operations, operation{})
 		for destination, cursor := range shard.carrier.cursors {
 			if destination != index {
-				r.batch.Acknowledge(uint16(destination), cursor)
+				r.batch.Append(cursor.BuildAcknowledge(uint16(destination)))
 				r.operations = append(r.operations, operation{})
 				p.sendSettlement(shard, core.GroupID(destination))
 			}
@@ -48,7 +49,7 @@ func (p *process) sendSettlement(source *shardHost, destination core.GroupID) {
 	}
 	p.network.transmit(p.id, leader, func(receiver *process) {
 		r := p.newRequest(destination)
-		r.batch.Deliver(message)
+		r.batch.Append(&op.Deliver{Message: message})
 		r.operations = append(r.operations, operation{acknowledge: func(result *ledger.Result) {
 			cursor := result.Cursor
 			p.network.transmit(leader, p.id, func(*process) { cursors[destination] = cursor })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
@@ -249,7 +250,7 @@ func (s *simulation) checkOverride() {
 	if !p.core.HasState(group) {
 		return // the replica moved away meanwhile
 	}
-	r.batch.StartGeneration(1)
+	r.batch.Append(&op.StartGeneration{Generation: 1})
 	p.step(func() {
 		if err := p.core.Override(group, p.finishEntry(r), func(error) {}); err != nil {
 			s.failf("override of group %d on node %d failed: %v", group, p.id, err)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -53,7 +54,7 @@ func (m *model) checkBalance(id payword.AccountID, balance protocol.Balance) {
 	}
 }
 
-func (m *model) checkDeposit(deposit *ledger.Deposit, result *ledger.Result) {
+func (m *model) checkDeposit(deposit *op.Deposit, result *ledger.Result) {
 	if result.Code != protocol.CodeOK || result.Duplicate != m.deposits[deposit.Reference] {
 		m.failf("deposit returned code %v and duplicate %t, expected success and duplicate %t", result.Code, result.Duplicate, m.deposits[deposit.Reference])
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -146,7 +147,7 @@ func (p *process) proposeClientBatch(group core.GroupID) {
 		c := choose(p.simulation, p.workload.clients[group]...)
 		switch draw := p.random.IntN(10); {
 		case c.session == payword.SessionID{}:
-			r.batch.StartSession(c.id)
+			r.batch.Append(&op.StartSession{Account: c.id})
 			r.operations = append(r.operations, operation{acknowledge: func(result *ledger.Result) { c.session = result.Session }})
 		case draw == 0:
 			p.addDeposit(r, c)
@@ -161,11 +162,11 @@ func (p *process) proposeClientBatch(group core.GroupID) {
 
 func (s *simulation) addDeposit(r *request, c *client) {
 	number := s.random.IntN(12) // so references repeat
-	deposit := &ledger.Deposit{
-		Account: c.id, Reference: ledger.HashReference(fmt.Sprint(c.id, number)),
+	deposit := &op.Deposit{
+		Account: c.id, Reference: op.HashReference(fmt.Sprint(c.id, number)),
 		Amount: int64(5000 * (number + 1)), Class: []payword.Class{payword.Cash, payword.Promo}[number%2],
 	}
-	r.batch.Deposit(deposit)
+	r.batch.Append(deposit)
 	r.operations = append(r.operations, operation{check: func(result *ledger.Result) { s.checker.model.checkDeposit(deposit, result) }})
 }
 

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
@@ -35,7 +35,7 @@ type generator struct {
 	Environment
 	job          *job
 	driver       Driver
-	admin        *admin.Client
+	admin        *adminclient.Client
 	issuer       *auth.Issuer
 	viewerTLS    *tls.Config
 	directory    client.DirectorySource
@@ -79,8 +79,8 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 	return g, len(audience.Viewers), nil
 }
 
-func newAdminClient(settings *config.Cluster) (*admin.Client, error) {
-	adminClient, err := admin.NewClient(settings, "")
+func newAdminClient(settings *config.Cluster) (*adminclient.Client, error) {
+	adminClient, err := adminclient.New(settings, "")
 	if err == nil {
 		adminClient.RetryTimeout = adminRetryTimeout
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
@@ -95,7 +96,7 @@ type Result struct {
 type benchmark struct {
 	options    Options
 	cluster    *config.Cluster
-	admin      *admin.Client
+	admin      *adminclient.Client
 	parameters protocol.Parameters
 	payees     *schedule.Zipf
 	subjects   []string
@@ -139,7 +140,7 @@ func (b *benchmark) fundAccounts(ctx context.Context, result *Result) error {
 	if err != nil {
 		return err
 	}
-	if b.admin, err = admin.NewClient(b.cluster, ""); err != nil {
+	if b.admin, err = adminclient.New(b.cluster, ""); err != nil {
 		return err
 	}
 	settings, err := b.admin.GetSettings(ctx)

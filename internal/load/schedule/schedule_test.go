@@ -61,6 +61,7 @@ func TestActionsFormValidSessions(t *testing.T) {
 				isValid = previous == unseen || previous == Prepare
 			case Return:
 				isValid = previous == Abort
+			default:
 			}
 			if !isValid || action.At >= source.Duration.Duration() || action.Position >= source.Catalog.ChunkCount() && action.Kind != Linger {
 				t.Fatalf("%s: action %+v follows kind %d", name, action, previous)

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -34,7 +35,7 @@ func TestCallReportsAnUnknownOutcome(t *testing.T) {
 				RetryTimeout: time.Minute, addresses: []string{server.Listener.Addr().String()}, http: server.Client(),
 				getToken: func() (string, error) { return "token", nil },
 			}
-			_, err := Call[struct{}](t.Context(), client, http.MethodPost, depositRoute.Path, nil)
+			_, err := Call[struct{}](t.Context(), client, http.MethodPost, admin.PathAudit, nil)
 			if failure, isFailure := errors.AsType[*protocol.Error](err); !isFailure || failure.Reason != testCase.expectedCode {
 				t.Errorf("Call returned %v, expected code %v", err, testCase.expectedCode)
 			}

@@ -1,4 +1,5 @@
-package admin
+// Package adminclient calls the admin API.
+package adminclient
 
 import (
 	"bytes"
@@ -22,6 +23,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -56,9 +58,9 @@ type Client struct {
 	preferred atomic.Int64
 }
 
-// NewClient returns a Client for the brokers of cluster. If token is empty, it
+// New returns a Client for the brokers of cluster. If token is empty, it
 // signs one with all roles, for the local user, with the cluster's admin key.
-func NewClient(cluster *config.Cluster, token string) (*Client, error) {
+func New(cluster *config.Cluster, token string) (*Client, error) {
 	tlsConfig, err := cluster.LoadAdminTLS()
 	if err != nil {
 		return nil, err
@@ -113,34 +115,34 @@ func (c *Client) buildRequest(ctx context.Context, method, target string, body i
 }
 
 // GetStatus returns the state of every broker and shard.
-func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return Call[Status](ctx, c, http.MethodGet, pathStatus, nil)
+func (c *Client) GetStatus(ctx context.Context) (*admin.Status, error) {
+	return Call[admin.Status](ctx, c, http.MethodGet, admin.PathStatus, nil)
 }
 
 // RunAudit checks conservation and compares the replicas' state hashes.
-func (c *Client) RunAudit(ctx context.Context) (*Audit, error) {
-	return Call[Audit](ctx, c, http.MethodPost, pathAudit, nil)
+func (c *Client) RunAudit(ctx context.Context) (*admin.Audit, error) {
+	return Call[admin.Audit](ctx, c, http.MethodPost, admin.PathAudit, nil)
 }
 
 // GetSettings returns the current settings.
-func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
-	return Call[Settings](ctx, c, http.MethodGet, pathSettings, nil)
+func (c *Client) GetSettings(ctx context.Context) (*admin.Settings, error) {
+	return Call[admin.Settings](ctx, c, http.MethodGet, admin.PathSettings, nil)
 }
 
 // UpdateSettings applies change to the current settings and returns the result.
 // It fails with protocol.CodeConflict if they are changed concurrently.
-func (c *Client) UpdateSettings(ctx context.Context, change func(*Settings)) (*Settings, error) {
+func (c *Client) UpdateSettings(ctx context.Context, change func(*admin.Settings)) (*admin.Settings, error) {
 	settings, err := c.GetSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
 	change(settings)
-	return Call[Settings](ctx, c, http.MethodPut, pathSettings, settings)
+	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, settings)
 }
 
 // GetAccount reads one account.
-func (c *Client) GetAccount(ctx context.Context, subject string) (*Account, error) {
-	return Call[Account](ctx, c, http.MethodGet, buildAccountPath(subject), nil)
+func (c *Client) GetAccount(ctx context.Context, subject string) (*admin.Account, error) {
+	return Call[admin.Account](ctx, c, http.MethodGet, buildAccountPath(subject), nil)
 }
 
 func buildAccountPath(subject string) string {
@@ -149,55 +151,55 @@ func buildAccountPath(subject string) string {
 	if subject == "." || subject == ".." {
 		escaped = "%2E" + subject[1:]
 	}
-	return pathAccounts + escaped
+	return admin.PathAccounts + escaped
 }
 
 // GetBalances reads the balance of each subject, linearizably.
 func (c *Client) GetBalances(ctx context.Context, subjects []string) ([]protocol.Balance, error) {
-	return callInBulk[protocol.Balance](ctx, c, pathBalances, subjects)
+	return callInBulk[protocol.Balance](ctx, c, admin.PathBalances, subjects)
 }
 
 // Deposit applies deposits, allowances included.
-func (c *Client) Deposit(ctx context.Context, deposits []Deposit) ([]Result, error) {
+func (c *Client) Deposit(ctx context.Context, deposits []admin.Deposit) ([]admin.Result, error) {
 	return SendWrites(ctx, c, deposits)
 }
 
 // SetBillAmounts sets what accounts may spend on their bills.
-func (c *Client) SetBillAmounts(ctx context.Context, amounts []BillAmount) ([]Result, error) {
+func (c *Client) SetBillAmounts(ctx context.Context, amounts []admin.BillAmount) ([]admin.Result, error) {
 	return SendWrites(ctx, c, amounts)
 }
 
 // ChargeBack reverses disputable deposits.
-func (c *Client) ChargeBack(ctx context.Context, chargebacks []Chargeback) ([]Result, error) {
+func (c *Client) ChargeBack(ctx context.Context, chargebacks []admin.Chargeback) ([]admin.Result, error) {
 	return SendWrites(ctx, c, chargebacks)
 }
 
 // SetFrozen freezes or unfreezes accounts.
-func (c *Client) SetFrozen(ctx context.Context, freezes []Freeze) ([]Result, error) {
+func (c *Client) SetFrozen(ctx context.Context, freezes []admin.Freeze) ([]admin.Result, error) {
 	return SendWrites(ctx, c, freezes)
 }
 
 // SetBroker adds the broker with the given ID, or changes its settings.
-func (c *Client) SetBroker(ctx context.Context, id uint16, change BrokerChange) error {
-	_, err := Call[struct{}](ctx, c, http.MethodPut, pathBrokers+strconv.Itoa(int(id)), change)
+func (c *Client) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) error {
+	_, err := Call[struct{}](ctx, c, http.MethodPut, admin.PathBrokers+strconv.Itoa(int(id)), change)
 	return err
 }
 
 // RemoveBroker removes a broker that hosts no replica.
 func (c *Client) RemoveBroker(ctx context.Context, id uint16) error {
-	_, err := Call[struct{}](ctx, c, http.MethodDelete, pathBrokers+strconv.Itoa(int(id)), nil)
+	_, err := Call[struct{}](ctx, c, http.MethodDelete, admin.PathBrokers+strconv.Itoa(int(id)), nil)
 	return err
 }
 
 // OverrideShard forces a shard that waits for lost replicas to serve again.
-func (c *Client) OverrideShard(ctx context.Context, override Override) (*OverrideResult, error) {
-	return Call[OverrideResult](ctx, c, http.MethodPost, pathOverrides, override)
+func (c *Client) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, error) {
+	return Call[admin.OverrideResult](ctx, c, http.MethodPost, admin.PathOverrides, override)
 }
 
 // SendWrites applies items, and returns one result for each.
-func SendWrites[Item Write](ctx context.Context, c *Client, items []Item) ([]Result, error) {
+func SendWrites[Item admin.Write](ctx context.Context, c *Client, items []Item) ([]admin.Result, error) {
 	var item Item
-	return callInBulk[Result](ctx, c, item.Route().Path, items)
+	return callInBulk[admin.Result](ctx, c, item.Route().Path, items)
 }
 
 func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, items []Item) ([]Output, error) {
@@ -205,11 +207,11 @@ func callInBulk[Output, Item any](ctx context.Context, c *Client, path string, i
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	start := 0
-	for chunk := range slices.Chunk(items, MaxItemsPerRequest) {
+	for chunk := range slices.Chunk(items, admin.MaxItemsPerRequest) {
 		offset := start
 		start += len(chunk)
 		group.Go(func() error {
-			response, err := Call[ResultList[Output]](ctx, c, http.MethodPost, path, ItemList[Item]{chunk})
+			response, err := Call[admin.ResultList[Output]](ctx, c, http.MethodPost, path, admin.ItemList[Item]{Items: chunk})
 			if err == nil && len(response.Results) != len(chunk) {
 				err = fmt.Errorf("%s returned %d results for %d items", path, len(response.Results), len(chunk))
 			}
@@ -284,7 +286,7 @@ func (c *Client) send(ctx context.Context, method, target string, body []byte, o
 		failure = new(protocol.Error)
 		output = failure
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodySize)).Decode(output); err != nil {
+	if err := json.NewDecoder(io.LimitReader(response.Body, admin.MaxBodySize)).Decode(output); err != nil {
 		return protocol.Errorf(protocol.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
 	}
 	return failure

@@ -1,9 +1,10 @@
-package admin
+package adminserver
 
 import (
 	"net/http"
 	"strconv"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -14,22 +15,22 @@ func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *protoco
 
 func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Audit, *protocol.Error) { return s.options.Backend.RunAudit(ctx) })
+	return retryUntilFinal(ctx, func() (*admin.Audit, *protocol.Error) { return s.options.Backend.RunAudit(ctx) })
 }
 
 func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Settings, *protocol.Error) { return s.options.Backend.GetSettings(ctx) })
+	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.GetSettings(ctx) })
 }
 
 func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var settings Settings
-	if failure := httpjson.ReadStrictBody(request, maxBodySize, &settings); failure != nil {
+	var settings admin.Settings
+	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &settings); failure != nil {
 		return nil, failure
 	}
 	log.recordStart("settings", settings)
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
+	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
 }
 
 func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {
@@ -41,10 +42,10 @@ func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {
 }
 
 func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var change BrokerChange
+	var change admin.BrokerChange
 	id, failure := parseBrokerID(request)
 	if failure == nil {
-		failure = httpjson.ReadStrictBody(request, maxBodySize, &change)
+		failure = httpjson.ReadStrictBody(request, admin.MaxBodySize, &change)
 	}
 	if failure != nil {
 		return nil, failure
@@ -63,8 +64,8 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 }
 
 func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var override Override
-	if failure := httpjson.ReadStrictBody(request, maxBodySize, &override); failure != nil {
+	var override admin.Override
+	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &override); failure != nil {
 		return nil, failure
 	}
 	if shardCount := s.options.Cluster.ShardCount; override.Shard >= shardCount {

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/keystore"
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -15,15 +16,6 @@ import (
 )
 
 const drainPollInterval = 250 * time.Millisecond
-
-// FindBroker returns the status of the member with the given ID.
-func (s *Status) FindBroker(id uint16) (BrokerStatus, error) {
-	index := slices.IndexFunc(s.Brokers, func(broker BrokerStatus) bool { return broker.ID == id })
-	if index < 0 {
-		return BrokerStatus{}, protocol.Errorf(protocol.CodeNotFound, "broker %d is not a member of the cluster", id)
-	}
-	return s.Brokers[index], nil
-}
 
 // SetDraining starts or cancels the draining of a broker, and keeps its other settings.
 func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) error {
@@ -36,7 +28,7 @@ func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) erro
 		return err
 	}
 	broker.Draining = draining
-	return c.SetBroker(ctx, id, BrokerChange{Member: broker.Member})
+	return c.SetBroker(ctx, id, admin.BrokerChange{Member: broker.Member})
 }
 
 // WaitUntilDrained returns once a broker hosts no replica. It calls
@@ -77,7 +69,7 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 	if err != nil {
 		return 0, err
 	}
-	if _, err := c.UpdateSettings(ctx, func(s *Settings) {
+	if _, err := c.UpdateSettings(ctx, func(s *admin.Settings) {
 		s.RemoveKey(key.ID)
 		s.PublicKeys = append(s.PublicKeys, key)
 	}); err != nil {
@@ -86,7 +78,7 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 	if sleep.For(ctx, propagationDelay) != nil {
 		return 0, ctx.Err()
 	}
-	_, err = c.UpdateSettings(ctx, func(s *Settings) { s.KeyID = key.ID })
+	_, err = c.UpdateSettings(ctx, func(s *admin.Settings) { s.KeyID = key.ID })
 	return key.ID, err
 }
 

@@ -1,8 +1,7 @@
-package admin
+package adminserver
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -12,16 +11,6 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-// GetStatement returns the statement of the last dayCount days, as far as the brokers keep them.
-func (c *Client) GetStatement(ctx context.Context, subject string, dayCount int) (*history.Statement, error) {
-	return Call[history.Statement](ctx, c, http.MethodGet, buildAccountPath(subject)+"/statement?days="+strconv.Itoa(dayCount), nil)
-}
-
-// GetHistory returns what GetStatement is built from, so that an archive can extend it.
-func (c *Client) GetHistory(ctx context.Context, subject string) (*history.AccountHistory, error) {
-	return Call[history.AccountHistory](ctx, c, http.MethodGet, buildAccountPath(subject)+"/history", nil)
-}
 
 func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	dayCount, failure := history.ParseDayCount(cmp.Or(request.FormValue("days"), strconv.Itoa(history.DefaultDayCount)))

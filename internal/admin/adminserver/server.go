@@ -1,4 +1,5 @@
-package admin
+// Package adminserver serves the admin API. Every broker runs it.
+package adminserver
 
 import (
 	"context"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpjson"
@@ -38,18 +40,18 @@ type Backend interface {
 	BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error)
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
-	GetStatus(ctx context.Context) *Status
-	RunAudit(ctx context.Context) (*Audit, *protocol.Error)
-	GetSettings(ctx context.Context) (*Settings, *protocol.Error)
+	GetStatus(ctx context.Context) *admin.Status
+	RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error)
+	GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error)
 	// ReplaceSettings stores settings if settings.Revision is the current revision.
-	ReplaceSettings(ctx context.Context, settings Settings) (*Settings, *protocol.Error)
-	SetBroker(ctx context.Context, id uint16, change BrokerChange) *protocol.Error
+	ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error)
+	SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error
 	RemoveBroker(ctx context.Context, id uint16) *protocol.Error
-	OverrideShard(ctx context.Context, override Override) (*OverrideResult, *protocol.Error)
+	OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error)
 }
 
-// ServerOptions configures a Server.
-type ServerOptions struct {
+// Options configures a Server.
+type Options struct {
 	Cluster *config.Cluster
 	// Router must hold a broker's certificate.
 	Router  *router.Router
@@ -61,7 +63,7 @@ type ServerOptions struct {
 
 // Server serves the admin API, for all shards, and the broker's monitoring endpoints.
 type Server struct {
-	options    ServerOptions
+	options    Options
 	verifier   *auth.Verifier
 	accountKey []byte
 	mux        *http.ServeMux
@@ -86,30 +88,30 @@ func (s *Server) listRoutes() []route {
 	accountReaders := []auth.Role{auth.RoleSupport, auth.RoleBilling}
 	billing, operator := []auth.Role{auth.RoleBilling}, []auth.Role{auth.RoleOperator}
 	routes := []route{
-		{"GET " + pathStatus, anyRole, s.handleStatus},
-		{"POST " + pathAudit, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleAudit},
-		{"GET " + pathSettings, anyRole, s.handleGetSettings},
-		{"PUT " + pathSettings, operator, s.handlePutSettings},
-		{"PUT " + pathBrokers + "{id}", operator, s.handlePutBroker},
-		{"DELETE " + pathBrokers + "{id}", operator, s.handleDeleteBroker},
-		{"POST " + pathOverrides, operator, s.handleOverride},
-		{"GET " + pathAccounts + "{account}", accountReaders, s.handleAccount},
-		{"GET " + pathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
-		{"GET " + pathAccounts + "{account}/statement", accountReaders, s.handleStatement},
-		{"GET " + pathAccounts + "{account}/history", accountReaders, s.handleHistory},
-		{"POST " + pathBalances, accountReaders, s.handleBalances},
-		{"POST " + pathPeriods + "{period}/close", billing, s.handleClosePeriod},
-		{"GET " + pathPeriods + "{period}", billing, s.handleGetPeriod},
-		{"GET " + pathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
+		{"GET " + admin.PathStatus, anyRole, s.handleStatus},
+		{"POST " + admin.PathAudit, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleAudit},
+		{"GET " + admin.PathSettings, anyRole, s.handleGetSettings},
+		{"PUT " + admin.PathSettings, operator, s.handlePutSettings},
+		{"PUT " + admin.PathBrokers + "{id}", operator, s.handlePutBroker},
+		{"DELETE " + admin.PathBrokers + "{id}", operator, s.handleDeleteBroker},
+		{"POST " + admin.PathOverrides, operator, s.handleOverride},
+		{"GET " + admin.PathAccounts + "{account}", accountReaders, s.handleAccount},
+		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
+		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
+		{"GET " + admin.PathAccounts + "{account}/history", accountReaders, s.handleHistory},
+		{"POST " + admin.PathBalances, accountReaders, s.handleBalances},
+		{"POST " + admin.PathPeriods + "{period}/close", billing, s.handleClosePeriod},
+		{"GET " + admin.PathPeriods + "{period}", billing, s.handleGetPeriod},
+		{"GET " + admin.PathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
 	}
-	for _, write := range WriteRoutes {
+	for _, write := range admin.WriteRoutes {
 		routes = append(routes, route{"POST " + write.Path, []auth.Role{write.Role}, s.newWriteHandler(write)})
 	}
 	return routes
 }
 
-// NewServer reads the cluster's admin and account keys.
-func NewServer(options ServerOptions) (*Server, error) {
+// New reads the cluster's admin and account keys.
+func New(options Options) (*Server, error) {
 	verifier, verifierErr := options.Cluster.LoadAdminVerifier()
 	accountKey, keyErr := options.Cluster.LoadAccountKey()
 	if err := errors.Join(verifierErr, keyErr); err != nil {

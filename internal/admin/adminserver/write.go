@@ -1,4 +1,4 @@
-package admin
+package adminserver
 
 import (
 	"cmp"
@@ -8,10 +8,10 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -19,23 +19,10 @@ import (
 // maxLoggedItems is the largest write whose items are logged one by one.
 const maxLoggedItems = 16
 
-// checkItems checks a bulk request. One invalid item refuses all of them.
-func checkItems[Item any](items []Item, validate func(Item) error) *protocol.Error {
-	if len(items) > MaxItemsPerRequest {
-		return protocol.Errorf(protocol.CodeTooLarge, "request has %d items, maximum %d", len(items), MaxItemsPerRequest)
-	}
-	for index, item := range items {
-		if err := validate(item); err != nil {
-			return protocol.Errorf(protocol.CodeInvalidArgument, "item %d: %v", index, err)
-		}
-	}
-	return nil
-}
-
-func (s *Server) newWriteHandler(route *WriteRoute) handler {
+func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 	return func(request *http.Request, log *writeLog) (any, *protocol.Error) {
-		items, failure := route.DecodeItems(func(list any) *protocol.Error { return httpjson.ReadStrictBody(request, maxBodySize, list) })
-		if failure = cmp.Or(failure, checkItems(items, Write.Validate)); failure != nil {
+		items, failure := route.DecodeItems(func(list any) *protocol.Error { return httpjson.ReadStrictBody(request, admin.MaxBodySize, list) })
+		if failure = cmp.Or(failure, checkItems(items, admin.Write.Validate)); failure != nil {
 			return nil, failure
 		}
 		writes := make([]pendingWrite, len(items))
@@ -48,7 +35,7 @@ func (s *Server) newWriteHandler(route *WriteRoute) handler {
 		}
 		logWrites(log, writes)
 		results, failure := s.executeWrites(request.Context(), writes)
-		return ResultList[Result]{results}, failure
+		return admin.ResultList[admin.Result]{Results: results}, failure
 	}
 }
 
@@ -84,8 +71,8 @@ func describeOperation(operation op.Operation) string {
 }
 
 // executeWrites returns a final result for every write, or a retryable failure.
-func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]Result, *protocol.Error) {
-	results := make([]Result, len(writes))
+func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]admin.Result, *protocol.Error) {
+	results := make([]admin.Result, len(writes))
 	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
@@ -105,7 +92,7 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]Re
 		if refusal := reply.Decode(&outcome); refusal != nil {
 			results[indexes[index]].Code = refusal.Reason
 		} else {
-			results[indexes[index]] = NewResult(&outcome)
+			results[indexes[index]] = admin.NewResult(&outcome)
 		}
 	}
 	return results, nil
@@ -114,7 +101,7 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]Re
 // claimReferences binds each reference to its account, on the reference's own
 // shard, so that no reference serves two accounts. It sets the code of the writes
 // whose claim is refused.
-func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, results []Result) *protocol.Error {
+func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, results []admin.Result) *protocol.Error {
 	var claims []shardRequest
 	var indexes []int
 	for index := range writes {
@@ -129,8 +116,8 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 		addClaim(referenced.GetReference(), *referenced.RoutingKey())
 		// A number is also claimed in its normalized form. The claimant is derived from the
 		// spelling, so the ledger refuses every other spelling, whichever comes first.
-		if text := writes[index].note.Reference; NormalizeReference(text) != text {
-			addClaim(op.HashReference(NormalizeReference(text)), payword.AccountID(referenced.GetReference()))
+		if text := writes[index].note.Reference; admin.NormalizeReference(text) != text {
+			addClaim(op.HashReference(admin.NormalizeReference(text)), payword.AccountID(referenced.GetReference()))
 		}
 	}
 	replies, failure := s.executeRequests(ctx, claims)
@@ -140,51 +127,4 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 		}
 	}
 	return failure
-}
-
-func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	var subjects ItemList[string]
-	failure := httpjson.ReadStrictBody(request, maxBodySize, &subjects)
-	if failure = cmp.Or(failure, checkItems(subjects.Items, ValidateAccount)); failure != nil {
-		return nil, failure
-	}
-	requests := make([]router.Request, len(subjects.Items))
-	for index, subject := range subjects.Items {
-		account := payword.DeriveAccountID(s.accountKey, subject)
-		requests[index] = router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: &protocol.GetBalance{}}
-	}
-	replies, failure := s.callUntilFinal(request.Context(), requests)
-	balances := make([]protocol.Balance, len(replies))
-	for index := 0; failure == nil && index < len(replies); index++ {
-		failure = replies[index].Decode(&balances[index])
-	}
-	return ResultList[protocol.Balance]{balances}, failure
-}
-
-// parseAccount returns the ID of the account in the path of request.
-func (s *Server) parseAccount(request *http.Request) (payword.AccountID, *protocol.Error) {
-	subject := request.PathValue("account")
-	if err := ValidateAccount(subject); err != nil {
-		return payword.AccountID{}, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
-	}
-	return payword.DeriveAccountID(s.accountKey, subject), nil
-}
-
-func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	id, failure := s.parseAccount(request)
-	if failure != nil {
-		return nil, failure
-	}
-	read := s.routeRequest(&op.Request{Operation: &op.GetAccount{Account: id}})
-	replies, failure := s.executeRequests(request.Context(), []shardRequest{read})
-	var outcome op.Outcome
-	if failure == nil {
-		failure = replies[0].Decode(&outcome)
-	}
-	if failure != nil {
-		return nil, failure
-	}
-	account := Account{Account: request.PathValue("account"), ID: id, Shard: read.shard}
-	failure = protocol.ClassifyDecodeError(op.TypeOutcome, codec.Decode(outcome.Record, &account.AccountState))
-	return account, failure
 }

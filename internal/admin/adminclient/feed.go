@@ -1,0 +1,144 @@
+package adminclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// feedHeaderTimeout is how long a paused broker delays an archive.
+	feedHeaderTimeout = 2 * time.Second
+	// feedReadTimeout covers a whole response.
+	feedReadTimeout     = 20 * time.Second
+	maxFeedResponseSize = 128 << 20
+)
+
+// FeedClient reads the feed and the snapshots of shards. It tries each broker
+// once for each call, and is safe for concurrent use.
+type FeedClient struct {
+	client *Client
+	http   *http.Client
+	// preferred maps a shard to the index of the broker to try first.
+	preferred sync.Map
+}
+
+// NewFeedClient returns a FeedClient with the addresses and the token of c.
+func (c *Client) NewFeedClient() *FeedClient {
+	transport := c.http.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, ledger.MaxShardCount
+	transport.ResponseHeaderTimeout = feedHeaderTimeout
+	return &FeedClient{client: c, http: &http.Client{Transport: transport}}
+}
+
+// ReadEntries returns encoded feed records that follow after. If the shard's
+// leader answered, current is the shard's position at that time, and otherwise
+// nil. It fails with protocol.CodeNotFound if no reachable broker has the next
+// record although the shard has moved on.
+func (f *FeedClient) ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error) {
+	err = f.requestResource(ctx, shard, "entries?after="+admin.FormatPosition(after), feedReadTimeout, func(body io.Reader, position *ledger.Position) (err error) {
+		current = position
+		records, err = io.ReadAll(io.LimitReader(body, maxFeedResponseSize))
+		return err
+	})
+	return records, current, err
+}
+
+// ReadSnapshot passes a current snapshot of shard to consume, and calls it again
+// with another broker's if it fails.
+func (f *FeedClient) ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error {
+	return f.requestResource(ctx, shard, "snapshot", admin.SnapshotTimeout, func(body io.Reader, position *ledger.Position) error {
+		if position == nil {
+			return fmt.Errorf("snapshot has no valid header %s", admin.HeaderPosition)
+		}
+		return consume(*position, body)
+	})
+}
+
+// ReadHistoryFile returns the file of a closed segment. It fails with
+// protocol.CodeNotFound if the brokers' history does not have that segment.
+func (f *FeedClient) ReadHistoryFile(ctx context.Context, shard uint16, segment history.Segment) ([]byte, error) {
+	return f.readResource(ctx, shard, "history?name="+url.QueryEscape(segment.FormatName()))
+}
+
+// ReadOpenItems returns the items of the open segment, as a history file.
+func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error) {
+	return f.readResource(ctx, shard, "history")
+}
+
+func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) (data []byte, err error) {
+	// The response has no position, which must not turn the feed away from the leader.
+	independent := &FeedClient{client: f.client, http: f.http}
+	err = independent.requestResource(ctx, shard, resource, admin.SnapshotTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, err
+}
+
+type consumeBody func(body io.Reader, position *ledger.Position) error
+
+func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource string, timeout time.Duration, consume consumeBody) error {
+	stored, _ := f.preferred.LoadOrStore(shard, 0)
+	var failures []error
+	var refusal *protocol.Error
+	for attempt := range f.client.addresses {
+		index := (stored.(int) + attempt) % len(f.client.addresses)
+		target := fmt.Sprintf("https://%s%s%d/%s", f.client.addresses[index], admin.PathShards, shard, resource)
+		err := f.requestFromBroker(ctx, target, timeout, func(body io.Reader, position *ledger.Position) error {
+			if position == nil {
+				// Only the leader can say that the archive is current.
+				index++
+			}
+			f.preferred.Store(shard, index)
+			return consume(body, position)
+		})
+		if err == nil {
+			return nil
+		}
+		if failure, isFailure := errors.AsType[*protocol.Error](err); isFailure && (!failure.Reason.Retryable() || failure.Reason == protocol.CodeLoginExpired) {
+			refusal = failure
+		}
+		failures = append(failures, err)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "no broker served shard %d: %v", shard, failures)
+}
+
+func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeout time.Duration, consume consumeBody) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := f.client.buildRequest(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return err
+	}
+	response, err := f.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		failure := new(protocol.Error)
+		if err := json.NewDecoder(io.LimitReader(response.Body, admin.MaxBodySize)).Decode(failure); err != nil {
+			return fmt.Errorf("GET %s: decode the response with status %d: %w", target, response.StatusCode, err)
+		}
+		return failure
+	}
+	if position, err := admin.ParsePosition(response.Header.Get(admin.HeaderPosition)); err == nil {
+		return consume(response.Body, &position)
+	}
+	return consume(response.Body, nil)
+}

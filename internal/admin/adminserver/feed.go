@@ -1,0 +1,101 @@
+package adminserver
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// FeedBackend gives access to the broker's own replicas.
+type FeedBackend interface {
+	// ReadPosition is a linearizable read. It fails unless the broker leads shard.
+	ReadPosition(shard uint16) (ledger.Position, *protocol.Error)
+	// TakeArchiveSnapshot is a linearizable read. It fails unless the broker leads shard.
+	TakeArchiveSnapshot(shard uint16) (*history.Snapshot, *protocol.Error)
+	// ReadHistoryFile returns the history file with name, or the items of the open
+	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
+	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
+	// ReadAccountHistory is a linearizable read, on whichever broker leads the account's shard.
+	ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error)
+	// ReadSpool returns the records that follow after, if the broker has any.
+	ReadSpool(shard uint16, after ledger.Position) ([]byte, error)
+}
+
+func (s *Server) addFeed() {
+	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
+		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile,
+	} {
+		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			var shard uint16
+			_, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
+			if failure == nil {
+				shard, failure = s.parseShard(request.PathValue("shard"))
+			}
+			if failure == nil {
+				failure = serve(writer, request, shard)
+			}
+			if failure != nil {
+				httpjson.WriteResponse(writer, nil, failure)
+			}
+		})
+	}
+}
+
+func (s *Server) parseShard(text string) (uint16, *protocol.Error) {
+	shard, err := strconv.ParseUint(text, 10, 16)
+	if count := s.options.Cluster.ShardCount; err != nil || uint16(shard) >= count {
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard %q is not between 0 and %d", text, count-1)
+	}
+	return uint16(shard), nil
+}
+
+func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
+	after, err := admin.ParsePosition(request.FormValue("after"))
+	if err != nil {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "after: %v", err)
+	}
+	position, notLeading := s.options.Backend.ReadPosition(shard)
+	records, err := s.options.Backend.ReadSpool(shard, after)
+	switch {
+	case err != nil:
+		return protocol.Errorf(protocol.CodeUnavailable, "feed of shard %d: %v", shard, err)
+	case len(records) == 0 && notLeading != nil:
+		return notLeading
+	case len(records) == 0 && after != position:
+		return protocol.Errorf(protocol.CodeNotFound, "shard %d is at %s, and its leader has no entry after %s", shard, admin.FormatPosition(position), admin.FormatPosition(after))
+	case notLeading == nil:
+		writer.Header().Set(admin.HeaderPosition, admin.FormatPosition(position))
+	}
+	_, _ = writer.Write(records) // fails only if the client has gone
+	return nil
+}
+
+func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
+	snapshot, failure := s.options.Backend.TakeArchiveSnapshot(shard)
+	if failure != nil {
+		return failure
+	}
+	defer snapshot.Release()
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(admin.SnapshotTimeout)) // supported by net/http's writers
+	writer.Header().Set(admin.HeaderPosition, admin.FormatPosition(snapshot.Position()))
+	_, _ = snapshot.WriteTo(writer) // fails only if the client has gone
+	return nil
+}
+
+func (s *Server) serveHistoryFile(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
+	data, failure := s.options.Backend.ReadHistoryFile(shard, request.FormValue("name"))
+	if failure == nil {
+		_, _ = writer.Write(data) // fails only if the client has gone
+	}
+	return failure
+}
