@@ -30,7 +30,7 @@ export interface CoreSettings {
 }
 
 export interface CoreSwarm {
-  iceServers: { urls: string[]; username: string; credential: string }[];
+  getIceServers(): Promise<{ urls: string[]; username: string; credential: string }[]>;
   relayOnly: boolean;
   useCash: boolean;
   fetchDirectory(signal: AbortSignal): Promise<Uint8Array>;

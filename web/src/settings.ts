@@ -59,11 +59,15 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
   directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
   directoryUrl.searchParams.set("format", "binary");
   return {
-    iceServers: (options.iceServers ?? []).map(({ urls, username = "", credential = "" }) => ({
-      urls: listValues(urls),
-      username,
-      credential,
-    })),
+    async getIceServers() {
+      const { iceServers = [] } = options;
+      const servers = typeof iceServers === "function" ? await iceServers() : iceServers;
+      return servers.map(({ urls, username = "", credential = "" }) => ({
+        urls: listValues(urls),
+        username,
+        credential,
+      }));
+    },
     relayOnly: options.relayOnly === true,
     useCash: options.useCash === true,
     reportError,

@@ -45,8 +45,11 @@ export interface SwarmOptions {
   account: string;
   /** Returns a login token. It is called again when the token expires. */
   login: () => string | Promise<string>;
-  /** STUN and TURN servers. Without one, only viewers on the same network connect. */
-  iceServers?: RTCIceServer[];
+  /**
+   * STUN and TURN servers. Without one, only viewers on the same network connect. A function is called before each
+   * connection, so that it can renew TURN credentials; it should cache them until they expire.
+   */
+  iceServers?: RTCIceServer[] | (() => RTCIceServer[] | Promise<RTCIceServer[]>);
   /** Sends all traffic through TURN, which hides the viewer's address from peers. */
   relayOnly?: boolean;
   /** Lets cash pay for chunks once allowance and promo are used up. */

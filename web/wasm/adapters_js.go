@@ -10,7 +10,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/jsbridge"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
-	"github.com/novellastream/chunkpay/peer/webrtc"
 )
 
 const walletSaveTimeout = 10 * time.Second
@@ -109,17 +108,4 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		UseCash:  swarm.Get("useCash").Bool(),
 		Handlers: client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
 	}
-}
-
-// newTransport returns the WebRTC transport that a CoreSwarm describes.
-func newTransport(swarm js.Value) *webrtc.Transport {
-	return webrtc.New(webrtc.Config{
-		RelayOnly: swarm.Get("relayOnly").Bool(),
-		ICEServers: convertArray(swarm.Get("iceServers"), func(server js.Value) webrtc.ICEServer {
-			return webrtc.ICEServer{
-				URLs:     convertArray(server.Get("urls"), js.Value.String),
-				Username: server.Get("username").String(), Credential: server.Get("credential").String(),
-			}
-		}),
-	})
 }

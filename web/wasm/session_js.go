@@ -61,13 +61,9 @@ func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
 	if !swarm.Truthy() {
 		return peer.New(config)
 	}
-	transport := newTransport(swarm)
+	transport := &renewingTransport{swarm: swarm}
 	config.Transports = []peer.Transport{transport}
-	time.AfterFunc(validationDelay, func() {
-		if err := transport.Validate(); err != nil {
-			swarm.Call("reportError", map[string]any{"code": "webrtc_unavailable", "message": err.Error()})
-		}
-	})
+	time.AfterFunc(validationDelay, transport.validate)
 	config.Client = new(buildClientConfig(swarm, options.Get("wallet")))
 	started, err := peer.New(config)
 	if err == nil {

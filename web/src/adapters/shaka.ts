@@ -3,9 +3,9 @@ import type { Chunkpay } from "../chunkpay.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "../player.js";
 
-type Shaka = typeof shaka.default;
-type Plugin = shaka.default.extern.SchemePlugin;
-type ShakaRequest = shaka.default.extern.Request;
+type Shaka = typeof shaka;
+type Plugin = shaka.extern.SchemePlugin;
+type ShakaRequest = shaka.extern.Request;
 
 /** What the request filter of an attached player knows about a request. */
 interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
@@ -16,8 +16,8 @@ interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
 /** Shaka has one plugin for each scheme in the whole page. It sends the requests that are not in this map as usual. */
 const routes = new WeakMap<ShakaRequest, Route>();
 
-/** Routes the manifests and segments of `player` through `chunkpay`. Call it before `player.load`. */
-export function attachShaka(chunkpay: Chunkpay, player: shaka.default.Player, library: Shaka): void {
+/** Routes the manifests and segments of `player` through `chunkpay`. Call it after `configure` and before `load`. */
+export function attachShaka(chunkpay: Chunkpay, player: shaka.Player, library: Shaka): void {
   if (!chunkpay.isSupported) return;
   const { NetworkingEngine } = library.net;
   const { RequestType, PluginPriority } = NetworkingEngine;
@@ -35,14 +35,13 @@ export function attachShaka(chunkpay: Chunkpay, player: shaka.default.Player, li
     request.retryParameters.connectionTimeout = 0;
   });
 
-  let pageLimit: number | undefined;
+  // Shaka makes its first choice with a copy of the configuration from before the playlist, so the limit cannot go there.
+  let maxBandwidth = Infinity;
+  const { abrFactory } = player.getConfiguration();
+  player.configure({ abrFactory: () => limitBandwidth(abrFactory(), () => maxBandwidth) });
   chunkpay.attachPlayer({
     getMedia: () => player.getMediaElement(),
-    limitBitrate(lockedBitsPerSecond) {
-      pageLimit ??= player.getConfiguration().abr.restrictions.maxBandwidth;
-      player.configure("abr.restrictions.maxBandwidth", Math.min(pageLimit, (lockedBitsPerSecond ?? Infinity) - 1));
-      if (lockedBitsPerSecond === undefined) pageLimit = undefined;
-    },
+    limitBitrate: (lockedBitsPerSecond = Infinity) => void (maxBandwidth = lockedBitsPerSecond - 1),
   });
   // Shaka has no event for its destruction.
   const destroy = player.destroy.bind(player);
@@ -52,11 +51,23 @@ export function attachShaka(chunkpay: Chunkpay, player: shaka.default.Player, li
   };
 }
 
+function limitBandwidth(manager: shaka.extern.AbrManager, getMaxBandwidth: () => number): shaka.extern.AbrManager {
+  const [configure, chooseVariant] = [manager.configure.bind(manager), manager.chooseVariant.bind(manager)];
+  let pageConfig: shaka.extern.AbrConfiguration;
+  manager.configure = (config) => void configure((pageConfig = config));
+  manager.chooseVariant = (...all) => {
+    const maxBandwidth = Math.min(pageConfig.restrictions.maxBandwidth, getMaxBandwidth());
+    configure({ ...pageConfig, restrictions: { ...pageConfig.restrictions, maxBandwidth } });
+    return chooseVariant(...all);
+  };
+  return manager;
+}
+
 function createPlugin({ net, util }: Shaka): Plugin {
   const usualPlugin = net.HttpFetchPlugin.isSupported() ? net.HttpFetchPlugin : net.HttpXHRPlugin;
   const sendAsUsual: Plugin = (...all) => usualPlugin.parse(...all) as ReturnType<Plugin>;
   const { Code, Category, Severity } = util.Error;
-  const createError = (code: shaka.default.util.Error.Code, ...data: unknown[]) =>
+  const createError = (code: shaka.util.Error.Code, ...data: unknown[]) =>
     new util.Error(Severity.RECOVERABLE, Category.NETWORK, code, ...data);
 
   return (uri, request, type, reportProgress, reportHeaders, config) => {
@@ -64,7 +75,7 @@ function createPlugin({ net, util }: Shaka): Plugin {
     if (!route) return sendAsUsual(uri, request, type, reportProgress, reportHeaders, config);
     const controller = new AbortController();
     /** The result of the last request to the origin. */
-    let last: { response: shaka.default.extern.Response; durationMs: number } | { error: unknown };
+    let last: { response: shaka.extern.Response; durationMs: number } | { error: unknown };
 
     const send = async ({ url, headers, withCredentials }: HttpRequest): Promise<HttpResponse> => {
       const allowCrossSiteCredentials = withCredentials ?? request.allowCrossSiteCredentials;
@@ -101,7 +112,7 @@ function createPlugin({ net, util }: Shaka): Plugin {
     const { kind, startSeconds, chunkpay } = route;
     const loading = chunkpay
       .load({ kind, startSeconds, url: uri, headers: request.headers, signal: controller.signal, send })
-      .then((response): shaka.default.extern.Response => {
+      .then((response): shaka.extern.Response => {
         const { status, url, data, original, durationMs } = response;
         if (controller.signal.aborted) throw createError(Code.OPERATION_ABORTED, uri, type);
         if (original && "error" in last) throw last.error;

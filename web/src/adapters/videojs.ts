@@ -28,7 +28,7 @@ const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
 };
 
 /** Routes the playlists and segments of `player` through `chunkpay`. Call it before `player.src`. */
-export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof videojs.default>): void {
+export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof videojs>): void {
   if (!chunkpay.isSupported) return;
   const getVhs = () => (player.tech(true) as { vhs?: Vhs } | undefined)?.vhs;
   player.one("xhr-hooks-ready", () =>
