@@ -1,18 +1,26 @@
 #!/bin/sh
 # Builds, lints and tests the npm package and the player page. Needs Go and
-# Node.js 20 or later. As root on Debian it first installs ffmpeg and the
-# browsers. Tests that lack one of them are skipped, or fail if CI=true.
+# Node.js 20 or later. As root on Debian it first installs ffmpeg, the browsers
+# and a JDK. Tests that lack one of them are skipped, or fail if CI=true.
 set -eu
 cd "$(dirname "$0")/../web"
 
-missing_packages=
-for package in ffmpeg chromium firefox-esr; do
-	command -v "$package" >/dev/null || missing_packages="$missing_packages $package"
-done
-if [ -n "$missing_packages" ] && [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null; then
-	# shellcheck disable=SC2086 # The list is split into arguments.
-	apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -qq -y $missing_packages ||
-		echo "could not install$missing_packages" >&2
+# Qt WebEngine is Chromium 87, as in a TV. WebKitGTK needs a display, and GStreamer for H.264.
+packages="ffmpeg chromium firefox-esr iproute2 python3-pyqt5.qtwebengine
+	webkit2gtk-driver xvfb xauth gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad"
+command -v javac >/dev/null || packages="$packages default-jdk-headless"
+
+if [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null; then
+	missing_packages=
+	for package in $packages; do
+		dpkg-query -W -f '${Status}' "$package" 2>/dev/null | grep -q 'ok installed' ||
+			missing_packages="$missing_packages $package"
+	done
+	if [ -n "$missing_packages" ]; then
+		apt-get update -qq
+		# shellcheck disable=SC2086 # The list is split into arguments.
+		DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=300 install -qq -y --no-install-recommends $missing_packages
+	fi
 fi
 
 npm ci --ignore-scripts

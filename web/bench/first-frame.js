@@ -1,24 +1,42 @@
-// Measures the time to the first frame of plain hls.js and of chunkpay, alternately, with the module cached.
-import { runMeasurement } from "./site.js";
+// Measures the time to the first frame of each player, plain and with chunkpay alternately, each run in a new tab.
+// The page's scripts are loaded before the clock starts.
+import { launchBrowser } from "../test/browser.js";
+import { FORMATS, Site } from "../test/site/site.js";
+import { publishTitle } from "../test/site/titles.js";
 
-const WARM_UP_COUNT = 3;
+const WARM_UP_COUNT = 2;
 const RUN_COUNT = 9;
 
-await runMeasurement(async (site) => {
-  for (site.latencyMs of [0, 30]) {
-    const samples = { plain: [], chunkpay: [] };
-    for (let run = -WARM_UP_COUNT; run < RUN_COUNT; run++) {
-      for (const [engine, times] of Object.entries(samples)) {
-        const { page, firstFrameMs } = await site.openViewer(engine, "viewer");
-        if (run >= 0) times.push(Math.round(firstFrameMs));
-        await page.close();
+const site = await Site.start();
+const browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+
+async function measureFirstFrame(config, latencyMs) {
+  const viewer = await site.createViewer({ title: "simple", ...config });
+  viewer.cdn.latencyMs = latencyMs;
+  await viewer.open(browser, browser.defaultBrowserContext());
+  const firstFrameMs = await viewer.waitUntil("it shows a frame", (state) => state.firstFrameMs);
+  await viewer.dispose();
+  return Math.round(firstFrameMs);
+}
+
+try {
+  await publishTitle(site.cluster, "simple");
+  for (const [player, formats] of Object.entries(FORMATS)) {
+    for (const latencyMs of [0, 30]) {
+      const [format, plain, assisted] = [formats.at(-1), [], []];
+      for (let run = -WARM_UP_COUNT; run < RUN_COUNT; run++) {
+        for (const times of [plain, assisted]) {
+          const timeMs = await measureFirstFrame({ player, format, isPlain: times === plain }, latencyMs);
+          if (run >= 0) times.push(timeMs);
+        }
       }
-    }
-    for (const [engine, times] of Object.entries(samples)) {
-      times.sort((a, b) => a - b);
+      const summarize = (times) => `${times.sort((a, b) => a - b)[RUN_COUNT >> 1]} ms (${times[0]} to ${times.at(-1)})`;
       console.log(
-        `CDN latency ${site.latencyMs} ms, ${engine}: median ${times[RUN_COUNT >> 1]} ms of ${times.join(" ")}`,
+        `player ${player}, format ${format}, CDN latency ${latencyMs} ms: plain ${summarize(plain)}, chunkpay ${summarize(assisted)}`,
       );
     }
   }
-});
+} finally {
+  await site.stop();
+  await browser.close();
+}

@@ -4,9 +4,7 @@ import Hls from "hls.js";
 const RENDITION_480P = 1;
 
 const ENGINES = {
-  plain: () => new Hls({ startLevel: RENDITION_480P }),
-
-  async chunkpay({ titleUrl, publisherKey, account, token, gatewayUrl }, totals) {
+  async chunkpay({ titleUrl, publisherKey, account, token, gatewayUrl, hlsConfig }, totals) {
     const { Chunkpay } = await import("../dist/index.js");
     const chunkpay = new Chunkpay({
       title: "sample",
@@ -16,7 +14,7 @@ const ENGINES = {
       settings: { upload: true },
       swarm: { account, login: () => token, gatewayUrl },
     });
-    const hls = new Hls({ ...chunkpay.hlsConfig, startLevel: RENDITION_480P });
+    const hls = new Hls({ ...chunkpay.hlsConfig, ...hlsConfig, startLevel: RENDITION_480P });
     chunkpay.attach(hls);
     chunkpay.on("statistics", ({ peerBytes, originBytes }) => Object.assign(totals, { peerBytes, originBytes }));
     return hls;
@@ -34,9 +32,8 @@ const ENGINES = {
   },
 };
 
-/** Starts playback, and returns the milliseconds to the first frame. */
+/** Starts playback, and waits for the first frame. */
 window.play = async (engine, options) => {
-  const startedAt = performance.now();
   const video = document.querySelector("video");
   window.totals = { peerBytes: 0, originBytes: 0, stallCount: 0 };
   const hls = await ENGINES[engine](options, window.totals);
@@ -45,5 +42,4 @@ window.play = async (engine, options) => {
   hls.attachMedia(video);
   await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
   video.addEventListener("waiting", () => window.totals.stallCount++);
-  return performance.now() - startedAt;
 };

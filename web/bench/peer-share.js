@@ -1,6 +1,6 @@
 // Measures the peer share of chunkpay and of p2p-media-loader, alternately, on one audience.
 //
-//   node bench/peer-share.js [--join-interval SECONDS] [--watch SECONDS] [--runs COUNT] [--engine NAME]...
+//   node bench/peer-share.js [--join-interval SECONDS] [--watch SECONDS] [--runs COUNT] [--buffer SECONDS] [--engine NAME]...
 //
 // The share of played bytes comes from the CDN's log, so it is the same measurement for both. The share of downloaded
 // bytes comes from each engine's counters, and includes what was fetched ahead and never played.
@@ -16,6 +16,8 @@ const { values: options } = parseArgs({
     "join-interval": { type: "string", default: "5" },
     // How long the audience plays after the last viewer has joined. With 180, every page plays the whole title.
     watch: { type: "string", default: "60" },
+    // The buffer of hls.js with chunkpay. By default it is that of hls.js, which holds the whole sample title.
+    buffer: { type: "string" },
     runs: { type: "string", default: "3" },
     engine: { type: "string", multiple: true, default: ["chunkpay", "p2p-media-loader"] },
   },
@@ -74,6 +76,8 @@ async function measureAudience(site, engine, accounts) {
 
 await runMeasurement(async (site) => {
   site.latencyMs = 30;
+  if (options.buffer)
+    site.hlsConfig = { maxBufferLength: Number(options.buffer), maxMaxBufferLength: Number(options.buffer) };
   for (let run = 0; run < runCount; run++) {
     for (const engine of options.engine) {
       await measureAudience(

@@ -70,7 +70,7 @@ export async function runMeasurement(measure) {
   const host = `127.0.0.1:${server.address().port}`;
   site.browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
 
-  /** Plays the title in a new tab, and returns the tab and its milliseconds to the first frame. */
+  /** Plays the title in a new tab until its first frame. */
   site.openViewer = async (engine, account) => {
     const { token } = await cluster.run("login-token", account);
     const page = await openTab(site.browser);
@@ -82,8 +82,10 @@ export async function runMeasurement(measure) {
       publisherKey: cluster.publisherKey,
       account,
       token,
+      hlsConfig: site.hlsConfig,
     };
-    return { page, firstFrameMs: await page.evaluate((...all) => window.play(...all), engine, options) };
+    await page.evaluate((...all) => window.play(...all), engine, options);
+    return { page };
   };
   try {
     await measure(site);

@@ -4,6 +4,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import puppeteer from "puppeteer-core";
 import { waitUntil } from "./cluster.js";
+import { instrumentWebRtc } from "./site/webrtc.js";
 
 const PROGRAM_NAMES = {
   chrome: ["chromium", "chromium-browser", "google-chrome"],
@@ -11,18 +12,19 @@ const PROGRAM_NAMES = {
 };
 
 // A browser offers every interface, loopback included, only to a page that may use the camera.
+export const LOOPBACK_FLAGS = [
+  "--allow-loopback-in-peer-connection",
+  "--disable-features=WebRtcHideLocalIpsWithMdns",
+  "--use-fake-ui-for-media-stream",
+];
+export const CHROMIUM_FLAGS = [
+  "--autoplay-policy=no-user-gesture-required",
+  "--disable-component-update",
+  "--disable-quic",
+  ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+];
 const LAUNCH_OPTIONS = {
-  chrome: {
-    args: [
-      "--allow-loopback-in-peer-connection",
-      "--disable-features=WebRtcHideLocalIpsWithMdns",
-      "--use-fake-ui-for-media-stream",
-      "--autoplay-policy=no-user-gesture-required",
-      "--disable-component-update",
-      "--disable-quic",
-      ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
-    ],
-  },
+  chrome: { args: [...CHROMIUM_FLAGS, ...LOOPBACK_FLAGS] },
   firefox: {
     extraPrefsFirefox: {
       "media.peerconnection.ice.loopback": true,
@@ -33,7 +35,7 @@ const LAUNCH_OPTIONS = {
   },
 };
 
-function findProgram(names) {
+export function findProgram(names) {
   const paths = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
   return paths.find(existsSync);
 }
@@ -51,29 +53,6 @@ export function launchBrowser(browser, options) {
     ...LAUNCH_OPTIONS[browser],
     ...options,
   });
-}
-
-/** Runs in each page: counts its open RTCPeerConnections, and removes remote candidates other than loopback. */
-function instrumentWebRtc() {
-  const isAllowed = (line) => !line.includes("candidate:") || line.includes(" 127.0.0.1 ");
-  window.connectionCounts = { created: 0, open: 0 };
-  window.RTCPeerConnection = class extends RTCPeerConnection {
-    constructor(configuration) {
-      super(configuration);
-      window.connectionCounts.created++;
-      window.connectionCounts.open++;
-    }
-    close() {
-      if (this.signalingState !== "closed") window.connectionCounts.open--;
-      super.close();
-    }
-    setRemoteDescription({ type, sdp }) {
-      return super.setRemoteDescription({ type, sdp: sdp.split("\r\n").filter(isAllowed).join("\r\n") });
-    }
-    async addIceCandidate(candidate) {
-      if (isAllowed(candidate?.candidate ?? "")) await super.addIceCandidate(candidate);
-    }
-  };
 }
 
 /** Opens a tab in its own window, because browsers pause video in a hidden one. */

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { copyFile, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { copyFile, mkdir, mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -15,7 +15,7 @@ const APPLICATION = `
 import Hls from "hls.js";
 import { Chunkpay, type Options } from "@novellastream/chunkpay";
 
-export function play(options: Options, video: HTMLVideoElement): Chunkpay {
+function play(options: Options, video: HTMLVideoElement): Chunkpay {
   const chunkpay = new Chunkpay(options);
   const hls = new Hls(chunkpay.hlsConfig);
   chunkpay.attach(hls);
@@ -23,7 +23,30 @@ export function play(options: Options, video: HTMLVideoElement): Chunkpay {
   hls.attachMedia(video);
   chunkpay.on("statistics", ({ peerBytes }) => (video.dataset.peerBytes = String(peerBytes)));
   return chunkpay;
-}`;
+}
+
+Object.assign(window, { play });`;
+
+/** The integrations of the other players, as in docs/integration.md. Only their types are checked here. */
+const OTHER_PLAYERS = `
+import { MediaPlayer } from "dashjs";
+import shaka from "shaka-player";
+import videojs from "video.js";
+import type { Chunkpay } from "@novellastream/chunkpay";
+import { attachDash } from "@novellastream/chunkpay/dash";
+import { attachShaka } from "@novellastream/chunkpay/shaka";
+import { attachVideojs } from "@novellastream/chunkpay/videojs";
+
+declare const chunkpay: Chunkpay;
+attachShaka(chunkpay, new shaka.Player(), shaka);
+attachDash(chunkpay, MediaPlayer().create());
+attachVideojs(chunkpay, videojs("video"));
+// @ts-expect-error: the adapters have real types.
+attachShaka(chunkpay, MediaPlayer().create(), shaka);
+// @ts-expect-error
+attachDash(chunkpay, videojs("video"));
+// @ts-expect-error
+attachVideojs(chunkpay, new shaka.Player());`;
 
 /** The ffmpeg arguments that repackage the sample title in each other form of HLS. */
 const FORMS = {
@@ -42,7 +65,7 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
       return response
         .setHeader("Set-Cookie", COOKIE)
         .setHeader("Content-Type", "text/html")
-        .end("<video id=video autoplay muted>");
+        .end("<video id=video autoplay muted></video><script src=assets/application.js></script>");
     const isMedia = pathname.startsWith("/cdn/");
     const isSigned = search === `?${SIGNATURE}` || pathname.endsWith(".key");
     if (isMedia && !(isSigned && request.headers.cookie === COOKIE)) return response.writeHead(403).end();
@@ -74,16 +97,17 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
       cwd: directory,
     });
     await writeFile(join(directory, "application.ts"), APPLICATION);
+    // The default format is a classic script, in which import.meta is empty.
     await build({
       absWorkingDir: directory,
       entryPoints: ["application.ts"],
       bundle: true,
-      format: "esm",
-      outdir: ".",
+      outdir: "assets",
+      logLevel: "error",
     });
     await copyFile(
       join(directory, "node_modules/@novellastream/chunkpay/dist/chunkpay.wasm"),
-      join(directory, "chunkpay.wasm"),
+      join(directory, "assets", "chunkpay.wasm"),
     );
     site = createServer(serveSite).listen(0, "127.0.0.1");
     await once(site, "listening");
@@ -106,8 +130,9 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
       titleUrl: `/cdn/${title}/master.m3u8?${SIGNATURE}`,
       publisherKey: cluster.publisherKey,
       swarm,
+      turnUrl: `turn:${new URL(siteUrl).host}?transport=tcp`,
     };
-    await page.evaluate(async (options) => {
+    await page.evaluate((options) => {
       window.sentText = "";
       for (const { prototype } of [WebSocket, RTCDataChannel]) {
         const send = prototype.send;
@@ -116,8 +141,17 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
           send.call(this, data);
         };
       }
-      if (options.swarm) options.swarm.login = () => options.swarm.token;
-      window.chunkpay = (await import("/application.js")).play(options, window.video);
+      // Each connection gets new TURN credentials. The site is no TURN server, so the pair connects directly.
+      window.turnUsernames = [];
+      const { createDataChannel } = RTCPeerConnection.prototype;
+      RTCPeerConnection.prototype.createDataChannel = function (...all) {
+        window.turnUsernames.push(this.getConfiguration().iceServers[0].username);
+        return createDataChannel.apply(this, all);
+      };
+      let renewalCount = 0;
+      const iceServers = async () => [{ urls: options.turnUrl, username: `user${renewalCount++}`, credential: "x" }];
+      if (options.swarm) Object.assign(options.swarm, { login: () => options.swarm.token, iceServers });
+      window.chunkpay = window.play(options, window.video);
     }, options);
     await waitUntil(`${title} plays`, () =>
       page.evaluate(() => window.video.currentTime > 2.5 && window.video.videoWidth > 0),
@@ -129,9 +163,24 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
     const compiler = join(WEB_DIRECTORY, "node_modules/typescript/bin/tsc");
     const flags = ["--noEmit", "--strict", "--skipLibCheck", "--module", "nodenext", "application.ts"];
     await runProgram(process.execPath, [compiler, ...flags], { cwd: directory });
+    for (const name of ["dashjs", "shaka-player", "video.js"]) {
+      await symlink(join(WEB_DIRECTORY, "node_modules", name), join(directory, "node_modules", name));
+    }
+    await writeFile(join(directory, "others.ts"), OTHER_PLAYERS);
+    const bundlerFlags = [
+      "--noEmit",
+      "--strict",
+      "--skipLibCheck",
+      "--module",
+      "preserve",
+      "--target",
+      "es2022",
+      "others.ts",
+    ];
+    await runProgram(process.execPath, [compiler, ...bundlerFlags], { cwd: directory });
   });
 
-  test("pays a peer over a direct gateway connection, and sends its CDN credentials nowhere else", async () => {
+  test("pays a peer over a direct gateway connection, renews TURN credentials, and sends its CDN credentials nowhere else", async () => {
     await cluster.grantAllowance("customer");
     const native = await cluster.startNativePeer("native");
     for (let index = 0; index < 60; index++) await native.readSegment("480p", index);
@@ -140,6 +189,7 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
     await waitUntil("the native peer is paid", () => native.getStatus().earned > 0);
     const sentText = await page.evaluate(() => window.sentText);
     assert.ok(sentText.includes(token) && !sentText.includes("-secret"));
+    await waitUntil("TURN credentials are renewed", () => page.evaluate(() => new Set(window.turnUsernames).size > 1));
     await page.close();
   });
 

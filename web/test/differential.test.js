@@ -1,0 +1,226 @@
+// Plays each case with the plain player and with chunkpay, side by side. Both have the same configuration, and chunkpay
+// has a gateway but no uploader, so all its bytes are the CDN's.
+import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { findSkipReason, launchBrowser } from "./browser.js";
+import { ADD_CLONE, addSecondCdn, insertAdvert, signUris, startAdvertServer } from "./site/chains.js";
+import { FORMATS, Site } from "./site/site.js";
+import { HIGH_ESTIMATE, parseSegmentNumber, publishTitle } from "./site/titles.js";
+
+const MAX_EXTRA_STALL_MS = 1000;
+const MAX_TRAFFIC_RATIO = 1.5;
+/** Each case plays at least this far. The faults begin at this segment, which starts at 14 s. */
+const [END_SECONDS, FAULT_SEGMENT] = [17, 8];
+const ALL_PLAYERS = Object.keys(FORMATS).map((player) => [player, FORMATS[player].at(-1)]);
+const HLS_PLAYERS = ["hls", "shaka", "videojs"].map((player) => [player, "hls"]);
+const HLS_JS = [["hls", "hls"]];
+/** With its default of 2 attempts, plain Shaka does not outlast the faults. */
+const SHAKA_RETRIES = { shakaConfig: { streaming: { retryParameters: { maxAttempts: 5 } } } };
+
+/** Makes the CDN answer with `plan` for `durationMs` from the first request for the fault's segment. */
+function failTemporarily(cdn, durationMs, plan) {
+  let endsAt;
+  cdn.intercept = ({ path }) => {
+    if (parseSegmentNumber(path) >= FAULT_SEGMENT) endsAt ??= Date.now() + durationMs;
+    return Date.now() < endsAt ? plan : undefined;
+  };
+}
+
+/** Takes the page offline once it has played to an odd second, which is between two requests for segments. */
+async function goOffline(viewer) {
+  await viewer.waitForPosition(7);
+  await viewer.page.setOfflineMode(true);
+  await sleep(60_000);
+  await viewer.page.setOfflineMode(false);
+}
+
+/** Checks that the player has moved to the host "localhost", and that chunkpay has verified what came from there. */
+function expectSecondCdn({ cdn, state }) {
+  assert.ok(cdn.requests.some(({ host, path }) => host.startsWith("localhost") && parseSegmentNumber(path)));
+  assert.ok(state.statistics.cacheBytes > cdn.byteCount / 2, `${state.statistics.cacheBytes} bytes are verified`);
+}
+
+// A case has: the `players` and their formats; the `title`, by default "simple"; `config` for the page; `prepare`,
+// which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
+// The longest cases come first.
+const CASES = {
+  "60 s offline": { players: [...HLS_JS, ["shaka", "dash"]], run: goOffline, endSeconds: 22 },
+  "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
+  "an origin that is down for 40 s, with the default buffer": {
+    config: { bufferSeconds: 0 },
+    async run(viewer) {
+      await viewer.waitForPosition(7);
+      viewer.cdn.intercept = () => ({ isReset: true });
+      await sleep(40_000);
+      viewer.cdn.intercept = () => undefined;
+    },
+    endSeconds: 50,
+  },
+  "a drop from 20 to 1 Mbit/s": {
+    players: ALL_PLAYERS,
+    title: "ladder",
+    config: HIGH_ESTIMATE,
+    prepare({ cdn }) {
+      cdn.bitsPerSecond = 20e6;
+      cdn.intercept = ({ path }) => void (parseSegmentNumber(path) >= FAULT_SEGMENT + 2 && (cdn.bitsPerSecond = 1e6));
+    },
+    endSeconds: 26,
+  },
+  "status 503 with Retry-After": {
+    players: ALL_PLAYERS,
+    config: SHAKA_RETRIES,
+    prepare: ({ cdn }) => failTemporarily(cdn, 1500, { status: 503, headers: { "Retry-After": "2" } }),
+  },
+  "status 429 with Retry-After": {
+    players: ALL_PLAYERS,
+    config: SHAKA_RETRIES,
+    prepare: ({ cdn }) => failTemporarily(cdn, 1500, { status: 429, headers: { "Retry-After": "2" } }),
+  },
+  "an origin that ignores Range": {
+    prepare: ({ cdn }) => (cdn.intercept = () => ({ ignoresRange: true })),
+  },
+  "a single file from an origin that ignores Range": {
+    title: "single-file",
+    prepare: ({ cdn }) => (cdn.intercept = () => ({ ignoresRange: true })),
+  },
+  "a single file": { players: ALL_PLAYERS, title: "single-file" },
+  "a token in the path": {
+    players: ALL_PLAYERS,
+    prepare({ cdn, config }) {
+      const token = "/exp=1~acl=%2Fsimple%2F*~hmac=a%2Bb";
+      config.url = config.url.replace("/simple", `${token}/simple`);
+      cdn.intercept = ({ path }) => (path.startsWith(token) ? { path: path.slice(token.length) } : { status: 403 });
+    },
+  },
+  "a signature in each URI's query": {
+    players: HLS_PLAYERS,
+    title: "signed",
+    prepare({ cdn, config }) {
+      config.url += "?signature=master.m3u8%2B";
+      cdn.intercept = ({ url, path }) =>
+        path.includes("/chunkpay.") || url.endsWith(`?signature=${path.split("/").at(-1)}%2B`)
+          ? undefined
+          : { status: 403 };
+    },
+  },
+  "a redirect of the playlists to another CDN": {
+    players: HLS_PLAYERS,
+    prepare({ cdn }) {
+      const otherUrl = `${cdn.url.replace("127.0.0.1", "localhost")}/edge`;
+      cdn.intercept = ({ path }) =>
+        path.startsWith("/edge")
+          ? { path: path.replace("/edge", "/simple") }
+          : path.endsWith(".m3u8") && { status: 302, headers: { Location: path.replace("/simple", otherUrl) } };
+    },
+  },
+  "steering to a clone of the pathway": { title: "cloned", check: expectSecondCdn },
+  "steering to a second CDN with absolute URIs": {
+    players: ALL_PLAYERS,
+    async prepare({ account, cdn, config }, { site }) {
+      await publishTitle(site.cluster, account, {
+        edits: addSecondCdn(`${cdn.url}/${account}/`, `${cdn.url.replace("127.0.0.1", "localhost")}/second/`),
+      });
+      config.url = config.url.replace("simple", account);
+      if (config.options) config.options.title = account;
+      cdn.intercept = ({ path }) => ({ path: path.replace("/second/", `/${account}/`) });
+    },
+    check: expectSecondCdn,
+  },
+  "an interstitial advert on another host": { title: "interstitial", isAdvertExpected: true, endSeconds: 12 },
+  "a stitched advert": {
+    players: HLS_PLAYERS,
+    isAdvertExpected: true,
+    prepare({ cdn, config }, { advertUrl }) {
+      if (config.options) config.options.rewrittenPlaylists = { advertHosts: [new URL(advertUrl).host] };
+      cdn.intercept = ({ path }) =>
+        path.includes("/media_") && { alter: (data) => insertAdvert(`${data}`, path, advertUrl) };
+    },
+  },
+  "peers switched off, a changed playlist and no manifest": {
+    players: ALL_PLAYERS,
+    config: { options: { settings: { originOnly: true } } },
+    prepare({ cdn }) {
+      cdn.intercept = ({ path }) =>
+        path.includes("/chunkpay.") ? { status: 404 } : /\.(m3u8|mpd)$/.test(path) && { alter: (data) => `${data}\n` };
+    },
+  },
+};
+
+const concurrency = Math.max(6, availableParallelism() >> 1);
+
+describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), concurrency }, () => {
+  let site, browser, adverts;
+
+  before(async () => {
+    [site, adverts] = await Promise.all([Site.start(), startAdvertServer()]);
+    browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+    const interstitial =
+      '#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:00Z\n#EXT-X-DATERANGE:ID="advert",CLASS="com.apple.hls.interstitial",' +
+      `START-DATE="2026-01-01T00:00:04Z",X-ASSET-URI="${adverts.url}/master.m3u8",X-PLAYOUT-LIMIT=3,X-RESUME-OFFSET=0\n#EXTINF`;
+    const addInterstitial = (text) =>
+      text.replace(/#EXT-X-PROGRAM-DATE-TIME.*\n/g, "").replace("#EXTINF", interstitial);
+    const titles = {
+      simple: {},
+      ladder: { form: "ladder" },
+      "single-file": { form: "single-file" },
+      signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
+      cloned: { edits: ADD_CLONE },
+      interstitial: { edits: { "media_0.m3u8": addInterstitial, "media_1.m3u8": addInterstitial } },
+    };
+    await Promise.all(Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, title)));
+  });
+
+  after(async () => {
+    await site?.stop();
+    await browser?.close();
+    adverts?.stop();
+  });
+
+  async function play(
+    { title = "simple", config, prepare, run, isAdvertExpected, endSeconds = END_SECONDS },
+    viewerConfig,
+  ) {
+    const viewer = await site.createViewer({ title, bufferSeconds: 10, ...config, ...viewerConfig });
+    await prepare?.(viewer, { site, advertUrl: adverts.url });
+    try {
+      await viewer.open(browser);
+      await run?.(viewer);
+      if (isAdvertExpected) await viewer.waitUntil("it shows the advert", ({ videoHeight }) => videoHeight === 90);
+      await viewer.waitForPosition(endSeconds);
+      const { cdn, state } = viewer;
+      return Object.assign(viewer, {
+        totals: { stallMs: Math.round(state.stallMs), requestCount: cdn.requests.length, byteCount: cdn.byteCount },
+      });
+    } finally {
+      await viewer.dispose();
+    }
+  }
+
+  for (const [name, testCase] of Object.entries(CASES)) {
+    for (const [player, format] of testCase.players ?? HLS_JS) {
+      test(`${name}: player ${player}, format ${format}`, async (t) => {
+        const [plain, assisted] = await Promise.all(
+          [true, false].map((isPlain) => play(testCase, { player, format, isPlain })),
+        );
+        const summary = `plain ${JSON.stringify(plain.totals)}, chunkpay ${JSON.stringify(assisted.totals)}`;
+        t.diagnostic(summary);
+        assert.ok(assisted.totals.stallMs <= plain.totals.stallMs + MAX_EXTRA_STALL_MS, summary);
+        for (const total of ["requestCount", "byteCount"]) {
+          assert.ok(assisted.totals[total] <= MAX_TRAFFIC_RATIO * plain.totals[total], summary);
+        }
+        if (plain.state.fatalErrors.length === 0) assert.deepEqual(assisted.state.fatalErrors, []);
+        assert.deepEqual(
+          assisted.errorCodes.filter((code) => ["integrity", "not_listed", "unhandled"].includes(code)),
+          [],
+        );
+        assert.deepEqual(
+          assisted.cdn.requests.filter(({ headers }) => headers["cache-control"] || headers.pragma),
+          [],
+        );
+        testCase.check?.(assisted);
+      });
+    }
+  }
+});

@@ -1,0 +1,160 @@
+// The page of a Viewer. It plays a title as an integrator's page would, posts its state to the site, and runs the
+// commands in the replies, so that a test needs no more from a browser than to open a URL.
+import { instrumentWebRtc } from "./webrtc.js";
+
+const REPORT_INTERVAL_MS = 200;
+const SCRIPTS = { hls: "hls.js", shaka: "shaka.js", dash: "dash.js", videojs: "video.js" };
+
+const video = document.querySelector("video");
+const state = { errors: [], fatalErrors: [], stallMs: 0 };
+
+/** Each starts its player, with `chunkpay` if that is set, and returns the function that destroys it. */
+const PLAYERS = {
+  hls(chunkpay, _, { url, bufferSeconds, hlsConfig }) {
+    const buffer = bufferSeconds && { maxBufferLength: bufferSeconds, maxMaxBufferLength: bufferSeconds };
+    const hls = (window.player = new window.Hls({ ...chunkpay?.hlsConfig, ...buffer, ...hlsConfig }));
+    chunkpay?.attach(hls);
+    hls.on("hlsError", (_, { fatal, details }) => fatal && state.fatalErrors.push(details));
+    hls.loadSource(url);
+    hls.attachMedia(video);
+    return () => hls.destroy();
+  },
+
+  shaka(chunkpay, { attachShaka }, { url, bufferSeconds, shakaConfig }) {
+    window.shaka.polyfill.installAll();
+    const player = (window.player = new window.shaka.Player());
+    const recordError = ({ severity, code }) => severity === 2 && state.fatalErrors.push(`Shaka ${code}`);
+    if (bufferSeconds) player.configure("streaming.bufferingGoal", bufferSeconds);
+    if (shakaConfig) player.configure(shakaConfig);
+    if (chunkpay) attachShaka(chunkpay, player, window.shaka);
+    player.addEventListener("error", ({ detail }) => recordError(detail));
+    player
+      .attach(video)
+      .then(() => player.load(url))
+      .catch(recordError);
+    return () => player.destroy();
+  },
+
+  dash(chunkpay, { attachDash }, { url, bufferSeconds: seconds, dashConfig }) {
+    const player = (window.player = window.dashjs.MediaPlayer().create());
+    const buffer = {
+      bufferTimeDefault: seconds,
+      bufferTimeAtTopQuality: seconds,
+      bufferTimeAtTopQualityLongForm: seconds,
+    };
+    if (seconds) player.updateSettings({ streaming: { buffer } });
+    if (dashConfig) player.updateSettings(dashConfig);
+    if (chunkpay) attachDash(chunkpay, player);
+    player.on("error", ({ error }) => state.fatalErrors.push(error.message));
+    player.initialize(video, url, true);
+    return () => player.destroy();
+  },
+
+  videojs(chunkpay, { attachVideojs }, { url, bufferSeconds, vhsConfig }) {
+    const { videojs } = window;
+    if (bufferSeconds) videojs.Vhs.GOAL_BUFFER_LENGTH = videojs.Vhs.MAX_GOAL_BUFFER_LENGTH = bufferSeconds;
+    const player = (window.player = videojs(video, {
+      html5: { vhs: { limitRenditionByPlayerDimensions: false, ...vhsConfig } },
+    }));
+    if (chunkpay) attachVideojs(chunkpay, player);
+    player.on("error", () => state.fatalErrors.push(player.error().message));
+    player.src({ src: url, type: url.includes(".mpd") ? "application/dash+xml" : "application/x-mpegURL" });
+    return () => player.dispose();
+  },
+};
+
+function loadScript(name) {
+  return new Promise((onload, onerror) => {
+    document.head.append(Object.assign(document.createElement("script"), { src: `/${name}`, onload, onerror }));
+  });
+}
+
+async function loadLibrary({ player, isClassic }) {
+  if (isClassic) return loadScript("dist/chunkpay.min.js").then(() => window.chunkpayLibrary);
+  const paths = ["/dist/index.js", ...(player === "hls" ? [] : [`/dist/adapters/${player}.js`])];
+  return Object.assign({}, ...(await Promise.all(paths.map((path) => import(path)))));
+}
+
+/** Makes hls.js and chunkpay each add a header, and sets a cookie. */
+function addHooks(config) {
+  document.cookie = "session=1";
+  config.hlsConfig = {
+    xhrSetup(xhr, url) {
+      xhr.open("GET", url);
+      xhr.setRequestHeader("X-Player", "player");
+    },
+  };
+  config.options.prepareRequest = (request) => (request.headers.set("X-Prepared", "prepared"), request);
+}
+
+function createChunkpay({ Chunkpay }, { options, mapping }) {
+  if (options.swarm) options.swarm.login = () => options.swarm.token;
+  if (mapping) options.rewrittenPlaylists.mapUrl = ({ pathname }) => new RegExp(mapping).exec(pathname)?.[1];
+  const chunkpay = (window.chunkpay = new Chunkpay(options));
+  chunkpay.on("statistics", (statistics) => (state.statistics = statistics));
+  chunkpay.on("error", ({ code, message }) => state.errors.push({ code, message }));
+  return chunkpay;
+}
+
+/** Adds the time from each `waiting` event to the next `playing` event, other than at the start and after a seek. */
+function measureStalls() {
+  let [isPlaying, stalledAt] = [false, undefined];
+  video.addEventListener("waiting", () => (stalledAt ??= isPlaying && !video.seeking ? performance.now() : undefined));
+  // Shaka stops the clock by the playback rate while it buffers.
+  video.addEventListener("ratechange", () => {
+    if (video.playbackRate === 0) stalledAt ??= isPlaying && !video.seeking ? performance.now() : undefined;
+    else endStall();
+  });
+  const endStall = () => {
+    if (video.playbackRate === 0 || video.readyState < video.HAVE_FUTURE_DATA) return;
+    if (stalledAt) state.stallMs += performance.now() - stalledAt;
+    stalledAt = undefined;
+  };
+  video.addEventListener("playing", endStall);
+  video.addEventListener("timeupdate", () => (isPlaying ||= video.currentTime > 0.1));
+}
+
+async function start() {
+  const config = await (await fetch(`config${location.search}`)).json();
+  if (!config.hasOwnNetwork) instrumentWebRtc();
+  for (const name of config.missingGlobals ?? []) delete window[name];
+  await loadScript(SCRIPTS[config.player]);
+  const library = config.options ? await loadLibrary(config) : {};
+  if (config.hasHooks) addHooks(config);
+  measureStalls();
+  const startedAt = performance.now();
+  video.requestVideoFrameCallback?.(() => (state.firstFrameMs = performance.now() - startedAt));
+  const chunkpay = config.options && createChunkpay(library, config);
+  const destroy = PLAYERS[config.player](chunkpay, library, config);
+  return {
+    seek: (seconds) => (video.currentTime = seconds),
+    pause: () => video.pause(),
+    updateSettings: (settings) => chunkpay.updateSettings(settings),
+    async close() {
+      destroy();
+      await chunkpay?.close();
+      // The final statistics are emitted in a microtask.
+      setTimeout(() => (state.isClosed = true));
+    },
+  };
+}
+
+/** Uses XMLHttpRequest, since a test may have removed fetch. */
+function postState(commands) {
+  const { currentTime, videoHeight, buffered } = video;
+  const bufferedEnd = buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
+  const xhr = new XMLHttpRequest();
+  xhr.open("POST", `state${location.search}`);
+  xhr.onload = () => JSON.parse(xhr.responseText).forEach(([name, argument]) => commands[name](argument));
+  xhr.onloadend = () => setTimeout(postState, REPORT_INTERVAL_MS, commands);
+  xhr.send(JSON.stringify({ ...state, currentTime, videoHeight, bufferedEnd, userAgent: navigator.userAgent }));
+}
+
+window.addEventListener("error", ({ message }) => state.fatalErrors.push(message));
+window.addEventListener("unhandledrejection", ({ reason }) =>
+  state.errors.push({ code: "unhandled", message: `${reason}` }),
+);
+start().then(postState, (error) => {
+  state.fatalErrors.push(`${error.stack ?? error}`);
+  postState({});
+});

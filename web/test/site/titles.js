@@ -1,0 +1,72 @@
+// Titles whose HLS playlists and MPD describe the same CMAF files. The picture is tiny and padded to its bit rate, so
+// that many pages can play at once.
+import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { makeOnce, runProgram } from "../cluster.js";
+
+export const TITLE_SECONDS = 100;
+/** The heights of the renditions of the form "ladder". Each other form has only the second. */
+export const HEIGHTS = [36, 54, 72];
+
+const FORMS = {
+  simple: { kilobitRates: { 54: 1500 } },
+  ladder: { kilobitRates: { 36: 400, 54: 1500, 72: 4000 } },
+  "single-file": { kilobitRates: { 54: 1500 }, flags: ["-single_file", "1"] },
+  "8-mbit": { kilobitRates: { 54: 8000 } },
+  advert: { kilobitRates: { 90: 200 }, seconds: 4 },
+};
+
+/** Returns the directory of a title. Segment N of stream S, both from 0 and 1 on, is chunk-streamS-0000N.m4s. */
+export function encodeTitle(form) {
+  const { kilobitRates, flags = [], seconds = TITLE_SECONDS } = FORMS[form];
+  const renditions = Object.entries(kilobitRates).flatMap(([height, rate], index) =>
+    `-map 0:v -s:v:${index} ${(height * 16) / 9}x${height} -b:v:${index} ${rate}k -maxrate:v:${index} ${rate}k -bufsize:v:${index} ${rate}k`.split(
+      " ",
+    ),
+  );
+  const command = [
+    `-loglevel error -f lavfi -i testsrc2=size=160x90:rate=12:duration=${seconds} -f lavfi -i sine=duration=${seconds}:sample_rate=48000`.split(
+      " ",
+    ),
+    renditions,
+    "-c:v libx264 -preset ultrafast -x264-params nal-hrd=cbr -pix_fmt yuv420p -g 24 -sc_threshold 0 -map 1:a -c:a aac -b:a 32k".split(
+      " ",
+    ),
+    [
+      "-f",
+      "dash",
+      "-seg_duration",
+      "2",
+      "-hls_playlist",
+      "1",
+      "-adaptation_sets",
+      "id=0,streams=v id=1,streams=a",
+      ...flags,
+      "main.mpd",
+    ],
+  ];
+  return makeOnce(`cmaf-${form}`, (cwd) => runProgram("ffmpeg", command.flat(), { cwd }));
+}
+
+/** Publishes a title as `name`. `edits` maps the names of files to functions that change their text. */
+export async function publishTitle(cluster, name, { form = "simple", edits = {}, flags = [] } = {}) {
+  const directory = await mkdtemp(join(cluster.directory, "title-"));
+  await cp(await encodeTitle(form), directory, { recursive: true });
+  for (const [file, edit] of Object.entries(edits)) {
+    await writeFile(join(directory, file), edit(await readFile(join(directory, file), "utf8").catch(() => "")));
+  }
+  await cluster.publish(directory, name, ...flags);
+}
+
+/** The configuration with which every player starts at the highest rendition that it may play. */
+export const HIGH_ESTIMATE = {
+  hlsConfig: { abrEwmaDefaultEstimate: 20e6, testBandwidth: false, startLevel: -1 },
+  shakaConfig: { abr: { defaultBandwidthEstimate: 20e6, useNetworkInformation: false, switchInterval: 1 } },
+  dashConfig: { streaming: { abr: { initialBitrate: { video: 20_000 } } } },
+  vhsConfig: { bandwidth: 20e6, useNetworkInformationApi: false },
+};
+
+/** Returns the number of the media segment at `path` from 1 on, or 0. */
+export function parseSegmentNumber(path) {
+  return Number(/chunk-stream\d+-(\d+)/.exec(path)?.[1] ?? 0);
+}
