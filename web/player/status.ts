@@ -21,7 +21,9 @@ interface Status {
 const SAVED_EARNINGS = "Earnings are kept in this browser until it is back.";
 
 function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedgerSilent }: Observations): Status {
-  const peerCount = statistics?.uploaderCount ?? 0;
+  const isUnfunded = balance !== undefined && balance.allowance + balance.promo + balance.escrow === 0;
+  // A peer that cannot be paid may connect, but serves nothing.
+  const peerCount = isUnfunded ? 0 : (statistics?.uploaderCount ?? 0);
   const source = peerCount > 0 ? `Playing from ${formatPeerCount(peerCount)}` : "Playing from the origin";
   const describeFault = (fault: string, explanation: string) => ({
     label: `${source}, ${fault}`,
@@ -59,7 +61,7 @@ function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedg
   if (balance && balance.debt > 0) {
     return describeFault("account in debt", "Peers cannot be paid until the debt is repaid. Uploading still earns.");
   }
-  if (balance && balance.allowance + balance.promo + balance.escrow === 0) {
+  if (isUnfunded) {
     return {
       label: source,
       explanation: "You have no allowance to pay peers. Uploading still earns.",

@@ -101,7 +101,8 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     const tabs = [];
     for (const startSeconds of [40, 120]) {
       const tab = await Player.open(context, cluster, "twin");
-      await tab.page.click("#upload");
+      // The second tab starts with the switch that the first one set.
+      if (tabs.length === 0) await tab.page.click("#upload");
       await tab.bufferInterval(startSeconds, startSeconds + 40);
       tabs.push({ tab, startSeconds });
     }
@@ -138,6 +139,7 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
       `twin has ${expectedCash}`,
       async () => (await cluster.run("balance", "twin")).cash === expectedCash,
     );
+    for (const { startSeconds } of tabs) await cluster.waitForSettlement(`payer${startSeconds}`);
     await laterTab.waitUntil("one wallet remains", async () => {
       const waitForResult = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
       const database = await waitForResult(indexedDB.open("chunkpay"));
