@@ -22,6 +22,7 @@ the last result of a session, and a later open would replace it. If the session 
 attempt, so the client reports `unknown`, not a refusal.
 
 The final flag is not stored. A copy of a wallet can run while the original still accepts tokens, and only the original knows when a chain ends.
+Version 2 stores it once the original has set it: see [session endings](session-endings.md).
 
 The wallet names its account. Otherwise a login to another account would submit the tokens and see them refused.
 
