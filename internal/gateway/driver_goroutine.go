@@ -36,6 +36,7 @@ func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	c := &goroutineStream{connection: connection}
 	d.hub.update(func() {
 		c.webSocket.attach(d.hub, &d.scratch, c)
+		c.webSocket.viewer.behindProxy = findSocket(connection).isFromProxy
 		c.webSocket.receiveUpgrade(start)
 		if !c.webSocket.viewer.closed {
 			d.goroutines.Go(c.readInput)

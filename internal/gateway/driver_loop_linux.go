@@ -137,6 +137,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 			!s.webSocket.viewer.closed && d.poller.watchSocket(unix.EPOLL_CTL_ADD, s.fd, streamEvents) != nil {
 			removeViewer()
 		}
+		s.webSocket.viewer.behindProxy = socket.isFromProxy
 		s.webSocket.receiveUpgrade(start)
 		s.webSocket.receiveBytes(data)
 		s.receiveRecords(records)

@@ -122,12 +122,12 @@ func (f *hubFixture) answerSubmissions(reply protocol.Message) {
 
 // fakeViewer is a link that records what the hub sends.
 type fakeViewer struct {
-	fixture     *hubFixture
-	viewer      *viewer
-	received    []protocol.RawMessage
-	frameCount  int
-	queuedBytes int
-	closed      bool
+	fixture                    *hubFixture
+	viewer                     *viewer
+	received                   []protocol.RawMessage
+	frameCount, keepAliveCount int
+	queuedBytes                int
+	closed                     bool
 }
 
 func (v *fakeViewer) sendFrame(frame []byte) bool {
@@ -137,6 +137,11 @@ func (v *fakeViewer) sendFrame(frame []byte) bool {
 	v.frameCount++
 	v.received = append(v.received, splitFrame(v.fixture.t, bytes.Clone(frame))...)
 	return v.queuedBytes < maxQueuedBytes
+}
+
+func (v *fakeViewer) sendKeepAlive() bool {
+	v.keepAliveCount++
+	return true
 }
 
 func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -185,6 +186,28 @@ func TestTimeouts(t *testing.T) {
 		f.advanceClock(protocol.LoginTimeout + 8*time.Second)
 		unused.expectRefusal(protocol.CodeUnauthenticated)
 		unused.expectClosed(true)
+	})
+}
+
+func TestProxiedConnectionIsNeverSilentFor50Seconds(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		direct := f.joinSwarm("alice")
+		// The viewers cover every phase of the sweep.
+		var proxied []*fakeViewer
+		for range sweepsPerCycle {
+			proxied = append(proxied, f.joinSwarm("bob"))
+			proxied[len(proxied)-1].viewer.behindProxy = true
+		}
+		for _, step := range []struct {
+			duration                          time.Duration
+			expectedKeepAlives, expectedPings int
+		}{{46 * time.Second, 0, 0}, {2 * time.Second, 1, 0}, {8 * time.Second, 1, 0}, {2 * time.Second, 1, 1}} {
+			f.advanceClock(step.duration)
+			for _, v := range proxied {
+				testutil.RequireEqual(t, "keep-alives and pings", [2]int{v.keepAliveCount, len(v.received)}, [2]int{step.expectedKeepAlives, step.expectedPings})
+			}
+		}
+		testutil.RequireEqual(t, "keep-alives of a direct connection", direct.keepAliveCount, 0)
 	})
 }
 

@@ -13,6 +13,8 @@ const (
 	sweepsPerCycle = 8
 	// offerTimeout is the silence after an offer that stops further introductions.
 	offerTimeout = 4 * time.Second
+	// keepAliveInterval is below the 50 s after which HAProxy closes a silent connection.
+	keepAliveInterval = 47 * time.Second
 	// loginGraceSeconds is how long a connection outlives its token, to refresh it.
 	loginGraceSeconds = 60
 )
@@ -81,16 +83,27 @@ func (h *hub) mustUnlist(v *viewer) bool {
 	return h.hasLoginExpired(v) || v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout
 }
 
-// checkHeartbeat sends a Ping if one is due, and otherwise returns the time until then.
+// checkHeartbeat sends a Ping or a keep-alive if one is due, and otherwise returns the
+// time until the next.
 func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
+	// Sweeps are not exactly sweepPeriod apart.
+	const tolerance = sweepPeriod / 4
 	if v.pinged || v.closed {
 		return 0
 	}
-	// Sweeps are not exactly sweepPeriod apart.
-	if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay > sweepPeriod/4 {
+	if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay <= tolerance {
+		v.pinged = true
+		h.sendMessage(v, 0, &protocol.Ping{})
+		return 0
+	}
+	if !v.behindProxy {
 		return delay
 	}
-	v.pinged = true
-	h.sendMessage(v, 0, &protocol.Ping{})
-	return 0
+	if keepAliveDelay := max(v.lastReceivedAt, v.lastSentAt, v.keptAliveAt) + keepAliveInterval - h.now; keepAliveDelay > tolerance {
+		return min(delay, keepAliveDelay)
+	}
+	if v.keptAliveAt = h.now; !v.link.sendKeepAlive() {
+		h.removeViewer(v, causeWriteFailed)
+	}
+	return delay
 }

@@ -203,7 +203,7 @@ func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		plain := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
 		defer plain.Close()
-		testutil.Must(plain.Write([]byte(testUpgradeRequest)))
+		testutil.Must(plain.Write([]byte("\x16\x03\x01\x00\x04\x02\x00\x00\x00")))
 		// The gateway closes the connection, with or without a reset.
 		_, _ = io.Copy(io.Discard, plain)
 

@@ -16,6 +16,8 @@ type link interface {
 	// sendFrame copies frame into the connection's queue. It returns false if the
 	// connection has failed or the queue is full.
 	sendFrame(frame []byte) bool
+	// sendKeepAlive is sendFrame for data that only proxies notice.
+	sendKeepAlive() bool
 	// countQueuedBytes returns the size of the data that the socket has not accepted.
 	countQueuedBytes() int
 	// prefetchWrite requests the memory that sendFrame will read.
@@ -36,7 +38,7 @@ type viewer struct {
 	output []byte
 
 	// lastReceivedAt starts as the time of the connection.
-	lastReceivedAt, lastSentAt time.Duration
+	lastReceivedAt, lastSentAt, keptAliveAt time.Duration
 	// holdUntil ends the wait of output for further replies.
 	holdUntil time.Duration
 	// loginExpiresAt and entitlementExpiresAt are in seconds since the Unix epoch.
@@ -60,6 +62,7 @@ type viewer struct {
 	// pinged is true if a Ping has been sent since the last received frame.
 	pinged         bool
 	expiryReported bool
+	behindProxy    bool
 	peersEnabled   bool
 
 	membership    membership

@@ -168,6 +168,9 @@ func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 	return w.write(w.scratch.output)
 }
 
+// sendKeepAlive sends a pong, which needs no reply (RFC 6455, section 5.5.3).
+func (w *webSocket) sendKeepAlive() bool { return w.writeMessage(ws.OpPong, nil) }
+
 func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBinary, frame) }
 
 // findCloseReply returns the status that answers the payload of a close frame.

@@ -1,8 +1,8 @@
-// Package flood_test measures what misbehaving clients cost the other viewers of a
+// Package gatewayload_test measures what joins and misbehaving clients cost a
 // gateway process on loopback:
 //
-//	go test ./test/flood -run - -bench . -benchtime 1x
-package flood_test
+//	go test ./test/gatewayload -run - -bench Flood -benchtime 1x
+package gatewayload_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package flood_test
+package gatewayload_test
 
 import (
 	"bytes"
