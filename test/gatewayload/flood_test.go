@@ -53,7 +53,7 @@ type target struct {
 
 func startTarget(b *testing.B, executable string) *target {
 	running := clustertest.Start(b, cluster.Options{BrokerCount: 1, GatewayCount: 1, Configure: func(settings *config.Cluster) {
-		settings.ReplicaCount, settings.ShardCount = 1, 4
+		settings.ReplicaCount, settings.ShardCount, settings.Gateway.TrustedProxies = 1, 4, nil
 	}})
 	if executable != "" {
 		testutil.RequireNoError(b, running.Kill(cluster.Gateway(1)))
