@@ -127,6 +127,7 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 				case wire.PacketTracker, wire.PacketUrgentTracker:
 					err = link.session.HandleItems(payload, false)
 					continue
+				default:
 				}
 				_, err = connection.Write(output)
 			}

@@ -90,8 +90,9 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 	case protocol.SignalRelease:
 		payee, _ := findReleasePayee(signal)
 		return payee == receiver.account.id && receiver.signals.admitSignal(signal, h.now)
+	default:
+		// Any other kind follows one signal of the receiver.
 	}
-	// Any other kind follows one signal of the receiver.
 	return true
 }
 

@@ -45,12 +45,11 @@ func (g *target) joinInOneRequest(ctx context.Context) error {
 	if err != nil || buffered == nil {
 		return errors.Join(err, errors.New("the response to the upgrade carries no frame"))
 	}
-	replies, err := ws.ReadFrame(buffered)
-	if err != nil {
+	if _, err := ws.ReadHeader(buffered); err != nil {
 		return err
 	}
-	if refusal := protocol.RawMessage(replies.Payload); refusal.Type() != protocol.TypeWelcome {
-		return fmt.Errorf("first reply is %q, expected a Welcome", refusal)
+	if kind, err := buffered.ReadByte(); protocol.Type(kind) != protocol.TypeWelcome {
+		return errors.Join(err, fmt.Errorf("first reply has type %d, expected a Welcome", kind))
 	}
 	return nil
 }
