@@ -114,6 +114,8 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
     const native = await cluster.startNativePeer("seeder");
     t.after(() => native.stop("SIGKILL"));
     for (let index = 0; index < 85; index++) await native.readSegment("480p", index);
+    // A new page has an empty cache, and so keeps needing its peer.
+    await player.page.reload();
     await player.playFrom(0);
     await waitForStatus(/^Playing from 1 peer\./);
     await player.waitForGrowth("peerBytes", 1);
