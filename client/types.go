@@ -2,11 +2,12 @@ package client
 
 import "github.com/novellastream/chunkpay/protocol"
 
-// Types of the viewer protocol.
+// Types of the viewer protocol. Package [protocol] documents their fields, and has the others.
 type (
 	// Announce tells the tracker what a viewer plays and what it can upload.
 	Announce = protocol.Announce
-	// Balance is the state of an account, in micro-credits.
+	// Balance is the state of an account, in micro-credits: Cash, Allowance, Promo,
+	// Escrow, Debt and Earned. See [protocol.Balance].
 	Balance = protocol.Balance
 	// Candidate is an uploader that the tracker introduces.
 	Candidate = protocol.Candidate
@@ -50,11 +51,14 @@ const (
 	PurposeBill    = protocol.PurposeBill
 )
 
-// The codes on which an application is likely to act. Code.String returns the
-// stable name of every code.
+// The codes on which an application is most likely to act. Package [protocol] has every code.
 const (
 	CodeOK                = protocol.CodeOK
 	CodeUnknown           = protocol.CodeUnknown
+	CodeUnavailable       = protocol.CodeUnavailable
+	CodeOverloaded        = protocol.CodeOverloaded
+	CodePriceChanged      = protocol.CodePriceChanged
+	CodeAlreadyPurchased  = protocol.CodeAlreadyPurchased
 	CodeUnauthenticated   = protocol.CodeUnauthenticated
 	CodeInsufficientFunds = protocol.CodeInsufficientFunds
 	CodeEscrowLimit       = protocol.CodeEscrowLimit
