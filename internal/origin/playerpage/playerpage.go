@@ -33,7 +33,7 @@ const (
 )
 
 // embeddedFiles holds the page if scripts/embed-player.sh ran before the build. It
-// is not committed, since it is 7 MB of compiler output.
+// is not committed, since it is 6 MB of compiler output.
 //
 //go:embed all:built
 var embeddedFiles embed.FS
