@@ -39,24 +39,30 @@ type watchFlags struct {
 }
 
 func (f *watchFlags) addTo(command *cobra.Command) {
+	f.addPeerFlags(command)
 	set := command.Flags()
-	set.StringVar(&f.account, "account", "", "account that pays and earns (required)")
-	set.StringVar(&f.loginToken, "login-token", "", "the account's login token (default: signed with the cluster's login key)")
-	set.StringVar(&f.loginTokenPath, "login-token-file", "", "`file` with the login token, which is read again when the token expires")
 	set.StringVar(&f.listen, "listen", "127.0.0.1:0", "loopback address for the player")
-	set.StringVar(&f.gatewayURL, "gateway-url", "", "https URL of the service; with it, --dir needs no cluster and holds only the wallet and the cache")
-	set.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of the certificate authority of --gateway-url (default: the system's)")
-	set.StringVar(&f.publisherKeys, "publisher-key", "", "the key that publish --json prints (default: the cluster's)")
 	set.StringVar(&f.titleURL, "title-url", "", "URL of the title's directory, or of a playlist or MPD in it, with any signed query (default: the cluster's origin)")
 	set.StringVar(&f.stitching.PlaylistURL, "stitched-url", "", "URL of an unsigned playlist or MPD that a server writes for this viewer; the title's segments are still verified")
 	set.StringArrayVar(&f.stitching.BaseURLs, "base-url", nil, "with --stitched-url, another URL of the title's directory; * matches within a path segment (repeatable)")
 	set.StringArrayVar(&f.stitching.AdvertHosts, "advert-host", nil, "with --stitched-url, a host whose files play unverified; * matches any text (repeatable)")
 	set.StringVar(&f.entitlement, "entitlement", "", "entitlement to premium renditions, as printed by the spend command (default: read from the ledger)")
 	set.StringVar(&f.entitlementCarrier, "entitlement-in", string(watch.CarrierQuery), "where requests for premium files carry the entitlement: query, header or cookie")
-	set.Float64Var(&f.uploadMbit, "upload-mbit", 20, "upload limit in Mbit/s; 0 switches uploading off")
-	set.Uint32Var(&f.cacheMiB, "cache-mib", 1024, "cache size in MiB")
 	set.BoolVar(&f.useCash, "use-cash", false, "pay peers with cash once allowance and promo are used up")
 	set.BoolVar(&f.originOnly, "origin-only", false, "switch peers off, and relay the origin's files without verifying them")
+}
+
+// addPeerFlags adds the flags that a peer needs even if it plays nothing.
+func (f *watchFlags) addPeerFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.StringVar(&f.account, "account", "", "account that pays and earns (required)")
+	set.StringVar(&f.loginToken, "login-token", "", "the account's login token (default: signed with the cluster's login key)")
+	set.StringVar(&f.loginTokenPath, "login-token-file", "", "`file` with the login token, which is read again when the token expires")
+	set.StringVar(&f.gatewayURL, "gateway-url", "", "https URL of the service; with it, --dir needs no cluster and holds only the wallet and the cache")
+	set.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of the certificate authority of --gateway-url (default: the system's)")
+	set.StringVar(&f.publisherKeys, "publisher-key", "", "the key that publish --json prints (default: the cluster's)")
+	set.Float64Var(&f.uploadMbit, "upload-mbit", 20, "upload cap in Mbit/s, below which the rate follows the link; 0 switches uploading off")
+	set.Uint32Var(&f.cacheMiB, "cache-mib", 1024, "cache size in MiB")
 	set.StringSliceVar(&f.iceServer.URLs, "ice-server", nil, "STUN or TURN server, such as stun:stun.example.com:3478 (repeatable)")
 	set.StringVar(&f.iceServer.Username, "turn-username", "", "user name for TURN servers")
 	set.StringVar(&f.iceServer.Credential, "turn-password", "", "password for TURN servers")

@@ -47,6 +47,7 @@ func NewHandler(options Options) *http.ServeMux {
 	s := &server{Options: options}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+TitlesPath+"{title}/{path...}", s.serveFile)
+	mux.HandleFunc("GET "+TitlesPath+manifest.PremieresPath, s.servePremieres)
 	mux.HandleFunc("OPTIONS "+TitlesPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
 		writer.Header().Set("Access-Control-Allow-Headers", "Range, "+manifest.EntitlementHeader)

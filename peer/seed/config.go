@@ -26,19 +26,24 @@ type Config struct {
 	// below Settings.MaxTitles, and no two running Peers have the same: use it to name
 	// the wallet and the Store.
 	StartPeer func(ctx context.Context, slot int, title string, config peer.Config) (*peer.Peer, error)
+	// ClearSlot deletes the Store of a slot whose title the Seeder has dropped. Close and
+	// Abort drop no title.
+	ClearSlot func(slot int)
 	// StoredTitles names, by slot, the titles whose chunks an earlier process left in
 	// the slots' Stores. The Seeder serves them again.
 	StoredTitles []string
-	// Client asks the tracker while there is no Peer. The caller closes it.
-	Client *client.Client
+	// Client, which needs no wallet, configures a connection for each request to the
+	// tracker while there is no Peer to ask through.
+	Client *client.Config
 	// ListPremieres returns the titles to fetch before their release. See ReadPremieres.
 	ListPremieres func(context.Context) ([]Premiere, error)
 	Settings      Settings
 	Logger        *slog.Logger
 }
 
-// DefaultMaxTitles is the value of a zero Settings.MaxTitles.
-const DefaultMaxTitles = 2
+// The value of a zero Settings.MaxTitles, and its limit, since each title takes one of
+// the account's gateway connections.
+const DefaultMaxTitles, MaxTitles = 2, 8
 
 // Settings are the viewer's choices. With the zero value, a Seeder does nothing.
 type Settings struct {
@@ -50,6 +55,7 @@ type Settings struct {
 	// Metered stops both while the device is on a metered link.
 	Metered bool
 	// UploadBitsPerSecond is the device's cap, as in peer.Settings. With 0, nothing runs.
+	// While a title plays, its Peer's cap and its OriginOnly also apply.
 	UploadBitsPerSecond int64
 	// CacheSize is the device's limit in bytes, by default peer.DefaultCacheSize. While
 	// a title plays, the Seeder takes up to half of it from that title's cache.
@@ -58,15 +64,13 @@ type Settings struct {
 	MaxTitles int
 }
 
-// maxTitles keeps a device within the gateways' limit on an account's connections.
-const maxTitles = 8
-
-func (s Settings) validate() error {
+// Validate returns an error if a setting is out of range.
+func (s Settings) Validate() error {
 	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 {
 		return fmt.Errorf("UploadBitsPerSecond is %d and CacheSize is %d, expected at least 0", s.UploadBitsPerSecond, s.CacheSize)
 	}
-	if s.MaxTitles < 0 || s.MaxTitles > maxTitles {
-		return fmt.Errorf("MaxTitles is %d, expected 1 to %d", s.MaxTitles, maxTitles)
+	if s.MaxTitles < 0 || s.MaxTitles > MaxTitles {
+		return fmt.Errorf("MaxTitles is %d, expected 1 to %d", s.MaxTitles, MaxTitles)
 	}
 	return nil
 }
@@ -81,12 +85,12 @@ func (s Settings) canServeEarlierTitles() bool { return s.canUpload() && s.Serve
 // when the Seeder takes its Peer.
 type Statistics struct {
 	// Titles names the titles that are being served.
-	Titles []string
+	Titles []string `json:"titles"`
 	// FetchedBytes came from the origin, for seeding.
-	FetchedBytes  int64
-	UploadedBytes int64
-	CacheBytes    int64
+	FetchedBytes  int64 `json:"fetched_bytes"`
+	UploadedBytes int64 `json:"uploaded_bytes"`
+	CacheBytes    int64 `json:"cache_bytes"`
 	// Earned is in micro-credits, after fees.
-	Earned          uint64
-	DownloaderCount int
+	Earned          uint64 `json:"earned"`
+	DownloaderCount int    `json:"downloaders"`
 }

@@ -50,11 +50,11 @@ func (s *Seeder) runSeeding(ctx context.Context) {
 		if time.Now().Before(requestAt) {
 			continue
 		}
-		tracker, offer := s.buildOffer(time.Now())
-		if tracker == nil {
+		offer, canOffer := s.buildOffer(time.Now())
+		if !canOffer {
 			continue
 		}
-		isAssigned, err := s.seedAssignedRange(ctx, tracker, offer)
+		isAssigned, err := s.seedAssignedRange(ctx, offer)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("seeding failed", "error", err)
 		}
@@ -74,7 +74,8 @@ func (s *Seeder) resumeStoredTitles(ctx context.Context) {
 		if h, err := s.startHolding(ctx, slot, title, 0); err == nil {
 			h.peer.StopPlayback()
 		} else if ctx.Err() == nil {
-			s.logger.Warn("a stored title cannot be served", "title", title, "error", err)
+			s.clearSlot(slot)
+			s.logger.Info("a stored title is dropped", "title", title, "error", err)
 		}
 	}
 }
@@ -113,20 +114,19 @@ type rangeOffer struct {
 	protocol.FindSeedRange
 	slot     int
 	replaced *holding
+	// client is nil if no Peer is connected.
+	client *client.Client
 }
 
-// buildOffer returns a connected client and what to offer through it, or nil if the
-// device has nothing to offer.
-func (s *Seeder) buildOffer(now time.Time) (*client.Client, rangeOffer) {
+func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rate, spareRate := s.config.Uplink.MeasureRate(s.settings.UploadBitsPerSecond)
-	var offer rangeOffer
 	offer.slot, offer.replaced = s.findSlotLocked(replacedFraction*float64(rate), now)
 	size := min(s.countFreeBytesLocked(offer.replaced), s.budget.getAvailable(now))
 	isIdle := min(s.spareRate, float64(spareRate)) >= minSpareFraction*float64(rate)
 	if !s.settings.canSeed() || !isIdle || offer.slot == noSlot || size < minAnnouncedLength*manifest.ChunkSize {
-		return nil, offer
+		return offer, false
 	}
 	onlineTime := maxOnlineTime
 	if s.player != nil {
@@ -138,11 +138,12 @@ func (s *Seeder) buildOffer(now time.Time) (*client.Client, rangeOffer) {
 		SpareKbps:     uint32(min(spareRate/1000, math.MaxUint32)),
 		OnlineSeconds: uint16(onlineTime.Seconds()), MaxChunkCount: uint16(size / manifest.ChunkSize),
 	}
-	return s.findConnectedClientLocked(), offer
+	offer.client = s.findConnectedClientLocked()
+	return offer, offer.client != nil || s.config.Client != nil
 }
 
 func (s *Seeder) findConnectedClientLocked() *client.Client {
-	clients := []*client.Client{s.config.Client}
+	var clients []*client.Client
 	if s.player != nil {
 		clients = append(clients, s.player.Client())
 	}
@@ -155,16 +156,25 @@ func (s *Seeder) findConnectedClientLocked() *client.Client {
 	return nil
 }
 
-func (s *Seeder) seedAssignedRange(ctx context.Context, tracker *client.Client, offer rangeOffer) (isAssigned bool, err error) {
-	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+func (s *Seeder) requestRange(ctx context.Context, offer rangeOffer) (assigned protocol.SeedRange, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var assigned protocol.SeedRange
-	if err := tracker.CallOnce(requestContext, &offer.FindSeedRange, &assigned); err != nil {
-		s.logger.Debug("the tracker named no range to seed", "error", err)
-		return false, nil
+	if offer.client == nil {
+		if offer.client, err = client.New(*s.config.Client); err != nil {
+			return assigned, err
+		}
+		defer offer.client.Abort()
 	}
-	if assigned.Title == "" {
-		return false, nil
+	if err := offer.client.CallOnce(ctx, &offer.FindSeedRange, &assigned); err != nil {
+		return assigned, fmt.Errorf("ask the tracker for a range: %w", err)
+	}
+	return assigned, nil
+}
+
+func (s *Seeder) seedAssignedRange(ctx context.Context, offer rangeOffer) (isAssigned bool, err error) {
+	assigned, err := s.requestRange(ctx, offer)
+	if err != nil || assigned.Title == "" {
+		return false, err
 	}
 	count := uint32(min(assigned.ChunkCount, offer.MaxChunkCount))
 	h, err := s.replaceHolding(ctx, offer.slot, offer.replaced, assigned.Title, int64(count)*manifest.ChunkSize)

@@ -2,10 +2,6 @@ package seed
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,19 +11,20 @@ import (
 	"github.com/novellastream/chunkpay/peer"
 )
 
-// PremieresPath is the list of premieres, as a JSON array, in the origin's directory of titles.
-const PremieresPath = "premieres.json"
-
 const (
-	maxPremieresSize = 64 << 10
 	// premiereInterval is the time between two reads of the list.
 	premiereInterval = 10 * time.Minute
+	// Fetches begin at random within maxPlacementSpread, and within three quarters of the
+	// time to the release, so that they make no peak of their own.
+	maxPlacementSpread = premiereInterval
 	// premiereRetention is how long after its release a premiere is not replaced.
 	premiereRetention = 15 * time.Minute
 	// MaxPremiereLead is the longest time before its release at which a premiere is fetched.
 	MaxPremiereLead = 24 * time.Hour
 	// MaxPremiereChunks limits what a device fetches of one premiere.
 	MaxPremiereChunks = 1024
+	// MaxPremiereCount limits the entries of the list.
+	MaxPremiereCount = 64
 )
 
 // Premiere asks seeders to fetch the opening of a title before its release. The title
@@ -42,30 +39,18 @@ type Premiere struct {
 	Share float64 `json:"share"`
 }
 
-// ReadPremieres reads the list from origin, whose root is the directory of titles.
-// An absent list is empty.
-func ReadPremieres(ctx context.Context, origin manifest.Source) (premieres []Premiere, err error) {
-	buffer := make([]byte, maxPremieresSize)
-	size, err := origin.ReadRange(ctx, PremieresPath, 0, buffer)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(buffer[:size], &premieres)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s, of at most %d bytes: %w", PremieresPath, maxPremieresSize, err)
-	}
-	return premieres, nil
-}
-
 // premiereState belongs to the goroutine of runSeeding.
 type premiereState struct {
 	readAt time.Time
 	// pending holds the premieres that this device was drawn for and has not fetched.
-	pending []Premiere
+	pending []pendingPremiere
 	// drawn holds the titles for which the draw was made, which bounds each to one fetch.
 	drawn []string
+}
+
+type pendingPremiere struct {
+	Premiere
+	fetchAt time.Time
 }
 
 // placePremieres fetches the next premiere, once the device has a slot for it.
@@ -79,23 +64,36 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 	if time.Since(state.readAt) >= premiereInterval {
 		s.drawPremieres(ctx, state)
 	}
-	state.pending = slices.DeleteFunc(state.pending, func(premiere Premiere) bool { return time.Now().After(premiere.ReleaseAt) })
-	if len(state.pending) == 0 {
+	state.pending = slices.DeleteFunc(state.pending, func(premiere pendingPremiere) bool { return time.Now().After(premiere.ReleaseAt) })
+	dueIndex := slices.IndexFunc(state.pending, func(premiere pendingPremiere) bool { return !time.Now().Before(premiere.fetchAt) })
+	if dueIndex < 0 {
 		return
 	}
-	premiere := state.pending[0]
+	premiere := state.pending[dueIndex]
 	s.mutex.Lock()
 	slot, replaced := s.findSlotLocked(math.Inf(1), time.Now())
-	if index := slices.IndexFunc(s.holdings, func(h *holding) bool { return h.slot != noSlot && h.peer.Title().Name() == premiere.Title }); index >= 0 {
-		slot, replaced = s.holdings[index].slot, s.holdings[index] // An earlier process has fetched it into that Store.
+	// An earlier process may have fetched some of it.
+	var h *holding
+	if index := slices.IndexFunc(s.holdings, func(h *holding) bool {
+		return h.slot != noSlot && !h.isClosing() && h.peer.Title().Name() == premiere.Title
+	}); index >= 0 {
+		h = s.holdings[index]
+		slot, replaced = h.slot, h
 	}
 	count := min(premiere.ChunkCount, MaxPremiereChunks, uint32(max(s.countFreeBytesLocked(replaced), 0)/manifest.ChunkSize))
+	if h != nil {
+		h.maxSize = max(h.maxSize, int64(count)*manifest.ChunkSize)
+		s.applySettingsLocked()
+	}
 	s.mutex.Unlock()
 	if slot == noSlot || count == 0 {
 		return
 	}
-	state.pending = state.pending[1:]
-	h, err := s.replaceHolding(ctx, slot, replaced, premiere.Title, int64(count)*manifest.ChunkSize)
+	state.pending = slices.Delete(state.pending, dueIndex, dueIndex+1)
+	var err error
+	if h == nil {
+		h, err = s.replaceHolding(ctx, slot, replaced, premiere.Title, int64(count)*manifest.ChunkSize)
+	}
 	if err == nil {
 		_, err = s.fetchRange(ctx, h, peer.Range{First: manifest.ChunkID{Track: premiere.Track}, Count: count}, premiere.ReleaseAt.Add(premiereRetention))
 	}
@@ -112,11 +110,12 @@ func (s *Seeder) drawPremieres(ctx context.Context, state *premiereState) {
 	if err != nil {
 		s.logger.Debug("the premieres were not read", "error", err)
 	}
-	for _, premiere := range premieres {
+	for _, premiere := range premieres[:min(len(premieres), MaxPremiereCount)] {
 		if time.Until(premiere.ReleaseAt) <= MaxPremiereLead && !slices.Contains(state.drawn, premiere.Title) {
 			state.drawn = append(state.drawn, premiere.Title)
 			if rand.Float64() < premiere.Share {
-				state.pending = append(state.pending, premiere)
+				delay := rand.Float64() * float64(min(time.Until(premiere.ReleaseAt)/4*3, maxPlacementSpread))
+				state.pending = append(state.pending, pendingPremiere{premiere, time.Now().Add(time.Duration(delay))})
 			}
 		}
 	}

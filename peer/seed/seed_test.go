@@ -110,7 +110,9 @@ func TestMeteredLinkStopsAFetchAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		origin, metered := newCountingOrigin(), consent
 		seeder := origin.startSeeder(t, consent, newPremiere())
-		time.Sleep(950 * time.Millisecond)
+		for origin.chunkCount.Load() < 10 {
+			time.Sleep(30 * time.Millisecond)
+		}
 		metered.Metered = true
 		if err := seeder.UpdateSettings(metered); err != nil {
 			t.Fatal(err)
@@ -122,13 +124,32 @@ func TestMeteredLinkStopsAFetchAtOnce(t *testing.T) {
 	})
 }
 
+func TestOffSwitchesOfThePlayerStopTheSeeder(t *testing.T) {
+	for _, settings := range []peer.Settings{{}, {UploadBitsPerSecond: 1e6, OriginOnly: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			origin := newCountingOrigin()
+			seeder := origin.startSeeder(t, consent, newPremiere())
+			player := testutil.Must(peer.New(peer.Config{Title: origin.openTitle(t.Context()), Settings: peer.Settings{UploadBitsPerSecond: 1e6}}))
+			defer player.Abort()
+			seeder.SetPlayer(player)
+			if time.Sleep(maxPlacementSpread + time.Minute); len(seeder.ListPeers()) != 1 {
+				t.Fatal("the premiere is not served")
+			}
+			_ = player.UpdateSettings(settings)
+			if time.Sleep(2 * tickInterval); len(seeder.ListPeers()) != 0 {
+				t.Errorf("a title is served although the player has settings %+v", settings)
+			}
+		})
+	}
+}
+
 func TestSeederAndPlayerShareTheCacheSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		origin, settings, premiere := newCountingOrigin(), consent, newPremiere()
 		settings.CacheSize, premiere.ChunkCount = 160*manifest.ChunkSize, 120
 		seeder := origin.startSeeder(t, settings, premiere)
-		time.Sleep(time.Minute)
-		player := testutil.Must(peer.New(peer.Config{Title: origin.openTitle(t.Context()), Settings: peer.Settings{CacheSize: settings.CacheSize}}))
+		time.Sleep(maxPlacementSpread + time.Minute)
+		player := testutil.Must(peer.New(peer.Config{Title: origin.openTitle(t.Context()), Settings: peer.Settings{CacheSize: settings.CacheSize, UploadBitsPerSecond: 1e6}}))
 		defer player.Abort()
 		seeder.SetPlayer(player)
 		for index := range uint32(200) {
@@ -163,7 +184,7 @@ func TestReadPremieres(t *testing.T) {
 	if premieres, err := ReadPremieres(t.Context(), manifest.FileSource{FS: files}); premieres != nil || err != nil {
 		t.Errorf("without a list: (%v, %v), expected no premiere and no error", premieres, err)
 	}
-	files[PremieresPath] = &fstest.MapFile{Data: []byte(`[{"title": "finale", "release_at": "2030-01-01T20:00:00Z", "track": 2, "chunk_count": 9, "share": 0.5}]`)}
+	files[manifest.PremieresPath] = &fstest.MapFile{Data: []byte(`[{"title": "finale", "release_at": "2030-01-01T20:00:00Z", "track": 2, "chunk_count": 9, "share": 0.5}]`)}
 	expected := Premiere{"finale", time.Date(2030, 1, 1, 20, 0, 0, 0, time.UTC), 2, 9, 0.5}
 	if premieres, err := ReadPremieres(t.Context(), manifest.FileSource{FS: files}); err != nil || !slices.Equal(premieres, []Premiere{expected}) {
 		t.Errorf("(%v, %v), expected %v", premieres, err, expected)

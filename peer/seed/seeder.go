@@ -28,10 +28,11 @@ type Seeder struct {
 	// goroutines counts the two loops, and closing the holdings that are redeeming.
 	goroutines, closing sync.WaitGroup
 
-	mutex    sync.Mutex
-	settings Settings
-	isClosed bool
-	player   *peer.Peer
+	mutex sync.Mutex
+	// settings are chosenSettings within the limits of the player's own.
+	settings, chosenSettings Settings
+	isClosed                 bool
+	player                   *peer.Peer
 	// playbackEndedAt is zero if nothing has been played.
 	playbackEndedAt time.Time
 	// holdings are in the order in which they began.
@@ -50,13 +51,13 @@ func New(config Config) (*Seeder, error) {
 	if config.Uplink == nil || config.StartPeer == nil {
 		return nil, errors.New("seed.Config.Uplink and seed.Config.StartPeer are required")
 	}
-	if err := config.Settings.validate(); err != nil {
+	if err := config.Settings.Validate(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Seeder{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cancel: cancel,
-		settings: config.Settings, cancelFetch: func() {}, budget: newFetchBudget(time.Now()),
+		settings: config.Settings, chosenSettings: config.Settings, cancelFetch: func() {}, budget: newFetchBudget(time.Now()),
 	}
 	s.goroutines.Go(func() { s.runSeeding(ctx) })
 	s.goroutines.Go(func() {
@@ -69,12 +70,12 @@ func New(config Config) (*Seeder, error) {
 
 // UpdateSettings applies settings at once. Chunks in transit are completed and paid for.
 func (s *Seeder) UpdateSettings(settings Settings) error {
-	if err := settings.validate(); err != nil {
+	if err := settings.Validate(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.settings = settings
+	s.chosenSettings = settings
 	s.applySettingsLocked()
 	return nil
 }
@@ -93,8 +94,8 @@ func (s *Seeder) SetPlayer(player *peer.Peer) {
 }
 
 // KeepServing takes a Peer whose playback has ended, and reports whether it did: that
-// needs Settings.ServeEarlierTitles. The Seeder later closes the Peer, and then calls
-// release unless that is nil. If it returns false, the caller closes the Peer.
+// needs Settings.ServeEarlierTitles, and a Peer that uploads. The Seeder later closes
+// the Peer, and then calls release unless that is nil. Otherwise the caller closes it.
 func (s *Seeder) KeepServing(p *peer.Peer, release func()) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -102,7 +103,7 @@ func (s *Seeder) KeepServing(p *peer.Peer, release func()) bool {
 		p.ReserveCache(0)
 		s.player, s.playbackEndedAt = nil, time.Now()
 	}
-	if s.isClosed || !s.settings.canServeEarlierTitles() || p.Client() == nil || p.Settings().OriginOnly {
+	if s.isClosed || !s.chosenSettings.canServeEarlierTitles() || p.Client() == nil || getUploadLimit(p) == 0 {
 		return false
 	}
 	p.StopPlayback()
@@ -111,6 +112,23 @@ func (s *Seeder) KeepServing(p *peer.Peer, release func()) bool {
 	s.holdings = append(s.holdings, kept)
 	s.applySettingsLocked()
 	return true
+}
+
+func getUploadLimit(p *peer.Peer) int64 {
+	if settings := p.Settings(); !settings.OriginOnly {
+		return settings.UploadBitsPerSecond
+	}
+	return 0
+}
+
+// ListPeers returns the Peers that the Seeder runs, for their Suspend and Resume.
+func (s *Seeder) ListPeers() (peers []*peer.Peer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, h := range s.holdings {
+		peers = append(peers, h.peer)
+	}
+	return peers
 }
 
 // StopServing closes the Peers that serve title, and waits until they have released
@@ -135,6 +153,7 @@ func (s *Seeder) Statistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics := s.totals
+	statistics.Titles = []string{}
 	for _, h := range s.holdings {
 		current := h.addCounters(&statistics)
 		statistics.Titles = append(statistics.Titles, h.peer.Title().Name())
@@ -199,6 +218,7 @@ func (s *Seeder) closeHoldingLocked(h *holding) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	h.cancelClose = cancel
+	isDropped := !s.isClosed
 	s.closing.Go(func() {
 		defer cancel()
 		if h.closeErr = h.peer.Close(ctx); h.closeErr != nil {
@@ -207,12 +227,21 @@ func (s *Seeder) closeHoldingLocked(h *holding) {
 		if h.release != nil {
 			h.release()
 		}
+		if isDropped {
+			s.clearSlot(h.slot)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		h.addCounters(&s.totals)
 		s.holdings = slices.DeleteFunc(s.holdings, func(other *holding) bool { return other == h })
 		close(h.closed)
 	})
+}
+
+func (s *Seeder) clearSlot(slot int) {
+	if slot != noSlot && s.config.ClearSlot != nil {
+		s.config.ClearSlot(slot)
+	}
 }
 
 // getCacheLimitLocked returns the bytes that all holdings together may cache.
@@ -229,6 +258,9 @@ func (s *Seeder) getMaxTitlesLocked() int { return cmp.Or(s.settings.MaxTitles, 
 // applySettingsLocked closes the holdings that the settings do not allow, and divides
 // the cache: first among the seeded ranges, and then the earlier titles, latest first.
 func (s *Seeder) applySettingsLocked() {
+	if s.settings = s.chosenSettings; s.player != nil {
+		s.settings.UploadBitsPerSecond = min(s.settings.UploadBitsPerSecond, getUploadLimit(s.player))
+	}
 	if !s.settings.canSeed() {
 		s.cancelFetch()
 	}

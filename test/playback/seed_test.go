@@ -17,12 +17,10 @@ import (
 
 // startSeeder starts the Seeder of an account without funds.
 func (f *fixture) startSeeder(t *testing.T, subject string, settings seed.Settings) *seed.Seeder {
-	trackerClient := testutil.Must(client.New(*f.buildClientConfig(t, subject, 0)))
-	t.Cleanup(trackerClient.Abort)
 	title, transport, clientConfig := f.openTitle(t), startTransport(t), f.buildClientConfig(t, subject, 0)
 	settings.UploadBitsPerSecond = fastUpload
 	seeder := testutil.Must(seed.New(seed.Config{
-		Uplink: new(peer.Uplink), Client: trackerClient, Settings: settings,
+		Uplink: new(peer.Uplink), Client: clientConfig, Settings: settings,
 		StartPeer: func(_ context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
 			config.Title, config.Client, config.Transports = title, clientConfig, []peer.Transport{transport}
 			return peer.New(config)
@@ -87,7 +85,7 @@ func TestSeederServesARangeInDemand(t *testing.T) {
 func TestEarlierTitleIsServedOnlyWithConsent(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	player := f.startViewer(t, "player", viewerOptions{unfunded: true})
+	player := f.startViewer(t, "player", viewerOptions{unfunded: true, settings: peer.Settings{UploadBitsPerSecond: fastUpload}})
 	player.play(0, chunkCount)
 	for _, settings := range []seed.Settings{{Seed: true}, {ServeEarlierTitles: true, Metered: true}} {
 		if f.startSeeder(t, player.subject, settings).KeepServing(player.Peer, nil) {

@@ -1,0 +1,168 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/diskstore"
+	"github.com/novellastream/chunkpay/peer/seed"
+)
+
+// SeederOptions configures a Seeder.
+type SeederOptions struct {
+	// TitlesURL is the origin's directory that holds a directory for each title.
+	TitlesURL     string
+	PublisherKeys []ed25519.PublicKey
+	// Directory receives a wallet and a cache for each slot.
+	Directory string
+	// Peer gives the Client, whose Wallet is replaced, the Transports, the Uplink and the Logger.
+	Peer     peer.Config
+	Settings seed.Settings
+}
+
+// Seeder is a seed.Seeder whose wallets and cache survive a restart. The caller must call Close.
+type Seeder struct {
+	*seed.Seeder
+	options SeederOptions
+	origin  *httpsource.Source
+	lock    *flock.Flock
+}
+
+// StartSeeder starts a Seeder, which waits for neither the origin nor a gateway.
+func StartSeeder(options SeederOptions) (s *Seeder, err error) {
+	options.Peer.Uplink, options.Peer.Logger = cmp.Or(options.Peer.Uplink, new(peer.Uplink)), cmp.Or(options.Peer.Logger, slog.Default())
+	s = &Seeder{options: options, lock: flock.New(filepath.Join(options.Directory, "seed.lock"))}
+	if err := options.Settings.Validate(); err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.ResponseHeaderTimeout = responseHeaderTimeout
+	if s.origin, err = httpsource.New(&http.Client{Transport: transport}, options.TitlesURL, nil); err != nil {
+		return nil, fmt.Errorf("titles URL: %w", err)
+	}
+	s.origin.SpoolDirectory = options.Directory
+	if isLocked, err := s.lock.TryLock(); !isLocked {
+		return nil, cmp.Or(err, fmt.Errorf("another seeder is using %s", options.Directory))
+	}
+	trackerClient := *options.Peer.Client
+	trackerClient.Wallet = nil
+	s.Seeder, err = seed.New(seed.Config{
+		Uplink: options.Peer.Uplink, Client: &trackerClient, Settings: options.Settings, Logger: options.Peer.Logger,
+		StartPeer: s.startSlot, ClearSlot: s.clearSlot, StoredTitles: s.readStoredTitles(),
+		ListPremieres: func(ctx context.Context) ([]seed.Premiere, error) { return seed.ReadPremieres(ctx, s.origin) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Unlock())
+	}
+	return s, nil
+}
+
+// Close redeems the earnings, and keeps the cache for the next start.
+func (s *Seeder) Close(ctx context.Context) error {
+	defer s.origin.Close()
+	return errors.Join(s.Seeder.Close(ctx), s.lock.Unlock())
+}
+
+// resolveSlot returns the directory of a slot's cache. Its wallet is beside it.
+func (s *Seeder) resolveSlot(slot int) string {
+	return filepath.Join(s.options.Directory, fmt.Sprintf("seed-%d", slot))
+}
+
+func (s *Seeder) resolveTitleFile(slot int) string {
+	return filepath.Join(s.resolveSlot(slot), "title")
+}
+
+func (s *Seeder) readStoredTitles() []string {
+	titles := make([]string, seed.MaxTitles)
+	for slot := range titles {
+		name, _ := os.ReadFile(s.resolveTitleFile(slot)) // Without the file, the slot is empty.
+		titles[slot] = string(name)
+	}
+	return titles
+}
+
+func (s *Seeder) clearSlot(slot int) {
+	if err := os.RemoveAll(s.resolveSlot(slot)); err != nil {
+		s.options.Peer.Logger.Warn("a seeded title was not deleted", "error", err)
+	}
+}
+
+func (s *Seeder) startSlot(ctx context.Context, slot int, name string, config peer.Config) (*peer.Peer, error) {
+	directory := s.resolveSlot(slot)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(s.resolveTitleFile(slot), []byte(name), 0o600)); err != nil {
+		return nil, err
+	}
+	return s.startPeer(ctx, name, directory, directory+".wallet", config)
+}
+
+func (s *Seeder) startPeer(ctx context.Context, name, cacheDirectory, walletPath string, config peer.Config) (_ *peer.Peer, err error) {
+	if config.Title, err = manifest.Open(ctx, titleSource{s.origin, name}, name, s.options.PublisherKeys); err != nil {
+		return nil, err
+	}
+	if config.Store, err = diskstore.Open(cacheDirectory, config.Title.ID()); err != nil {
+		return nil, fmt.Errorf("open the cache: %w", err)
+	}
+	clientConfig := *s.options.Peer.Client
+	clientConfig.Wallet = client.NewFileStore(walletPath)
+	config.Client, config.Transports = &clientConfig, s.options.Peer.Transports
+	return peer.New(config)
+}
+
+// ServeCachedTitles serves the most recent of the titles that Viewers have cached,
+// each in a subdirectory of cacheRoot. It needs Settings.ServeEarlierTitles.
+func (s *Seeder) ServeCachedTitles(ctx context.Context, cacheRoot string) {
+	entries, _ := os.ReadDir(cacheRoot) // Without the directory, nothing has been watched.
+	slices.SortFunc(entries, func(a, b os.DirEntry) int {
+		return findLatestChange(filepath.Join(cacheRoot, a.Name())).Compare(findLatestChange(filepath.Join(cacheRoot, b.Name())))
+	})
+	settings := s.options.Settings
+	for _, entry := range entries[max(len(entries)-cmp.Or(settings.MaxTitles, seed.DefaultMaxTitles), 0):] {
+		openContext, cancel := context.WithTimeout(ctx, manifestTimeout)
+		p, err := s.startPeer(openContext, entry.Name(), filepath.Join(cacheRoot, entry.Name()), filepath.Join(s.options.Directory, "seed-title-"+entry.Name()+".wallet"), peer.Config{
+			Uplink: s.options.Peer.Uplink, Logger: s.options.Peer.Logger,
+			Settings: peer.Settings{UploadBitsPerSecond: settings.UploadBitsPerSecond, CacheSize: settings.CacheSize},
+		})
+		if err == nil && !s.KeepServing(p, nil) {
+			err = p.Close(openContext)
+		}
+		if cancel(); err != nil {
+			s.options.Peer.Logger.Warn("a cached title cannot be served", "title", entry.Name(), "error", err)
+		}
+	}
+}
+
+// findLatestChange returns the latest modification time of the entries of directory.
+func findLatestChange(directory string) (latest time.Time) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.ModTime().After(latest) {
+			latest = info.ModTime()
+		}
+	}
+	return latest
+}
+
+// titleSource is one title of an origin whose root is the directory of titles.
+type titleSource struct {
+	origin manifest.Source
+	name   string
+}
+
+func (s titleSource) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
+	return s.origin.ReadRange(ctx, s.name+"/"+path, offset, buffer)
+}
