@@ -20,6 +20,15 @@ execFileSync(process.execPath, [compiler, "--project", "tsconfig.declarations.js
 
 // wasm_exec.js must come from the Go release that compiled the module.
 const goRoot = execFileSync("go", ["env", "GOROOT"], { encoding: "utf8" }).trim();
+/** Gives Go's runtime the timers of src/timers.ts. */
+const goTimersPlugin = {
+  name: "go-timers",
+  setup: ({ onLoad }) =>
+    onLoad({ filter: /wasm_exec\.js$/ }, ({ path }) => ({
+      contents: `import { clearTimeout, setTimeout } from "./src/timers.js";\n${readFileSync(path, "utf8")}`,
+      resolveDir: import.meta.dirname,
+    })),
+};
 const common = {
   bundle: true,
   format: "esm",
@@ -28,6 +37,7 @@ const common = {
   // The fallback for Ed25519 has BigInt literals. They become calls, which only a supported platform evaluates.
   logOverride: { bigint: "silent" },
   alias: { "go-wasm-runtime": join(goRoot, "lib", "wasm", "wasm_exec.js") },
+  plugins: [goTimersPlugin],
   banner: {
     js: "/*! Includes wasm_exec.js, Copyright 2018 The Go Authors, under Go's BSD-style license, and noble-curves and noble-hashes, Copyright 2022 Paul Miller, under the MIT license. */",
   },

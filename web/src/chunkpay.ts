@@ -195,7 +195,7 @@ export class Chunkpay {
     return this.#account.setEntitlement(entitlement);
   }
 
-  /** Pays for the chunks in transit, redeems the earnings and frees the cache. It never rejects. */
+  /** Pays for the chunks in transit, redeems the earnings and frees the cache, unless a `Seeder` takes over. It never rejects. */
   close(): Promise<void> {
     return (this.#closing ??= this.#stopSession());
   }
@@ -275,6 +275,11 @@ export class Chunkpay {
     // A failed start has been reported, and leaves nothing to close.
     const session = await this.#sessionStarting?.catch(() => undefined);
     this.#runInBackground(session?.addOriginBytes(this.#loader.meter.takeByteCount()));
+    if (session && (await session.keepServing())) {
+      this.#recordStatus(await session.getStatistics());
+      void session.close().then(() => this.#account.close());
+      return;
+    }
     if (session) this.#recordStatus(await session.close());
     await this.#account.close();
   }

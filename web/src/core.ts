@@ -1,10 +1,12 @@
 // The interface of the WebAssembly module, which web/wasm implements.
 import type { Bytes } from "./crypto.js";
 import type { CoreMoney, DrainResult } from "./money.js";
+import type { CoreSeeder, CoreSeederOptions } from "./seeder.js";
 import type { Balance, Statistics } from "./types.js";
 
 export interface Core {
   open(options: CoreOptions): Promise<CoreSession>;
+  openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
   /** Asks a gateway whether the operator's rollout includes the account. */
   fetchPeersEnabled(swarm: CoreSwarm): Promise<boolean>;
   /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
@@ -74,6 +76,8 @@ export interface CoreSession extends CoreMoney {
   setEntitlement(token: string): Promise<void>;
   reportPlayback(report: PlaybackReport): Promise<void>;
   getStatistics(): Promise<CoreStatus>;
+  /** Precedes `close`. If the page's seeder takes the session, it returns true, and `close` waits for the seeder. */
+  keepServing(): Promise<boolean>;
   close(): Promise<CoreStatus>;
 }
 

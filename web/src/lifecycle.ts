@@ -5,7 +5,10 @@ import type { CoreMoney } from "./money.js";
 const UNLOAD_TIMEOUT_MS = 10_000;
 
 /** Follows the life cycle of the page until the returned function is called. */
-export function followPageLifecycle(session: CoreMoney, handleReturn: () => void): () => void {
+export function followPageLifecycle(
+  session: Pick<CoreMoney, "suspend" | "resume" | "redeem">,
+  handleReturn?: () => void,
+): () => void {
   let resumeTimer: number | undefined;
   const resumeSession = () => void session.resume();
   // After these events, no timer and no reply is certain to arrive.
@@ -23,7 +26,7 @@ export function followPageLifecycle(session: CoreMoney, handleReturn: () => void
     // A hidden page still uploads, but a phone may discard it with no event. Unredeemed tokens stay in the wallet,
     // and lost ones are reported by the session.
     if (document.hidden) session.redeem().catch(() => undefined);
-    else handleReturn();
+    else handleReturn?.();
   };
   const listeners: [EventTarget, string, () => void][] = [
     [window, "beforeunload", handleBeforeUnload],

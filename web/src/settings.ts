@@ -1,13 +1,26 @@
-import type { CoreError, CoreSettings, CoreSwarm } from "./core.js";
+import type { CoreError, CoreSwarm } from "./core.js";
 import { convertError } from "./errors.js";
+import { enableHiddenTimers } from "./timers.js";
 import type { Settings, SwarmOptions } from "./types.js";
+
+const MIB = 1024 * 1024;
+/** A larger cache serves only other viewers. */
+const PLAYBACK_CACHE_BYTES = 128 * MIB;
+
+/** Returns a tenth of the device's memory, up to 800 MiB. Only Chromium reports the memory. */
+function getDeviceCacheBytes(): number {
+  const memoryGib = typeof navigator === "object" && (navigator as { deviceMemory?: number }).deviceMemory;
+  return memoryGib ? Math.round(Math.min(memoryGib, 8) * 100) * MIB : 256 * MIB;
+}
 
 export const DEFAULT_SETTINGS: Readonly<Settings> = {
   upload: false,
-  uploadBitsPerSecond: 10_000_000,
+  uploadBitsPerSecond: 100_000_000,
+  seed: false,
+  serveEarlierTitles: false,
   metered: false,
   originOnly: false,
-  cacheBytes: 128 * 1024 * 1024,
+  cacheBytes: getDeviceCacheBytes(),
   spendingLimit: 0,
 };
 
@@ -37,9 +50,19 @@ export function mergeSettings(settings: Settings, changes: Partial<Settings> = {
   return { ...settings, ...changes };
 }
 
-export function convertSettings(settings: Settings): CoreSettings {
-  const isUploading = settings.upload && !isMetered(settings);
-  return { ...settings, uploadBitsPerSecond: isUploading ? settings.uploadBitsPerSecond : 0 };
+/** Returns the settings for the module, in which a cap of 0 switches uploading off. */
+export function convertSettings(settings: Settings): Settings {
+  if (settings.upload && !settings.originOnly && !isMetered(settings)) {
+    enableHiddenTimers();
+    return settings;
+  }
+  const { cacheBytes } = settings;
+  const isDefaultCache = cacheBytes === DEFAULT_SETTINGS.cacheBytes;
+  return {
+    ...settings,
+    uploadBitsPerSecond: 0,
+    cacheBytes: isDefaultCache ? Math.min(cacheBytes, PLAYBACK_CACHE_BYTES) : cacheBytes,
+  };
 }
 
 /** Array.flat needs Chromium 69. */

@@ -62,13 +62,17 @@ export interface SwarmOptions {
 export interface Settings {
   /** Serves other viewers for credit. Default false. It has no effect on a metered link. */
   upload: boolean;
-  /** Default 10,000,000. */
+  /** The cap, below which the rate follows what the link has to spare. Default 100,000,000. */
   uploadBitsPerSecond: number;
+  /** For a `Seeder`: fetches and serves titles that lack uploaders. Default false. */
+  seed: boolean;
+  /** For a `Seeder`: keeps serving a title after its player has closed. Default false. */
+  serveEarlierTitles: boolean;
   /** Marks the link as metered although the browser does not report it. Default false. */
   metered: boolean;
   /** Switches off downloads from peers, uploads and verification, which leaves the plain player. Default false. */
   originOnly: boolean;
-  /** The memory for chunks. Default 128 MiB. */
+  /** The memory for chunks. Default a tenth of the device's, up to 800 MiB, and at most 128 MiB while not uploading. */
   cacheBytes: number;
   /** The most micro-credits that this session pays to peers. Default 0, which is no limit. */
   spendingLimit: number;

@@ -27,6 +27,8 @@ type session struct {
 	Peer           *peer.Peer
 	store          chunkStore
 	releaseMethods func()
+	// released is nil unless the page's seeder has taken the Peer. It is closed after the Peer.
+	released chan struct{}
 }
 
 // openSession implements Core.open.
@@ -43,11 +45,12 @@ func openSession(arguments []js.Value) (any, error) {
 	if s.Peer, err = s.startPeer(options); err != nil {
 		return nil, err
 	}
+	setPlayer(s.Peer)
 	var object js.Value
 	object, s.releaseMethods = exportMethods(addMoneyMethods(s.Peer, map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
-		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "close": s.close,
+		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "keepServing": s.keepServing, "close": s.close,
 	}))
 	object.Set("hasPremium", slices.ContainsFunc(title.Tracks(), func(track manifest.Track) bool { return track.Premium }))
 	return object, nil
@@ -56,7 +59,10 @@ func openSession(arguments []js.Value) (any, error) {
 // startPeer starts a peer with as much of the swarm as works: the title plays
 // from the origin without WebRTC, and without a readable wallet.
 func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
-	config := peer.Config{Title: s.Title, ExternalOrigin: true, Store: s.store, Settings: convertSettings(options.Get("settings"))}
+	config := peer.Config{
+		Title: s.Title, ExternalOrigin: true, Store: overlayStore(s.Title, s.store), Uplink: &device.uplink,
+		Settings: convertSettings(options.Get("settings")),
+	}
 	swarm := options.Get("swarm")
 	if !swarm.Truthy() {
 		return peer.New(config)
@@ -130,6 +136,9 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 
 // close returns the final statistics.
 func (s *session) close([]js.Value) (any, error) {
+	if s.released != nil {
+		<-s.released
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	defer s.releaseMethods()
