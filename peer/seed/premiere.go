@@ -16,7 +16,7 @@ const (
 	premiereInterval = 10 * time.Minute
 	// Fetches begin at random within maxPlacementSpread, and within three quarters of the
 	// time to the release, so that they make no peak of their own.
-	maxPlacementSpread = premiereInterval
+	maxPlacementSpread = 2 * time.Hour
 	// premiereRetention is how long after its release a premiere is not replaced.
 	premiereRetention = 15 * time.Minute
 	// MaxPremiereLead is the longest time before its release at which a premiere is fetched.

@@ -54,8 +54,10 @@ func (o *countingOrigin) startSeeder(t *testing.T, settings Settings, premiere P
 	return seeder
 }
 
+const timeToRelease = 25 * time.Minute
+
 func newPremiere() Premiere {
-	return Premiere{Title: synthetic.FormatName(0), ReleaseAt: time.Now().Add(time.Hour), ChunkCount: 40, Share: 1}
+	return Premiere{Title: synthetic.FormatName(0), ReleaseAt: time.Now().Add(timeToRelease), ChunkCount: 40, Share: 1}
 }
 
 var consent = Settings{Seed: true, UploadBitsPerSecond: 1e6}
@@ -64,7 +66,7 @@ func TestPremiereIsFetchedOnceAndPlayedFromTheCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		origin := newCountingOrigin()
 		seeder := origin.startSeeder(t, consent, newPremiere())
-		time.Sleep(time.Hour)
+		time.Sleep(timeToRelease)
 		title := origin.openTitle(t.Context())
 		player := testutil.Must(peer.New(peer.Config{Title: title, Store: seeder.OverlayStore(title, nil)}))
 		defer player.Abort()
@@ -132,7 +134,7 @@ func TestOffSwitchesOfThePlayerStopTheSeeder(t *testing.T) {
 			player := testutil.Must(peer.New(peer.Config{Title: origin.openTitle(t.Context()), Settings: peer.Settings{UploadBitsPerSecond: 1e6}}))
 			defer player.Abort()
 			seeder.SetPlayer(player)
-			if time.Sleep(maxPlacementSpread + time.Minute); len(seeder.ListPeers()) != 1 {
+			if time.Sleep(timeToRelease); len(seeder.ListPeers()) != 1 {
 				t.Fatal("the premiere is not served")
 			}
 			_ = player.UpdateSettings(settings)
@@ -148,7 +150,7 @@ func TestSeederAndPlayerShareTheCacheSize(t *testing.T) {
 		origin, settings, premiere := newCountingOrigin(), consent, newPremiere()
 		settings.CacheSize, premiere.ChunkCount = 160*manifest.ChunkSize, 120
 		seeder := origin.startSeeder(t, settings, premiere)
-		time.Sleep(maxPlacementSpread + time.Minute)
+		time.Sleep(timeToRelease)
 		player := testutil.Must(peer.New(peer.Config{Title: origin.openTitle(t.Context()), Settings: peer.Settings{CacheSize: settings.CacheSize, UploadBitsPerSecond: 1e6}}))
 		defer player.Abort()
 		seeder.SetPlayer(player)
