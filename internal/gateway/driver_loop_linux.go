@@ -29,6 +29,9 @@ const (
 	// overdueTickDivisor shortens the tick while a broker's reply is late. Waiting for a
 	// whole tick would cost the viewer's next request a batch window.
 	overdueTickDivisor = 5
+	// maxIdleViewerCount is the number of viewers above which the loop ticks even without
+	// traffic. To begin a wait for events, the kernel visits every socket of the poller.
+	maxIdleViewerCount = 256
 	// minUrgentDelay is the first wait for the reply to a joiner. Each further wait is as
 	// long as those before it together.
 	minUrgentDelay = time.Millisecond
@@ -155,7 +158,8 @@ func (d *loopDriver) runLoop() {
 		unanswered, longestWait := d.router.InspectBacklog()
 
 		d.hub.lock()
-		idle, closed := len(events) == 0 && !unanswered && len(d.hub.dirtyViewers) == 0, d.hub.closed
+		idle := len(events) == 0 && !unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
+		closed := d.hub.closed
 		d.blocked = idle && !closed
 		d.hub.flushOutput()
 		d.hub.unlock()
