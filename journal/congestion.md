@@ -84,9 +84,23 @@ single failover does not reach it. `overloaded` also pauses a viewer's new pairs
 | 64 Mbit/s | With it | About 48,000 redemptions a second throughout; p99 52 s; nothing pending |
 | 120 Mbit/s, from second 24 | With it | Not overloaded: p99 0.29 s on the one host that was read |
 
-The full-size burst was not run again. A limit that refuses by priority, as the brokers do, would protect first commitments; it was not built.
+The full-size burst was not run again.
 
 ## Cost
 
 A gateway that falls silent without a reset is left after 30 s instead of 10. Pairs outlast that on their reserve of 60 s. After a long
 outage in which dials time out, a client may stay away for up to a minute and a half.
+
+## Priority at the gateway, and fewer bytes
+
+The gateway's limit refused requests in the order of their arrival, so in a burst of departures a joiner's first open was refused as often as a
+leaver's redemption. It now follows the brokers' priorities. Interim redemptions are refused at three quarters of the limit, and urgent opens
+may exceed it by 20 KiB. Offers are refused while half a megabyte waits for a broker's socket.
+
+Of a redemption's 168 bytes, 115 are random: the salt, the payer, two tokens and a tag. Batches of 4 KiB or more now omit the fields that equal
+those of the redemption before. A modelled burst, with 8 chains for each payee and a quarter of them unused, shrank from 27,411 to 19,483 bytes,
+or by 29%. Packing and unpacking together take 0.2 µs a redemption (`BenchmarkPackAndUnpack`, on a loaded machine), which is why the small
+batches of steady load stay as they are.
+
+The anchor's token could go too, since the broker hashes the claimed token down to it anyway. That would save another 32 bytes, but the broker
+would have to hash before it had checked the tag, and could no longer tell `bad_token` from `bad_tag`. It was not built.

@@ -107,7 +107,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 		session = c.openTracker()
 		defer session.Close()
 	}
-	for {
+	for packed := []byte(nil); ; {
 		batch := newInboundBatch(c)
 		if kind, batch.packet, err = wire.ReadPacket(reader, batch.packet, wire.MaxRequestsSize); err != nil {
 			return err
@@ -124,6 +124,13 @@ func (c *connection) readPackets(reader io.Reader) error {
 		case wire.PacketPing:
 			batch.release()
 			c.sendLeadership()
+		case wire.PacketPackedRequests:
+			// The buffers change roles, so neither is allocated again.
+			packed, batch.packet = batch.packet, packed
+			if batch.packet, err = wire.UnpackRequests(batch.packet[:0], packed); err != nil {
+				return err
+			}
+			fallthrough
 		case wire.PacketRequests:
 			if err := batch.parse(c.broker.cluster.ShardCount); err != nil {
 				return err

@@ -1,12 +1,20 @@
 package router
 
-import "time"
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 const (
 	// slowReplyTime is several batch windows, and well below the timeout.
 	slowReplyTime = 400 * time.Millisecond
 	// minAdmittedBytes holds about two requests that redeem a dozen chains each.
 	minAdmittedBytes = 4 << 10
+	// urgentReserveBytes holds the largest other request, which may just have passed the
+	// limit, and about 40 first opens.
+	urgentReserveBytes = 20 << 10
 	// growthDivisor gives the part of each timely batch by which the limit grows.
 	growthDivisor = 8
 )
@@ -25,7 +33,27 @@ type admissionLimit struct {
 	decreasedAt time.Time
 }
 
-func (a *admissionLimit) isReached() bool { return a.maxBytes > 0 && a.queuedBytes >= a.maxBytes }
+// admits refuses by the priorities of the brokers: first interim redemptions, whose tokens
+// stay in a wallet, and last the opens that a viewer needs in order to start.
+func (a *admissionLimit) admits(message protocol.RawMessage) bool {
+	switch {
+	case a.maxBytes == 0 || a.queuedBytes < a.maxBytes-a.maxBytes/4:
+		return true
+	case isUrgent(message):
+		return a.queuedBytes < a.maxBytes+urgentReserveBytes
+	case message.Type() == protocol.TypeRedeem && !wire.HasFinalRedemption(message):
+		return false
+	default:
+		return a.queuedBytes < a.maxBytes
+	}
+}
+
+func isUrgent(message protocol.RawMessage) bool {
+	// protocol.Open.Urgent follows the session, the sequence and UseCash.
+	const urgentOffset = 17
+	body := message.Body()
+	return message.Type() == protocol.TypeStartSession || message.Type() == protocol.TypeOpen && len(body) > urgentOffset && body[urgentOffset] != 0
+}
 
 // recordOutcome adjusts the limit when b, which queuedBytes still includes, has been
 // answered or has timed out.

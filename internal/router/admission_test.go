@@ -1,10 +1,12 @@
 package router
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -70,4 +72,24 @@ func TestRouterWithoutShedLoadAdmitsEverything(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAdmissionRefusesByPriority(t *testing.T) {
+	const maxBytes = 100_000
+	for _, testCase := range []struct {
+		message       protocol.Message
+		expectedLimit int
+	}{
+		{&protocol.Redeem{Redemptions: make([]payword.Redemption, 2)}, maxBytes * 3 / 4},
+		{&protocol.Redeem{Redemptions: []payword.Redemption{{Final: true}, {}}}, maxBytes},
+		{&protocol.Open{Sequence: math.MaxUint32, UseCash: true, Chains: make([]protocol.ChainRequest, 1)}, maxBytes},
+		{&protocol.Open{Urgent: true}, maxBytes + urgentReserveBytes},
+		{&protocol.StartSession{}, maxBytes + urgentReserveBytes},
+	} {
+		message := protocol.AppendMessage(nil, 1, testCase.message)
+		below, at := admissionLimit{maxBytes: maxBytes, queuedBytes: testCase.expectedLimit - 1}, admissionLimit{maxBytes: maxBytes, queuedBytes: testCase.expectedLimit}
+		if !below.admits(message) || at.admits(message) {
+			t.Errorf("%T %x: admitted = %t below and %t at %d bytes, expected true and false", testCase.message, message[:7], below.admits(message), at.admits(message), testCase.expectedLimit)
+		}
+	}
 }

@@ -22,6 +22,8 @@ const (
 	minRedialDelay = 25 * time.Millisecond
 	maxRedialDelay = 400 * time.Millisecond
 	readBufferSize = 64 << 10
+	// minPackedSize exceeds the batches of steady load, whose bytes cost less than packing them.
+	minPackedSize = 4 << 10
 )
 
 // link is the router's connection to one broker, across reconnections.
@@ -160,7 +162,11 @@ func (l *link) sendLocked(b *batch) {
 		l.silentSince = b.sentAt
 	}
 	l.inFlight[b.id] = b
-	l.output = append(l.output, b.packet...)
+	if l.tracker != nil && len(b.packet) >= minPackedSize {
+		l.output = wire.AppendPackedRequests(l.output, b.packet)
+	} else {
+		l.output = append(l.output, b.packet...)
+	}
 	l.wakeWriter()
 }
 

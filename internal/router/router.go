@@ -207,7 +207,7 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 		return newFailure(protocol.CodeUnavailable)
 	}
 	state := &r.shards[shard]
-	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && state.admission.isReached() {
+	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && !state.admission.admits(message) {
 		return newFailure(protocol.CodeOverloaded)
 	}
 	if state.open != nil && !state.open.hasCapacity(size) {

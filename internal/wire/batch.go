@@ -52,6 +52,9 @@ const (
 	PacketTracker
 	// PacketUrgentTracker is a PacketTracker whose replies do not wait for the batch window.
 	PacketUrgentTracker
+	// PacketPackedRequests is a shorter form of PacketRequests; see pack.go. A broker that
+	// has sent PacketTrackerReady accepts it.
+	PacketPackedRequests
 )
 
 // HelloWantsTracker is the flag with which a gateway asks for a broker's tracker.
