@@ -52,6 +52,7 @@ type Client struct {
 	congestionState
 	requestState
 	swarmState
+	deferredState
 	payingState
 	moneyState
 }
@@ -63,7 +64,9 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config}
-	c.title, c.gatewaySeed = config.Title, rand.Uint64()
+	c.session = payword.NewClientSession()
+	c.tickets = ticketKeeper{host: c, key: config.PeerKey, notify: func(ticket *Ticket) { queueCallback(c, c.config.Handlers.Ticket, ticket) }}
+	c.gatewaySeed = rand.Uint64()
 	if err := c.initializeMoney(time.Now()); err != nil {
 		return nil, err
 	}

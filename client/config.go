@@ -19,12 +19,15 @@ type Config struct {
 	// Login returns the viewer's JWT. It is called for the first connection, and
 	// again whenever a gateway refuses the token or reports its expiry.
 	Login func(ctx context.Context) (string, error)
-	// Title selects the gateway until an Announce names another title.
+	// Deprecated: Title has no effect, since any gateway serves any title.
 	Title string
 	// Dialer defaults to a new TLSDialer, or to the browser's WebSocket.
 	Dialer Dialer
 	// Wallet defaults to a new MemoryStore. The client closes it when it stops.
 	Wallet Store
+	// PeerKey, if it is not zero, makes the client keep a ticket on that key for the
+	// announced title, and pass each one to Handlers.Ticket.
+	PeerKey protocol.PeerKey
 	// UseCash lets cash pay for chunks when allowance and promo cannot.
 	UseCash  bool
 	Policy   Policy
@@ -50,6 +53,8 @@ type Handlers struct {
 	Peers func([]Candidate)
 	// Signal receives offers, answers, declines and SignalGone.
 	Signal func(Signal)
+	// Ticket receives each ticket that is issued on Config.PeerKey.
+	Ticket func(*Ticket)
 	// HandleChanged is called when the client rotates its handle. Send the new
 	// handle to every connected payer, for Payer.SetPayee.
 	HandleChanged func(payword.Handle)
@@ -120,9 +125,6 @@ func applyDefault[Value int | time.Duration](name string, field *Value, defaultV
 func (c *Config) applyDefaults() error {
 	if c.Directory == nil || c.Login == nil {
 		return errors.New("client: Config.Directory and Config.Login are required")
-	}
-	if err := checkTitle(c.Title); err != nil {
-		return err
 	}
 	if c.Dialer == nil {
 		c.Dialer = newDefaultDialer()

@@ -49,23 +49,23 @@ func (p *dialPacer) recordTimeout() {
 	p.timedOut = true
 }
 
-// dialGateway makes one attempt, after a back-off if the previous one timed out.
-func (p *dialPacer) dialGateway(ctx context.Context, dialer Dialer, address string) (Conn, error) {
+// runAttempt calls dial, after a back-off if the previous one timed out.
+func (p *dialPacer) runAttempt(ctx context.Context, dial func(context.Context) error) error {
 	if p.timedOut {
 		p.timedOut = false
 		if err := sleep.For(ctx, timeoutBackoff.drawDelay(p.timeoutCount, 0)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, min(connectTimeout<<min(p.timeoutCount, 16), maxDialTimeout))
 	defer cancel()
-	conn, err := dialer.Dial(ctx, address)
+	err := dial(ctx)
 	// An overloaded gateway closes a waiting connection before the dial's timeout.
 	if err != nil && time.Since(start) >= connectTimeout/2 {
 		p.recordTimeout()
 	}
-	return conn, err
+	return err
 }
 
 // recordReplyTime notes that the gateway answered a request after replyTime.

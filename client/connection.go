@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,12 +32,10 @@ var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.
 // may be down, and then no gateway is better.
 var outageBackoff = backoff{initial: 40 * time.Second, limit: 10 * time.Minute}
 
-var (
-	errTitleMoved       = errors.New("client: the title is on another gateway")
-	errDisconnectCalled = errors.New("client: Disconnect was called")
-)
+var errDisconnectCalled = errors.New("client: Disconnect was called")
 
-// Dialer opens the WebSocket of the gateway at a host:port address.
+// Dialer opens the WebSocket of the gateway at a host:port address. The Conn may put off
+// the upgrade request until its first WriteFrame, in order to send that frame in it.
 type Dialer interface {
 	Dial(ctx context.Context, address string) (Conn, error)
 }
@@ -67,14 +66,9 @@ type link struct {
 	refreshingLogin             bool
 	// writing is set while a frame is being written with mutex released.
 	writing bool
-	// leaving ends the connection after the next frame.
-	leaving bool
 	// outageDeadline is zero unless every ledger reply since some time has been
 	// CodeUnavailable or CodeUnknown. The first such reply after it ends the link.
 	outageDeadline time.Time
-	// probeAt is when a client on a fallback next tries its title's gateway, or zero.
-	probeAt    time.Time
-	probeCount int
 	// signals holds encoded messages for the next frame.
 	signals [][]byte
 }
@@ -85,8 +79,8 @@ type connectionState struct {
 	// connectionErr is why the last attempt failed, or nil after a login.
 	connectionErr error
 	loginToken    string
-	title         string
-	gatewaySeed   uint64
+	// gatewaySeed fixes the order in which the client tries the gateways.
+	gatewaySeed uint64
 	// avoidedAddress is tried last in the next round.
 	avoidedAddress string
 	// outageCount is the number of links that an outageDeadline has ended since the
@@ -123,7 +117,7 @@ func (c *Client) maintainConnection() {
 			}
 		}
 		c.dispatch()
-		if err := c.connectionErr; !errors.Is(err, errTitleMoved) && !errors.Is(err, errDisconnectCalled) {
+		if err := c.connectionErr; !errors.Is(err, errDisconnectCalled) {
 			c.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
 			failureCount++
 			var retryAfter time.Duration
@@ -146,9 +140,10 @@ func (c *Client) sleep(duration time.Duration) {
 // link, or sets connectionErr.
 func (c *Client) connect(failureCount int) *link {
 	attempt := dialRound{
-		config: &c.config, title: c.title, seed: c.gatewaySeed,
+		config: &c.config, seed: c.gatewaySeed,
 		avoidedAddress: c.avoidedAddress, failureCount: failureCount, loginToken: c.loginToken, pacer: c.dialPacer,
 	}
+	attempt.startLink = func(link *link) error { return c.startLink(link, attempt.loginToken) }
 	c.mutex.Unlock()
 	// A handshake needs a deep stack, which the long-lived reader should not keep.
 	result := make(chan error)
@@ -156,50 +151,47 @@ func (c *Client) connect(failureCount int) *link {
 	err := <-result
 	c.mutex.Lock()
 
-	now := time.Now()
 	c.loginToken, c.avoidedAddress, c.dialPacer = attempt.loginToken, "", attempt.pacer
 	if err != nil {
 		c.connectionErr = err
 		return nil
 	}
-	link := attempt.link
+	c.dispatch()
+	return attempt.link
+}
+
+// startLink installs link and sends its first frame, which may be what completes the
+// connection. It returns an error if that fails. It acquires mutex.
+func (c *Client) startLink(link *link, loginToken string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
 	link.openedAt, link.receivedAt, link.helloDue = now, now, true
-	c.link = link
-	switch {
-	case c.isStopped() || now.Before(c.connectNotBefore):
+	c.link, c.loginToken = link, loginToken
+	if c.isStopped() || now.Before(c.connectNotBefore) {
 		c.dropLink(errDisconnectCalled)
-	case c.title != attempt.title && !c.servesTitle(link):
-		c.dropLink(errTitleMoved)
-	default:
-		c.stats.Connections++
-		if attempt.avoidedAddress != "" {
-			link.probeCount = avoidedProbeCount
-		}
-		c.planReturn(link, now)
-		c.announceAgain(now)
-		c.sendDueFrame(now)
-		c.dispatch()
+		return nil
 	}
-	return link
+	c.announceAgain(now)
+	c.tickets.recordConnection(now)
+	if c.sendDueFrame(now); c.link != link && !c.isStopped() && !errors.Is(c.connectionErr, errDisconnectCalled) {
+		return c.connectionErr
+	}
+	c.stats.Connections++
+	return nil
 }
-
-// findTitleGateway returns the first choice for the current title in link's directory.
-func (c *Client) findTitleGateway(link *link) string {
-	return link.directory.OrderGateways(c.title, c.gatewaySeed)[0]
-}
-
-func (c *Client) servesTitle(link *link) bool { return c.findTitleGateway(link) == link.address }
 
 // dialRound is one round of connection attempts. Its methods need no lock.
 type dialRound struct {
-	config                *Config
-	title, avoidedAddress string
-	seed                  uint64
-	failureCount          int
-	pacer                 dialPacer
+	config         *Config
+	avoidedAddress string
+	seed           uint64
+	failureCount   int
+	pacer          dialPacer
 	// loginToken is fetched if it is empty.
 	loginToken string
 	link       *link
+	startLink  func(*link) error
 }
 
 func (r *dialRound) dialGateway(ctx context.Context) error {
@@ -215,9 +207,16 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 	}
 	err = errors.New("client: the directory lists no gateway")
 	for _, address := range r.selectAddresses(directory) {
-		var conn Conn
-		if conn, err = r.pacer.dialGateway(ctx, r.config.Dialer, address); err == nil {
+		err = r.pacer.runAttempt(ctx, func(ctx context.Context) error {
+			conn, err := r.config.Dialer.Dial(ctx, address)
+			if err != nil {
+				return err
+			}
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 			r.link = &link{conn: conn, address: address, directory: directory, minReplyTime: replyTimeout}
+			return r.startLink(r.link)
+		})
+		if err == nil {
 			return nil
 		}
 		err = fmt.Errorf("client: gateway %s: %w", address, err)
@@ -225,10 +224,11 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 	return err
 }
 
-// selectAddresses returns the title's gateway and a few fallbacks. Consecutive
+// selectAddresses returns a random gateway and a few fallbacks. Consecutive
 // failed rounds move through all fallbacks, so none dials the whole directory.
 func (r *dialRound) selectAddresses(directory *Directory) []string {
-	order := directory.OrderGateways(r.title, r.seed)
+	order := slices.Clone(directory.Gateways)
+	rand.New(rand.NewPCG(r.seed, 0)).Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
 	if index := slices.Index(order, r.avoidedAddress); index >= 0 {
 		order = append(slices.Delete(order, index, index+1), r.avoidedAddress)
 	}

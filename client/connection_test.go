@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -17,8 +16,8 @@ import (
 
 func TestNewRefusesInvalidConfig(t *testing.T) {
 	for expectedText, change := range map[string]func(*Config){
-		"Config.Login":          func(config *Config) { config.Login = nil },
-		"title has 129 bytes":   func(config *Config) { config.Title = strings.Repeat("x", 129) },
+		"Config.Login": func(config *Config) { config.Login = nil },
+
 		"Policy.ChainLength is": withPolicy(Policy{ChainLength: -1}),
 	} {
 		_, err := New((&fixture{newFakeService(), t}).buildConfig("alice", change))
@@ -36,7 +35,6 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 		var opens []OpenEvent
 		released := make(chan struct{})
 		joiner = f.startClient("joiner", func(config *Config) {
-			config.Title = "title"
 			config.Login = func(context.Context) (string, error) { <-released; return "joiner", nil }
 			config.Observer.Open = func(event OpenEvent) { opens = append(opens, event) }
 			config.Handlers.Peers = func([]Candidate) {
@@ -52,7 +50,7 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 		close(released)
 		completeExchange()
 		f.requireFrames("joiner",
-			[]protocol.Type{protocol.TypeHello, protocol.TypeAnnounce, protocol.TypeFindPeers, protocol.TypeStartSession},
+			[]protocol.Type{protocol.TypeHello, protocol.TypeAnnounce, protocol.TypeFindPeers},
 			[]protocol.Type{protocol.TypeSignal, protocol.TypeSignal, protocol.TypeOpen})
 		if len(opens) != 2 || !opens[0].First || opens[1].First {
 			t.Errorf("open events are %+v, expected two, of which one is First", opens)
@@ -73,7 +71,7 @@ func TestIdleClientOnlyAnswersPings(t *testing.T) {
 
 func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		client := f.startClient("alice", func(config *Config) { config.Title = "title" })
+		client := f.startClient("alice")
 		announce := Announce{Title: "title", ChunksPerMinute: 240, SpareKbps: 100}
 		testutil.RequireNoError(t, client.Announce(announce))
 		completeExchange()
@@ -103,17 +101,16 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 	})
 }
 
-func TestNewTitleMovesTheConnection(t *testing.T) {
+func TestNewTitleKeepsTheConnection(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		directory := &Directory{Gateways: []string{"a:1", "b:1"}}
 		client := f.startClient("alice")
 		for index := range 8 {
 			title := fmt.Sprint("title-", index)
 			testutil.RequireNoError(t, client.Announce(Announce{Title: title}))
 			completeExchange()
-			testutil.RequireEqual(t, "gateway of "+title, f.dials[len(f.dials)-1].address, directory.RankGateways(title)[0])
 			testutil.RequireEqual(t, "announced title", f.findConn(client).announce.Title, title)
 		}
+		testutil.RequireEqual(t, "dial count", f.countDials(), 1)
 	})
 }
 
@@ -148,8 +145,12 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 		for index := range 20 {
 			directory.Gateways = append(directory.Gateways, fmt.Sprint("gateway:", index))
 		}
-		liveAddress := directory.OrderGateways("", 0)[19]
-		f.refuseDial = func(address string) bool { return address != liveAddress }
+		// Only the last gateway that the client finds is live.
+		refused := map[string]bool{}
+		f.refuseDial = func(address string) bool {
+			refused[address] = refused[address] || len(refused) < len(directory.Gateways)-1
+			return refused[address]
+		}
 		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
 		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+fallbacksPerRound)
 		advanceTime(10 * time.Minute)
@@ -362,28 +363,4 @@ func TestLedgerOutageCausesFewReconnections(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestClientReturnsToItsTitlesGateway(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		var titleGateway string
-		f.refuseDial = func(address string) bool {
-			titleGateway = cmp.Or(titleGateway, address)
-			return address == titleGateway
-		}
-		client := f.startClient("alice")
-		advanceTime(time.Hour)
-		testutil.RequireEqual(t, "connections while the gateway is down", client.Stats().Connections, 1)
-		if dialCount := f.countDials(); dialCount > 30 {
-			t.Errorf("%d dials in an hour, expected at most 30", dialCount)
-		}
-
-		f.update(func() { f.refuseDial = nil })
-		advanceTime(returnBackoff.limit + time.Second)
-		dialCount := f.countDials()
-		testutil.RequireEqual(t, "address of the last dial", f.dials[dialCount-1].address, titleGateway)
-		advanceTime(time.Hour)
-		testutil.RequireEqual(t, "connections after the return", client.Stats().Connections, 2)
-		testutil.RequireEqual(t, "dials after the return", f.countDials(), dialCount)
-	})
 }

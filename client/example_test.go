@@ -68,7 +68,6 @@ func ExampleNew() {
 	viewer, err := client.New(client.Config{
 		Directory: client.CacheDirectory(client.FetchDirectory("https://gateway.example.com", nil), 30*time.Second),
 		Login:     client.StaticLogin("a JWT from the video service"),
-		Title:     "finale",
 		Wallet:    client.NewFileStore("wallet"),
 		Handlers: client.Handlers{
 			Peers: func(candidates []client.Candidate) { fmt.Println(len(candidates), "uploaders") },

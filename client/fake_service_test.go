@@ -278,6 +278,9 @@ func (c *fakeConn) applyLogin(token string) Message {
 }
 
 func (s *fakeService) applyOnce(id payword.SessionID, sequence uint32, message protocol.RawMessage, apply func() Message) Message {
+	if s.sessions[id] == nil && id.IsClientSession() && sequence == 1 {
+		s.sessions[id] = new(fakeSession)
+	}
 	session := s.sessions[id]
 	switch {
 	case session == nil:

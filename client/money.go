@@ -42,10 +42,18 @@ func (c *Client) Handle() payword.Handle {
 }
 
 // NewPayee starts the earning side of a pair. The payer must be the account that
-// the gateway authenticated, in Signal.Account. Always close the result.
+// the gateway authenticated, in Signal.Account, or that of a verified ticket. Always close the result.
 func (c *Client) NewPayee(payer payword.AccountID) *Payee {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.session.IsClientSession() && c.sequence == 0 && !c.hasCommitment && !c.closing {
+		// The ledger credits a payer's submission only to an account that it knows, so one
+		// that has sent it nothing registers before it could vanish.
+		c.session = payword.SessionID{}
+		now := time.Now()
+		c.startSession(now)
+		c.schedule(now)
+	}
 	return c.earner.newPayee(payer)
 }
 

@@ -27,8 +27,9 @@ var refusalBackoff = backoff{initial: 10 * time.Second, limit: time.Minute}
 
 type payingState struct {
 	payers []*Payer
-	// session is zero until the ledger issues one. Each process starts its own, so
-	// an old copy of a wallet cannot repeat a sequence.
+	// session is chosen by the client. If the ledger refuses that, it is zero until the
+	// ledger issues one. Each process starts its own, so an old copy of a wallet cannot
+	// repeat a sequence.
 	session  payword.SessionID
 	sequence uint32
 	// sessionNotBefore delays StartSession after sessionRefusalCount refusals.
@@ -70,15 +71,19 @@ func (c *Client) findOpenDeadline() (deadline time.Time) {
 	return deadline
 }
 
-// startOpen queues an Open if a chain is due, and reports whether it did. Without
-// a session it requests one, even with no chain due, so that the first
-// commitment takes one round trip.
+// hasDeferredChain reports whether a chain waits for any frame, and could be opened in one.
+func (c *Client) hasDeferredChain() bool {
+	return !c.openInFlight && c.hasSession() && slices.ContainsFunc(c.payers, func(payer *Payer) bool { return payer.isDeferred })
+}
+
+// startOpen queues an Open if a chain is due or deferred, and reports whether it did. Without
+// a session it requests one.
 func (c *Client) startOpen(now time.Time) bool {
 	if !c.hasSession() {
 		c.startSession(now)
 		return false
 	}
-	if !isDue(c.findOpenDeadline(), now) {
+	if !isDue(c.findOpenDeadline(), now) && !c.hasDeferredChain() {
 		return false
 	}
 	c.sequence++
@@ -89,7 +94,7 @@ func (c *Client) startOpen(now time.Time) bool {
 		tokens := payword.NewChain(payword.DeriveSalt(c.session, c.sequence, uint8(len(orders))), uint16(length))
 		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
 		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
-		payer.opening, payer.openDueAt = true, time.Time{}
+		payer.opening, payer.isDeferred, payer.openDueAt = true, false, time.Time{}
 	}
 	c.openInFlight = true
 	reply := new(protocol.Opened)
@@ -97,18 +102,18 @@ func (c *Client) startOpen(now time.Time) bool {
 	return true
 }
 
-// selectPayers returns the payers of an Open. Those whose chain was refused follow
-// the due ones, up to protocol.MaxChainsPerOpen, so that they rarely need a frame of their own.
+// selectPayers returns the payers of an Open. Those whose chain is deferred or was refused
+// follow the due ones, up to protocol.MaxChainsPerOpen, so that they rarely need a frame of their own.
 func (c *Client) selectPayers(now time.Time) []*Payer {
-	var due, refused []*Payer
+	var due, others []*Payer
 	for _, payer := range c.payers {
 		if isDue(payer.openDueAt, now) {
 			due = append(due, payer)
-		} else if payer.refusal != nil {
-			refused = append(refused, payer)
+		} else if payer.isDeferred || payer.refusal != nil {
+			others = append(others, payer)
 		}
 	}
-	due = append(due, refused...)
+	due = append(due, others...)
 	return due[:min(len(due), protocol.MaxChainsPerOpen)]
 }
 
@@ -139,16 +144,38 @@ func (c *Client) chooseChainLength(payer *Payer, now time.Time) (length, idealLe
 	policy := &c.config.Policy
 	idealLength = max(policy.ChainLength, payer.estimateTokens(reservesPerChain*policy.OutageReserve, now))
 	idealLength = min(idealLength, payword.MaxChainLength)
-	available := c.balance.Allowance + c.balance.Promo
-	if c.config.UseCash {
-		available += c.balance.Cash
+	length = idealLength
+	// Before the first reply, only the ledger's own limit on a chain's share applies.
+	if funds := c.computeFunds(); funds.IsKnown {
+		length = int(min(int64(length), funds.AvailableTokens/int64(policy.BalanceShareDivisor)))
 	}
-	share := available / int64(max(c.welcome.Parameters.Price, 1)) / int64(policy.BalanceShareDivisor)
-	length = int(min(int64(idealLength), share))
 	if slices.Contains(c.abandonedPayees, payer.payee.Account) {
 		length /= abandonedPayeeDivisor
 	}
 	return max(length, min(minChainLength, idealLength)), idealLength
+}
+
+// Funds is the most recent balance, in tokens at the current price.
+type Funds struct {
+	// IsKnown is false before the first reply of the ledger.
+	IsKnown bool
+	// AvailableTokens can fund new chains.
+	AvailableTokens, EscrowTokens int64
+}
+
+// LastFunds returns what LastBalance allows the client to open.
+func (c *Client) LastFunds() Funds {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeFunds()
+}
+
+func (c *Client) computeFunds() Funds {
+	available, price := c.balance.Allowance+c.balance.Promo, int64(max(c.welcome.Parameters.Price, 1))
+	if c.config.UseCash {
+		available += c.balance.Cash
+	}
+	return Funds{IsKnown: c.hasBalance, AvailableTokens: available / price, EscrowTokens: c.balance.Escrow / price}
 }
 
 func (c *Client) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
@@ -158,7 +185,10 @@ func (c *Client) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 	}
 	if refusal != nil && isSessionRefusal(refusal.Reason) {
 		// The session expired, or other devices displaced it. The chains remain due.
-		c.session = payword.SessionID{}
+		if c.session = payword.NewClientSession(); c.sequence == 1 {
+			c.session = payword.SessionID{} // Brokers that are being upgraded start no such session.
+		}
+		c.sequence = 0
 		for _, order := range orders {
 			order.payer.opening, order.payer.openDueAt = false, order.dueAt
 		}

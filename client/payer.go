@@ -56,11 +56,12 @@ func (c *payerChain) countRemaining() int { return int(c.commitment.Terms.Length
 
 // Payer is the paying side of one pair.
 type Payer struct {
-	client    *Client
-	peer      PeerID
-	payee     payword.Handle
-	notify    func()
-	createdAt time.Time
+	client *Client
+	peer   PeerID
+	payee  payword.Handle
+	notify func()
+	// firstPaidAt is the time of the first call of Pay.
+	firstPaidAt time.Time
 
 	// chains are spent in order, and each has tokens left.
 	chains, retiredChains []*payerChain
@@ -72,7 +73,9 @@ type Payer struct {
 	replacedAt time.Time
 	// openDueAt is when the next chain must be requested, or zero.
 	openDueAt time.Time
-	opening   bool
+	// isDeferred makes the request for the next chain join any frame.
+	isDeferred bool
+	opening    bool
 	// shortLength is the length of the last chain if a limit shortened it, else 0.
 	shortLength int
 	refusal     *Error
@@ -86,16 +89,44 @@ func (c *Client) NewPayer(candidate Candidate, notify func()) *Payer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	payer := c.newPayer(candidate, notify, now)
+	payer := c.newPayer(candidate, notify)
+	payer.openDueAt = now
 	c.schedule(now)
 	return payer
 }
 
-func (c *Client) newPayer(candidate Candidate, notify func(), now time.Time) *Payer {
-	payer := &Payer{
-		client: c, peer: candidate.Peer, payee: candidate.Handle, notify: notify,
-		createdAt: now, openDueAt: now, closed: c.closing,
+// NewStandbyPayer is NewPayer, but the request for the first chain waits for a frame
+// that leaves anyway, at most 55 s, or for RequestFunds.
+func (c *Client) NewStandbyPayer(candidate Candidate, notify func()) *Payer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	payer := c.newPayer(candidate, notify)
+	payer.isDeferred = true
+	if c.link != nil {
+		c.scheduleAt(c.exchangeAt, now)
 	}
+	return payer
+}
+
+// RequestFunds sends a waiting request for a chain within delay, or after the pause that
+// an overloaded service causes.
+func (p *Payer) RequestFunds(delay time.Duration) {
+	c := p.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); p.isDeferred && !p.closed {
+		dueAt := now.Add(delay)
+		if dueAt.Before(c.pairingNotBefore) {
+			dueAt = c.pairingNotBefore
+		}
+		p.openDueAt = findEarliest(p.openDueAt, dueAt)
+		c.scheduleAt(p.openDueAt, now)
+	}
+}
+
+func (c *Client) newPayer(candidate Candidate, notify func()) *Payer {
+	payer := &Payer{client: c, peer: candidate.Peer, payee: candidate.Handle, notify: notify, closed: c.closing}
 	if !payer.closed {
 		c.payers = append(c.payers, payer)
 	}
@@ -160,6 +191,8 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 	if fundedBytes := p.countFundedBytes(); verifiedBytes < 0 || int64(verifiedBytes) > fundedBytes {
 		return nil, fmt.Errorf("%w: %d bytes verified, %d funded", ErrUnfunded, verifiedBytes, fundedBytes)
 	}
+	now := time.Now()
+	p.firstPaidAt = findEarliest(p.firstPaidAt, now)
 	var payments []Payment
 	for p.prepaidBytes -= verifiedBytes; p.prepaidBytes < 0; {
 		chain := p.chains[0]
@@ -176,7 +209,7 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 			p.retireChain()
 		}
 	}
-	p.requestChainIfLow(time.Now())
+	p.requestChainIfLow(now)
 	return payments, nil
 }
 
@@ -190,11 +223,12 @@ func (p *Payer) retireChain() {
 
 // estimateTokens returns the tokens that the pair spends in duration at its mean rate.
 func (p *Payer) estimateTokens(duration time.Duration, now time.Time) int {
-	return int(float64(p.paidTokenCount) * float64(duration) / float64(max(now.Sub(p.createdAt), minRateInterval)))
+	return int(float64(p.paidTokenCount) * float64(duration) / float64(max(now.Sub(p.firstPaidAt), minRateInterval)))
 }
 
 // requestChainIfLow makes the next chain due if the current one would not last
-// through an outage. A pair has at most two usable chains.
+// through an outage, and lets it join any frame from one period earlier. A pair has
+// at most two usable chains.
 func (p *Payer) requestChainIfLow(now time.Time) {
 	if p.opening || !p.openDueAt.IsZero() {
 		return
@@ -212,8 +246,13 @@ func (p *Payer) requestChainIfLow(now time.Time) {
 		// Funds are scarce, and a full reserve would withhold them from other pairs.
 		reserveCount = min(reserveCount, p.shortLength/2)
 	}
-	if chainCount < 2 && remainingCount <= reserveCount {
+	switch {
+	case chainCount >= 2 || p.isDeferred && len(p.chains)+len(p.retiredChains) == 0:
+	case remainingCount <= reserveCount:
 		p.openDueAt = now
+		p.client.schedule(now)
+	case !p.isDeferred && p.shortLength == 0 && remainingCount <= reserveCount+p.estimateTokens(min(policy.OutageReserve, ExchangeInterval), now):
+		p.isDeferred = true
 		p.client.schedule(now)
 	}
 }
@@ -239,6 +278,14 @@ func (p *Payer) SetPayee(handle payword.Handle) {
 	}
 	p.payee = handle
 	p.requestChainIfLow(now)
+}
+
+// SetPeer records the payee's current address at the gateway, to which unused
+// commitments are released.
+func (p *Payer) SetPeer(peer PeerID) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	p.peer = peer
 }
 
 // Close ends a pair whose payee knows of the end, or that never connected. It

@@ -77,7 +77,9 @@ func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
 	for availableTokens, expectedLength := range map[int64]uint16{100_000: 256, 1600: 100, 48: minChainLength, 3: 3} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			f.balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
-			_, commitment := f.openChain(f.startClient("downloader"), f.startClient("uploader"))
+			downloader := f.startClient("downloader")
+			testutil.Must(downloader.GetBalance(t.Context()))
+			_, commitment := f.openChain(downloader, f.startClient("uploader"))
 			testutil.RequireEqual(t, "chain length", commitment.Terms.Length, expectedLength)
 		})
 	}

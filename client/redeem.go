@@ -221,14 +221,8 @@ func (r *redeemer) findDeadline() (deadline time.Time) {
 }
 
 // startRedemptions adds redemptions to a frame that is being sent. Once one earned
-// chain is near its deadline, all go in one request, so that their deadlines stay
-// together. A frame with an Open takes them earlier, since its reply is free too.
-// journal/frame-coalescing.md has the measurements behind the two thresholds.
-func (r *redeemer) startRedemptions(now time.Time, withOpen bool) {
-	horizon := now.Add(r.maxTokenAge / 8)
-	if withOpen {
-		horizon = now.Add(r.maxTokenAge / 2)
-	}
+// chain is due by horizon, all go in one request, so that their deadlines stay together.
+func (r *redeemer) startRedemptions(now, horizon time.Time) {
 	var earned []*claim
 	earnedDue := false
 	for _, candidate := range r.claims {

@@ -37,7 +37,7 @@ func (b backoff) drawDelay(failureCount int, retryAfter time.Duration) time.Dura
 // Every change of state that can create a deadline ends with this call, or with
 // scheduleAt.
 func (c *Client) schedule(now time.Time) {
-	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.earner.findDeadline(), c.wallet.findDeadline(), c.findProbeDeadline())
+	deadline := findEarliest(c.findFrameDeadline(now), c.findLinkDeadline(), c.earner.findDeadline(), c.wallet.findDeadline())
 	if len(c.callbacks) > 0 && !c.dispatching {
 		deadline = now
 	}
@@ -69,7 +69,6 @@ func (c *Client) runTimer() {
 	now := time.Now()
 	c.earner.rotateHandles(now)
 	c.wallet.startDueSave(now)
-	c.startDueProbe(now)
 	c.dropSilentLink(now)
 	c.sendDueFrame(now)
 	c.dispatch()
@@ -81,10 +80,12 @@ func (c *Client) findFrameDeadline(now time.Time) time.Time {
 	if link == nil || link.writing {
 		return time.Time{}
 	}
-	if link.helloDue || link.pongDue || link.leaving || len(link.signals) > 0 {
+	if link.helloDue || link.pongDue || len(link.signals) > 0 {
 		return now
 	}
-	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), c.redeemer.findDeadline(), c.findKeepAliveDeadline())
+	redeemAt := c.redeemer.findDeadline()
+	return findEarliest(c.findRequestDeadline(), c.findSwarmDeadline(now), c.findOpenDeadline(), redeemAt,
+		c.findExchangeDeadline(redeemAt), c.tickets.findDeadline(), c.findKeepAliveDeadline())
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -93,7 +94,7 @@ func (c *Client) sendDueFrame(now time.Time) {
 	if !isDue(c.findFrameDeadline(now), now) {
 		return
 	}
-	link, leaving := c.link, c.link.leaving
+	link := c.link
 	var err error
 	if frame := c.buildFrame(now); len(frame) > 0 {
 		c.stats.FramesSent++
@@ -103,9 +104,6 @@ func (c *Client) sendDueFrame(now time.Time) {
 		err = link.conn.WriteFrame(frame)
 		c.mutex.Lock()
 		link.writing = false
-	}
-	if err == nil && leaving {
-		err = errTitleMoved
 	}
 	if err != nil && c.link == link {
 		c.dropLink(err)
@@ -121,12 +119,8 @@ func (c *Client) buildFrame(now time.Time) []byte {
 		link.helloDue, link.helloID = false, c.allocateRequestID()
 		frame = protocol.AppendMessage(frame, link.helloID, &protocol.Hello{Version: protocol.Version, LoginToken: c.loginToken})
 	}
-	if link.leaving {
-		return c.appendSignals(frame, &c.releases)
-	}
 	frame = c.appendSwarmMessages(frame, now)
-	opening := c.startOpen(now)
-	c.redeemer.startRedemptions(now, opening)
+	c.startDeferredWork(now)
 	frame = c.appendRequests(frame, now)
 	if len(frame) == 0 && (link.pongDue || isDue(c.findKeepAliveDeadline(), now)) {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})

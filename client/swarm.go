@@ -25,6 +25,7 @@ type swarmState struct {
 	announceDeadline time.Time
 	findingPeers     bool
 	report           Report
+	tickets          ticketKeeper
 	// releases holds encoded signals. Unlike other signals, they outlive a connection.
 	releases        [][]byte
 	releaseDeadline time.Time
@@ -41,7 +42,7 @@ func (a *timedAnnounce) extrapolatePosition(now time.Time) uint32 {
 }
 
 // Announce sets what the tracker knows of the viewer; the client fills in Nonce.
-// A new title is sent at once, to that title's gateway. A seek, a new rendition,
+// A new title is sent at once. A seek, a new rendition,
 // or upload capacity that appears or ends, is sent within 20 s. Other changes
 // wait for the next frame, so frequent calls cost nothing.
 func (c *Client) Announce(announce Announce) error {
@@ -60,12 +61,6 @@ func (c *Client) Announce(announce Announce) error {
 		(announce.SpareKbps == 0) != (published.SpareKbps == 0),
 		max(positionError, -positionError) > positionTolerance:
 		c.announceDeadline = findEarliest(c.announceDeadline, now.Add(announceDelay))
-	}
-	if announce.Title != "" && announce.Title != c.title {
-		c.title = announce.Title
-		if c.link != nil {
-			c.link.leaving = !c.servesTitle(c.link)
-		}
 	}
 	c.schedule(now)
 	return nil
@@ -142,18 +137,23 @@ func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount i
 	if err := c.queueSignal(candidate.Peer, SignalOffer, payload); err != nil {
 		return nil, err
 	}
-	payer := c.newPayer(candidate, notify, now)
+	payer := c.newPayer(candidate, notify)
+	payer.openDueAt = now
 	c.findPeers(nextCandidateCount, now)
 	c.schedule(now)
 	return payer, nil
 }
 
-// SendSignal relays payload to a viewer of the same gateway, at most once.
+// SendSignal relays payload to another viewer, at most once. An offer fails like Offer.
 func (c *Client) SendSignal(peer PeerID, kind SignalKind, payload []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	now := time.Now()
+	if refusal := c.checkPairing(now); refusal != nil && kind == SignalOffer {
+		return refusal
+	}
 	err := c.queueSignal(peer, kind, payload)
-	c.schedule(time.Now())
+	c.schedule(now)
 	return err
 }
 
@@ -161,7 +161,7 @@ func (c *Client) queueSignal(peer PeerID, kind SignalKind, payload []byte) error
 	switch {
 	case c.closing:
 		return ErrClosed
-	case !c.isLoggedIn() || c.link.leaving:
+	case !c.isLoggedIn():
 		return ErrDisconnected
 	case len(payload) > protocol.MaxSignalSize:
 		return protocol.Errorf(protocol.CodeTooLarge, "signal payload has %d bytes, maximum %d", len(payload), protocol.MaxSignalSize)
@@ -187,6 +187,7 @@ func (c *Client) findSwarmDeadline(now time.Time) time.Time {
 // comes first, because offers and FindPeers depend on it.
 func (c *Client) appendSwarmMessages(frame []byte, now time.Time) []byte {
 	if c.announceChanged {
+		c.tickets.recordAnnounce(&c.announce.Announce, c.announce.Title != c.published.Title, now)
 		c.published = timedAnnounce{c.announce.Announce, now}
 		c.published.Position = c.announce.extrapolatePosition(now)
 		c.published.Nonce = c.earner.getHandle().Nonce

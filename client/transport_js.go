@@ -25,6 +25,8 @@ type BrowserDialer struct {
 func newDefaultDialer() Dialer { return BrowserDialer{} }
 
 type browserSocket struct {
+	url string
+	// socket is undefined until the first WriteFrame.
 	socket    js.Value
 	listener  js.Func
 	opened    chan struct{}
@@ -37,15 +39,29 @@ type browserSocket struct {
 
 var socketHandlerNames = []string{"onopen", "onmessage", "onclose"}
 
-// Dial implements Dialer.
-func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
+// Dial implements Dialer. A browser takes the subprotocols when it starts to connect, so the
+// connection is made by the first WriteFrame.
+func (d BrowserDialer) Dial(_ context.Context, address string) (Conn, error) {
 	url := "wss://" + address + protocol.ConnectPath
 	if d.FormatURL != nil {
 		url = d.FormatURL(address)
 	}
-	s := &browserSocket{opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}
-	if err := jsbridge.Try(func() { s.socket = js.Global().Get("WebSocket").New(url) }); err != nil {
-		return nil, err
+	return &browserSocket{url: url, opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}, nil
+}
+
+// connect opens the WebSocket, and reports whether frame was sent in its request.
+func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
+	if s.closeErr != nil {
+		return false, s.closeErr
+	}
+	var subprotocols []any
+	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize; isSent {
+		for _, subprotocol := range protocol.EncodeUpgradeFrame(frame) {
+			subprotocols = append(subprotocols, subprotocol)
+		}
+	}
+	if err := jsbridge.Try(func() { s.socket = js.Global().Get("WebSocket").New(s.url, subprotocols) }); err != nil {
+		return false, err
 	}
 	s.socket.Set("binaryType", "arraybuffer")
 	s.listener = js.FuncOf(func(_ js.Value, arguments []js.Value) any {
@@ -57,12 +73,14 @@ func (d BrowserDialer) Dial(ctx context.Context, address string) (Conn, error) {
 	}
 	select {
 	case <-s.opened:
-		return s, nil
 	case <-s.closed:
-	case <-ctx.Done():
-		s.closeWithError(ctx.Err())
 	}
-	return nil, s.closeErr
+	select {
+	case <-s.opened: // ReadFrame returns the refusal that may have followed at once.
+		return isSent, nil
+	default:
+		return false, s.closeErr
+	}
 }
 
 // handleEvent runs in the event loop, so it must not block.
@@ -100,6 +118,11 @@ func (s *browserSocket) ReadFrame() ([]byte, error) {
 }
 
 func (s *browserSocket) WriteFrame(frame []byte) error {
+	if s.socket.IsUndefined() {
+		if isSent, err := s.connect(frame); isSent || err != nil {
+			return err
+		}
+	}
 	return jsbridge.Try(func() { s.socket.Call("send", jsbridge.NewByteArray(frame)) })
 }
 
@@ -110,11 +133,13 @@ func (s *browserSocket) Close() error {
 
 func (s *browserSocket) closeWithError(err error) {
 	s.closeOnce.Do(func() {
-		for _, name := range socketHandlerNames {
-			s.socket.Set(name, js.Null())
+		if !s.socket.IsUndefined() {
+			for _, name := range socketHandlerNames {
+				s.socket.Set(name, js.Null())
+			}
+			s.listener.Release()
+			s.socket.Call("close")
 		}
-		s.listener.Release()
-		s.socket.Call("close")
 		s.closeErr = err
 		close(s.closed)
 	})

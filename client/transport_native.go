@@ -55,9 +55,9 @@ func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &webSocket{socket: socket, stream: tls.Client(socket, d.buildTLSConfig(host))}
+	conn := &webSocket{socket: socket, stream: tls.Client(socket, d.buildTLSConfig(host)), address: address}
 	stopInterrupt := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	err = conn.upgrade(address)
+	err = conn.stream.Handshake()
 	if !stopInterrupt() {
 		err = ctx.Err()
 	}
@@ -89,22 +89,39 @@ func (d *TLSDialer) buildTLSConfig(host string) *tls.Config {
 type webSocket struct {
 	socket net.Conn
 	// stream serializes its writes, and each frame is one write.
-	stream *tls.Conn
-	reader io.Reader
+	stream  *tls.Conn
+	address string
+	// upgradeOnce sets reader and upgradeErr.
+	upgradeOnce sync.Once
+	reader      io.Reader
+	upgradeErr  error
 }
 
-func (w *webSocket) upgrade(address string) error {
-	buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: address, Path: protocol.ConnectPath})
-	w.reader = w.stream
-	if buffered != nil {
-		early, _ := buffered.Peek(buffered.Buffered()) // Buffered bytes cannot fail.
-		w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
-		ws.PutReader(buffered)
-	}
-	return err
+// upgrade performs the WebSocket handshake unless that is done, with frame in the request
+// if it fits. It reports whether it has sent frame.
+func (w *webSocket) upgrade(frame []byte) (isSent bool, err error) {
+	w.upgradeOnce.Do(func() {
+		// The request must fit the buffer, so that it is one TLS record.
+		dialer := ws.Dialer{WriteBufferSize: 2 * protocol.MaxUpgradeFrameSize}
+		if isSent = len(frame) > 0 && len(frame) <= protocol.MaxUpgradeFrameSize; isSent {
+			dialer.Protocols = protocol.EncodeUpgradeFrame(frame)
+		}
+		buffered, handshake, err := dialer.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: w.address, Path: protocol.ConnectPath})
+		// A gateway that selects no subprotocol has ignored the frame.
+		w.reader, w.upgradeErr, isSent = w.stream, err, isSent && handshake.Protocol == protocol.Subprotocol
+		if buffered != nil {
+			early, _ := buffered.Peek(buffered.Buffered()) // Buffered bytes cannot fail.
+			w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
+			ws.PutReader(buffered)
+		}
+	})
+	return isSent, w.upgradeErr
 }
 
 func (w *webSocket) ReadFrame() ([]byte, error) {
+	if _, err := w.upgrade(nil); err != nil {
+		return nil, err
+	}
 	var frame []byte
 	for {
 		header, err := ws.ReadHeader(w.reader)
@@ -137,7 +154,12 @@ func (w *webSocket) ReadFrame() ([]byte, error) {
 	}
 }
 
-func (w *webSocket) WriteFrame(frame []byte) error { return w.writeMasked(ws.NewBinaryFrame(frame)) }
+func (w *webSocket) WriteFrame(frame []byte) error {
+	if isSent, err := w.upgrade(frame); isSent || err != nil {
+		return err
+	}
+	return w.writeMasked(ws.NewBinaryFrame(frame))
+}
 
 func (w *webSocket) writeMasked(frame ws.Frame) error {
 	output := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(frame.Payload)))

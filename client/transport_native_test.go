@@ -64,9 +64,9 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 	for _, expectedResumption := range []bool{false, true} {
 		conn, err := dialer.Dial(t.Context(), server.Listener.Addr().String())
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "DidResume", <-resumptions, expectedResumption)
 		frame, err := conn.ReadFrame()
 		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "DidResume", <-resumptions, expectedResumption)
 		testutil.RequireEqual(t, "frame", string(frame), "abc")
 		testutil.RequireNoError(t, conn.WriteFrame([]byte("request")))
 		testutil.RequireEqual(t, "reply to the ping", (<-received).OpCode, ws.OpPong)
@@ -74,6 +74,40 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 		if _, err = conn.ReadFrame(); err == nil || !strings.Contains(err.Error(), "exceed the limit") {
 			t.Errorf("error is %v, expected the size limit", err)
 		}
+		testutil.RequireNoError(t, conn.Close())
+	}
+}
+
+func TestFirstFrameArrivesOnceInOrAfterTheUpgradeRequest(t *testing.T) {
+	for _, testCase := range []struct {
+		size                            int
+		acceptsFrame, expectedInRequest bool
+	}{{protocol.MaxUpgradeFrameSize, true, true}, {protocol.MaxUpgradeFrameSize + 1, true, false}, {100, false, false}} {
+		inRequest, afterRequest := make(chan []byte, 1), make(chan []byte, 2)
+		server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			_, encoded, _ := strings.Cut(request.Header.Get("Sec-WebSocket-Protocol"), ", ")
+			if frame, _ := protocol.DecodeUpgradeFrame(encoded); frame != nil && testCase.acceptsFrame {
+				inRequest <- frame
+			}
+			upgrader := ws.HTTPUpgrader{Protocol: func(name string) bool { return testCase.acceptsFrame && name == protocol.Subprotocol }}
+			conn, _, _, err := upgrader.Upgrade(request, writer)
+			for frame := []byte(nil); err == nil; {
+				if frame, err = wsutil.ReadClientBinary(conn); err == nil {
+					afterRequest <- frame
+				}
+			}
+		})
+		conn, err := (&TLSDialer{TLS: tlsConfig}).Dial(t.Context(), server.Listener.Addr().String())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, conn.WriteFrame(make([]byte, testCase.size)))
+		testutil.RequireNoError(t, conn.WriteFrame([]byte("second")))
+		testutil.RequireEqual(t, "sent in the request", len(inRequest) == 1, testCase.expectedInRequest)
+		first := afterRequest
+		if testCase.expectedInRequest {
+			first = inRequest
+		}
+		testutil.RequireEqual(t, "size of the first frame", len(<-first), testCase.size)
+		testutil.RequireEqual(t, "second frame", string(<-afterRequest), "second")
 		testutil.RequireNoError(t, conn.Close())
 	}
 }

@@ -19,7 +19,7 @@ type Config struct {
 	// ExternalOrigin leaves the loads of chunks from the origin to the caller; see ErrNeedsOrigin.
 	ExternalOrigin bool
 	// Client configures the gateway connection and the wallet. The Peer sets its
-	// Title and its Peers and Signal handlers. With nil, the origin serves all.
+	// PeerKey and its Peers, Signal and Ticket handlers. With nil, the origin serves all.
 	Client *client.Config
 	// Swarm is the name under which viewers of the title meet. The default is the
 	// title's name.

@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -11,22 +9,10 @@ import (
 )
 
 const (
-	candidateCount = 12
-	// searchTimeout bounds the wait for the tracker's reply.
-	searchTimeout = 2 * time.Second
-	// The interval between searches doubles from minSearchInterval up to
-	// maxSearchInterval for as long as the Peer needs sources.
-	minSearchInterval = time.Second
-	maxSearchInterval = 8 * time.Second
-	// unfundedBackoff is the pause in offers after the ledger refused a chain.
-	unfundedBackoff = 15 * time.Second
 	// starvationTimeout is how long the sources have to raise a low buffer before
 	// another is added, and bufferGrowthStep the rise that counts.
 	starvationTimeout = 4 * time.Second
 	bufferGrowthStep  = 500 * time.Millisecond
-	// surplusTimeout is how long the buffer stays full before a source above
-	// Policy.MinSources is dropped.
-	surplusTimeout = 20 * time.Second
 	// recentDecay is applied to source.recentBytes at each tick.
 	recentDecay = 0.97
 	// usefulSpareKbps is the least spare capacity that is worth an additional pair.
@@ -44,16 +30,11 @@ const (
 	maxPositionLead = 6 * time.Second
 )
 
-// discovery is the state of the exchange with the tracker.
+// discovery is what the Peer has announced, and the record of its buffer.
 type discovery struct {
 	announced                          client.Announce
 	announcedAt                        time.Time
 	reportedPeerKiB, reportedOriginKiB uint32
-	// searching is true from a request for candidates, at searchedAt, to its reply.
-	searching      bool
-	searchedAt     time.Time
-	searchInterval time.Duration
-	unfundedUntil  time.Time
 	// seeding is true while the Peer fills its read-ahead from the origin.
 	seeding bool
 	// inCrowd is true if the last candidates included a neighbour that can upload the stream.
@@ -82,18 +63,12 @@ func (p *Peer) trackBufferLocked(now time.Time) (bufferLow bool) {
 // isStarved reports whether the current sources have failed to raise a low buffer.
 func (d *discovery) isStarved(now time.Time) bool { return now.Sub(d.progressAt) > starvationTimeout }
 
-// restart makes the next announcement and search immediate.
-func (d *discovery) restart() {
-	d.announcedAt, d.searchedAt, d.searching, d.searchInterval = time.Time{}, time.Time{}, false, 0
-}
-
 func (p *Peer) handleWelcome(welcome client.Welcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.peersEnabled = welcome.PeersEnabled
-	if !p.discovery.searching {
-		p.discovery.restart()
-	}
+	p.discovery.announcedAt = time.Time{}
+	p.planner.ResetSearch()
 }
 
 // announceLocked tells the tracker of a change that affects its matching.
@@ -133,6 +108,7 @@ func (p *Peer) announceLocked(now time.Time) {
 	}
 	d.announced, d.announcedAt = announce, now
 	p.sendAnnounceLocked()
+	p.broadcastStatusLocked(now)
 	// Other changes wait for a frame that leaves anyway. An idle uploader sends
 	// none, and would earn nothing until the tracker learns of its capacity.
 	if drifted || changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
@@ -181,106 +157,4 @@ func (p *Peer) computeSpareKbpsLocked(now time.Time) uint32 {
 		return saturatedKbps
 	}
 	return uint32(min(max(spareKbps, saturatedKbps), math.MaxUint32))
-}
-
-// countSourcesLocked returns the number of sources that are not draining, and
-// the number of those that are connected or still likely to connect.
-func (p *Peer) countSourcesLocked(now time.Time) (liveCount, usableCount int) {
-	for _, s := range p.sources {
-		if s.state != pairDraining {
-			liveCount++
-		}
-		if s.state == pairActive || s.state == pairConnecting && now.Sub(s.stateSince) < 2*minSearchInterval {
-			usableCount++
-		}
-	}
-	return liveCount, usableCount
-}
-
-// canOfferLocked reports whether a new source could be used and paid.
-func (p *Peer) canOfferLocked(now time.Time) bool {
-	_, incomplete := p.findFirstMissingLocked()
-	return incomplete && p.canDownloadLocked() && p.window.isPlaying(now) && !now.Before(p.discovery.unfundedUntil)
-}
-
-// canDownloadLocked reports whether the settings allow buying another chunk.
-func (p *Peer) canDownloadLocked() bool {
-	limit := p.settings.SpendingLimit
-	return p.canShareLocked() && (limit == 0 || uint64(p.client.Stats().CreditPaid)+uint64(p.client.Parameters().Price) <= limit)
-}
-
-// searchLocked asks the tracker for candidates if the Peer needs a source, and
-// drops a source that it has not needed for a while.
-func (p *Peer) searchLocked(now time.Time) {
-	d := &p.discovery
-	d.searching = d.searching && now.Sub(d.searchedAt) < searchTimeout
-	if d.searching || !p.canOfferLocked(now) {
-		return
-	}
-	_, sourceCount := p.countSourcesLocked(now)
-	if !d.isStarved(now) && sourceCount >= p.policy.MinSources {
-		d.searchInterval = 0
-		if sourceCount > p.policy.MinSources && now.Sub(d.bufferLowAt) > surplusTimeout {
-			d.bufferLowAt = now
-			p.dropSlowestSourceLocked(now)
-		}
-		return
-	}
-	if now.Sub(d.searchedAt) >= d.searchInterval {
-		d.searching, d.searchedAt = true, now
-		d.searchInterval = min(max(2*d.searchInterval, minSearchInterval), maxSearchInterval)
-		p.client.FindPeers(candidateCount)
-	}
-}
-
-// dropSlowestSourceLocked stops the established source that has delivered least,
-// and reports whether there was one.
-func (p *Peer) dropSlowestSourceLocked(now time.Time) bool {
-	established := slices.DeleteFunc(slices.Clone(p.sources), func(s *source) bool {
-		return s.state != pairActive || now.Sub(s.stateSince) < p.policy.IdleTimeout
-	})
-	if len(established) > 0 {
-		slices.MinFunc(established, func(a, b *source) int { return cmp.Compare(a.recentBytes, b.recentBytes) }).stopLocked(now)
-	}
-	return len(established) > 0
-}
-
-// handleCandidates offers pairs to the best candidates: to any of them up to
-// Policy.MinSources, and beyond that, if the Peer is starved, to one with spare
-// capacity.
-func (p *Peer) handleCandidates(candidates []client.Candidate) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	p.discovery.searching = false
-	defer p.scheduleLocked(now)
-	if !p.canOfferLocked(now) {
-		return
-	}
-	p.electSeederLocked(candidates, now)
-	liveCount, sourceCount := p.countSourcesLocked(now)
-	targetCount := p.policy.MinSources
-	if p.discovery.isStarved(now) {
-		targetCount = max(targetCount, sourceCount+1)
-	}
-	for _, candidate := range candidates {
-		account, transport := candidate.Handle.Account, p.findTransport(candidate.Transports)
-		// In a crowd, the tracker cannot tell which neighbour will hold a chunk first.
-		mayHoldNext := candidate.HoldsNext || p.discovery.inCrowd && isNeighbour(client.Candidate{Position: p.window.cursor.Index}, candidate, p.window.length)
-		if !mayHoldNext || transport == nil || p.exclusions.contains(account, now) ||
-			slices.ContainsFunc(p.sources, func(s *source) bool { return s.account == account }) ||
-			sourceCount >= p.policy.MinSources && candidate.SpareKbps < usefulSpareKbps {
-			continue
-		}
-		if sourceCount >= targetCount {
-			return
-		}
-		// A replacement costs the service a pair, so it waits until the origin is needed.
-		if liveCount >= p.policy.MaxSources && (!p.origin.isInUse(now) || !p.dropSlowestSourceLocked(now)) {
-			return
-		}
-		p.startSourceLocked(candidate, transport, now)
-		p.discovery.progressAt = now
-		liveCount, sourceCount = p.countSourcesLocked(now)
-	}
 }

@@ -81,6 +81,6 @@ func (p *Peer) getLeadTimeLocked() time.Duration {
 // say what it holds.
 func (p *Peer) isOfferedLocked(index uint32) bool {
 	return slices.ContainsFunc(p.sources, func(s *source) bool {
-		return s.state != pairDraining && (s.have.Bitmap == nil || s.have.Contains(index))
+		return s.state != pairDraining && s.plan.HasSlot() && (s.have.Bitmap == nil || s.have.Contains(index))
 	})
 }

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
+	"golang.org/x/time/rate"
+
+	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
-	// connectTimeout bounds the time from an offer to a connection.
-	connectTimeout = 10 * time.Second
 	// drainTimeout bounds the time from Goodbye to the end of the connection.
 	drainTimeout = 3 * time.Second
 	// maxOutboxSize limits the unsent messages to a peer that does not read.
@@ -26,6 +26,8 @@ type pairState uint8
 
 const (
 	pairConnecting pairState = iota
+	// pairStandby is connected, but has no upload slot or has not asked for it.
+	pairStandby
 	pairActive
 	// pairDraining starts no chunk, but completes and pays for those in transit.
 	pairDraining
@@ -47,18 +49,23 @@ type pair struct {
 	stateSince time.Time
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
+	neighbour
 }
 
 func (p *Peer) newPair(account payword.AccountID, track uint16, now time.Time) pair {
 	ctx, cancel := context.WithCancelCause(p.ctx)
-	return pair{peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now}
+	return pair{
+		peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now,
+		neighbour: neighbour{limiter: rate.NewLimiter(neighbourRequestRate, neighbourRequestBurst)},
+	}
 }
 
-// Causes of the end of a pair that are not faults.
-var (
-	errStopped  = errors.New("pair is no longer needed")
-	errDeclined = errors.New("offer was declined")
-)
+// errStopped is the cause of an orderly end.
+var errStopped = errors.New("pair is no longer needed")
+
+func (r *pair) isConnected() bool {
+	return (r.state == pairStandby || r.state == pairActive) && r.ctx.Err() == nil
+}
 
 // sendLocked queues message for the writer.
 func (r *pair) sendLocked(message protocol.Message) {
@@ -84,8 +91,8 @@ func (r *pair) takeOutboxLocked(spare []byte) []byte {
 	return messages
 }
 
-// beginDrainLocked ends a connecting pair, and reports whether it moved an
-// active one to pairDraining.
+// beginDrainLocked ends a connecting pair, and reports whether it moved a
+// connected one to pairDraining.
 func (r *pair) beginDrainLocked(now time.Time) bool {
 	previous := r.state
 	if previous == pairConnecting {
@@ -94,27 +101,26 @@ func (r *pair) beginDrainLocked(now time.Time) bool {
 	if previous != pairDraining {
 		r.state, r.stateSince = pairDraining, now
 	}
-	return previous == pairActive
+	return previous == pairStandby || previous == pairActive
 }
 
 // checkTimeoutLocked ends a pair that has taken too long to connect or to drain.
 func (r *pair) checkTimeoutLocked(now time.Time) {
 	switch elapsed := now.Sub(r.stateSince); {
-	case r.state == pairConnecting && elapsed > connectTimeout:
-		r.cancel(fmt.Errorf("no connection after %v", connectTimeout))
+	case r.state == pairConnecting && elapsed > pairing.ConnectTimeout:
+		r.cancel(fmt.Errorf("no connection after %v", pairing.ConnectTimeout))
 	case r.state == pairDraining && elapsed > drainTimeout:
 		r.cancel(fmt.Errorf("connection is still open %v after Goodbye", drainTimeout))
 	}
 }
 
-// runConnection activates the pair, calls activateLocked, and runs both loops
-// until one returns an error. It returns the first cause.
-func (r *pair) runConnection(conn Conn, activateLocked func(now time.Time), readLoop, writeLoop func(Conn) error) error {
+// runConnection calls greetLocked, and runs both loops until one returns an
+// error. It returns the first cause.
+func (r *pair) runConnection(conn Conn, greetLocked func(now time.Time), readLoop, writeLoop func(Conn) error) error {
 	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
 	r.peer.mutex.Lock()
 	if r.state == pairConnecting {
-		r.state, r.stateSince = pairActive, time.Now()
-		activateLocked(r.stateSince)
+		greetLocked(time.Now())
 	}
 	r.peer.mutex.Unlock()
 
@@ -148,22 +154,5 @@ func (r *pair) finish(role string, cause error) {
 	p.mutex.Unlock()
 	if p.observer.Banned != nil {
 		p.observer.Banned(r.account, cause)
-	}
-}
-
-// handleSignal dispatches a signal from the gateway.
-func (p *Peer) handleSignal(signal client.Signal) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if signal.Kind == client.SignalOffer {
-		if err := p.acceptOfferLocked(signal, time.Now()); err != nil {
-			p.declineOffer(signal.Peer, err)
-		}
-		return
-	}
-	for _, source := range p.sources {
-		if source.remote == signal.Peer && source.state == pairConnecting {
-			source.handleSignalLocked(signal)
-		}
 	}
 }

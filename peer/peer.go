@@ -21,8 +21,11 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/pairing"
+	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // tickInterval is the resolution of the Peer's timeouts and deadlines.
@@ -30,15 +33,17 @@ const tickInterval = 250 * time.Millisecond
 
 // Peer is one viewer of one title. It is safe for concurrent use.
 type Peer struct {
-	title      *manifest.Title
-	client     *client.Client // nil if Config.Client is
-	transports []Transport
-	store      chunkStore
-	policy     Policy
-	network    uint32
-	swarm      string
-	observer   Observer
-	logger     *slog.Logger
+	title       *manifest.Title
+	client      *client.Client // nil if Config.Client is
+	transports  []Transport
+	store       chunkStore
+	policy      Policy
+	network     uint32
+	swarm       string
+	swarmDigest protocol.TitleDigest
+	keyPair     *peerwire.KeyPair
+	observer    Observer
+	logger      *slog.Logger
 	// ctx ends when the Peer has stopped, which closes every connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,10 +52,10 @@ type Peer struct {
 
 	// mutex guards the fields below and those of every source and sink. Its holder
 	// may call the client, but not a Store, a Transport or a Conn's Read or Write.
-	mutex       sync.Mutex
-	closed      bool
-	settings    Settings
-	entitlement *payword.Entitlement
+	mutex             sync.Mutex
+	closed, suspended bool
+	settings          Settings
+	entitlement       *payword.Entitlement
 	// peersEnabled is the operator's rollout setting for the account.
 	peersEnabled bool
 	cache        *cacheIndex
@@ -59,9 +64,15 @@ type Peer struct {
 	// waiters holds the channel that wakes each blocked read of a chunk.
 	waiters map[manifest.ChunkID][]chan<- error
 	// pinCounts counts the reads in progress of each chunk.
-	pinCounts  map[manifest.ChunkID]int
-	sources    []*source
-	sinks      []*sink
+	pinCounts map[manifest.ChunkID]int
+	sources   []*source
+	// sinks hold an upload slot, or have reserved one, and standbySinks do not.
+	sinks, standbySinks []*sink
+	// planner is nil if client is, and ticket until the gateway has issued one.
+	planner *pairing.Planner
+	ticket  *client.Ticket
+	// seenOffers holds the SentAt of recent sealed offers.
+	seenOffers map[peerwire.Nonce]int64
 	uplink     uploadQueue
 	discovery  discovery
 	exclusions exclusionList
@@ -99,7 +110,7 @@ func New(config Config) (*Peer, error) {
 	p.mutex.Lock() // The client's handlers may run before client.New returns.
 	defer p.mutex.Unlock()
 	if config.Client != nil {
-		if p.client, err = client.New(p.buildClientConfig(*config.Client)); err != nil {
+		if err := p.startClientLocked(*config.Client); err != nil {
 			p.cancel()
 			return nil, err
 		}
@@ -108,10 +119,23 @@ func New(config Config) (*Peer, error) {
 	return p, nil
 }
 
+func (p *Peer) startClientLocked(config client.Config) (err error) {
+	if p.keyPair, err = peerwire.GenerateKeyPair(); err != nil {
+		return err
+	}
+	if p.client, err = client.New(p.buildClientConfig(config)); err != nil {
+		return err
+	}
+	p.planner = pairing.NewPlanner(pairingHost{p}, p.client, time.Now())
+	p.swarmDigest, p.seenOffers = protocol.DigestTitle(p.swarm), make(map[peerwire.Nonce]int64)
+	return nil
+}
+
 // buildClientConfig returns config with the Peer's handlers added.
 func (p *Peer) buildClientConfig(config client.Config) client.Config {
 	caller := config.Handlers
-	config.Title = p.swarm
+	config.PeerKey = p.keyPair.Public
+	config.Handlers.Ticket = p.handleTicket
 	config.Handlers.Peers = p.handleCandidates
 	config.Handlers.Signal = p.handleSignal
 	config.Handlers.Connected = func(welcome client.Welcome) {
@@ -184,11 +208,14 @@ func (p *Peer) Close(ctx context.Context) error {
 
 // Abort stops the Peer as a crash would: it sends nothing and saves nothing.
 func (p *Peer) Abort() {
-	p.markClosed()
+	// The mutex keeps a tick from ending the pairs in order meanwhile.
+	p.mutex.Lock()
 	if p.client != nil {
 		p.client.Abort()
 	}
 	p.cancel()
+	p.mutex.Unlock()
+	p.markClosed()
 	p.pairGoroutines.Wait()
 	p.goroutines.Wait()
 }
@@ -225,14 +252,14 @@ func (p *Peer) maintainLocked(now time.Time) {
 	p.maintainSinksLocked(now)
 	p.maintainSourcesLocked(now)
 	p.announceLocked(now)
-	p.searchLocked(now)
+	p.updatePairsLocked(now)
 	p.scheduleLocked(now)
 }
 
 // canShareLocked reports whether the Peer may take part in the swarm of the
 // track that it plays.
 func (p *Peer) canShareLocked() bool {
-	return p.client != nil && len(p.transports) > 0 && !p.closed && p.peersEnabled && !p.settings.OriginOnly &&
+	return p.client != nil && len(p.transports) > 0 && !p.closed && !p.suspended && p.peersEnabled && !p.settings.OriginOnly &&
 		p.window.started && (p.entitlement != nil || !p.getTrackLocked().Premium)
 }
 

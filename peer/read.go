@@ -71,14 +71,9 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 		return
 	}
 	p.cancelOriginPrefetchLocked()
-	for _, source := range p.sources {
-		source.stoppedBySeek = source.stoppedBySeek || source.state != pairDraining
-		source.stopLocked(now)
-	}
-	p.discovery.restart()
-	p.discovery.seeding = false
+	p.restartPairingLocked()
 	p.announceLocked(now)
-	p.searchLocked(now)
+	p.updatePairsLocked(now)
 }
 
 // waitForChunk returns nil once id has been cached.

@@ -84,7 +84,7 @@ func (p *Peer) isExpectedFromPeerLocked(id manifest.ChunkID, now time.Time) bool
 		return false
 	}
 	return p.isRequestedLocked(id) ||
-		id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.discovery.searching || p.isHoldingReadsLocked(now))
+		id == p.window.cursor && (p.isOfferedLocked(id.Index) || p.isSearchingLocked(now) || p.isHoldingReadsLocked(now))
 }
 
 // requestChunkLocked asks the fastest of the sources that satisfy holds for chunk,

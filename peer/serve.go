@@ -46,11 +46,7 @@ func (p *Peer) ServeFrom(id manifest.ChunkID) {
 	now := time.Now()
 	p.window.stopAt(id, &p.title.Tracks()[id.Track])
 	p.cancelOriginPrefetchLocked()
-	for _, source := range p.sources {
-		source.stoppedBySeek = true
-		source.stopLocked(now)
-	}
-	p.discovery.restart()
+	p.restartPairingLocked()
 	p.announceLocked(now)
 	if p.client != nil {
 		p.client.FlushAnnounce()

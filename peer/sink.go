@@ -1,14 +1,13 @@
 package peer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
@@ -20,14 +19,16 @@ const (
 	paymentTimeout = 5 * time.Second
 	// sinkIdleTimeout is how long a downloader may hold a slot without paying for a chunk.
 	sinkIdleTimeout = 30 * time.Second
-	// maxDeclineLength limits the reason in a decline signal, in bytes.
-	maxDeclineLength = 128
 )
 
 // sink is a pair in which this Peer uploads and earns.
 type sink struct {
 	pair
 	payee *client.Payee
+	// isFunded is set by the first commitment. Each one adds to relayBudget, the number of
+	// offers that the Peer will still relay for the downloader.
+	isFunded    bool
+	relayBudget int
 
 	// have is the subscribed range, and haveChanged whether it must be sent again.
 	have        peerwire.Have
@@ -43,85 +44,17 @@ type sink struct {
 	paidAt, owedSince time.Time
 }
 
-// acceptOfferLocked starts a sink for an offer, or returns the reason to decline it.
-func (p *Peer) acceptOfferLocked(signal client.Signal, now time.Time) error {
-	var offer peerwire.Offer
-	if err := codec.Decode(slices.Clone(signal.Payload), &offer); err != nil {
-		return err
-	}
-	transport := p.findTransport(offer.Transport)
-	switch {
-	case len(p.sinks) >= p.getMaxSinksLocked():
-		return errors.New("no upload slot is free")
-	case offer.TitleID != p.title.ID() || offer.Track != p.window.cursor.Track:
-		return fmt.Errorf("the peer does not play track %d of this manifest", offer.Track)
-	case transport == nil:
-		return fmt.Errorf("transport %d is not supported", offer.Transport)
-	case p.exclusions.isBanned(signal.Account, now):
-		return errors.New("the account is banned")
-	case slices.ContainsFunc(p.sinks, func(s *sink) bool { return s.account == signal.Account && s.state != pairDraining }):
-		return errors.New("the account already has a pair with this peer")
-	}
-	if p.getTrackLocked().Premium {
-		if err := checkEntitlement(offer.Entitlement, signal.Account, p.client.Parameters(), now); err != nil {
-			return err
-		}
-	}
-	s := &sink{pair: p.newPair(signal.Account, offer.Track, now), payee: p.client.NewPayee(signal.Account)}
-	p.sinks = append(p.sinks, s)
-	p.announceLocked(now) // A change of the spare capacity shares the frame of the answer.
-	p.pairGoroutines.Go(func() {
-		conn, err := s.accept(signal.Peer, transport, offer.Payload)
-		if err == nil {
-			err = s.runConnection(conn, s.activateLocked, s.readMessages, s.writeMessages)
-		}
-		s.finish("uploader", err)
-		s.release()
-	})
-	return nil
-}
-
-func checkEntitlement(entitlement *payword.Entitlement, account payword.AccountID, parameters client.Parameters, now time.Time) error {
-	if entitlement == nil || entitlement.Account != account {
-		return errors.New("the track needs an entitlement of the offering account")
-	}
-	key := parameters.FindPublicKey(entitlement.KeyID)
-	if key == nil {
-		return fmt.Errorf("the entitlement has unknown key ID %d", entitlement.KeyID)
-	}
-	return entitlement.Verify(key, now)
-}
-
-// declineOffer is best effort: without the signal, the offer times out.
-func (p *Peer) declineOffer(remote client.PeerID, reason error) {
-	text := reason.Error()
-	_ = p.client.SendSignal(remote, client.SignalDecline, []byte(text[:min(len(text), maxDeclineLength)]))
-}
-
-func (s *sink) accept(remote client.PeerID, transport Transport, offer []byte) (Conn, error) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	answer, accept, err := transport.Answer(ctx, offer)
-	if err != nil {
-		s.peer.declineOffer(remote, errors.New("the transport refused the offer"))
-		return nil, err
-	}
-	if err := s.peer.client.SendSignal(remote, client.SignalAnswer, answer); err != nil {
-		return nil, err
-	}
-	return accept()
-}
-
-func (s *sink) activateLocked(now time.Time) {
-	s.paidAt = now
+func (s *sink) greetLocked(now time.Time) {
+	s.state, s.stateSince = pairStandby, now
 	s.sendLocked(&peerwire.Handle{Nonce: s.peer.client.Handle().Nonce})
+	s.sendStatusLocked(now)
 }
 
 func (p *Peer) broadcastHandle(handle payword.Handle) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, s := range p.sinks {
-		if s.state == pairActive {
+	for _, s := range slices.Concat(p.sinks, p.standbySinks) {
+		if s.isConnected() {
 			s.sendLocked(&peerwire.Handle{Nonce: handle.Nonce})
 		}
 	}
@@ -140,7 +73,8 @@ func (s *sink) release() {
 	p := s.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.sinks = slices.DeleteFunc(p.sinks, func(other *sink) bool { return other == s })
+	isReleased := func(other *sink) bool { return other == s }
+	p.sinks, p.standbySinks = slices.DeleteFunc(p.sinks, isReleased), slices.DeleteFunc(p.standbySinks, isReleased)
 	p.uplink.removeRequests(s)
 	if s.transfer != nil {
 		s.finishTransferLocked(false)
@@ -189,12 +123,26 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 	now := time.Now()
 	switch message := message.(type) {
 	case *peerwire.Commitment:
-		// The chain may fund a waiting request.
+		s.isFunded, s.relayBudget = true, s.relayBudget+pairing.OffersPerCommitment
+	case *peerwire.Status:
+		s.recordStatusLocked(message, now)
+	case *peerwire.FindNeighbours:
+		s.introduceNeighboursLocked(*message, now)
+	case *peerwire.SealedOffer:
+		if message.Receiver == p.keyPair.Public {
+			s.handleSealedOfferLocked(message, now)
+		} else {
+			err = s.relayOfferLocked(message, now)
+		}
+	case *peerwire.SealedAnswer:
+		s.routeAnswerLocked(message)
 	case *peerwire.Token:
 		s.recordTokensLocked(newTokenCount, now)
 	case *peerwire.Interest:
+		s.grantSlotLocked(now)
 		err = s.subscribeLocked(message)
 	case *peerwire.Request:
+		s.grantSlotLocked(now)
 		err = s.enqueueRequestLocked(message, now)
 	case *peerwire.Echo:
 		s.recordEchoLocked(message.RequestID, now)
@@ -224,7 +172,7 @@ func classifyPaymentError(err error) error {
 func (s *sink) recordTokensLocked(count int, now time.Time) {
 	if count > 0 {
 		s.tokenCount += int64(count)
-		s.paidAt, s.owedSince = now, now
+		s.paidAt, s.owedSince, s.hasTraded = now, now, true
 	}
 }
 
@@ -259,6 +207,7 @@ func (s *sink) sendHaveLocked() {
 
 // maintainSinksLocked applies the timeouts of each sink, and the upload settings.
 func (p *Peer) maintainSinksLocked(now time.Time) {
+	p.maintainStandbySinksLocked(now)
 	maxSinks := p.getMaxSinksLocked()
 	for index, s := range p.sinks {
 		s.checkTimeoutLocked(now)

@@ -1,39 +1,15 @@
 package peer
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-func TestCheckEntitlement(t *testing.T) {
-	key, now, account := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Unix(1000, 0), payword.AccountID{1}
-	parameters := client.Parameters{PublicKeys: []protocol.PublicKey{{ID: 1, Key: key.Public().(ed25519.PublicKey)}}}
-	sign := func(entitlement payword.Entitlement) *payword.Entitlement {
-		entitlement.Sign(key)
-		return &entitlement
-	}
-	for name, entitlement := range map[string]*payword.Entitlement{
-		"valid":         sign(payword.Entitlement{Account: account, ExpiresAt: 2000, KeyID: 1}),
-		"absent":        nil,
-		"other account": sign(payword.Entitlement{Account: payword.AccountID{2}, ExpiresAt: 2000, KeyID: 1}),
-		"expired":       sign(payword.Entitlement{Account: account, ExpiresAt: 999, KeyID: 1}),
-		"unknown key":   sign(payword.Entitlement{Account: account, ExpiresAt: 2000, KeyID: 2}),
-		"unsigned":      {Account: account, ExpiresAt: 2000, KeyID: 1},
-	} {
-		if err := checkEntitlement(entitlement, account, parameters, now); (err == nil) != (name == "valid") {
-			t.Errorf("%s: error = %v", name, err)
-		}
-	}
-}
 
 // newQueueFixture returns a sink whose link takes 500 ms for each of 16 chunks.
 func newQueueFixture(now time.Time) *sink {

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -9,9 +8,10 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/internal/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 const (
@@ -32,12 +32,11 @@ const (
 // source is a pair in which this Peer downloads and pays.
 type source struct {
 	pair
-	remote client.PeerID
-	// answer has capacity 1.
-	answer chan []byte
-
-	// payer is nil until the offer is sent.
-	payer *client.Payer
+	offerState
+	// plan has the Payer, once the pair is funded with its offer or has connected.
+	plan *pairing.Pair
+	// nonce is that of the uploader's last Handle.
+	nonce payword.Nonce
 	// price is that of the latest chain.
 	price uint32
 	// have.Bitmap is nil until the first Have.
@@ -53,10 +52,9 @@ type source struct {
 	// deliveredAt is the time of the last verified chunk, and usefulAt the last
 	// time at which the source held a chunk that this Peer lacked.
 	deliveredAt, usefulAt time.Time
-	hasDelivered          bool
-	// stoppedBySeek is true if a seek or a change of track ended the pair. Its
-	// account may then get an offer at once, since it may hold the new position too.
-	stoppedBySeek bool
+	// staysEligible is true if the end of the pair says nothing of the uploader, as after a
+	// seek. Its account may then get an offer at once.
+	staysEligible bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
 	// finished is set by the uploader's Goodbye.
@@ -90,14 +88,14 @@ func (s *source) canRequestLocked(size int, now time.Time) bool {
 	for _, outstanding := range s.requests {
 		size += outstanding.chunk.Size
 	}
-	return s.payer.FundedBytes() >= int64(size)
+	return s.plan.Payer.FundedBytes() >= int64(size)
 }
 
 func (s *source) requestLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time) {
 	s.requests = append(s.requests, request{chunk: chunk, sentAt: now, deadline: now.Add(timeout)})
 	message := peerwire.Request{Index: s.encodeIndex(chunk.ID), TimeoutMillis: encodeMillis(timeout)}
 	if p := s.peer; len(p.sinks) > 0 && p.isBufferLowLocked(now) {
-		message.RelayMbps = uint8(min(p.settings.UploadBitsPerSecond/1e6, math.MaxUint8))
+		message.RelayMbps = uint8(min(p.getUploadRateLocked()/1e6, math.MaxUint8))
 	}
 	s.sendLocked(&message)
 }
@@ -110,6 +108,7 @@ func decodeMillis(millis uint16) time.Duration { return time.Duration(millis) * 
 
 // stopLocked ends the pair in order.
 func (s *source) stopLocked(now time.Time) {
+	s.peer.planner.Remove(s.plan, now)
 	if s.beginDrainLocked(now) {
 		s.sendLocked(&peerwire.Goodbye{})
 	}
@@ -121,8 +120,11 @@ func (s *source) subscribeLocked() {
 	s.sendLocked(&peerwire.Interest{Start: s.interestStart, Count: uint16(window.length + interestStep)})
 }
 
-func (s *source) sendCommitmentsLocked() {
-	for _, commitment := range s.payer.TakeCommitments() {
+func (s *source) sendCommitmentsLocked(now time.Time) {
+	if s.state == pairDraining || s.ctx.Err() != nil {
+		return
+	}
+	for _, commitment := range s.peer.planner.HandleFunding(s.plan, now) {
 		s.price = commitment.Terms.Price
 		s.sendLocked(&peerwire.Commitment{Commitment: *commitment})
 	}
@@ -134,83 +136,52 @@ func (s *source) handlePayerEvent() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if s.state == pairActive {
-		s.sendCommitmentsLocked()
-		p.scheduleLocked(now)
-	}
-	if refusal, refused := errors.AsType[*client.Error](s.payer.Err()); refused && !refusal.Reason.Retryable() {
-		p.discovery.unfundedUntil = now.Add(unfundedBackoff)
-	}
+	s.sendCommitmentsLocked(now)
+	p.updatePairsLocked(now)
+	p.scheduleLocked(now)
 }
 
-func (s *source) handleSignalLocked(signal client.Signal) {
-	if signal.Kind != client.SignalAnswer {
-		s.cancel(fmt.Errorf("%w: %q", errDeclined, signal.Payload[:min(len(signal.Payload), maxDeclineLength)]))
-		return
-	}
-	select {
-	case s.answer <- slices.Clone(signal.Payload):
-	default:
-	}
-}
-
-// startSourceLocked offers a pair to candidate.
-func (p *Peer) startSourceLocked(candidate client.Candidate, transport Transport, now time.Time) {
+// startSourceLocked offers the pair that the planner has chosen.
+func (p *Peer) startSourceLocked(plan *pairing.Pair, now time.Time) {
 	s := &source{
-		pair:   p.newPair(candidate.Handle.Account, p.window.cursor.Track, now),
-		remote: candidate.Peer, answer: make(chan []byte, 1), delay: initialDelay,
+		pair:       p.newPair(plan.Handle.Account, p.window.cursor.Track, now),
+		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay,
 	}
-	p.sources = append(p.sources, s)
+	plan.Link, p.sources = s, append(p.sources, s)
+	transport := p.findTransport(plan.Transports)
 	p.pairGoroutines.Go(func() {
-		conn, err := s.connect(candidate, transport)
+		conn, err := s.connect(transport)
 		if err == nil {
-			err = s.runConnection(conn, s.activateLocked, s.readMessages, s.writeMessages)
+			err = s.runConnection(conn, s.greetLocked, s.readMessages, s.writeMessages)
 		}
 		s.finish("downloader", err)
 		s.release(err)
 	})
 }
 
-func (s *source) connect(candidate client.Candidate, transport Transport) (Conn, error) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	payload, connect, err := transport.Offer(ctx)
-	if err == nil {
-		err = s.sendOffer(candidate, transport.Kind(), payload)
-	}
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case answer := <-s.answer:
-		return connect(answer)
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+// greetLocked follows the transport's connection. An introduced uploader has yet to name its
+// handle, so that pair is complete only with its first Status.
+func (s *source) greetLocked(now time.Time) {
+	s.sendStatusLocked(now)
+	if !s.plan.IsRelayed() {
+		s.markConnectedLocked(s.plan.Handle, s.plan.Peer, now)
 	}
 }
 
-func (s *source) sendOffer(candidate client.Candidate, kind TransportKind, payload []byte) error {
-	p := s.peer
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if s.ctx.Err() != nil {
-		return context.Cause(s.ctx)
-	}
-	offer := peerwire.Offer{TitleID: p.title.ID(), Track: s.track, Transport: uint8(kind), Payload: payload}
-	if p.title.Tracks()[s.track].Premium {
-		offer.Entitlement = p.entitlement
-	}
-	payer, err := p.client.Offer(candidate, codec.Append(nil, &offer), 0, s.handlePayerEvent)
-	if err == nil {
-		s.payer = payer
-		p.statistics.OfferCount++
-	}
-	return err
+func (s *source) markConnectedLocked(handle payword.Handle, address client.PeerID, now time.Time) {
+	s.state, s.stateSince, s.usefulAt = pairStandby, now, now
+	s.peer.planner.MarkConnected(s.plan, handle, address)
+	s.sendCommitmentsLocked(now)
+	s.peer.updatePairsLocked(now)
 }
 
+// activateLocked asks for an upload slot.
 func (s *source) activateLocked(now time.Time) {
-	s.deliveredAt, s.usefulAt = now, now
-	s.peer.statistics.PairCount++
+	s.state, s.stateSince, s.deliveredAt, s.usefulAt = pairActive, now, now, now
+	s.peer.discovery.progressAt = now
+	if s.peer.statistics.PairCount++; s.plan.IsRelayed() {
+		s.peer.statistics.RelayedPairCount++
+	}
 	s.subscribeLocked()
 }
 
@@ -223,17 +194,18 @@ func (s *source) release(cause error) {
 	orderly := errors.Is(cause, errStopped) || errors.Is(cause, errDeclined)
 	s.state = pairDraining
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
-	if s.payer != nil && (!orderly || !s.stoppedBySeek) && !errors.Is(cause, errSuspended) {
-		p.exclusions.recordPairEnd(s.account, orderly, s.hasDelivered, now)
+	p.planner.Remove(s.plan, now)
+	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
+		p.exclusions.recordPairEnd(s.account, orderly, s.hasTraded, now)
 	}
 	switch {
-	case s.payer == nil:
+	case s.plan.Payer == nil:
 	case orderly:
-		s.payer.Close()
+		s.plan.Payer.Close()
 	default:
-		s.payer.Abandon()
+		s.plan.Payer.Abandon()
 	}
-	p.searchLocked(now)
+	p.updatePairsLocked(now)
 	p.scheduleLocked(now)
 }
 
@@ -263,15 +235,19 @@ func (s *source) writeMessages(conn Conn) error {
 // maintainSourcesLocked applies the timeouts of each source, and drops those
 // that contribute nothing.
 func (p *Peer) maintainSourcesLocked(now time.Time) {
-	allowed := p.canDownloadLocked()
 	bufferLow := p.trackBufferLocked(now)
+	if p.planner != nil && !p.canDownloadLocked() {
+		p.planner.Restart(false)
+	}
 	for _, s := range p.sources {
 		s.checkTimeoutLocked(now)
-		if !allowed || p.exclusions.isBanned(s.account, now) {
+		if p.exclusions.isBanned(s.account, now) {
 			s.stopLocked(now)
 		}
 		if s.state == pairActive {
 			s.maintainLocked(bufferLow, now)
+		} else if s.state == pairStandby {
+			s.maintainStandbyLocked(now)
 		}
 	}
 }

@@ -78,10 +78,23 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.backoffUntil = now.Add(min(max(delay/3, tickInterval/2), maxBusyBackoff))
 		p.statistics.BusyCount++
 	case *peerwire.Handle:
-		s.payer.SetPayee(payword.Handle{Account: s.account, Nonce: message.Nonce})
-		if s.state == pairActive {
-			s.sendCommitmentsLocked()
+		if s.nonce = message.Nonce; s.plan.Payer != nil {
+			s.plan.Payer.SetPayee(payword.Handle{Account: s.account, Nonce: s.nonce})
+			s.sendCommitmentsLocked(now)
 		}
+	case *peerwire.Status:
+		if s.recordStatusLocked(message, now); s.state == pairConnecting {
+			s.markConnectedLocked(payword.Handle{Account: s.account, Nonce: s.nonce}, message.Peer, now)
+		} else if s.plan.Payer != nil {
+			s.plan.Payer.SetPeer(message.Peer)
+		}
+	case *peerwire.Neighbours:
+		s.addIntroductionsLocked(message, now)
+		p.updatePairsLocked(now)
+	case *peerwire.SealedOffer:
+		s.handleSealedOfferLocked(message, now)
+	case *peerwire.SealedAnswer:
+		s.routeAnswerLocked(message)
 	case *peerwire.Goodbye:
 		if current.chunk != nil {
 			return fmt.Errorf("%w: Goodbye within chunk %d", peerwire.ErrViolation, current.chunk.ID.Index)
@@ -89,6 +102,8 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.beginDrainLocked(now)
 		s.requests, s.finished = nil, true
 		s.sendLocked(&peerwire.Settled{})
+		p.planner.Remove(s.plan, now)
+		p.updatePairsLocked(now)
 	default:
 		return fmt.Errorf("%w: uploader sent message type %d", peerwire.ErrViolation, message.Type())
 	}
@@ -165,11 +180,12 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	s.recentBytes += float64(chunk.Size)
 	s.peer.statistics.PeerBytes += int64(chunk.Size)
 
-	payments, err := s.payer.Pay(chunk.Size)
+	payments, err := s.plan.Payer.Pay(chunk.Size)
 	if err != nil {
 		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
 	}
-	s.hasDelivered = true
+	s.hasTraded = true
+	s.peer.planner.MarkDelivered(s.plan)
 	for _, payment := range payments {
 		if observe := s.peer.observer.TokenSent; observe != nil {
 			observe(payment)

@@ -39,9 +39,11 @@ type Statistics struct {
 	// UploaderCount is the number of connected peers that this one downloads from,
 	// and DownloaderCount the number that download from it.
 	UploaderCount, DownloaderCount int
-	// OfferCount is the number of offers sent, and PairCount the number that led
-	// to a connection.
-	OfferCount, PairCount int64
+	// StandbyCount is the number of connected uploaders in reserve.
+	StandbyCount int
+	// OfferCount is the number of offers sent, PairCount the number of pairs that took
+	// a slot, and RelayedPairCount those of them that a neighbour signalled.
+	OfferCount, PairCount, RelayedPairCount int64
 	// BusyCount is the number of this Peer's requests that were answered as busy.
 	BusyCount int64
 	BanCount  int
@@ -69,6 +71,8 @@ func (p *Peer) Statistics() Statistics {
 	for _, source := range p.sources {
 		if source.state == pairActive {
 			statistics.UploaderCount++
+		} else if source.state == pairStandby {
+			statistics.StandbyCount++
 		}
 	}
 	for _, sink := range p.sinks {

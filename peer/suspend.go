@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -17,10 +18,11 @@ func (p *Peer) Suspend() {
 		return
 	}
 	p.mutex.Lock()
+	p.suspended = true
 	for _, s := range p.sources {
 		s.cancel(errSuspended)
 	}
-	for _, s := range p.sinks {
+	for _, s := range slices.Concat(p.sinks, p.standbySinks) {
 		s.cancel(errSuspended)
 	}
 	// Leaving the swarm shares the frame of the final redemptions.
@@ -37,6 +39,7 @@ func (p *Peer) Resume() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.discovery.restart()
+	p.suspended = false
+	p.restartPairingLocked()
 	p.maintainLocked(time.Now())
 }

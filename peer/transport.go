@@ -9,9 +9,10 @@ import (
 // peer announces to the tracker.
 type TransportKind uint8
 
-// The transport kinds.
+// The transport kinds. Peers of protocol version 1 announce the two lower bits, so the
+// tracker never matches viewers that could not pair.
 const (
-	TransportTLS TransportKind = 1 << iota
+	TransportTLS TransportKind = 4 << iota
 	TransportWebRTC
 )
 
@@ -21,8 +22,8 @@ const (
 // waiting for the remote peer.
 type Conn = io.ReadWriteCloser
 
-// Transport establishes connections from one offer and one answer, which the
-// gateway relays between authenticated accounts. A Transport must ensure that
+// Transport establishes connections from one offer and one answer, which a
+// gateway or a neighbour relays between authenticated accounts. A Transport must ensure that
 // the remote end of a Conn is the author of the payload.
 //
 // The ctx of each method bounds the whole attempt. When it ends, the Transport

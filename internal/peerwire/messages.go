@@ -2,7 +2,7 @@
 // payloads that set up a pair, and the stream protocol on its connection.
 //
 // A pair has one downloader and one uploader, and concerns one track and its
-// alternate audio. Messages use the framing of package wire, with request ID 0.
+// alternate audio. Messages use the framing of package protocol, with request ID 0.
 // Only Piece is followed by raw bytes. docs/swarm.md describes the exchange.
 package peerwire
 
@@ -16,7 +16,7 @@ import (
 // Limits of the protocol.
 const (
 	// MaxBodySize is the limit on a message body, in bytes.
-	MaxBodySize = 1024
+	MaxBodySize = maxBoxSize + 128
 	// MaxWindowLength is the limit on Interest.Count.
 	MaxWindowLength = 512
 	// MaxOutstandingRequests is the limit on a pair's unanswered requests.

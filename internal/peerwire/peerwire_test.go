@@ -26,6 +26,11 @@ var exampleMessages = []protocol.Message{
 	&Busy{Index: 9, DelayMillis: 800},
 	&Handle{Nonce: payword.Nonce{5}},
 	&Goodbye{},
+	&Status{Ticket: protocol.Ticket{ExpiresAt: 5}, Peer: 3, Position: 9, SpareKbps: 700},
+	&FindNeighbours{Position: 9, NextChunk: 20},
+	&Neighbours{Statuses: []Status{{Position: 30}, {Track: 1}}},
+	&SealedOffer{Receiver: protocol.PeerKey{4}, Envelope: new(SharedKey).Seal(&Offer{Payload: make([]byte, protocol.MaxSignalSize)})},
+	&SealedAnswer{OfferID: Nonce{6}, Envelope: new(SharedKey).Seal(&Answer{Payload: make([]byte, protocol.MaxSignalSize)})},
 	&Echo{RequestID: 77},
 }
 
@@ -82,8 +87,8 @@ func TestHaveIgnoresIndexesOutsideItsRange(t *testing.T) {
 func TestOfferRefusesUnknownVersion(t *testing.T) {
 	encoded := codec.Append(nil, &Offer{})
 	encoded[0] = Version + 1
-	if err := codec.Decode(encoded, new(Offer)); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Errorf("error = %v, expected one that names version 2", err)
+	if err := codec.Decode(encoded, new(Offer)); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Errorf("error = %v, expected one that names version 3", err)
 	}
 }
 
@@ -102,7 +107,7 @@ func FuzzReader(f *testing.F) {
 }
 
 func FuzzOffer(f *testing.F) {
-	f.Add(codec.Append(nil, &Offer{Track: 2, Entitlement: &payword.Entitlement{ExpiresAt: 1}, Transport: 1, Payload: []byte("offer")}))
+	f.Add(codec.Append(nil, &Offer{Track: 2, Ticket: protocol.Ticket{ExpiresAt: 1}, Transport: 1, Payload: []byte("offer")}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var offer Offer
 		if codec.Decode(payload, &offer) == nil && !bytes.Equal(codec.Append(nil, &offer), payload) {

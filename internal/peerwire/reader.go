@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -16,13 +17,16 @@ var ErrViolation = errors.New("peer protocol violation")
 // the caller reads the bytes that follow a Piece from the stream itself.
 type Reader struct {
 	stream io.Reader
-	buffer [protocol.HeaderSize + MaxBodySize]byte
+	// buffer grows to the largest message, which on most pairs is far below the limit.
+	buffer []byte
 	// messages holds one reusable value for each type that has been read.
 	messages [len(messageConstructors)]protocol.Message
 }
 
 // NewReader returns a Reader of stream.
-func NewReader(stream io.Reader) *Reader { return &Reader{stream: stream} }
+func NewReader(stream io.Reader) *Reader {
+	return &Reader{stream: stream, buffer: make([]byte, protocol.HeaderSize, 512)}
+}
 
 // ReadMessage returns the next message, which is valid until the next call.
 func (r *Reader) ReadMessage() (protocol.Message, error) {
@@ -33,6 +37,7 @@ func (r *Reader) ReadMessage() (protocol.Message, error) {
 	if bodySize > MaxBodySize {
 		return nil, fmt.Errorf("%w: message body has %d bytes, maximum %d", ErrViolation, bodySize, MaxBodySize)
 	}
+	r.buffer = slices.Grow(r.buffer, bodySize)
 	raw := protocol.RawMessage(r.buffer[:protocol.HeaderSize+bodySize])
 	if int(raw.Type()) >= len(messageConstructors) || messageConstructors[raw.Type()] == nil {
 		return nil, fmt.Errorf("%w: message type %d is not defined", ErrViolation, raw.Type())
@@ -51,16 +56,21 @@ func (r *Reader) ReadMessage() (protocol.Message, error) {
 }
 
 var messageConstructors = [...]func() protocol.Message{
-	TypeInterest:   func() protocol.Message { return new(Interest) },
-	TypeRequest:    func() protocol.Message { return new(Request) },
-	TypeCommitment: func() protocol.Message { return new(Commitment) },
-	TypeToken:      func() protocol.Message { return new(Token) },
-	TypeSettled:    func() protocol.Message { return new(Settled) },
-	TypeHave:       func() protocol.Message { return new(Have) },
-	TypePiece:      func() protocol.Message { return new(Piece) },
-	TypeNotHeld:    func() protocol.Message { return new(NotHeld) },
-	TypeBusy:       func() protocol.Message { return new(Busy) },
-	TypeHandle:     func() protocol.Message { return new(Handle) },
-	TypeGoodbye:    func() protocol.Message { return new(Goodbye) },
-	TypeEcho:       func() protocol.Message { return new(Echo) },
+	TypeInterest:       func() protocol.Message { return new(Interest) },
+	TypeRequest:        func() protocol.Message { return new(Request) },
+	TypeCommitment:     func() protocol.Message { return new(Commitment) },
+	TypeToken:          func() protocol.Message { return new(Token) },
+	TypeSettled:        func() protocol.Message { return new(Settled) },
+	TypeHave:           func() protocol.Message { return new(Have) },
+	TypePiece:          func() protocol.Message { return new(Piece) },
+	TypeNotHeld:        func() protocol.Message { return new(NotHeld) },
+	TypeBusy:           func() protocol.Message { return new(Busy) },
+	TypeHandle:         func() protocol.Message { return new(Handle) },
+	TypeGoodbye:        func() protocol.Message { return new(Goodbye) },
+	TypeStatus:         func() protocol.Message { return new(Status) },
+	TypeFindNeighbours: func() protocol.Message { return new(FindNeighbours) },
+	TypeNeighbours:     func() protocol.Message { return new(Neighbours) },
+	TypeSealedOffer:    func() protocol.Message { return new(SealedOffer) },
+	TypeSealedAnswer:   func() protocol.Message { return new(SealedAnswer) },
+	TypeEcho:           func() protocol.Message { return new(Echo) },
 }

@@ -34,13 +34,17 @@ func buildSmallChunk(id manifest.ChunkID) []byte {
 
 // buildTitleWithAudio returns the fixture's video with three more tracks of small chunks.
 func (f *fixture) buildTitleWithAudio(t *testing.T) *manifest.Title {
+	return f.buildTitle(t, premiumAudioTrack)
+}
+
+func (f *fixture) buildTitle(t *testing.T, premiumTrack int) *manifest.Title {
 	files, key := fstest.MapFS{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	builder := testutil.Must(manifest.NewBuilder("dubbed", "master.m3u8", func(path string, data []byte) error {
 		files[path] = &fstest.MapFile{Data: data}
 		return nil
 	}))
 	for track, kind := range []manifest.Kind{manifest.Video, manifest.Audio, manifest.Audio, manifest.Video} {
-		err := builder.StartTrack(fmt.Sprint(track), kind, track == premiumAudioTrack)
+		err := builder.StartTrack(fmt.Sprint(track), kind, track == premiumTrack)
 		for index := uint32(0); err == nil && index < chunkCount; index++ {
 			path, data := fmt.Sprintf("%d/%d", track, index), buildSmallChunk(manifest.ChunkID{Track: uint16(track), Index: index})
 			if track == videoTrack {

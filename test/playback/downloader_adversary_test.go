@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/codec"
@@ -19,7 +21,6 @@ import (
 // startClient returns a client that has joined the test's swarm with announce.
 func startClient(t *testing.T, config *client.Config, announce client.Announce) *client.Client {
 	announce.Title, announce.Transports = formatSwarm(t), uint8(peer.TransportTLS)
-	config.Title = announce.Title
 	c := testutil.Must(client.New(*config))
 	t.Cleanup(c.Abort)
 	if err := c.Announce(announce); err != nil {
@@ -38,6 +39,8 @@ type rawDownloader struct {
 	index      uint32
 	candidates chan []client.Candidate
 	signals    chan client.Signal
+	keyPair    *peerwire.KeyPair
+	ticket     atomic.Pointer[client.Ticket]
 }
 
 func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
@@ -45,7 +48,10 @@ func (f *fixture) startRawDownloader(t *testing.T, name string) *rawDownloader {
 	config := f.buildClientConfig(t, formatSwarm(t)+"-"+name, initialAllowance)
 	config.Handlers.Peers = func(candidates []client.Candidate) { d.candidates <- candidates }
 	config.Handlers.Signal = func(signal client.Signal) { d.signals <- signal }
+	d.keyPair = testutil.Must(peerwire.GenerateKeyPair())
+	config.PeerKey, config.Handlers.Ticket = d.keyPair.Public, d.ticket.Store
 	d.client = startClient(t, config, client.Announce{})
+	testutil.WaitUntil(t, waitTimeout, "a ticket is issued", func() bool { return d.ticket.Load() != nil })
 	return d
 }
 
@@ -73,25 +79,40 @@ func (d *rawDownloader) openChain(candidate client.Candidate) *payword.Commitmen
 	return commitments[0]
 }
 
+// completeOffer fills in the title, the time and the transport of offer.
+func (d *rawDownloader) completeOffer(ctx context.Context, offer *peerwire.Offer) (connect func([]byte) (peer.Conn, error)) {
+	payload, connect, err := startTransport(d.t).Offer(ctx)
+	testutil.RequireNoError(d.t, err)
+	offer.TitleID, offer.Transport, offer.Payload = d.title.ID(), uint8(peer.TransportTLS), payload
+	offer.SentAt += d.ticket.Load().ServiceTime(time.Now()).Unix()
+	return connect
+}
+
+// connect sends offer through the gateway. It returns a connection that ends with ctx, or
+// else the reason for the refusal.
+func (d *rawDownloader) connect(ctx context.Context, candidate client.Candidate, offer peerwire.Offer) (peer.Conn, string) {
+	connect := d.completeOffer(ctx, &offer)
+	testutil.WaitUntil(d.t, waitTimeout, "the client sends the offer", func() bool {
+		return d.client.SendSignal(candidate.Peer, client.SignalOffer, codec.Append(nil, &offer)) == nil
+	})
+	answer := <-d.signals
+	if answer.Kind != client.SignalAnswer {
+		return nil, string(answer.Payload)
+	}
+	conn := testutil.Must(connect(answer.Payload))
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return conn, ""
+}
+
 // requestUnpaidChunk connects to candidate, shows commitment, requests one chunk
 // and disconnects. It reports whether the chunk was served.
 func (d *rawDownloader) requestUnpaidChunk(candidate client.Candidate, commitment *payword.Commitment) bool {
 	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
 	defer cancel()
-	payload, connect, err := startTransport(d.t).Offer(ctx)
-	if err == nil {
-		offer := peerwire.Offer{TitleID: d.title.ID(), Transport: uint8(peer.TransportTLS), Payload: payload}
-		err = d.client.SendSignal(candidate.Peer, client.SignalOffer, codec.Append(nil, &offer))
+	conn, reason := d.connect(ctx, candidate, peerwire.Offer{Ticket: d.ticket.Load().Ticket})
+	if conn == nil {
+		d.t.Fatalf("the offer was refused with %q, expected an answer", reason)
 	}
-	if err != nil {
-		d.t.Fatal(err)
-	}
-	answer := <-d.signals
-	if answer.Kind != client.SignalAnswer {
-		d.t.Fatalf("signal has kind %d and payload %q, expected an answer", answer.Kind, answer.Payload)
-	}
-	conn := testutil.Must(connect(answer.Payload))
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	messages := protocol.AppendMessage(nil, 0, &peerwire.Commitment{Commitment: *commitment})
 	testutil.Must(conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Request{Index: d.index, TimeoutMillis: 60_000})))
 	for reader := peerwire.NewReader(conn); ; {

@@ -76,6 +76,8 @@ type viewerOptions struct {
 	policy   peer.Policy
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
+	// uplink defaults to one that follows the link.
+	uplink *peer.Uplink
 }
 
 func formatSwarm(t *testing.T) string { return strings.ReplaceAll(t.Name(), "/", "-") }
@@ -123,7 +125,7 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),
-		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,
+		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy, Uplink: options.uplink,
 	}))
 	t.Cleanup(v.Abort)
 	return v

@@ -22,21 +22,16 @@ func receiveEvent[Event any](h *harness, events <-chan Event) (event Event) {
 	return event
 }
 
-// swarmMember is a device that uses the cluster's own directory.
+// swarmMember is a device that has announced a title.
 type swarmMember struct {
 	device
 	peers   chan []client.Candidate
 	signals chan client.Signal
 }
 
-func (h *harness) joinSwarm(subject string, spareKbps uint32) swarmMember {
-	return h.joinSwarmThrough(client.CacheDirectory(client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS), time.Hour), subject, spareKbps)
-}
-
 func (h *harness) joinSwarmThrough(directory client.DirectorySource, subject string, spareKbps uint32) swarmMember {
 	member := swarmMember{peers: make(chan []client.Candidate, 1), signals: make(chan client.Signal, 8)}
 	member.device = h.connectDevice(subject, 0, func(settings *client.Config) {
-		settings.Title = "title"
 		settings.Directory = directory
 		settings.Handlers.Peers = func(candidates []client.Candidate) { member.peers <- candidates }
 		settings.Handlers.Signal = func(signal client.Signal) { member.signals <- signal }
@@ -66,19 +61,21 @@ func (h *harness) offerPair(downloader, uploader swarmMember) *client.Payer {
 
 func TestPairOutlivesItsGateway(t *testing.T) {
 	h := startCluster(t)
-	downloader := h.joinSwarm(h.createAccount(payword.Allowance, ampleFunds), 0)
-	uploader := h.joinSwarm(h.createAccount(payword.Cash, 0), 20_000)
+	var isKilled atomic.Bool
+	findGateways := func(ctx context.Context) (*client.Directory, error) {
+		if isKilled.Load() {
+			return client.StaticGateways(h.Config.Gateways[0].Address, h.Config.Gateways[1].Address)(ctx)
+		}
+		return client.StaticGateways(h.Config.Gateways[0].Address)(ctx)
+	}
+	downloader := h.joinSwarmThrough(findGateways, h.createAccount(payword.Allowance, ampleFunds), 0)
+	uploader := h.joinSwarmThrough(findGateways, h.createAccount(payword.Cash, 0), 20_000)
 	paying, receiving := h.offerPair(downloader, uploader), uploader.NewPayee(downloader.Account())
 	testutil.RequireNoError(t, receiving.AcceptCommitment(paying.TakeCommitments()[0]))
 	testutil.RequireNoError(t, payTokens(paying, receiving, 5))
 
-	directory, err := client.FetchDirectory("https://"+h.Config.Gateways[0].Address, h.viewerTLS)(h.ctx)
-	testutil.RequireNoError(t, err)
-	for _, gateway := range h.Config.Gateways {
-		if gateway.Address == directory.RankGateways("title")[0] {
-			testutil.RequireNoError(t, h.Kill(cluster.Gateway(gateway.ID)))
-		}
-	}
+	isKilled.Store(true)
+	testutil.RequireNoError(t, h.Kill(cluster.Gateway(h.Config.Gateways[0].ID)))
 	testutil.RequireNoError(t, payTokens(paying, receiving, 5))
 	h.waitUntil("the downloader has reconnected", func() bool { return downloader.Stats().Connections > 1 && downloader.Connected() })
 
@@ -91,7 +88,7 @@ func TestPairOutlivesItsGateway(t *testing.T) {
 	testutil.RequireNoError(t, uploader.Close(h.ctx))
 	testutil.RequireEqual(t, "downloader's balance", h.waitForSettlement(downloader.device), client.Balance{Allowance: ampleFunds - 10*price})
 	testutil.RequireEqual(t, "uploader's cash", h.readBalance(h.connectDevice(uploader.subject, 0, func(settings *client.Config) {
-		settings.Directory = client.StaticDirectory(directory)
+		settings.Directory = findGateways
 	})).Cash, 10*earning)
 }
 

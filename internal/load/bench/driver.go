@@ -1,7 +1,6 @@
 // Package bench is the load driver that measures the service. Every viewer runs
-// the shipped client on its own connection, and every pair performs the tracker
-// and signalling exchange through its gateway. Commitments and tokens pass in
-// memory, and no chunk bytes move.
+// the shipped client on its own connection, and the shipped pairing policy. What
+// viewers send to each other passes in memory, and no chunk bytes move.
 //
 // The goroutine of one eventLoop owns the state of a swarm, its viewers and their
 // pairs. Other goroutines reach that state through eventLoop.post.
@@ -13,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -20,10 +21,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
-	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
@@ -59,10 +61,11 @@ func NewDefinition(options *Options) harness.Definition {
 
 type driver struct {
 	*harness.Environment
-	options       Options
-	loops         []*eventLoop
-	loopsByTitle  map[int32]*eventLoop
-	uploaderRanks *schedule.Zipf
+	options      Options
+	loops        []*eventLoop
+	loopsByTitle map[int32]*eventLoop
+	// rankWeights holds the Zipf weight of each rank of uploader.
+	rankWeights []float64
 	// unpairedCount is the number of initial viewers' slots that have had no pair yet.
 	unpairedCount atomic.Int64
 }
@@ -79,7 +82,10 @@ func newDriver(environment *harness.Environment, options Options) (harness.Drive
 	if peering.UploadersPerViewer == 0 {
 		return nil, errors.New(`the workload has no "peering" section, which bench requires`)
 	}
-	d := &driver{Environment: environment, options: options, uploaderRanks: schedule.NewZipf(len(environment.Part.Viewers), peering.UploaderZipfExponent)}
+	d := &driver{Environment: environment, options: options, rankWeights: make([]float64, len(environment.Part.Viewers)+1)}
+	for rank := range d.rankWeights {
+		d.rankWeights[rank] = math.Pow(float64(rank+1), -peering.UploaderZipfExponent)
+	}
 	d.startLoops(max(runtime.GOMAXPROCS(0), minLoopCount))
 	return d, nil
 }
@@ -123,11 +129,24 @@ func (d *driver) WaitReady(ctx context.Context) error {
 		loop.call(func(time.Time) {}) // The last beginPairing precedes this event.
 	}
 	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
+	if err := d.warmUp(ctx, viewers); err != nil {
+		return err
+	}
 	runtime.GC() // Otherwise the garbage of set-up would be collected during the run.
 	for _, loop := range d.loops {
 		waitForDecrease(ctx, &loop.lag, int64(2*stepInterval))
 	}
 	return ctx.Err()
+}
+
+// warmUp spreads the periodic frames of the initial viewers, who paired together, over one
+// period. It then waits for that period, so that redemptions and refills of the reserve
+// are at their steady rate by second 0. A short workload waits for a third of its duration.
+func (d *driver) warmUp(ctx context.Context, viewers []*viewer) error {
+	for _, initial := range viewers {
+		initial.client.AdvanceExchange(time.Now().Add(rand.N(client.ExchangeInterval)))
+	}
+	return sleep.For(ctx, min(client.ExchangeInterval, d.Workload.Duration.Duration()/3))
 }
 
 // waitForDecrease waits until gauge is at most limit, and returns 0. If gauge

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/pairing"
 )
 
 const (
@@ -41,12 +42,17 @@ type eventLoop struct {
 	offers      map[uint64]*pair
 	lastOfferID uint64
 	isEnded     bool
+	// delayed holds the events of runAfter, by the step in which they are due.
+	delayed     map[int64][]func(now time.Time)
+	currentStep int64
+	// introductions is reused by each reply of a neighbour.
+	introductions []pairing.Candidate
 }
 
 func startEventLoop(recorder *measure.Recorder) *eventLoop {
 	l := &eventLoop{
 		recorder: recorder, stopping: make(chan struct{}), stopped: make(chan struct{}),
-		swarms: map[string]*swarm{}, offers: map[uint64]*pair{},
+		swarms: map[string]*swarm{}, offers: map[uint64]*pair{}, delayed: map[int64][]func(time.Time){},
 	}
 	go l.run()
 	return l
@@ -71,6 +77,24 @@ func (l *eventLoop) post(event func(now time.Time)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.events = append(l.events, event)
+}
+
+// runAfter has the loop run event after delay, rounded up to a step. With a delay of 0,
+// event runs at the end of the current step. Only the loop's goroutine calls it.
+func (l *eventLoop) runAfter(delay time.Duration, event func(now time.Time)) {
+	step := l.currentStep + int64((delay+stepInterval-1)/stepInterval)
+	l.delayed[step] = append(l.delayed[step], event)
+}
+
+// runDelayed runs the current step's events, and those that they add to it.
+func (l *eventLoop) runDelayed() {
+	for events := l.delayed[l.currentStep]; events != nil; events = l.delayed[l.currentStep] {
+		delete(l.delayed, l.currentStep)
+		for _, event := range events {
+			event(time.Now())
+		}
+	}
+	l.currentStep++
 }
 
 // call is post, and waits until event has run or the loop has stopped.
@@ -112,6 +136,7 @@ func (l *eventLoop) run() {
 		for _, v := range l.wheel[step] {
 			v.tick(now)
 		}
+		l.runDelayed()
 		lag := time.Since(dueAt)
 		l.lag.Store(int64(lag))
 		l.recorder.AddSample(dueAt, measure.GeneratorLag, lag)

@@ -1,171 +1,110 @@
 package bench
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/payword"
 )
 
-const (
-	// signalSize is the size of a data-channel SDP with a few ICE candidates.
-	signalSize = 1024
-	// nextCandidateCount is the size of the tracker request that accompanies each offer.
-	nextCandidateCount = 4
-	answerTimeout      = 5 * time.Second
-	// nonpayerTrustCount is the number of chunks that every second nonpayer pays
-	// for, so that its window grows before it stops.
-	nonpayerTrustCount = 24
-)
+// nonpayerTrustCount is the number of chunks that every second nonpayer pays
+// for, so that its window grows before it stops.
+const nonpayerTrustCount = 24
 
 // pair is the link from a downloader to one uploader, from its offer on.
 type pair struct {
-	downloader, uploader *viewer
-	slot                 *slot
-	offerID              uint64
-	// peer is the address to which the offer was sent.
-	peer  client.PeerID
-	payer *client.Payer
-	// payee is nil until the offer reaches the uploader.
-	payee     *client.Payee
-	paidCount int
+	downloader *viewer
+	plan       *pairing.Pair
+	// uploader and payee are nil until the offer arrives.
+	uploader *viewer
+	payee    *client.Payee
+	// slot is nil until the pair is both granted and funded.
+	slot *slot
+	// offerID is 0 unless the offer went through a gateway.
+	offerID   uint64
+	paidCount int32
+	// uploadIndex is the pair's index in uploader.uploads.
+	uploadIndex int32
 
-	isAnswered bool
-	// isFormed is set once the uploader has accepted a commitment.
-	isFormed       bool
-	isUploaderGone bool
+	isConnected, isGranted, isFunded, isClosed bool
 }
 
-func encodeSignal(offerID uint64) []byte {
-	payload := make([]byte, signalSize)
-	binary.LittleEndian.PutUint64(payload, offerID)
-	return payload
+func (p *pair) acceptOffer(uploader *viewer) {
+	p.uploader, p.payee = uploader, uploader.client.NewPayee(p.downloader.account)
+	p.uploadIndex, uploader.uploads = int32(len(uploader.uploads)), append(uploader.uploads, p)
 }
-
-func offerPair(downloader *viewer, target *slot, uploader *viewer, now time.Time) {
-	d, loop := downloader.driver, downloader.loop
-	loop.lastOfferID++
-	p := &pair{downloader: downloader, uploader: uploader, slot: target, offerID: loop.lastOfferID, peer: uploader.peer}
-	candidate := client.Candidate{Peer: uploader.peer, Handle: uploader.client.Handle()}
-	var err error
-	p.payer, err = downloader.client.Offer(candidate, encodeSignal(p.offerID), nextCandidateCount, func() {
-		downloader.post(p.passCommitments)
-	})
-	if err != nil {
-		return // The connection has ended or is congested; a later tick fills the slot.
-	}
-	d.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
-	target.answerDeadline = now.Add(answerTimeout)
-	target.pair, loop.offers[p.offerID], uploader.uploads[p] = p, p, struct{}{}
-}
-
-// receiveSignal runs on a goroutine of the client.
-func (v *viewer) receiveSignal(signal client.Signal) {
-	var offerID uint64
-	if len(signal.Payload) == signalSize {
-		offerID = binary.LittleEndian.Uint64(signal.Payload)
-	}
-	v.post(func(now time.Time) { v.handleSignal(signal, v.loop.offers[offerID], now) })
-}
-
-// handleSignal handles a signal whose payload names p, or no current offer if p is nil.
-func (v *viewer) handleSignal(signal client.Signal, p *pair, now time.Time) {
-	switch signal.Kind {
-	case client.SignalOffer:
-		v.swarm.listUploader(v, signal.Account, signal.Peer)
-		if p != nil && p.uploader == v {
-			v.answerOffer(signal, p, now)
-		}
-	case client.SignalAnswer:
-		if p != nil {
-			delete(v.loop.offers, p.offerID)
-			p.connect(now)
-		}
-	default:
-		for _, current := range v.slots {
-			if current.pair != nil && !current.pair.isAnswered && current.pair.peer == signal.Peer {
-				current.pair.close()
-			}
-		}
-	}
-}
-
-func (v *viewer) answerOffer(offer client.Signal, p *pair, now time.Time) {
-	p.payee = v.client.NewPayee(offer.Account)
-	if err := v.client.SendSignal(offer.Peer, client.SignalAnswer, encodeSignal(p.offerID)); err == nil {
-		v.driver.Recorder.AddCountAt(now, measure.SignallingMessages, 1)
-	}
-}
-
-// connect completes an answered pair after the connect delay, and the round trip in
-// which the commitment is shown. An unreachable pair is left to time out.
-func (p *pair) connect(now time.Time) {
-	options := &p.downloader.driver.options
-	if !options.CanConnect(p.downloader.session.Index, p.uploader.session.Index) {
-		p.slot.unreachable = p.uploader
-		return
-	}
-	p.slot.answerDeadline = time.Time{}
-	complete := func(now time.Time) {
-		p.isAnswered = true
-		p.passCommitments(now)
-	}
-	if delay := options.ConnectDelay + options.ViewerRoundTrip; delay > 0 {
-		time.AfterFunc(delay, func() { p.downloader.post(complete) })
-	} else {
-		complete(now)
-	}
-}
-
-func (p *pair) isOpen() bool { return p.slot.pair == p }
 
 // passCommitments hands the payer's new commitments to the payee.
 func (p *pair) passCommitments(now time.Time) {
-	if !p.isOpen() || !p.isAnswered {
+	if p.isClosed {
 		return
 	}
-	d := p.downloader.driver
-	for _, commitment := range p.payer.TakeCommitments() {
-		d.Book.RecordOpened(&commitment.Terms)
+	v := p.downloader
+	for _, commitment := range v.planner.HandleFunding(p.plan, now) {
+		v.driver.Book.RecordOpened(&commitment.Terms)
 		if err := p.payee.AcceptCommitment(commitment); err != nil {
-			d.Logger.Debug("uploader refused a commitment", "chain", commitment.Terms.Chain, "error", err)
-			p.close()
+			v.driver.Logger.Debug("uploader refused a commitment", "chain", commitment.Terms.Chain, "error", err)
+			p.close(now, false)
 			return
 		}
-		p.isFormed = true
+		if !p.isFunded {
+			v.loop.runAfter(v.driver.options.ViewerRoundTrip/2, func(now time.Time) {
+				p.isFunded = true
+				p.takeSlot(now)
+			})
+		}
 	}
-	if p.isFormed && p.slot.isDue {
-		p.slot.isDue = false
+	v.updatePairs(now)
+}
+
+// takeSlot counts the pair as formed if it is granted and funded. It takes the slot
+// that has been empty longest.
+func (p *pair) takeSlot(now time.Time) {
+	if p.isClosed || !p.isGranted || !p.isFunded || p.slot != nil {
+		return
+	}
+	v, d := p.downloader, p.downloader.driver
+	for index := range v.slots {
+		if empty := &v.slots[index]; empty.pair == nil && (p.slot == nil || empty.precedes(p.slot)) {
+			p.slot = empty
+		}
+	}
+	taken := p.slot
+	if taken.pair = p; taken.isDue {
+		var relayedCount int64
+		if p.plan.IsRelayed() {
+			relayedCount = 1
+		}
 		d.Recorder.AddCountAt(now, measure.PairsFormed, 1)
+		d.Recorder.AddCountAt(now, measure.PairsRelayed, relayedCount)
 	}
-	if emptiedAt := p.slot.emptiedAt; p.isFormed && !emptiedAt.IsZero() {
-		p.slot.emptiedAt = time.Time{}
-		d.Recorder.AddSample(emptiedAt, measure.ReplacementLatency, now.Sub(emptiedAt))
+	if !taken.emptiedAt.IsZero() {
+		d.Recorder.AddSample(taken.emptiedAt, measure.ReplacementLatency, now.Sub(taken.emptiedAt))
 	}
-	if p.isFormed && p.slot.isInitial {
-		p.slot.isInitial = false
+	if taken.isInitial {
 		d.unpairedCount.Add(-1)
 	}
+	taken.isDue, taken.isInitial, taken.emptiedAt = false, false, time.Time{}
 }
 
 // transferChunk delivers one chunk and pays for it, if both sides' policies allow.
 func (p *pair) transferChunk(now time.Time) bool {
-	if !p.isFormed || p.payer.FundedBytes() < payword.ChunkSize {
+	v, payer := p.downloader, p.plan.Payer
+	if payer.FundedBytes() < payword.ChunkSize {
 		return false
 	}
-	session := p.downloader.session
-	if session.Behavior == workload.Nonpayer && p.paidCount >= int(session.Index%2)*nonpayerTrustCount {
+	if v.session.Behavior == workload.Nonpayer && p.paidCount >= v.session.Index%2*nonpayerTrustCount {
 		return p.stealChunks(now)
 	}
 	if !p.serveChunk(now) {
 		return false
 	}
-	d := p.downloader.driver
-	payments, err := p.payer.Pay(payword.ChunkSize)
+	d := v.driver
+	payments, err := payer.Pay(payword.ChunkSize)
 	for _, payment := range payments {
 		d.Book.RecordPaymentSent(payment.Chain, payment.Index)
 		if _, err = p.payee.AcceptPayment(payment); err != nil {
@@ -177,10 +116,12 @@ func (p *pair) transferChunk(now time.Time) bool {
 		if !errors.Is(err, client.ErrClosed) { // Either end may have just crashed.
 			d.Logger.Warn("payment between honest viewers failed", "error", err)
 		}
-		p.close()
+		p.close(now, false)
 		return false
 	}
-	p.paidCount++
+	if p.paidCount++; p.paidCount == 1 {
+		v.planner.MarkDelivered(p.plan)
+	}
 	return true
 }
 
@@ -196,29 +137,59 @@ func (p *pair) serveChunk(now time.Time) bool {
 
 // stealChunks takes the uploader's whole window without paying, and ends the pair.
 func (p *pair) stealChunks(now time.Time) bool {
+	v := p.downloader
+	if !v.theftLimiter.AllowN(now, 1) {
+		return false
+	}
 	result := measure.CheaterResult{AttemptCount: 1}
 	for p.serveChunk(now) {
-		result.Gain += int64(p.downloader.client.Parameters().Price)
+		result.Gain += int64(v.client.Parameters().Price)
 	}
-	p.downloader.driver.Recorder.AddCheaterResult(workload.Nonpayer, result)
-	p.close()
+	v.driver.Recorder.AddCheaterResult(workload.Nonpayer, result)
+	v.planner.MarkDelivered(p.plan)
+	p.close(now, false)
 	return result.Gain > 0
 }
 
-// close ends the pair on both sides and empties its slot.
-func (p *pair) close() {
-	p.slot.pair = nil
-	if p.isFormed && p.downloader.countsAsLoad() {
-		p.slot.emptiedAt = time.Now()
+func (p *pair) closeUnconnected(now time.Time) {
+	if !p.isConnected {
+		p.close(now, false)
 	}
-	delete(p.downloader.loop.offers, p.offerID)
-	delete(p.uploader.uploads, p)
-	if p.isUploaderGone {
-		p.payer.Abandon()
-	} else {
-		p.payer.Close()
+}
+
+// close ends the pair, and has the downloader replace it.
+func (p *pair) close(now time.Time, isUploaderGone bool) {
+	if !p.isClosed {
+		p.downloader.planner.Remove(p.plan, now)
+		p.release(now, isUploaderGone)
+		p.downloader.updatePairs(now)
 	}
-	if p.payee != nil {
+}
+
+// release ends on both sides a pair that the planner no longer has, and empties its slot.
+func (p *pair) release(now time.Time, isUploaderGone bool) {
+	v := p.downloader
+	p.isClosed = true
+	delete(v.loop.offers, p.offerID)
+	if p.slot != nil {
+		if p.slot.pair = nil; v.countsAsLoad() {
+			p.slot.emptiedAt = now
+		}
+		v.countDueSlots(now)
+	}
+	switch payer := p.plan.Payer; {
+	case payer == nil:
+	case isUploaderGone:
+		payer.Abandon()
+	default:
+		payer.Close()
+	}
+	if uploader := p.uploader; uploader != nil {
+		lastIndex := len(uploader.uploads) - 1
+		last := uploader.uploads[lastIndex]
+		uploader.uploads[p.uploadIndex], last.uploadIndex = last, p.uploadIndex
+		uploader.uploads[lastIndex] = nil
+		uploader.uploads = uploader.uploads[:lastIndex]
 		p.payee.Close()
 	}
 }

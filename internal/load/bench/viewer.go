@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,17 +14,19 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/payword"
 )
 
 const (
-	// A viewer that lacks uploaders repeats its tracker request after a delay that
-	// doubles from minSearchDelay to maxSearchDelay.
-	minSearchDelay, maxSearchDelay = time.Second, 16 * time.Second
-	// firstCandidateCount is the size of a new connection's tracker request.
-	firstCandidateCount = 12
+	// announceInterval is that of the shipped peer, so every frame has a new announcement.
+	announceInterval = 15 * time.Second
 	// transportBits is the same for all viewers, so that any two can pair.
 	transportBits = 1
+	// maxUnreachable is the number of unreachable uploaders that a viewer remembers.
+	maxUnreachable = 16
+	// A nonpayer robs theftsPerMinute uploaders, after a burst of theftBurst.
+	theftsPerMinute, theftBurst = 30, 48
 )
 
 // viewer is one session. The loop owns its mutable fields.
@@ -33,33 +36,34 @@ type viewer struct {
 	swarm   *swarm
 	session *harness.Session
 	client  *client.Client
+	planner *pairing.Planner
 	random  *rand.Rand
+	// theftLimiter is nil unless the viewer is a nonpayer.
+	theftLimiter *rate.Limiter
 
-	// offerLimiter keeps a nonpayer at the gateway's limit, beyond which an offer
-	// would only lock its funds. It is nil for others.
-	offerLimiter *rate.Limiter
-
-	// gateway is the address of the current connection, or empty without one.
-	gateway string
-	// peer is valid while rank is not unlisted.
-	peer client.PeerID
-	rank int
-	// hasTrackerReply is set once the tracker has answered on this connection. The
-	// viewer makes no offer before.
-	hasTrackerReply bool
-	isStopped       bool
-	searchAt        time.Time
-	searchDelay     time.Duration
+	// account is zero, and ticket nil, until the gateway has named them.
+	account   payword.AccountID
+	ticket    *client.Ticket
+	rank      int
+	spareKbps uint32
+	// isComplete is the last result of planner.Update.
+	isComplete, isConnected, isStopped bool
 
 	// position is the chunk that was playing at positionAt.
 	position   uint32
 	positionAt time.Time
 	// initialHeldCount is the number of chunks played before positionAt and since the last seek.
 	initialHeldCount uint32
+	announcedAt      time.Time
 
+	// slots is nil until the viewer begins to pair.
 	slots []slot
+	// nextReplaceAt is the earliest replaceAt of slots.
+	nextReplaceAt time.Time
 	// uploads holds the pairs in which this viewer is the uploader.
-	uploads map[*pair]struct{}
+	uploads []*pair
+	// unreachable holds the indexes of uploaders to which a pair failed to connect.
+	unreachable []int32
 	// dueChunks is the fraction of a peer chunk that earlier ticks left over.
 	dueChunks float64
 	// nextSlot is the index of the slot that is paid next.
@@ -71,32 +75,33 @@ type viewer struct {
 type slot struct {
 	pair      *pair
 	replaceAt time.Time
-	// answerDeadline is set until pair is connected. It is here so that a
-	// tick need not load each pair.
-	answerDeadline time.Time
-	// emptiedAt is when the slot's last formed pair ended, until the next one forms.
+	// emptiedAt is when the slot's last pair ended, until the next one forms.
 	emptiedAt time.Time
-	// unreachable is the last uploader to which the slot could not connect.
-	unreachable *viewer
 	// isDue is set from when the slot counts in measure.PairsDue until a pair forms.
 	isDue bool
 	// isInitial is set until an initial viewer's slot has formed a pair.
 	isInitial bool
 }
 
+// precedes reports whether an empty slot is refilled before other: replacements first,
+// in order of age.
+func (s *slot) precedes(other *slot) bool {
+	return !s.emptiedAt.IsZero() && (other.emptiedAt.IsZero() || s.emptiedAt.Before(other.emptiedAt))
+}
+
 // startViewer may be called from any goroutine.
 func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer, error) {
 	now := time.Now()
 	v := &viewer{
-		driver: d, loop: loop, session: session, rank: unlisted, uploads: map[*pair]struct{}{},
+		driver: d, loop: loop, session: session, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
 		position: session.Position, positionAt: now,
 	}
 	if session.Kind == schedule.Resume {
 		v.initialHeldCount = session.Position
 	}
-	if offers := d.Cluster.Gateway.Offers; session.Behavior == workload.Nonpayer {
-		v.offerLimiter = rate.NewLimiter(rate.Limit(offers.PerMinute)/60, offers.Burst)
+	if session.Behavior == workload.Nonpayer {
+		v.theftLimiter = rate.NewLimiter(rate.Limit(theftsPerMinute)/60, theftBurst)
 	}
 	// The first event precedes those of the handlers, and holds them back until v is complete.
 	created := make(chan error, 1)
@@ -106,20 +111,23 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 		}
 	})
 	configuration := session.Client
+	cryptorand.Read(configuration.PeerKey[:]) // Nothing is sealed, so the key needs no private half.
 	configuration.Handlers = client.Handlers{
-		Connected: func(welcome client.Welcome) {
-			gateway := session.GetGateway()
-			v.post(func(now time.Time) { v.handleConnected(welcome, gateway, now) })
-		},
-		Disconnected:  func(error) { v.post(v.handleDisconnected) },
+		Connected:     func(welcome client.Welcome) { v.post(func(now time.Time) { v.handleConnected(welcome, now) }) },
+		Disconnected:  func(error) { v.post(func(time.Time) { v.isConnected = false }) },
+		Ticket:        func(ticket *client.Ticket) { v.post(func(now time.Time) { v.ticket = ticket; v.updatePairs(now) }) },
 		Peers:         func(candidates []client.Candidate) { v.post(func(now time.Time) { v.handlePeers(candidates, now) }) },
 		Signal:        v.receiveSignal,
 		HandleChanged: func(handle payword.Handle) { v.post(func(time.Time) { v.handleNewHandle(handle) }) },
 	}
 	var err error
 	if v.client, err = client.New(configuration); err == nil {
+		v.planner = pairing.NewPlanner(v, v.client, now)
 		v.announce(now)
-		v.search(now)
+		if session.Kind != schedule.Resume {
+			// The search must be in the first frame, which may leave before the loop's next step.
+			v.planner.Update(pairing.Demand{SlotCount: d.Workload.Peering.UploadersPerViewer}, now)
+		}
 	}
 	created <- err
 	return v, err
@@ -127,18 +135,20 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 
 func (v *viewer) Client() *client.Client { return v.client }
 
-func (v *viewer) canUpload() bool { return v.session.Upload.UploadMbps > 0 }
-
 // countsAsLoad reports whether the workload asks for the viewer's payments and pairs.
 func (v *viewer) countsAsLoad() bool {
-	return v.session.IsFunded && v.session.Behavior != workload.Nonpayer && v.gateway != ""
+	return v.session.IsFunded && v.session.Behavior != workload.Nonpayer && v.isConnected && !v.isStopped
 }
 
-func (v *viewer) hasPairWith(uploader *viewer) bool {
-	return slices.ContainsFunc(v.slots, func(s slot) bool { return s.unreachable == uploader || s.pair != nil && s.pair.uploader == uploader })
-}
-
+// announce also reports the playback since the last call, as the shipped peer does.
 func (v *viewer) announce(now time.Time) {
+	if !v.announcedAt.IsZero() {
+		elapsed := now.Sub(v.announcedAt)
+		playedKiB := elapsed.Seconds() * workload.ChunksPerSecond * payword.ChunkSize / 1024
+		peerKiB := playedKiB * v.driver.Workload.Peering.PeerShare
+		v.client.Report(client.Report{PeerKiB: uint32(peerKiB), OriginKiB: uint32(playedKiB - peerKiB), PlayMillis: uint32(elapsed.Milliseconds())})
+	}
+	v.announcedAt = now
 	playedCount := uint32(now.Sub(v.positionAt).Seconds() * workload.ChunksPerSecond)
 	// Announce fails only for a title that client.New has already refused.
 	_ = v.client.Announce(client.Announce{
@@ -147,22 +157,19 @@ func (v *viewer) announce(now time.Time) {
 		ChunksPerMinute: 60 * workload.ChunksPerSecond,
 		HeldBehind:      min(v.initialHeldCount+playedCount, uint32(v.session.Upload.CacheMiB*(1<<20)/payword.ChunkSize)),
 		HeldAhead:       3 * workload.ChunksPerSecond,
-		SpareKbps:       uint32(v.session.Upload.UploadMbps * 1000),
+		SpareKbps:       v.spareKbps,
 		Transports:      transportBits,
 	})
 }
 
-func (v *viewer) search(now time.Time) {
-	v.searchDelay = min(max(2*v.searchDelay, minSearchDelay), maxSearchDelay)
-	v.searchAt = now.Add(v.searchDelay)
-	v.client.FindPeers(firstCandidateCount)
-}
-
+// Seek ends no slot's pair, since the workload's pair lifetime already includes seeks. It
+// costs a search and the reserve.
 func (v *viewer) Seek(position uint32) {
 	v.post(func(now time.Time) {
 		v.position, v.positionAt, v.initialHeldCount = position, now, 0
 		v.announce(now)
-		v.search(now)
+		v.planner.Restart(true)
+		v.updatePairs(now)
 	})
 }
 
@@ -175,35 +182,31 @@ func (v *viewer) post(event func(now time.Time)) {
 	})
 }
 
-func (v *viewer) handleConnected(welcome client.Welcome, gateway string, now time.Time) {
-	if v.gateway != "" {
-		return // The gateway repeated its Welcome.
+func (v *viewer) handleConnected(welcome client.Welcome, now time.Time) {
+	v.account, v.isConnected = welcome.Account, true
+	if v.spareKbps > 0 && v.rank == unranked {
+		v.swarm.addUploader(v)
 	}
-	v.gateway, v.swarm.viewers[welcome.Account] = gateway, v
-	if v.searchAt.IsZero() {
-		v.search(now)
-	}
+	v.planner.ResetSearch()
 	v.countDueSlots(now)
 }
 
-func (v *viewer) handleDisconnected(time.Time) {
-	v.swarm.unlistUploader(v)
-	v.gateway, v.hasTrackerReply, v.searchAt, v.searchDelay = "", false, time.Time{}, 0
-}
-
 func (v *viewer) handlePeers(candidates []client.Candidate, now time.Time) {
-	for _, candidate := range candidates {
-		v.swarm.listUploader(v, candidate.Handle.Account, candidate.Peer)
-	}
-	if !v.hasTrackerReply {
-		v.hasTrackerReply = true
-		v.fillSlots(now)
-	}
+	v.planner.AddTrackerCandidates(candidates, now)
+	v.updatePairs(now)
 }
 
 func (v *viewer) handleNewHandle(handle payword.Handle) {
-	for upload := range v.uploads {
-		upload.payer.SetPayee(handle)
+	for _, upload := range v.uploads {
+		if payer := upload.plan.Payer; payer != nil {
+			payer.SetPayee(handle)
+		}
+	}
+}
+
+func (v *viewer) updatePairs(now time.Time) {
+	if v.slots != nil && !v.isStopped && !v.loop.isEnded {
+		v.isComplete = v.planner.Update(pairing.Demand{SlotCount: len(v.slots)}, now)
 	}
 }
 
@@ -218,7 +221,7 @@ func (v *viewer) beginPairing(now time.Time) {
 		v.driver.unpairedCount.Add(int64(len(v.slots)))
 	}
 	v.countDueSlots(now)
-	v.fillSlots(now)
+	v.updatePairs(now)
 	v.dueChunks = v.random.Float64()
 	step := &v.loop.wheel[v.random.IntN(stepsPerTick)]
 	*step = append(*step, v)
@@ -233,19 +236,33 @@ func (v *viewer) tick(now time.Time) {
 		return
 	}
 	v.payDueChunks(now)
+	if now.After(v.nextReplaceAt) {
+		v.endExpiredPairs(now)
+	}
+	if now.Sub(v.announcedAt) >= announceInterval {
+		v.announce(now)
+		v.isComplete = false
+	}
+	if !v.isComplete {
+		v.updatePairs(now)
+	}
+}
+
+func (v *viewer) endExpiredPairs(now time.Time) {
 	for index := range v.slots {
 		current := &v.slots[index]
-		isExpired := now.After(current.replaceAt)
-		if current.pair != nil && (isExpired || !current.answerDeadline.IsZero() && now.After(current.answerDeadline)) {
-			current.pair.close()
-		}
-		if isExpired {
+		if now.After(current.replaceAt) {
 			// A pair that was due and never formed remains a shortfall.
 			current.replaceAt, current.isDue = v.drawReplacementTime(current.replaceAt), false
+			if current.pair != nil {
+				current.pair.close(now, false)
+			}
+		}
+		if index == 0 || current.replaceAt.Before(v.nextReplaceAt) {
+			v.nextReplaceAt = current.replaceAt
 		}
 	}
 	v.countDueSlots(now)
-	v.fillSlots(now)
 }
 
 // countDueSlots counts a due pair for each slot that has newly become empty.
@@ -255,32 +272,6 @@ func (v *viewer) countDueSlots(now time.Time) {
 			current.isDue = true
 			v.driver.Recorder.AddCountAt(now, measure.PairsDue, 1)
 		}
-	}
-}
-
-func (v *viewer) fillSlots(now time.Time) {
-	if v.gateway == "" {
-		return
-	}
-	for index := range v.slots {
-		if v.slots[index].pair != nil {
-			continue
-		}
-		var uploader *viewer
-		if v.hasTrackerReply {
-			uploader = v.swarm.drawUploader(v)
-		}
-		if uploader == nil {
-			if now.After(v.searchAt) {
-				v.search(now)
-			}
-			return
-		}
-		if v.offerLimiter != nil && !v.offerLimiter.AllowN(now, 1) {
-			return
-		}
-		v.announce(now)
-		offerPair(v, &v.slots[index], uploader, now)
 	}
 }
 
@@ -312,29 +303,21 @@ func (v *viewer) payDueChunks(now time.Time) {
 }
 
 // stop removes the viewer from its swarm and ends its pairs.
-func (v *viewer) stop(isAbrupt bool) {
+func (v *viewer) stop(isAbrupt bool, now time.Time) {
 	v.isStopped = true
-	v.swarm.unlistUploader(v)
-	if account := v.client.Account(); v.swarm.viewers[account] == v {
-		delete(v.swarm.viewers, account)
-	}
-	for _, current := range v.slots {
-		if current.pair != nil {
-			current.pair.close()
-		}
-	}
-	for upload := range v.uploads {
-		upload.isUploaderGone = isAbrupt
-		upload.close()
+	v.swarm.removeUploader(v)
+	v.planner.Restart(false)
+	for _, upload := range slices.Clone(v.uploads) {
+		upload.close(now, isAbrupt)
 	}
 }
 
 func (v *viewer) Leave(ctx context.Context) error {
-	v.loop.call(func(time.Time) { v.stop(false) })
+	v.loop.call(func(now time.Time) { v.stop(false, now) })
 	return v.client.Close(ctx)
 }
 
 func (v *viewer) Abort() {
 	v.client.Abort()
-	v.post(func(time.Time) { v.stop(true) })
+	v.post(func(now time.Time) { v.stop(true, now) })
 }

@@ -109,6 +109,4 @@ type Session struct {
 	// AddPendingRedemptions reports, before Leave returns, what the session's further
 	// clients have left in their wallets.
 	AddPendingRedemptions func(count int)
-	// GetGateway returns the address that the client dialed last.
-	GetGateway func() string
 }

@@ -33,8 +33,7 @@ type session struct {
 	account   *account
 	dueAt     time.Time
 	// viewer is set before the session is published in generator.sessions.
-	viewer  Viewer
-	gateway atomic.Pointer[string]
+	viewer Viewer
 	// reconnectAt is the end of the session's last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
@@ -75,7 +74,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	}
 	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind == schedule.Arrive}
 	configuration := g.newClientConfig(a)
-	configuration.Title, configuration.Wallet = g.getSwarmName(a.Title), a.wallet
+	configuration.Wallet = a.wallet
 	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
@@ -87,15 +86,14 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 		configuration.Policy.SaveInterval = unusedSaveInterval
 	}
 	return s, &Session{
-		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: configuration.Title,
+		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: g.getSwarmName(a.Title),
 		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
-		Client: configuration, GetGateway: func() string { return *s.gateway.Load() },
+		Client:                configuration,
 		AddPendingRedemptions: func(count int) { s.otherPendingCount += count },
 	}
 }
 
 func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
-	s.gateway.Store(&address)
 	// The protocol has its own heartbeat, so TCP keep-alive would only add load.
 	dialer := &net.Dialer{KeepAlive: -1}
 	spreadSourceAddress(dialer, address)

@@ -23,11 +23,6 @@ func NewZipf(rankCount int, exponent float64) *Zipf {
 
 // DrawRank returns a random rank.
 func (z *Zipf) DrawRank(random *rand.Rand) int {
-	return z.DrawRankBelow(random, len(z.cumulativeWeights))
-}
-
-// DrawRankBelow returns a random rank below limit, which is 1 to the rank count.
-func (z *Zipf) DrawRankBelow(random *rand.Rand, limit int) int {
-	rank, _ := slices.BinarySearch(z.cumulativeWeights[:limit], random.Float64()*z.cumulativeWeights[limit-1])
+	rank, _ := slices.BinarySearch(z.cumulativeWeights[:len(z.cumulativeWeights)], random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1])
 	return rank
 }

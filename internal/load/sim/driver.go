@@ -198,7 +198,7 @@ func (d *driver) listViewers() []*viewer {
 // fraction of viewers that have an uploader. Calls must not be concurrent.
 func (d *driver) samplePairs() (pairedFraction float64) {
 	viewers := d.listViewers()
-	var pairedCount, pairCount, newPairCount, lingeringCount, lingeringKbps, seedConnectionCount int64
+	var pairedCount, pairCount, newPairCount, relayedCount, lingeringCount, lingeringKbps, seedConnectionCount int64
 	for _, v := range viewers {
 		seedConnectionCount += v.countSeedConnections()
 		if v.isLingering.Load() {
@@ -209,10 +209,12 @@ func (d *driver) samplePairs() (pairedFraction float64) {
 		pairedCount += int64(min(statistics.UploaderCount, 1))
 		pairCount += int64(statistics.UploaderCount)
 		newPairCount += statistics.PairCount - v.sampledPairCount
-		v.sampledPairCount = statistics.PairCount
+		relayedCount += statistics.RelayedPairCount - v.sampledRelayedCount
+		v.sampledPairCount, v.sampledRelayedCount = statistics.PairCount, statistics.RelayedPairCount
 	}
 	d.environment.Recorder.AddCount(measure.UploaderSeconds, pairCount)
 	d.environment.Recorder.AddCount(measure.PairsFormed, newPairCount)
+	d.environment.Recorder.AddCount(measure.PairsRelayed, relayedCount)
 	d.environment.Recorder.AddCount(measure.UploadCapacityKbps, lingeringKbps)
 	d.environment.Recorder.AddCount(measure.ServingConnections, lingeringCount+seedConnectionCount)
 	return float64(pairedCount) / float64(max(int64(len(viewers))-lingeringCount, 1))

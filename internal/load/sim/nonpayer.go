@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -48,11 +49,12 @@ type nonpayer struct {
 	candidates chan []client.Candidate
 	// answers maps the client.PeerID of each pending offer to a chan client.Signal.
 	answers sync.Map
+	ticket  atomic.Pointer[client.Ticket]
 }
 
 func (d *driver) startNonpayer(session *harness.Session, config client.Config, title *manifest.Title, transport peer.Transport) (*nonpayer, error) {
 	n := &nonpayer{environment: d.environment, title: title, transport: transport, candidates: make(chan []client.Candidate, 1)}
-	config.Title = session.Swarm
+	config.PeerKey, config.Handlers.Ticket = protocol.PeerKey{1}, n.ticket.Store
 	config.Handlers.Peers = func(candidates []client.Candidate) { sendIfReady(n.candidates, slices.Clone(candidates)) }
 	config.Handlers.Signal = func(signal client.Signal) {
 		if answer, pending := n.answers.Load(signal.Peer); pending {
@@ -124,7 +126,11 @@ func (n *nonpayer) visitUploader(ctx context.Context, candidate client.Candidate
 	answers, opened := make(chan client.Signal, 1), make(chan struct{}, 1)
 	n.answers.Store(candidate.Peer, answers)
 	defer n.answers.Delete(candidate.Peer)
-	offer := peerwire.Offer{TitleID: n.title.ID(), Transport: uint8(n.transport.Kind()), Payload: payload}
+	ticket := n.ticket.Load()
+	if ticket == nil {
+		return errors.New("the gateway has issued no ticket")
+	}
+	offer := peerwire.Offer{TitleID: n.title.ID(), Ticket: ticket.Ticket, Transport: uint8(n.transport.Kind()), Payload: payload}
 	payer, err := n.client.Offer(candidate, codec.Append(nil, &offer), 0, func() { sendIfReady(opened, struct{}{}) })
 	if err != nil {
 		return err

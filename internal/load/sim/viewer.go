@@ -39,8 +39,8 @@ type viewer struct {
 	// nonpayer is nil unless the viewer is one. Its peer then has no client.
 	nonpayer *nonpayer
 
-	// sampledPairCount is the peer's PairCount at the driver's last sample.
-	sampledPairCount int64
+	// These are the PairCount and RelayedPairCount of the peer at the driver's last sample.
+	sampledPairCount, sampledRelayedCount int64
 	// isLingering is set once playback has ended and the device only uploads.
 	isLingering atomic.Bool
 

@@ -1,0 +1,132 @@
+package pairing
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// slotFundingDelay lets the pairs that connect together share a frame, and
+	// reserveFundingDelay those that refill an empty reserve.
+	slotFundingDelay    = 50 * time.Millisecond
+	reserveFundingDelay = 2 * time.Second
+	// minReserveTokens is the available balance below which standby pairs would withhold
+	// funds from the slots.
+	minReserveTokens = 1024
+	// The pause after a refusal, and between the reads of an empty balance, doubles from
+	// minFundsPause to maxFundsPause.
+	minFundsPause = 8 * time.Second
+	maxFundsPause = time.Minute
+
+	// reserveDuration is how long the standby pairs should last at the mean rate of churn.
+	// It exceeds the time between periodic frames, since ends come in bursts.
+	reserveDuration = 100 * time.Second
+	// assumedPairLifetime gives the rate of churn of a new viewer.
+	assumedPairLifetime = 2 * time.Minute
+	// churnTimeConstant is the averaging time of that rate.
+	churnTimeConstant = 3 * time.Minute
+)
+
+// funds keeps a viewer that cannot pay from offering pairs.
+type funds struct {
+	pausedUntil time.Time
+	pause       time.Duration
+}
+
+func (f *funds) startPause(now time.Time) {
+	f.pause = min(max(2*f.pause, minFundsPause), maxFundsPause)
+	f.pausedUntil = now.Add(f.pause)
+}
+
+// check reports whether a new pair could be funded, and whether a standby pair could.
+func (f *funds) check(service Service, now time.Time) (canOpen, canReserve bool) {
+	balance := service.LastFunds()
+	if balance.IsKnown && balance.AvailableTokens == 0 {
+		// A read costs the service less than a pair that is refused.
+		if now.After(f.pausedUntil.Add(f.pause)) {
+			f.startPause(now)
+			f.pausedUntil = now
+			service.RefreshBalance()
+		}
+		return false, false
+	}
+	canOpen = !now.Before(f.pausedUntil)
+	// Uploaders that never finalize could otherwise draw the whole balance into standby chains.
+	return canOpen, canOpen && balance.AvailableTokens >= max(minReserveTokens, balance.EscrowTokens)
+}
+
+// requestFunds sets a deadline for the chains that cannot wait for the periodic frame.
+// That frame then funds all other pairs too.
+func (p *Planner) requestFunds(counts pairCounts) {
+	if counts.fundedSlots == counts.slots && (counts.fundedStandby > 0 || counts.standby == 0) {
+		return
+	}
+	for _, pair := range p.pairs {
+		switch {
+		case pair.isFunded || !pair.isConnected:
+		case pair.hasSlot && counts.fundedSlots == 0:
+			pair.Payer.RequestFunds(0)
+		case pair.hasSlot:
+			pair.Payer.RequestFunds(slotFundingDelay)
+		case counts.fundedStandby == 0:
+			pair.Payer.RequestFunds(reserveFundingDelay)
+		}
+	}
+}
+
+// HandleFunding follows a notification from the Payer of pair, and the pair's connection.
+// It returns the commitments that the host must now send to the uploader.
+func (p *Planner) HandleFunding(pair *Pair, now time.Time) []*payword.Commitment {
+	var commitments []*payword.Commitment
+	if pair.isConnected {
+		commitments = pair.Payer.TakeCommitments()
+	}
+	if len(commitments) > 0 {
+		pair.isFunded, p.funds.pause = true, 0
+		pair.relayBudget += OffersPerCommitment * len(commitments)
+	}
+	if refusal, refused := errors.AsType[*client.Error](pair.Payer.Err()); refused && !refusal.Reason.Retryable() {
+		if !now.Before(p.funds.pausedUntil) {
+			p.funds.startPause(now)
+		}
+		// The Payer would repeat its request for as long as the pair lasts.
+		p.disconnectIf(func(other *Pair) bool { return other == pair && pair.Payer.FundedBytes() < payword.ChunkSize })
+	}
+	return commitments
+}
+
+// churnEstimate measures how often the pairs in slots end.
+type churnEstimate struct {
+	// endCount is the number of ends, decayed with churnTimeConstant to updatedAt.
+	endCount  float64
+	updatedAt time.Time
+}
+
+func (c *churnEstimate) decay(now time.Time) {
+	if elapsed := now.Sub(c.updatedAt); elapsed > churnTimeConstant/32 {
+		c.endCount *= math.Exp(-float64(elapsed) / float64(churnTimeConstant))
+		c.updatedAt = now
+	}
+}
+
+func (c *churnEstimate) recordEnd(now time.Time) {
+	if !c.updatedAt.IsZero() {
+		c.decay(now)
+		c.endCount++
+	}
+}
+
+// computeReserveSize returns the number of standby pairs to keep. One Open funds them all.
+func (c *churnEstimate) computeReserveSize(slotCount int, now time.Time) int {
+	if c.updatedAt.IsZero() {
+		c.endCount, c.updatedAt = float64(slotCount)*float64(churnTimeConstant)/float64(assumedPairLifetime), now
+	}
+	c.decay(now)
+	size := math.Ceil(c.endCount * float64(reserveDuration) / float64(churnTimeConstant))
+	return int(min(max(size, 1), protocol.MaxChainsPerOpen))
+}

@@ -1,0 +1,303 @@
+package pairing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// firstPairCount is the number of offers that a viewer without neighbours has at the
+	// gateway at once. Its other slots wait for those neighbours.
+	firstPairCount = 3
+	// overdueDelay is the time after which another offer replaces one that has not connected.
+	overdueDelay = 2 * time.Second
+	// maxConnectingCount limits the unconnected pairs, overdue ones included.
+	maxConnectingCount = 16
+	// maxFailedRelays is the number of consecutive failures that ends the use of one relay,
+	// and maxUselessPairs the number after which the next uploader comes from the tracker.
+	maxFailedRelays = 3
+	maxUselessPairs = 3
+)
+
+// Planner holds the pairs in which one viewer downloads. It is not safe for
+// concurrent use.
+type Planner struct {
+	host    Host
+	service Service
+	demand  Demand
+	// pairs is in order of the offers.
+	pairs []*Pair
+	// uselessCount is the number of relayed pairs that have failed, or have held a slot
+	// in vain, since one last delivered.
+	uselessCount int
+	// directCount is the number of offers for slots through the gateway since the last Restart.
+	directCount int
+
+	introductions introductions
+	tracker       trackerSearch
+	funds         funds
+	churn         churnEstimate
+}
+
+// NewPlanner returns a Planner with no pairs.
+func NewPlanner(host Host, service Service, now time.Time) *Planner {
+	return &Planner{host: host, service: service, tracker: newTrackerSearch(now)}
+}
+
+// Pairs returns the current pairs, which the caller does not modify.
+func (p *Planner) Pairs() []*Pair { return p.pairs }
+
+// HasPairWith reports whether there is a pair with account, in any state.
+func (p *Planner) HasPairWith(account payword.AccountID) bool {
+	return slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.Handle.Account == account })
+}
+
+// IsSearching reports whether candidates for an empty slot are about to arrive.
+func (p *Planner) IsSearching(now time.Time) bool {
+	return p.tracker.isPending(now) || p.countPairs(now).slots < p.demand.SlotCount && p.isAwaitingIntroductions(now)
+}
+
+// CountSlots returns the number of pairs that hold a slot, or are likely to soon.
+func (p *Planner) CountSlots(now time.Time) int { return p.countPairs(now).slots }
+
+// pairCounts leaves out overdue pairs, except in connecting.
+type pairCounts struct {
+	slots, fundedSlots, standby, fundedStandby int
+	connected, connecting                      int
+	// unfundedDirect counts the pairs from the tracker that cannot relay yet.
+	unfundedDirect int
+}
+
+func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
+	for _, pair := range p.pairs {
+		if pair.isConnected {
+			counts.connected++
+		} else if counts.connecting++; pair.isOverdue(now) {
+			pair.hasSlot = false
+			continue
+		}
+		total, funded := &counts.standby, &counts.fundedStandby
+		if pair.hasSlot {
+			total, funded = &counts.slots, &counts.fundedSlots
+		}
+		if *total++; pair.isFunded {
+			*funded++
+		} else if !pair.IsRelayed() {
+			counts.unfundedDirect++
+		}
+	}
+	return counts
+}
+
+// Update fills the slots and the reserve. The host calls it after each event that it
+// reports, when demand changes, and twice a second. While it reports that nothing is
+// missing, every 15 s is enough.
+func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
+	p.demand = demand
+	if demand.SlotCount == 0 {
+		return true
+	}
+	canOpen, canReserve := p.funds.check(p.service, now)
+	counts := p.countPairs(now)
+	for counts.slots < demand.SlotCount && (p.promoteStandby() || canOpen && p.offerForSlot(counts, now)) {
+		counts = p.countPairs(now)
+	}
+	if canOpen && p.tracker.isRestarted {
+		p.tracker.search(p.service, now)
+	}
+	reserveSize := 0
+	if canReserve && counts.connected > 0 {
+		reserveSize = p.churn.computeReserveSize(demand.SlotCount, now)
+	}
+	for counts.standby < reserveSize && counts.connecting < maxConnectingCount && p.offerForStandby(now) {
+		counts = p.countPairs(now)
+	}
+	if canOpen {
+		p.tracker.refreshIfDue(p.service, now)
+		p.requestFunds(counts)
+	}
+	return canOpen && counts.connecting == 0 && counts.slots >= demand.SlotCount && counts.standby >= reserveSize
+}
+
+// promoteStandby gives an empty slot to the standby pair that is closest to serving.
+func (p *Planner) promoteStandby() bool {
+	var best *Pair
+	bestRank := 0
+	for _, pair := range p.pairs {
+		if rank := p.rankStandby(pair); rank > bestRank {
+			best, bestRank = pair, rank
+		}
+	}
+	if best == nil {
+		return false
+	}
+	if best.hasSlot = true; best.isConnected {
+		p.host.Activate(best)
+	}
+	return true
+}
+
+// rankStandby returns 0 for a pair that cannot take a slot.
+func (p *Planner) rankStandby(pair *Pair) int {
+	switch {
+	case pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.uselessCount >= maxUselessPairs:
+		return 0
+	case pair.isFunded:
+		return 2
+	}
+	return 1
+}
+
+// offerForSlot starts a pair for an empty slot, or else a search for candidates.
+func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
+	if counts.connecting >= maxConnectingCount {
+		return false
+	}
+	// Neighbours that introduce only each other must not keep the viewer from the rest.
+	prefersTracker := p.demand.IsStarved || p.uselessCount >= maxUselessPairs
+	if !prefersTracker {
+		if p.offerToIntroduced(false, now) {
+			return true
+		}
+		if p.requestIntroductions(now) || p.isAwaitingStandby(now) || counts.unfundedDirect >= firstPairCount {
+			return false
+		}
+	}
+	if candidate, found := p.tracker.candidates.takeBest(p, false, now); found {
+		p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
+		p.directCount++
+		p.startPair(&Pair{Candidate: candidate, hasSlot: true, isFirst: p.directCount <= firstPairCount && counts.connected == 0}, now)
+		return true
+	}
+	if p.tracker.search(p.service, now); !prefersTracker || p.tracker.isPending(now) {
+		return false
+	}
+	p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
+	if p.offerToIntroduced(false, now) {
+		return true
+	}
+	p.requestIntroductions(now)
+	return false
+}
+
+// isAwaitingStandby reports whether a standby pair is likely to connect soon.
+func (p *Planner) isAwaitingStandby(now time.Time) bool {
+	return slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return !pair.hasSlot && !pair.isConnected && !pair.isOverdue(now) })
+}
+
+// offerForStandby starts a standby pair, or else a request for introductions. It never
+// causes a search: a reserve is not worth a frame.
+func (p *Planner) offerForStandby(now time.Time) bool {
+	if p.tracker.isPairDue {
+		if candidate, found := p.tracker.candidates.takeBest(p, true, now); found {
+			p.tracker.isPairDue = false
+			p.startPair(&Pair{Candidate: candidate}, now)
+			return true
+		}
+	}
+	if p.offerToIntroduced(true, now) {
+		return true
+	}
+	p.requestIntroductions(now)
+	return false
+}
+
+func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
+	candidate, found := p.introductions.candidates.takeBest(p, isStandby, now)
+	if found {
+		candidate.Relay.relayBudget--
+		p.introductions.fruitlessCount = 0
+		p.startPair(&Pair{Candidate: candidate, hasSlot: !isStandby}, now)
+	}
+	return found
+}
+
+func (p *Planner) startPair(pair *Pair, now time.Time) {
+	pair.offeredAt = now
+	p.pairs = append(p.pairs, pair)
+	p.host.Connect(pair)
+}
+
+// SendOffer sends the offer of a pair without a relay through the gateway. A viewer's
+// first pairs are funded in the same frame, since a connection takes several round trips.
+func (p *Planner) SendOffer(pair *Pair, payload []byte) (err error) {
+	if pair.isFirst {
+		pair.Payer, err = p.service.Offer(pair.Candidate.Candidate, payload, 0, p.host.Notify(pair))
+	} else {
+		err = p.service.SendSignal(pair.Peer, client.SignalOffer, payload)
+	}
+	if err != nil {
+		p.tracker.candidates = candidateList{} // Offers to the others would fail too.
+	}
+	return err
+}
+
+// MarkConnected reports that the uploader of pair has connected, and has named its
+// current handle and its address at the gateway.
+func (p *Planner) MarkConnected(pair *Pair, handle payword.Handle, peer client.PeerID) {
+	if !slices.Contains(p.pairs, pair) {
+		return
+	}
+	if pair.Relay != nil {
+		pair.Relay.failedRelayCount = 0
+	}
+	pair.isConnected, pair.Relay, pair.Handle, pair.Peer = true, nil, handle, peer
+	if pair.Payer == nil {
+		pair.Payer = p.service.NewStandbyPayer(pair.Candidate.Candidate, p.host.Notify(pair))
+	}
+	if pair.hasSlot {
+		p.host.Activate(pair)
+	}
+}
+
+// MarkDelivered reports that the uploader of pair has delivered a verified chunk.
+func (p *Planner) MarkDelivered(pair *Pair) {
+	if !pair.hasDelivered && pair.IsRelayed() {
+		p.uselessCount = 0
+	}
+	pair.hasDelivered = true
+}
+
+// Remove reports that pair has ended, or is about to. Repeated calls have no effect.
+func (p *Planner) Remove(pair *Pair, now time.Time) {
+	if !p.forget(pair) {
+		return
+	}
+	if pair.Relay != nil {
+		pair.Relay.failedRelayCount++
+	}
+	if pair.IsRelayed() && !pair.hasDelivered && (pair.hasSlot || !pair.isConnected) {
+		p.uselessCount++
+	}
+	if pair.hasSlot && pair.isConnected {
+		p.churn.recordEnd(now)
+	}
+}
+
+func (p *Planner) forget(pair *Pair) bool {
+	index := slices.Index(p.pairs, pair)
+	if index >= 0 {
+		p.pairs, pair.relayBudget, pair.isAsked = slices.Delete(p.pairs, index, index+1), 0, false
+	}
+	return index >= 0
+}
+
+// disconnectIf gives up the pairs that satisfy condition, which says nothing of churn.
+func (p *Planner) disconnectIf(condition func(*Pair) bool) {
+	for _, pair := range slices.Clone(p.pairs) {
+		if condition(pair) && p.forget(pair) {
+			p.host.Disconnect(pair)
+		}
+	}
+}
+
+// Restart follows a seek or a change of track. It forgets the candidates, ends the
+// standby pairs, and all others unless keepSlots. The next Update searches.
+func (p *Planner) Restart(keepSlots bool) {
+	p.disconnectIf(func(pair *Pair) bool { return !keepSlots || !pair.hasSlot })
+	p.introductions, p.uselessCount, p.directCount = introductions{}, 0, 0
+	p.tracker.restart()
+}

@@ -1,0 +1,144 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// maxDeclineLength limits the reason in a decline, in bytes.
+	maxDeclineLength = 128
+	// maxOfferAgeSeconds is the largest difference between Offer.SentAt of a sealed offer
+	// and the time of its arrival.
+	maxOfferAgeSeconds = 30
+)
+
+// responder returns an answer or a decline along the path of its offer. It requires the mutex.
+type responder func(isAccepted bool, payload []byte) error
+
+// decline is best effort: without it, the offer times out.
+func (respond responder) decline(reason error) {
+	text := reason.Error()
+	_ = respond(false, []byte(text[:min(len(text), maxDeclineLength)]))
+}
+
+func (p *Peer) handleGatewayOfferLocked(signal client.Signal, now time.Time) {
+	respond := responder(func(isAccepted bool, payload []byte) error {
+		if isAccepted {
+			return p.client.SendSignal(signal.Peer, client.SignalAnswer, payload)
+		}
+		return p.client.SendSignal(signal.Peer, client.SignalDecline, payload)
+	})
+	var offer peerwire.Offer
+	err := codec.Decode(slices.Clone(signal.Payload), &offer)
+	if err == nil {
+		err = p.acceptOfferLocked(&offer, signal.Account, respond, now)
+	}
+	if err != nil {
+		respond.decline(err)
+	}
+}
+
+// handleSealedOfferLocked handles an offer to this Peer that the neighbour r has relayed.
+// An offer that opens is from the holder of the key Sender, and the ticket in it binds
+// that key to an account.
+func (r *pair) handleSealedOfferLocked(sealed *peerwire.SealedOffer, now time.Time) {
+	p := r.peer
+	if !r.limiter.AllowN(now, 1) {
+		return
+	}
+	var offer peerwire.Offer
+	offerID, sharedKey := sealed.Nonce, p.keyPair.DeriveSharedKey(sealed.Sender)
+	if sharedKey.Open(&sealed.Envelope, &offer) != nil || offer.Ticket.Key != sealed.Sender || !p.recordOfferLocked(offerID, offer.SentAt, now) {
+		r.sendLocked(&peerwire.SealedAnswer{OfferID: offerID})
+		return
+	}
+	respond := responder(func(isAccepted bool, payload []byte) error {
+		if !r.isConnected() {
+			return errUndelivered
+		}
+		answer := &peerwire.Answer{OfferID: offerID, Accepted: isAccepted, Payload: payload}
+		r.sendLocked(&peerwire.SealedAnswer{OfferID: offerID, Envelope: sharedKey.Seal(answer)})
+		return nil
+	})
+	if err := p.acceptOfferLocked(&offer, offer.Ticket.Account, respond, now); err != nil {
+		respond.decline(err)
+	}
+}
+
+// recordOfferLocked reports whether a sealed offer is recent and has not been seen before.
+func (p *Peer) recordOfferLocked(id peerwire.Nonce, sentAt int64, now time.Time) bool {
+	serviceTime := p.ticket.ServiceTime(now).Unix()
+	// A new ticket can move the service time back a little, hence the factor 2.
+	maps.DeleteFunc(p.seenOffers, func(_ peerwire.Nonce, sentAt int64) bool { return sentAt < serviceTime-2*maxOfferAgeSeconds })
+	if _, isSeen := p.seenOffers[id]; isSeen || sentAt < serviceTime-maxOfferAgeSeconds || sentAt > serviceTime+maxOfferAgeSeconds {
+		return false
+	}
+	p.seenOffers[id] = sentAt
+	return true
+}
+
+// acceptOfferLocked starts a sink for an offer from account, or returns the reason to decline it.
+func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountID, respond responder, now time.Time) error {
+	transport := p.findTransport(offer.Transport)
+	isOfAccount := func(s *sink) bool { return s.account == account && s.state != pairDraining }
+	switch {
+	case !offer.Standby && len(p.sinks) >= p.getMaxSinksLocked():
+		return errors.New("no upload slot is free")
+	case offer.Standby && len(p.standbySinks) >= p.getMaxStandbySinksLocked():
+		return errors.New("the peer has its most standby pairs")
+	case offer.TitleID != p.title.ID() || offer.Track != p.window.cursor.Track:
+		return fmt.Errorf("the peer does not play track %d of this manifest", offer.Track)
+	case transport == nil:
+		return fmt.Errorf("transport %d is not supported", offer.Transport)
+	case p.exclusions.isBanned(account, now):
+		return errors.New("the account is banned")
+	case slices.ContainsFunc(p.sinks, isOfAccount) || slices.ContainsFunc(p.standbySinks, isOfAccount):
+		return errors.New("the account already has a pair with this peer")
+	}
+	if err := p.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
+		return err
+	}
+	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account)}
+	if s.ticket = &offer.Ticket; offer.Standby {
+		p.standbySinks = append(p.standbySinks, s)
+	} else {
+		p.sinks = append(p.sinks, s)
+		p.announceLocked(now) // A change of the spare capacity shares the frame of the answer.
+	}
+	p.pairGoroutines.Go(func() {
+		conn, err := s.accept(transport, offer.Payload, respond)
+		if err == nil {
+			err = s.runConnection(conn, s.greetLocked, s.readMessages, s.writeMessages)
+		}
+		s.finish("uploader", err)
+		s.release()
+	})
+	return nil
+}
+
+func (s *sink) accept(transport Transport, offer []byte, respond responder) (Conn, error) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	answer, accept, err := transport.Answer(ctx, offer)
+	s.peer.mutex.Lock()
+	if err != nil {
+		respond.decline(errors.New("the transport refused the offer"))
+	} else {
+		err = respond(true, answer)
+	}
+	s.peer.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return accept()
+}

@@ -1,0 +1,168 @@
+package peer
+
+import (
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/pairing"
+	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// An uploader introduces its other neighbours to a downloader that has funded their pair,
+// and relays that downloader's sealed offers to them.
+
+const (
+	// One neighbour may cause neighbourRequestRate public-key operations or introductions a
+	// second, after a burst of neighbourRequestBurst. Further requests are ignored.
+	neighbourRequestRate, neighbourRequestBurst = 2, 16
+	// maxRelayedOffers limits the unanswered offers that were passed to one neighbour.
+	maxRelayedOffers = neighbourRequestBurst
+)
+
+// neighbour is what a Peer knows of the remote end of a pair, in either direction.
+type neighbour struct {
+	// status arrived at statusAt, which is zero before the first.
+	status   peerwire.Status
+	statusAt time.Time
+	// ticket is the last that was verified, or nil.
+	ticket *protocol.Ticket
+	// hasTraded is set by the first paid chunk. Only such a neighbour is introduced, so an
+	// account cannot attract offers through pairs that cost it nothing.
+	hasTraded bool
+	limiter   *rate.Limiter
+	// relayedOffers were passed to this neighbour, oldest first.
+	relayedOffers []relayedOffer
+}
+
+type relayedOffer struct {
+	id        peerwire.Nonce
+	origin    *pair
+	relayedAt time.Time
+}
+
+// listNeighboursLocked returns the pairs that are connected and not ending.
+func (p *Peer) listNeighboursLocked() iter.Seq[*pair] {
+	return func(yield func(*pair) bool) {
+		for _, s := range p.sources {
+			if s.isConnected() && !yield(&s.pair) {
+				return
+			}
+		}
+		for _, s := range slices.Concat(p.sinks, p.standbySinks) {
+			if s.isConnected() && !yield(&s.pair) {
+				return
+			}
+		}
+	}
+}
+
+// sendStatusLocked sends the Peer's last announcement, as of now.
+func (r *pair) sendStatusLocked(now time.Time) {
+	p, announced := r.peer, &r.peer.discovery.announced
+	status := peerwire.Status{
+		Ticket: p.ticket.Ticket, Peer: p.ticket.Peer, Track: announced.Rendition,
+		Position: announced.Position, ChunksPerMinute: announced.ChunksPerMinute,
+		HeldBehind: announced.HeldBehind, HeldAhead: announced.HeldAhead, SpareKbps: announced.SpareKbps, Transports: announced.Transports,
+	}
+	if announcedAt := p.discovery.announcedAt; !announcedAt.IsZero() {
+		status = status.Extrapolate(now.Sub(announcedAt))
+	}
+	r.sendLocked(&status)
+}
+
+func (p *Peer) broadcastStatusLocked(now time.Time) {
+	for r := range p.listNeighboursLocked() {
+		r.sendStatusLocked(now)
+	}
+}
+
+func (r *pair) recordStatusLocked(status *peerwire.Status, now time.Time) {
+	r.status, r.statusAt = *status, now
+	ticket := status.Ticket
+	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.checkTicketLocked(&ticket, r.account, r.track, now) == nil {
+		r.ticket = &ticket
+	}
+}
+
+// convertStatus returns the uploader that status describes, as the tracker would.
+func convertStatus(status *peerwire.Status, need peerwire.FindNeighbours) client.Candidate {
+	candidate := client.Candidate{Position: status.Position, SpareKbps: status.SpareKbps, Transports: status.Transports, HoldsNext: status.HoldsNext(need)}
+	candidate.Handle.Account = status.Ticket.Account
+	return candidate
+}
+
+// introduceNeighboursLocked answers with a sample of the neighbours that can serve need.
+func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.Time) {
+	if !s.limiter.AllowN(now, 1) {
+		return
+	}
+	var reply peerwire.Neighbours
+	for r := range s.peer.listNeighboursLocked() {
+		status := r.status.Extrapolate(now.Sub(r.statusAt))
+		if s.relayBudget > 0 && r.hasTraded && r.account != s.account && r.hasValidTicketLocked(now) &&
+			status.Track == s.track && status.SpareKbps >= usefulSpareKbps && status.HoldsNext(need) {
+			status.Ticket, status.Peer = *r.ticket, 0
+			reply.Statuses = append(reply.Statuses, status)
+		}
+	}
+	statuses := reply.Statuses
+	rand.Shuffle(len(statuses), func(a, b int) { statuses[a], statuses[b] = statuses[b], statuses[a] })
+	reply.Statuses = statuses[:min(len(statuses), pairing.MaxIntroductions)]
+	s.sendLocked(&reply)
+}
+
+// addIntroductionsLocked passes a reply to the planner. A ticket is verified only if its
+// holder is chosen.
+func (s *source) addIntroductionsLocked(reply *peerwire.Neighbours, now time.Time) {
+	p, need := s.peer, s.peer.describeNeedLocked()
+	var candidates []pairing.Candidate
+	for _, status := range reply.Statuses {
+		if status.Track == s.track {
+			candidates = append(candidates, pairing.Candidate{Candidate: convertStatus(&status, need), Ticket: &status.Ticket})
+		}
+	}
+	p.planner.AddIntroductions(s.plan, candidates, now)
+}
+
+// relayOfferLocked passes the downloader's offer to the neighbour that it names.
+func (s *sink) relayOfferLocked(offer *peerwire.SealedOffer, now time.Time) error {
+	if s.relayBudget == 0 {
+		return fmt.Errorf("%w: more than %d offers to relay for each commitment", peerwire.ErrViolation, pairing.OffersPerCommitment)
+	}
+	s.relayBudget--
+	for r := range s.peer.listNeighboursLocked() {
+		r.relayedOffers = slices.DeleteFunc(r.relayedOffers, func(old relayedOffer) bool { return now.Sub(old.relayedAt) > pairing.ConnectTimeout })
+		// Half the outbox stays free, so that others' offers cannot end the pair.
+		if r.hasTraded && r.ticket != nil && r.ticket.Key == offer.Receiver && offer.Sender == s.ticket.Key &&
+			len(r.relayedOffers) < maxRelayedOffers && len(r.outbox) < maxOutboxSize/2 {
+			r.relayedOffers = append(r.relayedOffers, relayedOffer{offer.Nonce, &s.pair, now})
+			r.sendLocked(offer)
+			return nil
+		}
+	}
+	s.sendLocked(&peerwire.SealedAnswer{OfferID: offer.Nonce})
+	return nil
+}
+
+// routeAnswerLocked passes an answer on to the origin of its offer, which may be this Peer.
+func (r *pair) routeAnswerLocked(answer *peerwire.SealedAnswer) {
+	if index := slices.IndexFunc(r.relayedOffers, func(offer relayedOffer) bool { return offer.id == answer.OfferID }); index >= 0 {
+		if origin := r.relayedOffers[index].origin; origin.isConnected() && len(origin.outbox) < maxOutboxSize/2 {
+			origin.sendLocked(answer)
+		}
+		r.relayedOffers = slices.Delete(r.relayedOffers, index, index+1)
+		return
+	}
+	for _, s := range r.peer.sources {
+		if s.relay == r && s.offerID == answer.OfferID {
+			s.openAnswerLocked(answer)
+		}
+	}
+}
