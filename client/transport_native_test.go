@@ -91,7 +91,8 @@ func TestFirstFrameArrivesOnceInOrAfterTheUpgradeRequest(t *testing.T) {
 			}
 			upgrader := ws.HTTPUpgrader{Protocol: func(name string) bool { return testCase.acceptsFrame && name == protocol.Subprotocol }}
 			conn, _, _, err := upgrader.Upgrade(request, writer)
-			for frame := []byte(nil); err == nil; {
+			for err == nil {
+				var frame []byte
 				if frame, err = wsutil.ReadClientBinary(conn); err == nil {
 					afterRequest <- frame
 				}

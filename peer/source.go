@@ -246,7 +246,8 @@ func (p *Peer) maintainSourcesLocked(now time.Time) {
 		}
 		if s.state == pairActive {
 			s.maintainLocked(bufferLow, now)
-		} else if s.state == pairStandby {
+		}
+		if s.state == pairStandby {
 			s.maintainStandbyLocked(now)
 		}
 	}

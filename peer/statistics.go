@@ -71,7 +71,8 @@ func (p *Peer) Statistics() Statistics {
 	for _, source := range p.sources {
 		if source.state == pairActive {
 			statistics.UploaderCount++
-		} else if source.state == pairStandby {
+		}
+		if source.state == pairStandby {
 			statistics.StandbyCount++
 		}
 	}

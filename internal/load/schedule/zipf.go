@@ -23,6 +23,6 @@ func NewZipf(rankCount int, exponent float64) *Zipf {
 
 // DrawRank returns a random rank.
 func (z *Zipf) DrawRank(random *rand.Rand) int {
-	rank, _ := slices.BinarySearch(z.cumulativeWeights[:len(z.cumulativeWeights)], random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1])
+	rank, _ := slices.BinarySearch(z.cumulativeWeights, random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1])
 	return rank
 }
