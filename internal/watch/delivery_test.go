@@ -110,6 +110,7 @@ func newFixture(t *testing.T, titleURL string) *fixture {
 // startEntry starts the viewer and returns the URL that a player opens.
 func (f *fixture) startEntry(t *testing.T) string {
 	t.Helper()
+	f.options.PathPrefix = "/prefix"
 	viewer, baseURL := f.startViewer(t)
 	return viewer.FormatEntryURL(baseURL)
 }

@@ -65,6 +65,9 @@ func (h *entitlementHolder) getValid() *payword.Entitlement {
 
 // SetEntitlement unlocks premium renditions, unless the current entitlement lasts longer.
 func (v *Viewer) SetEntitlement(entitlement payword.Entitlement) {
+	if entitlement.ExpiresAt <= time.Now().Unix() {
+		return
+	}
 	for current := v.entitlements.current.Load(); current == nil || current.ExpiresAt < entitlement.ExpiresAt; current = v.entitlements.current.Load() {
 		if v.entitlements.current.CompareAndSwap(current, &entitlement) && v.Peer != nil {
 			v.Peer.SetEntitlement(entitlement)

@@ -32,6 +32,8 @@ type exchange struct {
 	// requested is the URL that the player would request without chunkpay, and
 	// upstream is that URL with the title's query and the host of a pathway clone.
 	requested, upstream *url.URL
+	// localRoot is the URL, without a final slash, at which the player has reached the Viewer.
+	localRoot string
 	// titlePath is "" for a URL outside the title.
 	titlePath string
 }
@@ -47,16 +49,20 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 	if !strings.HasPrefix(uri, "/") {
 		uri = request.URL.RequestURI()
 	}
-	target := v.routes.parseLocalURI(uri)
+	uri, hasPrefix := strings.CutPrefix(uri, v.pathPrefix+"/")
+	target := v.routes.parseLocalURI("/" + uri)
 	switch {
+	case !hasPrefix:
+		http.NotFound(writer, request)
 	case request.Method != http.MethodGet && request.Method != http.MethodHead:
 		http.Error(writer, fmt.Sprintf("method is %s, expected GET or HEAD", request.Method), http.StatusMethodNotAllowed)
-	case request.URL.Path == "/" && v.entryURL != nil:
+	case request.URL.Path == v.pathPrefix+"/" && v.entryURL != nil:
 		http.Redirect(writer, request, v.FormatEntryURL(""), http.StatusFound)
 	case target == nil:
 		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
 	default:
 		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
+		current.localRoot = "http://" + request.Host + v.pathPrefix
 		current.upstream, current.titlePath = v.routes.addTitleQuery(v.routes.applyClonedHost(target)), v.routes.findPath(current.logicalURL)
 		v.finishResponse(current, v.serveResource(current))
 	}

@@ -24,8 +24,6 @@ type servedPlaylist struct {
 	finalURL *url.URL
 	// isSigned is true if the text has been verified, and isStitched if its references must be.
 	isSigned, isStitched bool
-	// localOrigin is the scheme and host at which the player has reached the Viewer.
-	localOrigin string
 }
 
 // servePlaylist fetches and verifies a playlist or an MPD, learns its URLs, and
@@ -36,7 +34,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	if v.isLocked(current.titlePath) {
 		return fmt.Errorf("%s is a premium rendition, which needs an entitlement that has not expired: %w", current.titlePath, manifest.ErrForbidden)
 	}
-	served := &servedPlaylist{exchange: current, localOrigin: "http://" + current.request.Host}
+	served := &servedPlaylist{exchange: current}
 	data, err := v.loadPlaylist(served)
 	if err != nil {
 		return err
@@ -51,7 +49,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	case served.IsMPD() && path.Dir(name) != path.Dir(httpsource.DescribeURL(current.requested)):
 		// The relative URLs of an MPD are not rewritten, so the player must follow the redirect too.
 		v.routes.addResource(served.finalURL, resource{role: playlist.Rendition, logicalURL: current.logicalURL})
-		http.Redirect(current.writer, current.request, served.localOrigin+v.routes.formatLocalURI(served.finalURL), http.StatusFound)
+		http.Redirect(current.writer, current.request, served.localRoot+v.routes.formatLocalURI(served.finalURL), http.StatusFound)
 		return nil
 	default:
 		if data, err = v.rewritePlaylist(served, data); err != nil {
@@ -118,7 +116,7 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 			continue
 		}
 		uri := v.formatPlayerURL(served, target, reference.Role, titlePath)
-		if !playlist.IsPathRelative(reference.URL) || uri != served.localOrigin+served.request.URL.ResolveReference(reference.URL).RequestURI() {
+		if !playlist.IsPathRelative(reference.URL) || uri != "http://"+served.request.Host+served.request.URL.ResolveReference(reference.URL).RequestURI() {
 			uris[reference], isChanged = uri, true
 		}
 	}
@@ -126,7 +124,7 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 	if served.IsMPD() {
 		return served.RewriteMPD(playlist.MPDRewrite{
 			URL:           served.finalURL,
-			ReplaceOrigin: func(origin *url.URL) string { return served.localOrigin + v.routes.formatMirrorPath(origin) },
+			ReplaceOrigin: func(origin *url.URL) string { return served.localRoot + v.routes.formatMirrorPath(origin) },
 			ReplaceURL:    func(target *url.URL, role playlist.Role) string { return v.formatPlayerURL(served, target, role, "") },
 			IsRemoved:     func(id string) bool { return v.isLocked(manifest.FormatRepresentationName(served.titlePath, id)) },
 		}), nil
@@ -165,7 +163,7 @@ func (v *Viewer) learnReference(served *servedPlaylist, reference *url.URL, role
 // Viewer if it belongs to the title or leads to it, and otherwise directly.
 func (v *Viewer) formatPlayerURL(served *servedPlaylist, target *url.URL, role playlist.Role, titlePath string) string {
 	if role == playlist.Steering || role == playlist.Rendition && v.stitching != nil || titlePath != "" && role != playlist.Asset {
-		return served.localOrigin + v.routes.formatLocalURI(target)
+		return served.localRoot + v.routes.formatLocalURI(target)
 	}
 	return v.routes.addTitleQuery(target).String()
 }

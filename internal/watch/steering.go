@@ -28,7 +28,6 @@ func (v *Viewer) serveSteering(current *exchange) error {
 	if err := json.Unmarshal(manifest.TrimByteOrderMark(data), &steering); err != nil {
 		return fmt.Errorf("steering manifest %s: %w", httpsource.DescribeURL(finalURL), err)
 	}
-	localOrigin := "http://" + current.request.Host
 	if text, found := steering["RELOAD-URI"].(string); found {
 		reference, err := httpsource.ParseURL(text)
 		if err != nil {
@@ -36,13 +35,13 @@ func (v *Viewer) serveSteering(current *exchange) error {
 		}
 		target := finalURL.ResolveReference(reference)
 		v.routes.addResource(target, resource{role: playlist.Steering, logicalURL: target})
-		steering["RELOAD-URI"] = localOrigin + v.routes.formatLocalURI(target)
+		steering["RELOAD-URI"] = current.localRoot + v.routes.formatLocalURI(target)
 	}
 	clones, _ := steering["PATHWAY-CLONES"].([]any)
 	for _, clone := range clones {
 		clone, _ := clone.(map[string]any)
 		if replacement, found := clone["URI-REPLACEMENT"].(map[string]any); found {
-			v.rewriteReplacement(replacement, localOrigin)
+			v.rewriteReplacement(replacement, current.localRoot)
 		}
 	}
 	if data, err = json.Marshal(steering); err == nil {
@@ -51,7 +50,7 @@ func (v *Viewer) serveSteering(current *exchange) error {
 	return err
 }
 
-func (v *Viewer) rewriteReplacement(replacement map[string]any, localOrigin string) {
+func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string) {
 	if host, found := replacement["HOST"].(string); found {
 		parameters, _ := replacement["PARAMS"].(map[string]any)
 		if parameters == nil {
@@ -67,7 +66,7 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localOrigin stri
 			text, _ := uri.(string)
 			// Without its entry, the player keeps the playlist of the original pathway.
 			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.learnClonedPlaylist(target) {
-				uris[id] = localOrigin + v.routes.formatLocalURI(target)
+				uris[id] = localRoot + v.routes.formatLocalURI(target)
 			} else if v.isVerifying() {
 				delete(uris, id)
 			}

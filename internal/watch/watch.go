@@ -56,6 +56,8 @@ type Options struct {
 	Entitlement *payword.Entitlement
 	// EntitlementCarrier defaults to CarrierQuery.
 	EntitlementCarrier Carrier
+	// PathPrefix, such as "/secret", starts the path of every URL that the handler serves.
+	PathPrefix string
 	// Peer configures the peer, except for its Title and Store.
 	Peer peer.Config
 }
@@ -80,6 +82,7 @@ type Viewer struct {
 	routes       *routeTable
 	stitching    *Stitching
 	entryURL     *url.URL
+	pathPrefix   string
 	entitlements *entitlementHolder
 	logger       *slog.Logger
 	// plainBytes counts the origin's bytes while there is no Peer to count them.
@@ -95,7 +98,7 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 		return nil, err
 	}
 	viewer := &Viewer{
-		routes: newRouteTable(titleURL), stitching: options.Stitching, entryURL: entryURL,
+		routes: newRouteTable(titleURL), stitching: options.Stitching, entryURL: entryURL, pathPrefix: options.PathPrefix,
 		logger: cmp.Or(options.Peer.Logger, slog.Default()),
 	}
 	if viewer.entitlements, err = newEntitlementHolder(options.Entitlement, options.EntitlementCarrier); err != nil {
@@ -242,14 +245,14 @@ func (v *Viewer) isVerifying() bool { return v.Peer != nil && v.Peer.IsEnabled()
 // neither a manifest nor Options names one, it returns that of the title's directory.
 func (v *Viewer) FormatEntryURL(baseURL string) string {
 	if v.entryURL == nil {
-		return baseURL + "/"
+		return baseURL + v.pathPrefix + "/"
 	}
 	entry := *v.entryURL
 	// The handler adds the title's query again, so that no signature is printed.
 	if entry.RawQuery == v.routes.titleURL.RawQuery && v.routes.isInTitleDirectory(&entry) {
 		entry.RawQuery = ""
 	}
-	return baseURL + v.routes.formatLocalURI(&entry)
+	return baseURL + v.pathPrefix + v.routes.formatLocalURI(&entry)
 }
 
 // Client returns the gateway client, or nil if there is none.

@@ -1,0 +1,244 @@
+// Package mobile is chunkpay for phones and TV boxes: a loopback HTTP proxy from
+// which ExoPlayer or AVPlayer plays a title, and the viewer's account. Its API has
+// only the types that gomobile bind supports; see docs/mobile.md.
+//
+// Its generated Java binding is tested on a desktop JVM. No device has run it.
+package mobile
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/watch"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/webrtc"
+)
+
+const (
+	// handoverTimeout is how long a new title waits for the redemptions of the
+	// previous one. What remains is in the wallet, which the new title redeems.
+	handoverTimeout = 300 * time.Millisecond
+	closeTimeout    = 10 * time.Second
+)
+
+// Config configures a Session.
+type Config struct {
+	// GatewayURL is the https URL of the service.
+	GatewayURL string
+	// CertificateAuthority is the PEM certificate of a private authority, or empty for the system's.
+	CertificateAuthority string
+	// PublisherKey is as `chunkpay publish --json` prints it. Separate several with commas.
+	PublisherKey string
+	// Account is any stable name of the account. It selects the wallet.
+	Account string
+	// StateDirectory holds the wallet. Exclude it from the device's backups.
+	StateDirectory string
+	// CacheDirectory holds the chunks of the last title. The system may empty it.
+	CacheDirectory string
+	// EntitlementIn is "query" (the default), "header" or "cookie".
+	EntitlementIn string
+	// UseCash lets cash pay for chunks once allowance and promo are used up.
+	UseCash bool
+	// RelayOnly reaches peers only through TURN, which hides the device's address.
+	RelayOnly bool
+}
+
+// Login is implemented by the app.
+type Login interface {
+	// FetchToken returns the viewer's JWT. It is called on a background thread, and
+	// again when the token expires. It may block.
+	FetchToken() (string, error)
+}
+
+// Title names what to play.
+type Title struct {
+	// Name is the name under which the title was published.
+	Name string
+	// URL is a playlist or an MPD in the title's directory, or that directory.
+	URL string
+	// StitchedURL, if not empty, is an unsigned playlist or MPD that a server writes
+	// for this viewer. Its segments must be under URL's directory or one of BaseURLs,
+	// or on one of AdvertHosts. Both lists are separated by spaces.
+	StitchedURL string
+	BaseURLs    string
+	AdvertHosts string
+}
+
+// NewTitle returns a Title whose playlists are the signed ones.
+func NewTitle(name, url string) *Title { return &Title{Name: name, URL: url} }
+
+// Session is one logged-in account, which plays one title at a time. It is safe for concurrent use.
+type Session struct {
+	config        Config
+	publisherKeys []ed25519.PublicKey
+	clientConfig  client.Config
+	walletPath    string
+	transport     peer.Transport
+	iceServers    atomic.Pointer[[]webrtc.ICEServer]
+	proxy         *proxy
+	// ctx ends when Close is called.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// walletMutex is held while the wallet changes hands. It precedes mutex.
+	walletMutex sync.Mutex
+	// idleClient holds the wallet while viewer does not. It may be nil.
+	idleClient *client.Client
+
+	// mutex guards the fields below, and is never held while waiting for the network.
+	mutex                   sync.Mutex
+	viewer                  *watch.Viewer
+	cancelOpen              context.CancelFunc
+	entitlement             payword.Entitlement
+	settings                Settings
+	isMetered, isBackground bool
+}
+
+// Start returns a Session without contacting any server. The app must call Close.
+func Start(config *Config, login Login) (*Session, error) {
+	if config == nil || login == nil || config.Account == "" || config.StateDirectory == "" || config.CacheDirectory == "" {
+		return nil, errors.New("config, login, and the fields Account, StateDirectory and CacheDirectory are required")
+	}
+	s := &Session{config: *config, settings: *NewSettings(), cancelOpen: func() {}}
+	var err error
+	if s.publisherKeys, err = watch.ParsePublisherKeys(config.PublisherKey); err != nil {
+		return nil, err
+	}
+	if s.clientConfig, err = watch.NewClientConfig(config.GatewayURL, []byte(config.CertificateAuthority)); err != nil {
+		return nil, err
+	}
+	s.clientConfig.Login, s.clientConfig.UseCash, s.clientConfig.Logger = adaptLogin(login), config.UseCash, slog.Default()
+	directory, err := watch.CreateAccountDirectory(config.StateDirectory, config.Account)
+	if err != nil {
+		return nil, err
+	}
+	s.walletPath = filepath.Join(directory, "mobile.wallet")
+	transportConfig := webrtc.Config{RelayOnly: config.RelayOnly}
+	if gateway, err := url.Parse(config.GatewayURL); err == nil && httpserver.IsLoopback(gateway.Host) {
+		transportConfig.Scope = webrtc.ScopeAll
+	}
+	s.iceServers.Store(new([]webrtc.ICEServer))
+	if s.transport, err = watch.NewTransport(transportConfig, func() ([]webrtc.ICEServer, error) { return *s.iceServers.Load(), nil }, slog.Default()); err != nil {
+		return nil, err
+	}
+	if s.proxy, err = startProxy(); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// adaptLogin returns when ctx ends even if the app's call does not, so that it cannot delay Open or Close.
+func adaptLogin(login Login) func(context.Context) (string, error) {
+	return func(ctx context.Context) (string, error) {
+		var token string
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			token, err = login.FetchToken()
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			return token, err
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+	}
+}
+
+func (s *Session) buildClientConfig() client.Config {
+	config := s.clientConfig
+	config.Wallet = client.NewFileStore(s.walletPath)
+	return config
+}
+
+// Open ends the previous title, and returns the loopback URL from which a player
+// plays title. It blocks until the manifest has been verified, so call it off the
+// main thread. A later Open or Close cancels it.
+func (s *Session) Open(title *Title) (string, error) {
+	if title == nil {
+		return "", errors.New("title is required")
+	}
+	if err := manifest.ValidateName(title.Name); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.mutex.Lock()
+	s.cancelOpen()
+	s.cancelOpen = cancel
+	s.mutex.Unlock()
+
+	s.walletMutex.Lock()
+	defer s.walletMutex.Unlock()
+	if ctx.Err() != nil {
+		return "", fmt.Errorf("the session was closed, or another title was opened: %w", ctx.Err())
+	}
+	_ = s.releaseWallet(handoverTimeout) // The next holder redeems what is left.
+	clientConfig := s.buildClientConfig()
+	options := watch.Options{
+		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
+		// One directory for all titles keeps the cache within its size.
+		CacheDirectory: filepath.Join(s.config.CacheDirectory, "chunkpay"),
+		// Other apps can reach the port, but cannot guess the path.
+		PathPrefix: "/" + rand.Text(),
+		// updateState starts the upload, once it has checked the network.
+		Peer: peer.Config{Client: &clientConfig, Transports: []peer.Transport{s.transport}, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
+	}
+	if title.StitchedURL != "" {
+		options.Stitching = &watch.Stitching{PlaylistURL: title.StitchedURL, BaseURLs: strings.Fields(title.BaseURLs), AdvertHosts: strings.Fields(title.AdvertHosts)}
+	}
+	viewer, err := watch.Start(ctx, options)
+	if err != nil {
+		return "", err
+	}
+	s.proxy.setHandler(viewer.NewHandler())
+	return viewer.FormatEntryURL("http://" + s.proxy.address), s.updateState(func() {
+		s.viewer = viewer
+		viewer.SetEntitlement(s.entitlement)
+	})
+}
+
+// releaseWallet closes the wallet's holder. The caller holds walletMutex.
+func (s *Session) releaseWallet(timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	s.proxy.setHandler(nil)
+	s.mutex.Lock()
+	viewer := s.viewer
+	s.viewer = nil
+	s.mutex.Unlock()
+	if viewer != nil {
+		err = viewer.Close(ctx)
+	}
+	if s.idleClient != nil {
+		err, s.idleClient = cmp.Or(s.idleClient.Close(ctx), err), nil
+	}
+	return err
+}
+
+// Close redeems the earnings and stops the proxy. It blocks for at most 10 s.
+// After an error, what was not redeemed is in the wallet for the next Session.
+func (s *Session) Close() error {
+	s.cancel()
+	s.walletMutex.Lock()
+	defer s.walletMutex.Unlock()
+	defer s.proxy.stop()
+	return s.releaseWallet(closeTimeout)
+}

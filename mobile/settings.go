@@ -1,0 +1,142 @@
+package mobile
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/watch"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/webrtc"
+)
+
+// Settings are the viewer's choices. The app stores them.
+type Settings struct {
+	// Upload serves other viewers for credit. Set it only once the viewer has agreed.
+	Upload bool
+	// UploadBitsPerSecond caps the upload rate, which otherwise follows the link.
+	UploadBitsPerSecond int64
+	CacheBytes          int64
+	// SpendingLimit caps the micro-credits paid to peers for each title; 0 is no limit.
+	SpendingLimit int64
+	// OriginOnly switches peers off. The proxy then relays the CDN without verifying it.
+	OriginOnly bool
+}
+
+// NewSettings returns the defaults, with uploading off.
+func NewSettings() *Settings {
+	return &Settings{UploadBitsPerSecond: 50_000_000, CacheBytes: peer.DefaultCacheSize}
+}
+
+func (s *Settings) convert(isMetered bool) peer.Settings {
+	converted := peer.Settings{CacheSize: max(1, s.CacheBytes), SpendingLimit: uint64(s.SpendingLimit), OriginOnly: s.OriginOnly}
+	if s.Upload && !isMetered {
+		converted.UploadBitsPerSecond = s.UploadBitsPerSecond
+	}
+	return converted
+}
+
+// GetSettings returns a copy of the current settings.
+func (s *Session) GetSettings() *Settings {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return new(s.settings)
+}
+
+// SetSettings applies settings to the current title and to later ones.
+func (s *Session) SetSettings(settings *Settings) error {
+	if settings == nil || min(settings.UploadBitsPerSecond, settings.CacheBytes, settings.SpendingLimit) < 0 {
+		return fmt.Errorf("settings %+v are absent or have a negative value", settings)
+	}
+	return s.updateState(func() { s.settings = *settings })
+}
+
+// SetMetered reports whether the network is metered, which keeps uploading off.
+func (s *Session) SetMetered(isMetered bool) error {
+	return s.updateState(func() { s.isMetered = isMetered })
+}
+
+// SetBackground reports whether the app is in the background, where the system
+// may freeze or end it. The Session then settles with its peers at once, and
+// plays from the CDN until the app returns.
+func (s *Session) SetBackground(isBackground bool) error {
+	if err := s.updateState(func() { s.isBackground = isBackground }); err != nil || isBackground {
+		return err
+	}
+	return s.proxy.restoreListener()
+}
+
+// updateState calls change under the mutex, and applies the state to the peer.
+func (s *Session) updateState(change func()) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasBackground := s.isBackground
+	if change(); s.viewer == nil || s.viewer.Peer == nil {
+		return nil
+	}
+	if s.isBackground {
+		s.viewer.Peer.Suspend()
+	} else if wasBackground {
+		s.viewer.Peer.Resume()
+	}
+	return s.viewer.Peer.UpdateSettings(s.settings.convert(s.isMetered))
+}
+
+// SetICEServers sets the STUN and TURN servers for new connections, as a JSON
+// array of RTCIceServer objects. Call it again before TURN credentials expire.
+func (s *Session) SetICEServers(json string) error {
+	servers, err := watch.ParseICEServers([]byte(json))
+	if err == nil {
+		err = webrtc.New(webrtc.Config{ICEServers: servers}).Validate()
+	}
+	if err == nil {
+		s.iceServers.Store(&servers)
+	}
+	return err
+}
+
+func (s *Session) getViewer() *watch.Viewer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.viewer
+}
+
+// SetPlayhead reports the position on screen. Call it about once a second, so that
+// the requests of a player that reads far ahead can wait for peers.
+func (s *Session) SetPlayhead(milliseconds int64) {
+	if viewer := s.getViewer(); viewer != nil && viewer.Peer != nil {
+		viewer.Peer.SetPlayhead(time.Duration(milliseconds) * time.Millisecond)
+	}
+}
+
+// StopPlayback ends the read-ahead when the player is released. If uploading is
+// on, the Session keeps serving the title's cached chunks.
+func (s *Session) StopPlayback() {
+	if viewer := s.getViewer(); viewer != nil && viewer.Peer != nil {
+		viewer.Peer.StopPlayback()
+	}
+}
+
+// Statistics describes the current title.
+type Statistics struct {
+	Connected     bool
+	PeerCount     int64
+	PeerBytes     int64
+	OriginBytes   int64
+	UploadedBytes int64
+	// Spent, Earned and Lost are in micro-credits. Lost counts earnings that the ledger refused.
+	Spent  int64
+	Earned int64
+	Lost   int64
+}
+
+// GetStatistics returns zeros while no title is open.
+func (s *Session) GetStatistics() *Statistics {
+	var status watch.Status
+	if viewer := s.getViewer(); viewer != nil {
+		status = viewer.GetStatus()
+	}
+	return &Statistics{
+		status.Connected, int64(status.PeerCount), status.PeerBytes, status.OriginBytes, status.UploadedBytes,
+		int64(status.Spent), int64(status.Earned), int64(status.Lost),
+	}
+}
