@@ -20,10 +20,12 @@ mkdir -p "$build"
 	cd "$root"
 	rm -rf "$build/src" "$build/java"
 	# A copy of go.mod keeps gobind's dependencies out of the module.
-	cp go.mod go.sum "$build"
-	export GOFLAGS="${GOFLAGS:-} -mod=mod -modfile=$build/go.mod"
-	go mod edit -require="golang.org/x/mobile@$mobile_version" -tool=golang.org/x/mobile/cmd/gobind
-	go tool gobind -lang=go,java -outdir="$build" ./mobile
+	cp go.mod "$build/binding.mod"
+	cp go.sum "$build/binding.sum"
+	export GOFLAGS="${GOFLAGS:-} -mod=mod -modfile=$build/binding.mod"
+	go mod edit -require="golang.org/x/mobile@$mobile_version"
+	go build -o "$build/gobind" golang.org/x/mobile/cmd/gobind
+	"$build/gobind" -lang=go,java -outdir="$build" ./mobile
 	if grep -r '// skipped' "$build/java/mobile"; then
 		echo "gobind does not support part of package mobile" >&2
 		exit 1

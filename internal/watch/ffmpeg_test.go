@@ -21,12 +21,12 @@ const (
 	videoFrameCount = 30
 )
 
-// runFFmpeg splits arguments at spaces, and then replaces each "+" with a space.
+// runFFmpeg splits arguments at spaces, and then replaces each "~" with a space.
 func runFFmpeg(t *testing.T, directory, arguments string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), publishtest.RequireProgram(t, "ffmpeg"), "-nostdin", "-loglevel", "error")
 	for argument := range strings.FieldsSeq(arguments) {
-		command.Args = append(command.Args, strings.ReplaceAll(argument, "+", " "))
+		command.Args = append(command.Args, strings.ReplaceAll(argument, "~", " "))
 	}
 	var log bytes.Buffer
 	command.Dir, command.Stderr = directory, &log
@@ -62,9 +62,9 @@ func TestFFmpegDecodesSameFramesAsFromSource(t *testing.T) {
 		"single-file fMP4": {encodeArguments: "-sn -hls_segment_type fmp4 -hls_flags single_file main.m3u8"},
 		"AES-128":          {encodeArguments: "-sn -hls_key_info_file key.info main.m3u8"},
 		"renditions and alternate audio": {
-			encodeArguments: renditions + "v:0,agroup:a+v:1,agroup:a+a:0,agroup:a -hls_segment_type fmp4 -hls_segment_filename v%v/%d.m4s v%v/index.m3u8",
+			encodeArguments: renditions + "v:0,agroup:a~v:1,agroup:a~a:0,agroup:a -hls_segment_type fmp4 -hls_segment_filename v%v/%d.m4s v%v/index.m3u8",
 		},
-		"CRLF and BOM": {encodeArguments: renditions + "v:0,agroup:a+v:1,agroup:a+a:0,agroup:a v%v.m3u8", hasWindowsText: true},
+		"CRLF and BOM": {encodeArguments: renditions + "v:0,agroup:a~v:1,agroup:a~a:0,agroup:a v%v.m3u8", hasWindowsText: true},
 		"subtitles": {
 			encodeArguments: "-map 0:v -map 1:a -map 2:s -c:s webvtt -master_pl_name main.m3u8 -var_stream_map v:0,a:0,s:0,sgroup:s v%v.m3u8",
 			inputArguments:  "-strict experimental", outputArguments: "-map 0:s -c:s copy",

@@ -18,7 +18,18 @@ import mobile.Title;
 
 /** Drives the generated binding of package mobile as an app would. scripts/run-java-peer.sh describes its interface. */
 public final class JavaPeer {
-    public static void main(String[] arguments) throws Exception {
+    public static void main(String[] arguments) {
+        // A Go thread that has called Java stays attached, and would keep the JVM alive.
+        try {
+            runPeer(arguments);
+            System.exit(0);
+        } catch (Exception error) {
+            error.printStackTrace();
+            System.exit(1);
+        }
+    }
+
+    private static void runPeer(String[] arguments) throws Exception {
         Map<String, String> options = new HashMap<>();
         for (String argument : arguments) {
             String[] parts = argument.split("=", 2);

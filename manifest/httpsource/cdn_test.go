@@ -1,0 +1,124 @@
+package httpsource_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+)
+
+// handlerTransport calls a handler without a socket, so that a test can use virtual time.
+type handlerTransport struct{ http.HandlerFunc }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func newSource(titleURL string, handler http.HandlerFunc) *httpsource.Source {
+	return testutil.Must(httpsource.New(&http.Client{Transport: handlerTransport{handler}}, titleURL, nil))
+}
+
+func readText(t *testing.T, source *httpsource.Source, offset int64, length int) string {
+	buffer := make([]byte, length)
+	size, err := source.ReadRange(t.Context(), "file", offset, buffer)
+	if err != nil {
+		t.Error(err)
+	}
+	return string(buffer[:size])
+}
+
+func TestTitleURLIsSentAsWritten(t *testing.T) {
+	for written, expected := range map[string]string{
+		"/acl=%2Fa%2f*~s=1//t?b=%7e&a": "/acl=%2Fa%2f*~s=1//t/file?b=%7e&a",
+		"/a%2Fb é|/?c d":               "/a%2Fb%20%C3%A9%7C/file?c%20d",
+	} {
+		source := newSource("http://cdn.invalid"+written, func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.WriteString(writer, request.URL.RequestURI())
+		})
+		testutil.RequireEqual(t, "request", readText(t, source, 0, 100), expected)
+	}
+}
+
+func TestUnavailableOriginGetsFewRequests(t *testing.T) {
+	const outage = 40 * time.Second
+	serverClock := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for retryAfter, maxRequestCount := range map[string]int64{"": 50, "40": 4, serverClock.Add(outage).Format(http.TimeFormat): 4} {
+		synctest.Test(t, func(t *testing.T) {
+			var failureCount atomic.Int64
+			start := time.Now()
+			source := newSource("http://cdn.invalid/", func(writer http.ResponseWriter, _ *http.Request) {
+				if time.Since(start) < outage {
+					failureCount.Add(1)
+					writer.Header().Set("Retry-After", retryAfter)
+					writer.Header().Set("Date", serverClock.Format(http.TimeFormat))
+					writer.WriteHeader(http.StatusTooManyRequests)
+					time.Sleep(time.Millisecond)
+				}
+			})
+			var readers sync.WaitGroup
+			for range 4 {
+				readers.Go(func() {
+					for err := manifest.ErrUnavailable; errors.Is(err, manifest.ErrUnavailable); {
+						_, err = source.ReadRange(t.Context(), "file", 0, make([]byte, 1))
+					}
+				})
+			}
+			readers.Wait()
+			if elapsed := time.Since(start); failureCount.Load() > maxRequestCount || elapsed < outage || elapsed > outage+1100*time.Millisecond {
+				t.Errorf("Retry-After %q: %d failed requests and recovery after %v, expected at most %d and about %v", retryAfter, failureCount.Load(), elapsed, maxRequestCount, outage)
+			}
+		})
+	}
+}
+
+func TestOriginThatIgnoresRangeSendsEachFileOnce(t *testing.T) {
+	const content = "0123456789abcdefghijklmnopqrstuv"
+	var requestCount atomic.Int64
+	source := newSource("http://cdn.invalid/", func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		_, _ = io.WriteString(writer, content)
+	})
+	source.SpoolDirectory = t.TempDir()
+	defer source.Close()
+	// As with every title, the first read is of the manifest.
+	testutil.Must(source.ReadRange(t.Context(), manifest.RootPath, 0, make([]byte, 100)))
+	var readers sync.WaitGroup
+	for offset := 0; offset < len(content); offset += 5 {
+		readers.Go(func() {
+			if text, expected := readText(t, source, int64(offset), 5), content[offset:min(offset+5, len(content))]; text != expected {
+				t.Errorf("range at %d is %q, expected %q", offset, text, expected)
+			}
+		})
+	}
+	readers.Wait()
+	testutil.RequireEqual(t, "requests", requestCount.Load(), 2)
+	// A repeated read may follow a corrupt response, so it must reach the origin.
+	testutil.RequireEqual(t, "repeated range", readText(t, source, 5, 5), content[5:10])
+	testutil.RequireEqual(t, "requests", requestCount.Load(), 3)
+}
+
+func TestShortPartialResponsesAreCompleted(t *testing.T) {
+	const content = "0123456789"
+	source := newSource("http://cdn.invalid/", func(writer http.ResponseWriter, request *http.Request) {
+		var first int
+		testutil.Must(fmt.Sscanf(request.Header.Get("Range"), "bytes=%d", &first))
+		// This server sends only the aligned block of 3 bytes that holds the first byte.
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first/3*3, first/3*3+2))
+		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(content))
+	})
+	testutil.RequireEqual(t, "range", readText(t, source, 1, 7), content[1:8])
+	testutil.RequireEqual(t, "range past the end", readText(t, source, 4, 20), content[4:])
+}
