@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -42,13 +43,13 @@ func generateSegment(index int) string {
 // fixture is a cluster, and an origin with titles that have a premium rendition.
 type fixture struct {
 	*cluster.Cluster
-	admin                      *admin.Client
+	admin                      *adminclient.Client
 	originURL, originDirectory string
 }
 
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{Cluster: clustertest.Start(t, cluster.Options{GatewayCount: 1}), originDirectory: t.TempDir()}
-	f.admin = testutil.Must(admin.NewClient(f.Config, ""))
+	f.admin = testutil.Must(adminclient.New(f.Config, ""))
 	server := httptest.NewServer(origin.NewHandler(origin.Options{
 		Directory: f.originDirectory, PublisherKeys: publishtest.PublicKeys, LoadEntitlementKey: f.Config.LoadLedgerPublicKey,
 	}))
