@@ -56,7 +56,7 @@ func newGatewaySettings() GatewaySettings {
 }
 
 func listPrivateNetworks() (networks []netip.Prefix) {
-	for _, network := range []string{"127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"} {
+	for _, network := range []string{"127.0.0.1/32", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"} {
 		networks = append(networks, netip.MustParsePrefix(network))
 	}
 	return networks

@@ -25,10 +25,11 @@ type acceptedConn struct {
 	net.Conn
 	listener *limitListener
 	source   netip.Addr
-	// isFromProxy is true if the other end is a trusted proxy.
-	isFromProxy bool
-	pool        atomic.Pointer[leasePool]
-	lease       lease
+	// isFromProxy is true if the other end is a trusted proxy, and mayHaveProxyHeader
+	// until readProxyHeader has decided.
+	isFromProxy, mayHaveProxyHeader bool
+	pool                            atomic.Pointer[leasePool]
+	lease                           lease
 	// remainingCost is the input that Read still allows, in the units of budget.go.
 	remainingCost atomic.Int64
 	// unchargedCost is the input for which no budget has been charged.

@@ -22,12 +22,13 @@ func (s *Server) newPublicHandler() http.Handler {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
 			closeAfterResponse(writer)
-			switch request.Method {
-			case method:
+			switch {
+			// net/http omits the body of the response to HEAD.
+			case request.Method == method || request.Method == http.MethodHead && method == http.MethodGet:
 				if refusal := handle(writer, request); refusal != nil {
 					s.writeRefusal(writer, refusal)
 				}
-			case http.MethodOptions:
+			case request.Method == http.MethodOptions:
 				writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
 				writer.Header().Set("Access-Control-Max-Age", "7200")
 				writer.WriteHeader(http.StatusNoContent)

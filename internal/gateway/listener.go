@@ -119,6 +119,11 @@ func (l *limitListener) admitConnection(connection *net.TCPConn) {
 	l.openCount.Add(1)
 	c := newAcceptedConn(connection, l, findSource(connection.RemoteAddr()))
 	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
+	c.mayHaveProxyHeader = c.isFromProxy
+	// A header that arrives late leaves its connection counted under the proxy.
+	if viewer := c.readProxyHeader(false); viewer != nil {
+		c.source = findSource(viewer)
+	}
 	switch {
 	case l.addAnonymousCount(c.source, 1) <= maxQuietSourceCount:
 		l.quietPool.enqueue(c)

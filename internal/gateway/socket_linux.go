@@ -46,24 +46,16 @@ func duplicateSocket(socket syscall.Conn) (fd int, err error) {
 
 // waitForClientHello reports whether the first message of socket has arrived in full, and
 // reads none of it. With block, it waits for that until the read deadline.
-func waitForClientHello(socket *net.TCPConn, block bool) (complete bool) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	// After an error, complete is false.
-	_ = raw.Read(func(fd uintptr) bool {
-		// This comes first, so that it counts no bytes that arrive after the header is read.
-		availableSize, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-		var header [tlsrecord.HelloHeaderSize]byte
-		size, errno := transferBytes(unix.SYS_RECVFROM, int(fd), header[:], unix.MSG_DONTWAIT|unix.MSG_PEEK)
-		if size == 0 && errno != unix.EAGAIN {
-			return true
+func waitForClientHello(socket *net.TCPConn, block bool) bool {
+	var header [tlsrecord.HelloHeaderSize]byte
+	return peekInput(socket, header[:], block, func(fd int, input []byte) bool {
+		// Without a whole header, FindHelloSize understates the size.
+		availableSize := len(input)
+		if availableSize == len(header) {
+			availableSize, _ = unix.IoctlGetInt(fd, unix.SIOCINQ)
 		}
-		complete = availableSize >= tlsrecord.FindHelloSize(header[:size])
-		return complete || !block
+		return availableSize >= tlsrecord.FindHelloSize(input)
 	})
-	return complete
 }
 
 // configureListener delays accept until the ClientHello has arrived, which saves
@@ -79,4 +71,23 @@ func configureListener(_, _ string, raw syscall.RawConn) (err error) {
 func sharePort(raw syscall.RawConn) (err error) {
 	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 	return errors.Join(err, controlErr)
+}
+
+// peekInput passes the start of the unread input to inspect, and reports whether that
+// has returned true. With block, it repeats that for more input until the read deadline.
+func peekInput(socket *net.TCPConn, buffer []byte, block bool, inspect func(fd int, input []byte) bool) (accepted bool) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	// After an error, accepted is false.
+	_ = raw.Read(func(fd uintptr) bool {
+		size, errno := transferBytes(unix.SYS_RECVFROM, int(fd), buffer, unix.MSG_DONTWAIT|unix.MSG_PEEK)
+		if size == 0 && errno != unix.EAGAIN {
+			return true
+		}
+		accepted = inspect(int(fd), buffer[:size])
+		return accepted || !block
+	})
+	return accepted
 }

@@ -20,3 +20,6 @@ func waitForClientHello(*net.TCPConn, bool) bool { return true }
 func sharePort(syscall.RawConn) error {
 	return errors.New("only Linux divides one port among processes")
 }
+
+// peekInput inspects nothing, so only Linux reads PROXY headers.
+func peekInput(*net.TCPConn, []byte, bool, func(int, []byte) bool) bool { return true }

@@ -48,6 +48,7 @@ func (s *Server) serveConnection(socket *acceptedConn) {
 	var connection *tlsrecord.Conn
 	err := socket.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	if err == nil && socket.isFromProxy {
+		socket.readProxyHeader(true)
 		connection, err = tlsrecord.AcceptOptional(socket, s.credentials.tls)
 	} else if err == nil {
 		connection, err = tlsrecord.Accept(socket, s.credentials.tls)
