@@ -1,0 +1,7 @@
+apiVersion: v2
+name: chunkpay
+description: The brokers and the gateway pool of a chunkpay cluster
+type: application
+version: 0.3.0
+appVersion: 0.3.0
+kubeVersion: ">=1.28.0-0"

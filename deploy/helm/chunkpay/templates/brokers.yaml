@@ -1,0 +1,85 @@
+{{- $labels := include "chunkpay.labels" (dict "root" . "role" "broker") }}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-broker
+spec:
+  clusterIP: None
+  # Brokers become ready only after they have reached each other.
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports:
+    - {name: services, port: 7100}
+    - {name: admin, port: 7101}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}-broker
+spec:
+  serviceName: {{ .Release.Name }}-broker
+  replicas: {{ .Values.broker.count }}
+  # The first start needs every broker. Updates still replace one pod at a time.
+  podManagementPolicy: Parallel
+  # Each pod's index is then its broker's ID.
+  ordinals: {start: 1}
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+    spec:
+      {{- include "chunkpay.podSecurity" . | nindent 6 }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- $labels | nindent 18 }}
+      initContainers:
+        - name: join
+          {{- include "chunkpay.container" . | nindent 10 }}
+          args: [join, "/bundles/broker-$(CHUNKPAY_ID)"]
+          env: &environment
+            - name: CHUNKPAY_ID
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+          volumeMounts:
+            - {name: cluster, mountPath: /cluster}
+            - {name: bundles, mountPath: /bundles, readOnly: true}
+      containers:
+        - name: broker
+          {{- include "chunkpay.container" . | nindent 10 }}
+          args: [broker]
+          env: *environment
+          ports:
+            - {name: services, containerPort: 7100}
+            - {name: admin, containerPort: 7101}
+          readinessProbe:
+            httpGet: {path: /readyz, port: admin, scheme: HTTPS}
+            periodSeconds: 2
+          resources: {{- toYaml .Values.broker.resources | nindent 12 }}
+          volumeMounts:
+            - {name: cluster, mountPath: /cluster}
+      volumes:
+        - name: bundles
+          secret: {secretName: {{ .Values.broker.secret }}, defaultMode: 288}
+  volumeClaimTemplates:
+    - metadata: {name: cluster}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.broker.storageClassName }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ .Values.broker.storage }}}
+---
+# A new pod counts as a reboot, which needs the other brokers.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}-broker
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}

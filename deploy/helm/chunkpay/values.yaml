@@ -1,0 +1,27 @@
+# docs/operations.md says how to create the cluster and the two Secrets.
+image:
+  # The image of deploy/Dockerfile, in your registry.
+  repository: ""
+  # The default is the chart's appVersion.
+  tag: ""
+
+broker:
+  # Pod N runs broker N, from the key broker-N of the Secret.
+  count: 3
+  secret: chunkpay-brokers
+  storage: 100Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+
+gateway:
+  count: 2
+  # The Secret has the one key "gateway".
+  secret: chunkpay-gateway
+  # A pod runs processes for its CPU limit.
+  resources:
+    limits: {cpu: "2", memory: 8Gi}
+  service:
+    type: LoadBalancer
+    port: 443
+    annotations: {}
