@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
           runbook: docs/monitoring.md#historyincomplete
+      - alert: NoGateway
+        expr: absent(chunkpay_gateway_viewers)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway is serving.
+          runbook: docs/monitoring.md#nogateway
       - alert: GatewayNearLimit
         expr: chunkpay_gateway_connections / chunkpay_gateway_connection_limit > 0.9
         for: 5m

@@ -151,3 +151,15 @@ tests:
             exp_annotations:
               summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
               runbook: docs/monitoring.md#historyincomplete
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_viewers', values: 5x10 stale}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: NoGateway}
+      - eval_time: 25m
+        alertname: NoGateway
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No gateway is serving.
+              runbook: docs/monitoring.md#nogateway

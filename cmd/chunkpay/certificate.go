@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/authority"
+	"github.com/novellastream/chunkpay/internal/config"
 )
 
 func init() {
@@ -66,11 +69,35 @@ func newRotateAuthorityCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		step, err := authority.Rotate(command.Context(), settings, *force)
+		var poolHosts []string
+		if settings.GatewayPool.Address != "" && !*force {
+			if poolHosts, err = listPoolHosts(command.Context(), settings); err != nil {
+				return err
+			}
+		}
+		step, err := authority.Rotate(command.Context(), settings, *force, poolHosts...)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), authorityInstructions[step])
 		}
 		return err
 	}
 	return command
+}
+
+func listPoolHosts(ctx context.Context, settings *config.Cluster) ([]string, error) {
+	client, err := adminclient.New(settings, "")
+	if err != nil {
+		return nil, err
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the hosts of the pool: %w", err)
+	}
+	var addresses []string
+	for _, host := range status.Gateways {
+		if host.IsInPool() {
+			addresses = append(addresses, host.AdminAddress)
+		}
+	}
+	return addresses, nil
 }

@@ -1,18 +1,27 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strings"
+	"sync"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/health"
+	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/statuspage"
 )
+
+// rateInterval is the time over which one report measures rates.
+const rateInterval = time.Second
 
 func init() { registerCommand(newStatusCommand) }
 
@@ -20,52 +29,98 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		GroupID: groupCluster,
-		Short:   "Show each shard's leader and replicas; exit 0 only if all shards serve",
+		Short:   "Check every role, and say what is wrong and what to do",
+		Long: "Check the brokers, shards, gateways, origin, backup and audit, and say what is wrong and what to do.\n" +
+			"The exit status is 1 if a problem is critical, such as a shard that does not serve, and 0 after mere warnings.",
 		Example: "  chunkpay status\n  chunkpay status --json\n  chunkpay status --page localhost:7000",
 		Args:    cobra.NoArgs,
 	}
 	pageAddress := command.Flags().String("page", "", "serve a live status page, without login, at this `address`")
-	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
-		client.RetryTimeout = 0
+	waitTimeout := command.Flags().Duration("wait", 0, "wait this long for every problem to end, and fail if any remains")
+	return configureAdminCommand(command, func(*adminclient.Client, []string) error {
+		monitor := &health.Monitor{Directory: getDirectory(command), Token: command.Flag("admin-token").Value.String()}
 		if *pageAddress != "" {
-			return serveStatusPage(command, client, *pageAddress)
+			return serveStatusPage(command, monitor, *pageAddress)
 		}
-		status, err := client.GetStatus(command.Context())
-		if err != nil {
-			return err
+		deadline := time.Now().Add(*waitTimeout)
+		report, err := checkCluster(command.Context(), monitor)
+		for err == nil && report.Level != health.OK && time.Now().Before(deadline) {
+			if err = sleep.For(command.Context(), rateInterval); err == nil {
+				report, err = checkCluster(command.Context(), monitor)
+			}
 		}
-		if err := printResult(command, status, func(output io.Writer) { printStatus(output, status) }); err != nil {
-			return err
+		if err == nil {
+			err = printResult(command, report, func(output io.Writer) { printReport(output, report) })
 		}
-		if !status.Serving {
-			return errors.New("not every shard is serving")
+		if err == nil && (report.Level == health.Critical || report.Level == health.Warning && *waitTimeout > 0) {
+			return errors.New(report.Summary())
 		}
-		return nil
+		return err
 	})
 }
 
-func printStatus(output io.Writer, status *admin.Status) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	defer table.Flush()
-	fmt.Fprintln(table, "BROKER\tADDRESS\tZONE\tLEADERS\tREPLICAS\tSTATE")
-	for _, broker := range status.Brokers {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\n",
-			broker.ID, broker.Address, cmp.Or(broker.Zone, "-"), broker.LeaderCount, broker.ReplicaCount, broker.DescribeState())
+// checkCluster returns a report with an audit, and with rates if any viewer is connected.
+func checkCluster(ctx context.Context, monitor *health.Monitor) (*health.Report, error) {
+	report, err := monitor.Observe(ctx)
+	if err != nil || !report.Serving {
+		return report, err
 	}
-	fmt.Fprintln(table, "\nSHARD\tLEADER\tREPLICAS\tACCOUNTS\tOPEN CHAINS\tSTATE")
-	for _, shard := range status.Shards {
+	_ = monitor.RunAudit(ctx) // The report describes a failure.
+	if viewerCount := report.Rates.ViewerCount; viewerCount != nil && *viewerCount > 0 {
+		_ = sleep.Until(ctx, report.Time.Add(rateInterval)) // Observe also ends with ctx.
+	}
+	return monitor.Observe(ctx)
+}
+
+func printReport(output io.Writer, report *health.Report) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SHARD\tLEADER\tREPLICAS\tACCOUNTS\tOPEN CHAINS\tSTATE")
+	for _, shard := range report.Shards {
 		var replicas []string
 		for _, replica := range shard.Replicas {
 			replicas = append(replicas, fmt.Sprintf("%d:%s", replica.Broker, replica.Role))
 		}
 		if shard.Serving {
-			state := "serving"
-			if shard.AtMinimumQuorum {
-				state += ", but one more reboot would stop it"
-			}
-			fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\t%s\n", shard.Shard, shard.Leader, strings.Join(replicas, " "), shard.AccountCount, shard.OpenChainCount, state)
+			fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\tserving\n", shard.Shard, shard.Leader, strings.Join(replicas, " "), shard.AccountCount, shard.OpenChainCount)
 		} else {
 			fmt.Fprintf(table, "%d\t-\t%s\t-\t-\twaiting: %s\n", shard.Shard, strings.Join(replicas, " "), shard.WaitReason)
 		}
 	}
+	fmt.Fprintln(table, "\nCOMPONENT\tADDRESS\tSTATE")
+	for _, component := range report.Components {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", component.Name, component.Address, component.State)
+	}
+	fmt.Fprintln(table)
+	for _, indicator := range report.Rates.ListIndicators() {
+		if indicator.Value != nil {
+			fmt.Fprintf(table, "%s\t%s\n", indicator.Label, indicator.Text)
+		}
+	}
+	table.Flush()
+	// The problems come last, where a terminal leaves them in view.
+	for _, problem := range report.Problems {
+		fmt.Fprintf(output, "\n%s: %s\n  %s\n", strings.ToUpper(string(problem.Level)), problem.Summary, problem.Advice)
+		if problem.Detail != "" {
+			fmt.Fprintf(output, "  (%s)\n", problem.Detail)
+		}
+	}
+	if len(report.Problems) == 0 {
+		fmt.Fprintf(output, "\n%s\n", report.Summary())
+	}
+}
+
+// serveStatusPage serves the status page at address until Ctrl-C.
+func serveStatusPage(command *cobra.Command, monitor *health.Monitor, address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	page := statuspage.New(monitor)
+	ctx, cancel := context.WithCancel(command.Context())
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	defer cancel()
+	observer.Go(func() { page.Run(ctx) })
+	fmt.Fprintf(command.OutOrStdout(), "The status page is at http://%s/\n", listener.Addr())
+	return httpserver.Serve(ctx, listener, page)
 }

@@ -408,6 +408,19 @@ components:
         serving: {type: boolean}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerStatus'}}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
+        gateways:
+          type: array
+          description: The gateway hosts that a broker has heard within the last hour.
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, name, admin_address, silent_ms]
+            properties:
+              id: {type: integer, format: int64, description: 0 in the pool.}
+              name: {type: string}
+              admin_address: {type: string}
+              stopped: {type: boolean}
+              silent_ms: {type: integer, format: int64}
     BrokerStatus:
       type: object
       additionalProperties: false

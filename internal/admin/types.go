@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -47,6 +48,8 @@ type Status struct {
 	Serving bool           `json:"serving"`
 	Brokers []BrokerStatus `json:"brokers"`
 	Shards  []ShardStatus  `json:"shards"`
+	// Gateways lists the hosts that have registered with any broker.
+	Gateways []registry.Host `json:"gateways,omitempty"`
 }
 
 // BrokerStatus describes one broker.

@@ -40,30 +40,47 @@ func (p *nodeProbe) checkIssuerIsNot(old *x509.Certificate) error {
 	return nil
 }
 
-// checkNodes probes every node and returns the joined errors of check, unless skip is set.
-func checkNodes(ctx context.Context, cluster *config.Cluster, skip bool, check func(*nodeProbe) error) error {
-	if skip {
-		return nil
+// target is a running node.
+type target struct {
+	identity config.Identity
+	config.Node
+}
+
+// listTargets returns the listed nodes, and a host of the pool for each of poolAdminAddresses.
+func listTargets(cluster *config.Cluster, poolAdminAddresses []string) (targets []target) {
+	for _, role := range []config.Role{config.RoleBroker, config.RoleGateway} {
+		for _, node := range cluster.Nodes(role) {
+			targets = append(targets, target{config.Identity{Role: role, ID: node.ID}, node})
+		}
 	}
+	for _, address := range poolAdminAddresses {
+		targets = append(targets, target{config.PoolIdentity, config.Node{Address: cluster.GatewayPool.Address, AdminAddress: address}})
+	}
+	return targets
+}
+
+// checkNodes probes each of targets and returns the joined errors of check.
+func checkNodes(ctx context.Context, cluster *config.Cluster, targets []target, check func(*nodeProbe) error) error {
 	var errs []error
-	for _, identity := range cluster.ListIdentities() {
-		probe, err := probeNode(ctx, cluster, identity)
+	for _, node := range targets {
+		probe, err := probeNode(ctx, cluster, node)
 		if err == nil {
 			err = check(probe)
 		}
 		if err != nil {
-			errs = append(errs, fmt.Errorf("%v is not ready for the next step: %w", identity, err))
+			errs = append(errs, fmt.Errorf("%v at %s is not ready for the next step: %w", node.identity, node.AdminAddress, err))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-func probeNode(ctx context.Context, cluster *config.Cluster, identity config.Identity) (*nodeProbe, error) {
-	node, nodeErr := cluster.FindNode(identity)
+func probeNode(ctx context.Context, cluster *config.Cluster, node target) (*nodeProbe, error) {
 	settings, err := cluster.LoadViewerTLS()
-	if err := errors.Join(nodeErr, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	// A proxy at the public address may have only TLS 1.2.
+	settings.MinVersion = tls.VersionTLS12
 	probe := &nodeProbe{certificates: map[string]*x509.Certificate{}}
 	settings.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		probe.trustedSubjects = request.AcceptableCAs
@@ -80,8 +97,8 @@ func probeNode(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		_ = connection.Close() // The node may have closed first.
 		return nil
 	}
-	err = readCertificate(identity.String(), node.AdminAddress, identity.FormatServerName())
-	if err == nil && identity.Role == config.RoleGateway {
+	err = readCertificate(node.identity.String(), node.AdminAddress, node.identity.FormatServerName())
+	if err == nil && node.identity.Role == config.RoleGateway {
 		err = readCertificate(keystore.PublicName, node.Address, parseHost(node.Address))
 	}
 	return probe, err

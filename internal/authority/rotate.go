@@ -69,9 +69,13 @@ func loadIssuingAuthority(cluster *config.Cluster) (*x509.Certificate, *ecdsa.Pr
 
 // Rotate takes the next step of replacing the authority, and returns it.
 // The key directory is the only state, so a repeat completes an interrupted step.
-// Unless force is set, it first checks that every node has the files of the
-// previous step, and otherwise changes nothing.
-func Rotate(ctx context.Context, cluster *config.Cluster, force bool) (Step, error) {
+// Unless force is set, it first checks that every listed node, and the pool's hosts,
+// have the files of the previous step, and otherwise changes nothing.
+func Rotate(ctx context.Context, cluster *config.Cluster, force bool, poolAdminAddresses ...string) (Step, error) {
+	var targets []target
+	if !force {
+		targets = listTargets(cluster, poolAdminAddresses)
+	}
 	issuer, _, err := loadIssuingAuthority(cluster)
 	if err != nil {
 		return 0, err
@@ -91,7 +95,7 @@ func Rotate(ctx context.Context, cluster *config.Cluster, force bool) (Step, err
 	}
 	old, next := authorities[0], authorities[1]
 	if issuer.Equal(old) {
-		if err := checkNodes(ctx, cluster, force, func(node *nodeProbe) error { return node.checkTrust(next) }); err != nil {
+		if err := checkNodes(ctx, cluster, targets, func(node *nodeProbe) error { return node.checkTrust(next) }); err != nil {
 			return 0, err
 		}
 		if err := cluster.KeyFiles().RenameKey(nextAuthorityKeyName, keystore.AuthorityName); err != nil {
@@ -104,7 +108,7 @@ func Rotate(ctx context.Context, cluster *config.Cluster, force bool) (Step, err
 		}
 		return CertificatesReissued, err
 	}
-	if err := checkNodes(ctx, cluster, force, func(node *nodeProbe) error { return node.checkIssuerIsNot(old) }); err != nil {
+	if err := checkNodes(ctx, cluster, targets, func(node *nodeProbe) error { return node.checkIssuerIsNot(old) }); err != nil {
 		return 0, err
 	}
 	return AuthorityRetired, cluster.KeyFiles().WriteCertificates(keystore.AuthorityName, next)

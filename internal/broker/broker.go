@@ -25,6 +25,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/tracker"
@@ -72,6 +73,8 @@ type broker struct {
 	router  *router.Router
 	settler *settler
 	tracker *tracker.Service
+	// gateways holds the hosts that have registered, for status.
+	gateways registry.Table
 
 	// canUpgrade is set once every member is known to support op.LatestVersion.
 	canUpgrade atomic.Bool
@@ -268,7 +271,7 @@ func (b *broker) acceptConnections(ctx context.Context, listener net.Listener) {
 
 // serveConnection authenticates raw and passes it to the service that it selects.
 func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
-	stream, peer, err := b.network.AcceptNode(ctx, raw, wire.BatchProtocol, raftProtocol, controlProtocol)
+	stream, peer, err := b.network.AcceptNode(ctx, raw, wire.BatchProtocol, raftProtocol, controlProtocol, registry.Protocol)
 	if err != nil {
 		b.logger.Debug("handshake failed", "error", err)
 		return
@@ -286,6 +289,8 @@ func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 		b.node.ServeConn(stream)
 	case protocol == controlProtocol && isBroker:
 		b.serveControl(ctx, stream)
+	case protocol == registry.Protocol && !isBroker:
+		b.gateways.ServeHeartbeats(stream, peer.ID)
 	default:
 		b.logger.Warn("connection refused: the peer may not use the protocol", "peer", peer.String(), "protocol", protocol)
 	}

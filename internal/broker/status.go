@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -27,6 +28,7 @@ type description struct {
 	// Ledgers has one element for each shard, hosted or not.
 	Ledgers    []ledger.Status
 	PublicKeys []protocol.PublicKey
+	Gateways   []registry.Host
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
@@ -34,7 +36,7 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *
 	if err := b.keys.reload(); err != nil {
 		b.logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys()}
+	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts()}
 	for _, s := range b.shards {
 		result.Ledgers = append(result.Ledgers, s.ledger.Status())
 	}
@@ -94,8 +96,9 @@ func buildStatus(answers []controlAnswer[description], members []replica.Member,
 				entry.ReplicaCount++
 			}
 		}
-		status.Brokers = append(status.Brokers, entry)
+		status.Brokers, status.Gateways = append(status.Brokers, entry), append(status.Gateways, answer.result.Gateways...)
 	}
+	status.Gateways = registry.MergeHosts(status.Gateways)
 	return status
 }
 

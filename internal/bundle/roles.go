@@ -8,11 +8,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/httpserver"
 )
 
 // backupEnvironmentName is the file with the backup's admin token.
@@ -73,11 +71,9 @@ func listPrivilegedKeys(directory string) (names []string) {
 func isPublic(role config.Role) bool { return role == config.RoleGateway || role == config.RoleOrigin }
 
 // CheckPublicRole returns an error if a gateway or an origin could read a
-// privileged key. A cluster whose brokers are all on loopback is a local one, and
-// shares one directory.
+// privileged key. The roles of a local cluster share one directory.
 func CheckPublicRole(cluster *config.Cluster, role config.Role) error {
-	isDeployed := slices.ContainsFunc(cluster.Brokers, func(node config.Node) bool { return !httpserver.IsLoopback(node.Address) })
-	if names := listPrivilegedKeys(cluster.Directory); isDeployed && len(names) > 0 {
+	if names := listPrivilegedKeys(cluster.Directory); !cluster.IsLocal() && len(names) > 0 {
 		return fmt.Errorf("the %[1]s faces the internet, but can read %[2]s in %[3]s; give it a directory and a user of its own, with `chunkpay bundle` and `chunkpay join`",
 			role, strings.Join(names, ", "), cluster.Directory)
 	}

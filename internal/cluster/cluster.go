@@ -108,7 +108,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 
 func (c *Cluster) create() error {
 	brokerCount, gatewayCount := cmp.Or(c.options.BrokerCount, 3), cmp.Or(c.options.GatewayCount, 2)
-	addresses, err := c.reserveAddresses(1 + 2*brokerCount + 2*gatewayCount)
+	addresses, err := c.ReserveAddresses(1 + 2*brokerCount + 2*gatewayCount)
 	if err != nil {
 		return err
 	}
@@ -154,6 +154,8 @@ func (c *Cluster) tryLock(path string) (bool, error) {
 	lock := flock.New(path)
 	locked, err := lock.TryLock()
 	if locked {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		c.locks = append(c.locks, lock)
 	}
 	return locked, err

@@ -16,8 +16,8 @@ const (
 	portBlockCount = 256
 )
 
-// reserveAddresses returns count free loopback addresses.
-func (c *Cluster) reserveAddresses(count int) ([]string, error) {
+// ReserveAddresses returns count loopback addresses that stay free until Stop.
+func (c *Cluster) ReserveAddresses(count int) ([]string, error) {
 	var addresses []string
 	for _, block := range rand.Perm(portBlockCount) {
 		// An error means that the lock file belongs to another user.

@@ -45,6 +45,7 @@ type Cluster struct {
 	Broker      BrokerSettings  `toml:"broker"`
 	Gateway     GatewaySettings `toml:"gateway"`
 	GatewayPool GatewayPool     `toml:"gateway_pool,omitempty"`
+	Monitoring  Monitoring      `toml:"monitoring,omitempty"`
 	Brokers     []Node          `toml:"brokers"`
 	Gateways    []Node          `toml:"gateways"`
 }

@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"slices"
+
+	"github.com/novellastream/chunkpay/internal/httpserver"
 )
 
 // ListNode adds node to the configuration file.
@@ -42,4 +44,9 @@ func (c *Cluster) setNodes(role Role, nodes []Node) {
 	} else {
 		c.Gateways = nodes
 	}
+}
+
+// IsLocal reports whether the cluster runs on one machine, with every broker on loopback.
+func (c *Cluster) IsLocal() bool {
+	return !slices.ContainsFunc(c.Brokers, func(node Node) bool { return !httpserver.IsLoopback(node.Address) })
 }

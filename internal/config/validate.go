@@ -30,7 +30,7 @@ func (c *Cluster) validate(unknownKeys []toml.Key) error {
 	case c.Login.Issuer == "" || c.Login.Audience == "" || c.Login.JWKS == "":
 		return errors.New("login.issuer, login.audience and login.jwks must not be empty")
 	}
-	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate())
+	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate(), c.Monitoring.validate())
 }
 
 func (p *Payments) validate() error {

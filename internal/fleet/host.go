@@ -11,9 +11,11 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
+	"github.com/novellastream/chunkpay/internal/registry"
 )
 
 const (
@@ -86,6 +88,18 @@ func RunHost(ctx context.Context, options Options) error {
 		return err
 	}
 	defer adminListener.Close()
+	// Heartbeats outlive ctx, so that a host is listed until it has drained.
+	registered, deregister := context.WithCancel(context.WithoutCancel(ctx))
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	defer deregister()
+	hostName, _ := os.Hostname() // The name is only displayed.
+	host := registry.Host{Name: hostName, AdminAddress: adminListener.Addr().String()}
+	for _, broker := range options.Cluster.Brokers {
+		heartbeats.Go(func() {
+			registry.SendHeartbeats(registered, host, func(ctx context.Context) (net.Conn, error) { return network.DialBroker(ctx, broker, registry.Protocol) })
+		})
+	}
 	adminListener = tls.NewListener(adminListener, network.AdminServerTLS())
 	logger := slog.With("gateway", options.Identity.ID)
 	if options.ProcessCount > 1 {

@@ -1,128 +1,113 @@
-// Package statuspage serves a read-only page with a cluster's shards, viewers,
-// peer share, latency and audit. It shows nothing about any one account.
+// Package statuspage serves the reports of package health as a live, read-only page.
 package statuspage
 
 import (
 	"context"
-	_ "embed"
+	"embed"
 	"fmt"
 	"html/template"
-	"math"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/health"
+	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
-	// The page queries the cluster on request, and at most this often.
-	refreshInterval = 2 * time.Second
-	auditInterval   = 5 * time.Minute
-
-	scrapeTimeout = 2 * time.Second
-	queryTimeout  = 10 * time.Second
-	noValue       = "–"
+	pollInterval = 2 * time.Second
+	// historyLength is the time that the plots cover.
+	historyLength = 5 * time.Minute
+	// The audit is repeated only while someone looks, and sooner after a failure.
+	auditInterval      = 5 * time.Minute
+	auditRetryInterval = 10 * time.Second
+	auditTimeout       = 30 * time.Second
 )
 
-//go:embed page.html
-var pageText string
+//go:embed page.html page.css page.js
+var files embed.FS
 
-var pageTemplate = template.Must(template.New("page").Parse(pageText))
-
-// view is the content of the page. Rates cover the time since the previous view.
-type view struct {
-	ClusterID                        string
-	Time, AuditTime                  time.Time
-	Status                           *admin.Status
-	Audit                            *admin.Audit
-	StatusErr, AuditErr              error
-	ViewerCount                      int
-	GatewayCount, GatewayUpCount     int
-	PeerShare, TokenRate, LatencyP99 string
-}
+var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{"splitCode": splitCode}).ParseFS(files, "page.html"))
 
 // Page is an http.Handler. It has no login, so it answers only requests that
 // name it by IP address or as localhost, which rules out DNS rebinding.
 type Page struct {
-	cluster *config.Cluster
-	admin   *adminclient.Client
-	scraper *http.Client
+	monitor *health.Monitor
+	mux     *http.ServeMux
+	// isViewed is set by each request, and cleared by each audit.
+	isViewed atomic.Bool
 
-	mutex             sync.Mutex
-	view              view
-	gateways, brokers interval
+	mutex  sync.Mutex
+	report *health.Report
+	// observeErr is the failure of the last observation, which leaves report as it was.
+	observeErr error
+	history    []sample
 }
 
-// New returns the page of cluster. The audit needs the operator or billing role.
-func New(cluster *config.Cluster, client *adminclient.Client) (*Page, error) {
-	tlsConfig, err := cluster.LoadAdminTLS()
-	if err != nil {
-		return nil, err
+// New returns a page that shows nothing new until Run is called.
+func New(monitor *health.Monitor) *Page {
+	p := &Page{monitor: monitor, mux: http.NewServeMux()}
+	p.isViewed.Store(true)
+	for pattern, name := range map[string]string{"GET /{$}": "page.html", "GET /content": "content"} {
+		p.mux.HandleFunc(pattern, func(writer http.ResponseWriter, _ *http.Request) {
+			p.isViewed.Store(true)
+			writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+			// An error means that the browser has disconnected.
+			_ = pageTemplate.ExecuteTemplate(writer, name, p.buildView())
+		})
 	}
-	scraper := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-	return &Page{cluster: cluster, admin: client, scraper: scraper}, nil
+	p.mux.Handle("GET /page.css", http.FileServerFS(files))
+	p.mux.Handle("GET /page.js", http.FileServerFS(files))
+	return p
 }
 
 func (p *Page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if host, _, _ := net.SplitHostPort(request.Host); host != "localhost" && net.ParseIP(host) == nil {
-		http.Error(writer, fmt.Sprintf("host %q is not localhost or an IP address with a port", request.Host), http.StatusForbidden)
+	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
+		http.Error(writer, fmt.Sprintf("host %q is not localhost or an IP address", request.Host), http.StatusForbidden)
 		return
 	}
-	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:")
-	// An error means that the browser has disconnected.
-	_ = pageTemplate.Execute(writer, p.getView(request.Context()))
+	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
+	writer.Header().Set("Cache-Control", "no-store")
+	p.mux.ServeHTTP(writer, request)
 }
 
-func (p *Page) getView(ctx context.Context) view {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Since(p.view.Time) < refreshInterval {
-		return p.view
+// Run observes the cluster until ctx ends, whether or not anyone looks, so that the
+// first view has current rates and their history.
+func (p *Page) Run(ctx context.Context) {
+	var audits sync.WaitGroup
+	defer audits.Wait()
+	audits.Go(func() { p.repeatAudit(ctx) })
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		p.recordReport(p.monitor.Observe(ctx))
+		_ = sleep.Until(ctx, startTime.Add(pollInterval)) // The loop checks ctx.
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
-	defer cancel()
-	v := &p.view
-	v.ClusterID = p.cluster.ID
-	p.updateMetrics(ctx)
-	v.Status, v.StatusErr = p.admin.GetStatus(ctx)
-	if v.StatusErr == nil && v.Status.Serving && (v.AuditErr != nil || time.Since(v.AuditTime) >= auditInterval) {
-		v.AuditTime = time.Now()
-		v.Audit, v.AuditErr = p.admin.RunAudit(ctx)
-	}
-	return p.view
 }
 
-func (p *Page) updateMetrics(ctx context.Context) {
-	p.gateways = interval{p.gateways.after, scrapeNodes(ctx, p.scraper, p.cluster.Gateways)}
-	p.brokers = interval{p.brokers.after, scrapeNodes(ctx, p.scraper, p.cluster.Brokers)}
-	v := &p.view
-	elapsed := time.Since(v.Time)
-	v.Time, v.ViewerCount, v.GatewayUpCount, v.GatewayCount = time.Now(), 0, 0, len(p.cluster.Gateways)
-	var peerBytes, originBytes float64
-	for _, gateway := range p.gateways.after {
-		if gateway != nil {
-			v.GatewayUpCount++
-			v.ViewerCount += int(gateway.getValue("chunkpay_gateway_viewers", ""))
-			peerBytes += gateway.getValue("chunkpay_gateway_reported_bytes_total", "peer")
-			originBytes += gateway.getValue("chunkpay_gateway_reported_bytes_total", "origin")
+func (p *Page) repeatAudit(ctx context.Context) {
+	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
+		if delay = pollInterval; p.isViewed.Swap(false) {
+			audit, cancel := context.WithTimeout(ctx, auditTimeout)
+			if delay = auditInterval; p.monitor.RunAudit(audit) != nil {
+				delay = auditRetryInterval
+			}
+			cancel()
 		}
 	}
-	v.PeerShare = formatValue("%.1f%%", 100*peerBytes/(peerBytes+originBytes))
-	v.LatencyP99 = formatValue("≤ %.3g ms", 1000*p.brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99))
-	v.TokenRate = noValue
-	if p.brokers.before != nil {
-		tokenCount := p.brokers.sumIncrease(func(m nodeMetrics) float64 { return m.getValue("chunkpay_broker_credited_tokens_total", "") })
-		v.TokenRate = formatValue("%.0f", tokenCount/elapsed.Seconds())
-	}
 }
 
-func formatValue(format string, value float64) string {
-	if math.IsNaN(value) {
-		return noValue
+func (p *Page) recordReport(report *health.Report, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.observeErr = err; err != nil {
+		return
 	}
-	return fmt.Sprintf(format, value)
+	// Round(0) selects the wall clock, which unlike the monotonic one counts a suspension.
+	p.report, p.history = report, append(p.history, sample{report.Time.Round(0), report.Rates.ListIndicators()})
+	for report.Time.Sub(p.history[0].time) > historyLength {
+		p.history = p.history[1:]
+	}
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/statuspage"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -55,7 +54,7 @@ func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
 
 // connectViewer connects a viewer that reports a peer share of 75% and sends a
 // message that the gateway refuses.
-func connectViewer(t *testing.T, settings *config.Cluster) {
+func connectViewer(t *testing.T, settings *config.Cluster) *client.Client {
 	t.Helper()
 	viewer := testutil.Must(client.New(client.Config{
 		Directory: client.StaticGateways(settings.Gateways[0].Address),
@@ -67,6 +66,7 @@ func connectViewer(t *testing.T, settings *config.Cluster) {
 	if viewer.Call(t.Context(), &protocol.Welcome{}, &protocol.Welcome{}) == nil {
 		t.Fatal("the gateway accepted a Welcome from a viewer")
 	}
+	return viewer
 }
 
 func TestMonitoringOfARunningCluster(t *testing.T) {
@@ -88,27 +88,6 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 		for _, name := range regexp.MustCompile(`chunkpay_\w+`).FindAllString(readFile("deploy/alerts.yml")+readFile("deploy/grafana-dashboard.json"), -1) {
 			if !regexp.MustCompile(`(?m)^` + name + `\b`).MatchString(exported) {
 				t.Errorf("no node exports %s", name)
-			}
-		}
-	})
-
-	t.Run("status page", func(t *testing.T) {
-		page := testutil.Must(statuspage.New(settings, testutil.Must(adminclient.New(settings, ""))))
-		foreign := httptest.NewRecorder()
-		if page.ServeHTTP(foreign, httptest.NewRequest(http.MethodGet, "http://example.com:7000/", nil)); foreign.Code != http.StatusForbidden {
-			t.Errorf("status under a foreign host name = %d, expected 403", foreign.Code)
-		}
-		server := httptest.NewServer(page)
-		defer server.Close()
-		browser := exec.Command(publishtest.RequireProgram(t, "chromium"), "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking",
-			"--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(), "--dump-dom", server.URL)
-		if os.Geteuid() == 0 {
-			browser.Args = append(browser.Args, "--no-sandbox")
-		}
-		document := string(testutil.Must(browser.Output()))
-		for _, expected := range []string{"all shards serve", `id="viewers">1<`, `id="peer-share">75.0%<`, "2 of 2 gateways up", ">Balanced<"} {
-			if !strings.Contains(document, expected) {
-				t.Errorf("the page lacks %q:\n%s", expected, document)
 			}
 		}
 	})

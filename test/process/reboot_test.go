@@ -1,8 +1,6 @@
 package process_test
 
 import (
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -34,11 +32,8 @@ func TestBrokerRefusesARuntimeDirectoryThatRollsBackWithItsDisk(t *testing.T) {
 
 // hasShardAtMinimumQuorum reads the metrics of a broker.
 func (h *harness) hasShardAtMinimumQuorum(brokerIndex int) bool {
-	transport := &http.Transport{TLSClientConfig: h.viewerTLS, DisableKeepAlives: true}
-	response, err := (&http.Client{Transport: transport}).Get("https://" + h.Config.Brokers[brokerIndex].AdminAddress + "/metrics")
-	testutil.RequireNoError(h.t, err)
-	defer response.Body.Close()
-	return regexp.MustCompile(`chunkpay_replica_at_minimum_quorum\{.*\} 1`).Match(testutil.Must(io.ReadAll(response.Body)))
+	metrics := testutil.Must(testutil.FetchText(h.viewerTLS, "https://"+h.Config.Brokers[brokerIndex].AdminAddress+"/metrics"))
+	return regexp.MustCompile(`chunkpay_replica_at_minimum_quorum\{.*\} 1`).MatchString(metrics)
 }
 
 func TestStatusWarnsWhileOneRebootWouldStopAShard(t *testing.T) {

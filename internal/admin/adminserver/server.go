@@ -137,6 +137,7 @@ func New(options Options) (*Server, error) {
 
 func (s *Server) addMonitoring() {
 	httpserver.AddMonitoringRoutes(s.mux, s.options.Metrics, func() (string, error) { return "ok", s.options.Backend.CheckReadiness() })
+	s.mux.HandleFunc("GET /targets", s.serveTargets)
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		s.mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
 			if _, failure := s.authorize(request, []auth.Role{auth.RoleOperator}); failure != nil {

@@ -1,0 +1,134 @@
+package health
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/registry"
+)
+
+const (
+	// maxRateInterval is the longest interval whose mean still counts as a current rate.
+	maxRateInterval = 15 * time.Second
+	// reportWindow covers one report of each player.
+	reportWindow = time.Minute
+)
+
+// Monitor observes one cluster repeatedly. RunAudit may run concurrently with Observe.
+type Monitor struct {
+	// Directory is the cluster directory, which is read again each time, so that
+	// added nodes and renewed certificates need no restart.
+	Directory string
+	// Token is as in [adminclient.New].
+	Token string
+
+	audit atomic.Pointer[auditOutcome]
+
+	hosts        []registry.Host
+	previous     *observation
+	previousTime time.Time
+	// recentReports holds what players have reported within reportWindow.
+	recentReports []playerTotals
+}
+
+type auditOutcome struct {
+	// result is that of the last audit that completed, at resultTime. err is that of the last attempt.
+	result     *admin.Audit
+	resultTime time.Time
+	err        error
+}
+
+type playerTotals struct {
+	time                                                 time.Time
+	peerBytes, originBytes, playSeconds, rebufferSeconds float64
+}
+
+func (m *Monitor) connect() (*config.Cluster, *adminclient.Client, error) {
+	cluster, err := config.Load(m.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := adminclient.New(cluster, m.Token)
+	if err == nil {
+		client.RetryTimeout = 0
+	}
+	return cluster, client, err
+}
+
+// RunAudit audits the ledger, for the following reports, and returns any failure to do so.
+func (m *Monitor) RunAudit(ctx context.Context) error {
+	var outcome auditOutcome
+	if previous := m.audit.Load(); previous != nil {
+		outcome = *previous
+	}
+	_, client, err := m.connect()
+	var result *admin.Audit
+	if err == nil {
+		result, err = client.RunAudit(ctx)
+	}
+	if outcome.err = err; err == nil {
+		outcome.result, outcome.resultTime = result, time.Now()
+	}
+	m.audit.Store(&outcome)
+	return err
+}
+
+// Observe asks every node and judges the answers. Rates need a previous call. It
+// fails only if the cluster directory cannot be read.
+func (m *Monitor) Observe(ctx context.Context) (*Report, error) {
+	cluster, client, err := m.connect()
+	if err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	current, err := observeCluster(ctx, cluster, client, m.hosts)
+	if err != nil {
+		return nil, err
+	}
+	// Round(0) selects the wall clock, which unlike the monotonic one counts a suspension.
+	if m.previous == nil || startTime.Round(0).Sub(m.previousTime) > maxRateInterval {
+		m.previous = new(observation)
+	}
+	report := &Report{ClusterID: cluster.ID, Time: startTime, Level: OK, Problems: []Problem{}, Rates: m.computeRates(current, startTime)}
+	m.hosts, m.previous, m.previousTime = current.hosts, current, startTime.Round(0)
+	report.judgeCluster(current, m.audit.Load())
+	return report, nil
+}
+
+func (m *Monitor) computeRates(current *observation, now time.Time) (result Rates) {
+	gatewayScrape := mergeScrapes(current.gateways)
+	if viewerCount, processCount := gatewayScrape.sumValues(viewersMetric); processCount > 0 {
+		result.ViewerCount = &viewerCount
+	}
+	if brokers := computeRates(mergeScrapes(m.previous.brokers), mergeScrapes(current.brokers)); len(brokers) > 0 {
+		result.TokensPerSecond = new(brokers.sumRates("chunkpay_broker_credited_tokens_total"))
+		result.LatencyP99Seconds, result.LatencyIsAbove = brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99)
+	}
+	gateways := computeRates(mergeScrapes(m.previous.gateways), gatewayScrape)
+	if len(gateways) == 0 {
+		return result
+	}
+	result.RequestsPerSecond = new(gateways.sumRates("chunkpay_gateway_messages_total"))
+	result.RefusalsPerSecond = new(gateways.sumRates("chunkpay_gateway_refusals_total"))
+	result.overloadsPerSecond = gateways[series{"chunkpay_gateway_refusals_total", "overloaded"}]
+
+	seconds := now.Sub(m.previousTime).Seconds()
+	m.recentReports = append(m.recentReports, playerTotals{
+		now.Round(0), seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "peer"}], seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "origin"}],
+		seconds * gateways.sumRates("chunkpay_gateway_reported_play_seconds_total"), seconds * gateways.sumRates("chunkpay_gateway_reported_rebuffer_seconds_total"),
+	})
+	for now.Sub(m.recentReports[0].time) > reportWindow {
+		m.recentReports = m.recentReports[1:]
+	}
+	var sum playerTotals
+	for _, totals := range m.recentReports {
+		sum.peerBytes, sum.originBytes = sum.peerBytes+totals.peerBytes, sum.originBytes+totals.originBytes
+		sum.playSeconds, sum.rebufferSeconds = sum.playSeconds+totals.playSeconds, sum.rebufferSeconds+totals.rebufferSeconds
+	}
+	result.PeerShare, result.RebufferShare = divide(sum.peerBytes, sum.peerBytes+sum.originBytes), divide(sum.rebufferSeconds, sum.playSeconds)
+	return result
+}

@@ -1,0 +1,170 @@
+//go:build linux
+
+// Package fleet_test runs a gateway pool as an operator does: from bundles, and
+// behind real proxies.
+package fleet_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
+)
+
+const testTimeout = time.Minute
+
+// pool is a cluster whose gateways the test starts.
+type pool struct {
+	*cluster.Cluster
+	t          *testing.T
+	bundlePath string
+}
+
+func startPool(t *testing.T) *pool {
+	p := &pool{t: t, bundlePath: filepath.Join(t.TempDir(), "gateway.bundle")}
+	p.Cluster = clustertest.Start(t, cluster.Options{Configure: func(settings *config.Cluster) {
+		settings.ShardCount, settings.GatewayPool.Address, settings.Gateways = 4, settings.Gateways[0].Address, nil
+	}})
+	p.requireCommand("bundle", "gateway", "--output", p.bundlePath)
+	return p
+}
+
+func (p *pool) reserveAddress() string { return testutil.Must(p.ReserveAddresses(1))[0] }
+
+func (p *pool) runCommand(arguments ...string) (string, error) {
+	command := exec.Command(clustertest.BuildExecutable(p.t), arguments...)
+	command.Env = append(os.Environ(), "CHUNKPAY_DIR="+p.Config.Directory)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func (p *pool) requireCommand(arguments ...string) string {
+	p.t.Helper()
+	output, err := p.runCommand(arguments...)
+	if err != nil {
+		p.t.Fatalf("chunkpay %v: %v\n%s", arguments, err, output)
+	}
+	return output
+}
+
+func (p *pool) waitForStatus(expectedOutput string) {
+	p.t.Helper()
+	var output string
+	defer func() {
+		if p.t.Failed() {
+			p.t.Log(output)
+		}
+	}()
+	testutil.WaitUntil(p.t, testTimeout, "status prints "+expectedOutput, func() bool {
+		output, _ = p.runCommand("status")
+		return strings.Contains(output, expectedOutput)
+	})
+}
+
+// daemon is a process that ends with the test.
+type daemon struct {
+	*os.Process
+	exited chan struct{}
+	err    error
+}
+
+func startDaemon(t *testing.T, name string, arguments ...string) *daemon {
+	command := exec.Command(name, arguments...)
+	command.Stderr = t.Output()
+	testutil.RequireNoError(t, command.Start())
+	d := &daemon{Process: command.Process, exited: make(chan struct{})}
+	go func() {
+		d.err = command.Wait()
+		close(d.exited)
+	}()
+	t.Cleanup(func() { _ = d.stop() }) // A test that depends on the exit status calls stop itself.
+	return d
+}
+
+func (d *daemon) stop() error {
+	_ = d.Signal(syscall.SIGTERM) // The process may have exited.
+	<-d.exited
+	return d.err
+}
+
+// listChildren returns the IDs of the child processes.
+func (d *daemon) listChildren() (ids []int) {
+	for _, path := range testutil.Must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", d.Pid))) {
+		text, _ := os.ReadFile(path) // The thread may have ended.
+		for field := range strings.FieldsSeq(string(text)) {
+			ids = append(ids, testutil.Must(strconv.Atoi(field)))
+		}
+	}
+	return ids
+}
+
+// host is a gateway host, with a directory of its own.
+type host struct {
+	*daemon
+	directory, address, adminAddress string
+}
+
+func (p *pool) startHost(address string, processCount int) *host {
+	directory := p.t.TempDir()
+	p.requireCommand("join", p.bundlePath, "--dir", directory)
+	h := &host{directory: directory, address: address, adminAddress: p.reserveAddress()}
+	h.daemon = startDaemon(p.t, clustertest.BuildExecutable(p.t),
+		"gateway", "--dir", directory, "--listen", address, "--admin-listen", h.adminAddress, "--processes", strconv.Itoa(processCount))
+	testutil.WaitUntil(p.t, testTimeout, "the host is ready", func() bool {
+		_, err := p.fetchText("https://" + h.adminAddress + "/readyz")
+		return err == nil
+	})
+	return h
+}
+
+// fetchText returns the body of a response from a host's admin address, if it has status 200.
+func (p *pool) fetchText(url string) (string, error) {
+	settings := testutil.Must(p.Config.LoadAdminTLS())
+	settings.ServerName = config.PoolIdentity.FormatServerName()
+	return testutil.FetchText(settings, url)
+}
+
+func waitForPort(t *testing.T, address string) {
+	testutil.WaitUntil(t, testTimeout, address+" accepts connections", func() bool {
+		connection, err := net.Dial("tcp", address)
+		return err == nil && connection.Close() == nil
+	})
+}
+
+// connectViewer connects a new account through the public address.
+func (p *pool) connectViewer(settings *tls.Config, handlers client.Handlers) *client.Client {
+	p.t.Helper()
+	viewer := testutil.Must(client.New(client.Config{
+		Directory: client.StaticGateways(p.Config.GatewayPool.Address),
+		Login:     client.StaticLogin(testutil.Must(testutil.Must(p.Config.LoadLoginIssuer()).IssueToken(rand.Text(), time.Hour, auth.Claims{}))),
+		Dialer:    &client.TLSDialer{TLS: settings}, Handlers: handlers,
+	}))
+	p.t.Cleanup(viewer.Abort)
+	p.requireBalance(viewer)
+	return viewer
+}
+
+// requireBalance waits until viewer has reached the ledger.
+func (p *pool) requireBalance(viewer *client.Client) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.t.Context(), testTimeout)
+	defer cancel()
+	_, err := viewer.GetBalance(ctx)
+	testutil.RequireNoError(p.t, err)
+}
