@@ -147,7 +147,7 @@ func (c *Client) Close(ctx context.Context) error {
 // isDrained reports whether Close has nothing left to wait for. Releases are not
 // acknowledged, so they are not worth a reconnection.
 func (c *Client) isDrained() bool {
-	canRelease := c.link != nil && (c.link.writing || len(c.releases) > 0)
+	canRelease := c.link != nil && (c.link.writing || c.earner.retiring || len(c.releases) > 0)
 	return c.redeemer.isEmpty() && !c.openInFlight && !canRelease && !c.hasCallbacks()
 }
 

@@ -251,6 +251,8 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 			balance.Cash, s.billSpent = balance.Cash-purchase.Amount, s.billSpent+purchase.Amount
 			return &protocol.Purchased{Balance: *balance}
 		})
+	case protocol.TypeRetireHandles:
+		return new(protocol.HandlesRetired)
 	case protocol.TypeRedeem:
 		reply := new(protocol.Redeemed)
 		for _, redemption := range decodeMessage[protocol.Redeem](message).Redemptions {
@@ -318,8 +320,11 @@ func (s *fakeService) applyOpen(payer payword.AccountID, open *protocol.Open) Me
 
 func (s *fakeService) applyRedemption(redemption *payword.Redemption, fromPayee bool) protocol.RedeemResult {
 	terms := &redemption.Terms
-	if !s.authenticator.VerifyAnchor(terms, &redemption.Anchor) || redemption.VerifyToken() != nil || redemption.Final && !fromPayee {
+	if !s.authenticator.VerifyAnchor(terms, &redemption.Anchor) || redemption.VerifyToken() != nil {
 		panic("the client submitted an invalid redemption")
+	}
+	if redemption.Final && !fromPayee {
+		return protocol.RedeemResult{Code: protocol.CodeForbidden}
 	}
 	chain := s.chains[terms.Chain.Sequence]
 	if chain.closed {

@@ -281,9 +281,10 @@ func (p *Payer) setRefusal(refusal *Error) {
 	}
 }
 
-// releaseCommitment asks the payee to finalize an unused chain. If the signal is
-// lost, the escrow returns when the chain's epoch is sealed.
+// releaseCommitment asks the payee to finalize an unused chain, and the ledger too in case
+// the payee has left. If both fail, the escrow returns when the chain's epoch is sealed.
 func (c *Client) releaseCommitment(peer PeerID, commitment *payword.Commitment, now time.Time) {
+	c.redeemer.cancelCommitment(commitment, now)
 	if len(c.releases) == 0 {
 		c.releaseDeadline = now.Add(releaseDelay)
 	}

@@ -199,6 +199,9 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 		return claim.unsentSince
 	}
 	deadline := claim.unsentSince.Add(r.maxTokenAge)
+	if claim.isCancellation() {
+		deadline = claim.unsentSince.Add(maxCancellationAge)
+	}
 	if claim.countUnredeemed()*amountTriggerDivisor >= r.policy.MaxUnredeemedTokens {
 		deadline = findEarliest(deadline, claim.newestTokenAt)
 	}
@@ -228,6 +231,7 @@ func (r *redeemer) startRedemptions(now, horizon time.Time) {
 	for _, candidate := range r.claims {
 		switch {
 		case !candidate.isSubmittable() || candidate.retryAt.After(now):
+		case candidate.isCancellation() && now.Sub(candidate.unsentSince) < minCancellationAge && !isDue(r.findClaimDeadline(candidate), now):
 		case candidate.source == SourcePayer:
 			r.submitClaims([]*claim{candidate}, now)
 		default:

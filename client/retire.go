@@ -12,6 +12,14 @@ import (
 // releases. The ledger accepts the cancellation if the payee has retired its handle
 // without listing the chain (journal/session-endings.md).
 
+const (
+	// A cancellation joins any frame after minCancellationAge, by which time the
+	// retirement of a payee that left has arrived. It forces one at maxCancellationAge,
+	// which is well within the time for which the ledger keeps that retirement.
+	minCancellationAge = 2 * time.Second
+	maxCancellationAge = 30 * time.Second
+)
+
 // retireHandles stops accepting tokens under the current handles, and returns the message
 // that says so, or nil if there is none to send. No payee may be open.
 func (e *earner) retireHandles() *protocol.RetireHandles {
@@ -44,6 +52,13 @@ func (r *redeemer) listEarnedChains() (chains []payword.ChainID) {
 	}
 	return chains
 }
+
+// cancelCommitment arranges one attempt to finalize an unused chain as its payer.
+func (r *redeemer) cancelCommitment(commitment *payword.Commitment, now time.Time) {
+	r.addPayerClaim(payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token, Final: true}, now)
+}
+
+func (c *claim) isCancellation() bool { return c.source == SourcePayer && c.redemption.Final }
 
 // retireHandles lets payers free the chains that they opened for this process and that
 // it will never see. A viewer that has offered no upload has none.

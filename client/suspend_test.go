@@ -1,11 +1,14 @@
 package client
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -80,6 +83,25 @@ func TestResumedClientAcceptsOnlyNewChains(t *testing.T) {
 		f.requireSettlement(7)
 		uploader.Resume()
 		requireError(t, uploader.NewPayee(downloader.Account()).Reserve(1), ErrClosed)
+	})
+}
+
+func TestRetiredHandleEarnsNothingMore(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		f.startPair(downloader, uploader).transferChunks(1)
+		_, unseen := f.openChain(downloader, uploader)
+		f.takeFrames("uploader")
+		uploader.Suspend()
+		messages := f.takeFrames("uploader")[0].messages
+		index := slices.IndexFunc(messages, func(message protocol.RawMessage) bool { return message.Type() == protocol.TypeRetireHandles })
+		expected := protocol.RetireHandles{Nonces: []payword.Nonce{unseen.Terms.Payee.Nonce}, Kept: []payword.ChainID{f.chains[0].terms.Chain}}
+		if retirement := decodeMessage[protocol.RetireHandles](messages[index]); !reflect.DeepEqual(*retirement, expected) {
+			t.Errorf("the retirement is %+v, expected %+v", *retirement, expected)
+		}
+		// The payer may now finalize this chain, so its tokens would be worthless.
+		uploader.Resume()
+		requireError(t, uploader.NewPayee(downloader.Account()).AcceptCommitment(unseen), ErrUnknownHandle)
 	})
 }
 
