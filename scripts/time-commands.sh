@@ -64,6 +64,11 @@ time_command chargeback 3 chunkpay chargeback viewer-@ card-@
 time_command bill-amount 3 chunkpay bill-amount viewer-@ 1000
 time_command spend 3 chunkpay spend viewer-@ 1000 --on bill
 time_command freeze 3 chunkpay freeze viewer-@
+time_command adjust 3 chunkpay adjust viewer-@ --class cash --amount -1000 --reference correction-@ --reason timing
+time_command 'deposit --expires' 3 chunkpay deposit viewer-@ 1000 --class promo --expires 2100-01-01
+time_command lower-allowance 3 chunkpay lower-allowance viewer-@ 0 --reference cancellation-@
+time_command grant-quality 3 chunkpay grant-quality viewer-@ 1h --reference grant-@
+time_command erase 3 chunkpay erase viewer-1@
 time_command audit 3 chunkpay audit
 time_command 'period close' 3 chunkpay period close @
 time_command 'period show' 3 chunkpay period show 1
@@ -93,4 +98,6 @@ chunkpay audit >/dev/null
 
 for repeat in 1 2 3; do write_deposits $((account_count + repeat * 1000000)) 1000000 >"deposits-$repeat.csv"; done
 time_command 'deposit --csv, a million rows' 3 chunkpay deposit --csv deposits-@.csv
+for repeat in 1 2 3; do sed 's/,class//; s/,cash,/,paid-/' "deposits-$repeat.csv" >"invoices-$repeat.csv"; done
+time_command 'pay-invoices, a million rows' 3 chunkpay pay-invoices invoices-@.csv
 chunkpay audit >/dev/null

@@ -30,18 +30,23 @@ func configureAdminCommand(command *cobra.Command, run func(client *adminclient.
 	return command
 }
 
-// writeItem applies one item through a bulk method of the admin client, and
-// prints the result with the line that describeResult returns.
-func writeItem[Item any](
-	command *cobra.Command, item Item,
-	write func(context.Context, []Item) ([]admin.Result, error), describeResult func(admin.Result) string,
-) error {
-	results, err := write(command.Context(), []Item{item})
+// sendItem applies one write, and returns a refusal as an error.
+func sendItem[Item admin.Write](ctx context.Context, client *adminclient.Client, item Item) (admin.Result, error) {
+	if err := item.Validate(); err != nil {
+		return admin.Result{}, err
+	}
+	results, err := adminclient.SendWrites(ctx, client, []Item{item})
+	if err != nil {
+		return admin.Result{}, err
+	}
+	return results[0], results[0].Err()
+}
+
+// writeItem applies one write, and prints the result with the text that describeResult returns.
+func writeItem[Item admin.Write](command *cobra.Command, client *adminclient.Client, item Item, describeResult func(admin.Result) string) error {
+	result, err := sendItem(command.Context(), client, item)
 	if err != nil {
 		return err
 	}
-	if err := results[0].Err(); err != nil {
-		return err
-	}
-	return printResult(command, results[0], func(output io.Writer) { fmt.Fprintln(output, describeResult(results[0])) })
+	return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, describeResult(result)) })
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,9 @@ func newBalanceCommand() *cobra.Command {
 		}
 		return printResult(command, account, func(output io.Writer) {
 			printBalance(output, account.Balance)
+			if expiry := time.Unix(account.QualityExpiresAt, 0); expiry.After(time.Now()) {
+				fmt.Fprintf(output, "Premium quality lasts until %s.\n", expiry.Format(time.RFC3339))
+			}
 			if account.Frozen {
 				fmt.Fprintln(output, "The account is frozen.")
 			}

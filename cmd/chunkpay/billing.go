@@ -29,7 +29,7 @@ func newBillAmountCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeItem(command, admin.BillAmount{Account: arguments[0], Amount: amount}, client.SetBillAmounts, func(admin.Result) string {
+		return writeItem(command, client, admin.BillAmount{Account: arguments[0], Amount: amount}, func(admin.Result) string {
 			return fmt.Sprintf("%s may spend up to %d on the bill in this period.", arguments[0], amount)
 		})
 	})
@@ -45,7 +45,7 @@ func newChargebackCommand() *cobra.Command {
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		chargeback := admin.Chargeback{Account: arguments[0], Reference: arguments[1]}
-		return writeItem(command, chargeback, client.ChargeBack, func(result admin.Result) string {
+		return writeItem(command, client, chargeback, func(result admin.Result) string {
 			if result.Duplicate {
 				return fmt.Sprintf("Reference %s was charged back before; nothing changed.", chargeback.Reference)
 			}
@@ -64,7 +64,7 @@ func newFreezeCommand() *cobra.Command {
 	}
 	undo := command.Flags().Bool("undo", false, "unfreeze the account")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		return writeItem(command, admin.Freeze{Account: arguments[0], Frozen: !*undo}, client.SetFrozen, func(admin.Result) string {
+		return writeItem(command, client, admin.Freeze{Account: arguments[0], Frozen: !*undo}, func(admin.Result) string {
 			if *undo {
 				return arguments[0] + " is not frozen."
 			}

@@ -24,21 +24,25 @@ func newDepositCommand() *cobra.Command {
 		Short:   "Credit accounts, once for each billing reference",
 		Long: "Credit accounts, once for each billing reference. Amounts are in micro-credits. An allowance is\n" +
 			"topped up to the amount; cash and promo are added.\n\n" +
-			"A CSV file has the columns account, amount, class and reference, and optionally disputable. All of\n" +
-			"it is checked before any deposit is sent, and importing it again credits nothing twice.",
+			"A CSV file has the columns account, amount, class and reference, and optionally disputable and expires.\n" +
+			"All of it is checked before any deposit is sent, and importing it again credits nothing twice.",
 		Example: "  chunkpay deposit alice 5000000 --class allowance --reference invoice-1041\n  chunkpay deposit --csv march.csv",
 	}
 	flags := command.Flags()
 	flags.TextVar(&deposit.Class, "class", payword.Cash, "credit `class`: cash, allowance or promo")
 	flags.StringVar(&deposit.Reference, "reference", "", "unique billing reference (default: random)")
 	flags.BoolVar(&deposit.Disputable, "disputable", false, "allow a later chargeback")
+	flags.Func("expires", "take back the unused rest of a promo deposit at this `time`, such as 2027-04-01 (UTC)", func(text string) (err error) {
+		deposit.ExpiresAt, err = depositcsv.ParseExpiry(text)
+		return err
+	})
 	flags.StringVar(&csvPath, "csv", "", "import the deposits in this `file`")
 	command.MarkFlagsMutuallyExclusive("csv", "class")
 	command.MarkFlagsMutuallyExclusive("csv", "reference")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		switch {
 		case csvPath != "" && len(arguments) == 0:
-			return importDeposits(command, client, csvPath, deposit.Disputable)
+			return importDeposits(command, client, csvPath, depositcsv.Options{Disputable: deposit.Disputable, ExpiresAt: deposit.ExpiresAt})
 		case csvPath == "" && len(arguments) == 2:
 			return sendDeposit(command, client, deposit, arguments[0], arguments[1])
 		}
@@ -54,7 +58,7 @@ func sendDeposit(command *cobra.Command, client *adminclient.Client, deposit adm
 	if deposit.Reference == "" {
 		deposit.Reference = rand.Text()
 	}
-	err = writeItem(command, deposit, client.Deposit, func(result admin.Result) string {
+	err = writeItem(command, client, deposit, func(result admin.Result) string {
 		if result.Duplicate {
 			return fmt.Sprintf("Reference %s was deposited before; nothing changed.", deposit.Reference)
 		}

@@ -27,7 +27,10 @@ type importSummary struct {
 	DuplicateCount int          `json:"duplicate_count"`
 	Refused        []refusedRow `json:"refused"`
 
-	mutex sync.Mutex
+	// send applies rows. onAcknowledged, if set, receives each acknowledged row, under mutex.
+	send           func(ctx context.Context, rows []depositcsv.Row) ([]admin.Result, error)
+	onAcknowledged func(depositcsv.Row, admin.Result)
+	mutex          sync.Mutex
 }
 
 type refusedRow struct {
@@ -35,38 +38,60 @@ type refusedRow struct {
 	Code protocol.Code `json:"code"`
 }
 
-func importDeposits(command *cobra.Command, client *adminclient.Client, path string, disputable bool) error {
+func importDeposits(command *cobra.Command, client *adminclient.Client, path string, options depositcsv.Options) error {
+	summary := &importSummary{Refused: []refusedRow{}, send: func(ctx context.Context, rows []depositcsv.Row) ([]admin.Result, error) {
+		deposits := make([]admin.Deposit, len(rows))
+		for index, row := range rows {
+			deposits[index] = row.Deposit
+		}
+		return client.Deposit(ctx, deposits)
+	}}
+	if err := summary.importFile(command.Context(), path, options); err != nil {
+		return err
+	}
+	err := printResult(command, summary, func(output io.Writer) {
+		summary.printRefusals(output)
+		fmt.Fprintf(output, "Applied %d deposits; %d were deposited before.\n", summary.AppliedCount, summary.DuplicateCount)
+	})
+	return cmp.Or(err, summary.checkRefusals(path))
+}
+
+// importFile validates all of the file at path, and then sends its rows.
+func (s *importSummary) importFile(ctx context.Context, path string, options depositcsv.Options) error {
 	input, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	file, err := depositcsv.Open(input, disputable)
+	file, err := depositcsv.Open(input, options)
 	if err != nil {
-		return fmt.Errorf("%s: %w (nothing was deposited)", path, err)
+		return fmt.Errorf("%s: %w (nothing was imported)", path, err)
 	}
 	defer file.Close()
-	summary := &importSummary{Refused: []refusedRow{}}
-	if err := summary.sendFile(command.Context(), client, file); err != nil {
+	if err := s.sendFile(ctx, file); err != nil {
 		return fmt.Errorf("%s is partly imported, and importing it again is safe: %w", path, err)
 	}
-	slices.SortFunc(summary.Refused, func(a, b refusedRow) int { return cmp.Compare(a.Line, b.Line) })
-	err = printResult(command, summary, func(output io.Writer) {
-		for _, row := range summary.Refused {
-			fmt.Fprintf(output, "line %d: %v\n", row.Line, protocol.NewError(row.Code))
-		}
-		fmt.Fprintf(output, "Applied %d deposits; %d were deposited before.\n", summary.AppliedCount, summary.DuplicateCount)
-	})
-	if err == nil && len(summary.Refused) > 0 {
-		err = fmt.Errorf("%s: the ledger refused %d rows", path, len(summary.Refused))
-	}
-	return err
+	slices.SortFunc(s.Refused, func(a, b refusedRow) int { return cmp.Compare(a.Line, b.Line) })
+	return nil
 }
 
-func (s *importSummary) sendFile(ctx context.Context, client *adminclient.Client, file *depositcsv.File) error {
+func (s *importSummary) printRefusals(output io.Writer) {
+	for _, row := range s.Refused {
+		fmt.Fprintf(output, "line %d: %v\n", row.Line, protocol.NewError(row.Code))
+	}
+}
+
+func (s *importSummary) checkRefusals(path string) error {
+	if len(s.Refused) > 0 {
+		return fmt.Errorf("%s: the ledger refused %d rows", path, len(s.Refused))
+	}
+	return nil
+}
+
+func (s *importSummary) sendFile(ctx context.Context, file *depositcsv.File) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(importConcurrency)
-	startRequest := func(rows []depositcsv.Row) { group.Go(func() error { return s.sendRows(ctx, client, rows) }) }
+	startRequest := func(rows []depositcsv.Row) { group.Go(func() error { return s.sendRows(ctx, rows) }) }
 	var rows []depositcsv.Row
 	for row, err := range file.ReadRows() {
 		if err != nil || ctx.Err() != nil {
@@ -83,12 +108,8 @@ func (s *importSummary) sendFile(ctx context.Context, client *adminclient.Client
 	return group.Wait()
 }
 
-func (s *importSummary) sendRows(ctx context.Context, client *adminclient.Client, rows []depositcsv.Row) error {
-	deposits := make([]admin.Deposit, len(rows))
-	for index, row := range rows {
-		deposits[index] = row.Deposit
-	}
-	results, err := client.Deposit(ctx, deposits)
+func (s *importSummary) sendRows(ctx context.Context, rows []depositcsv.Row) error {
+	results, err := s.send(ctx, rows)
 	if err != nil {
 		return fmt.Errorf("lines %d to %d: %w", rows[0].Line, rows[len(rows)-1].Line, err)
 	}
@@ -102,6 +123,9 @@ func (s *importSummary) sendRows(ctx context.Context, client *adminclient.Client
 			s.DuplicateCount++
 		default:
 			s.AppliedCount++
+		}
+		if result.Code == protocol.CodeOK && s.onAcknowledged != nil {
+			s.onAcknowledged(rows[index], result)
 		}
 	}
 	return nil

@@ -72,10 +72,15 @@ func printPeriodReport(output io.Writer, report *admin.PeriodReport) {
 	}{
 		{"opening liability", 1, report.OpeningLiability},
 		{"deposited", 1, movements.Deposited},
+		{"adjusted up", 1, movements.AdjustedUp},
 		{"earned", 1, movements.Earned},
 		{"paid for chunks", -1, movements.Redeemed},
 		{"spent on quality", -1, ledger.ClassAmounts{Cash: movements.SpentQuality}},
 		{"spent on bills", -1, ledger.ClassAmounts{Cash: movements.SpentBill}},
+		{"applied to invoices", -1, ledger.ClassAmounts{Cash: movements.InvoicesPaid}},
+		{"adjusted down", -1, movements.AdjustedDown},
+		{"promo expired", -1, ledger.ClassAmounts{Promo: movements.PromoExpired}},
+		{"allowance lowered", -1, ledger.ClassAmounts{Allowance: movements.AllowanceLowered}},
 		{"charged back", -1, movements.ChargedBack},
 		{"debt repaid", -1, movements.DebtRepaid},
 		{"closing liability", 1, report.ClosingLiability},
@@ -84,7 +89,8 @@ func printPeriodReport(output io.Writer, report *admin.PeriodReport) {
 			row.sign*row.amounts.Allowance, row.sign*row.amounts.Promo, row.sign*row.amounts.Cash, row.sign*row.amounts.Sum())
 	}
 	table.Flush()
-	fmt.Fprintf(output, "\nFees: %d. New debt: %d.\n", movements.Fees, movements.DebtIncurred)
+	fmt.Fprintf(output, "\nFees: %d. New debt: %d. Shortfall of corrections: %d. Quality granted: %d s.\n",
+		movements.Fees, movements.DebtIncurred, movements.Shortfall, movements.GrantedQualitySeconds)
 }
 
 func newPeriodExportCommand() *cobra.Command {

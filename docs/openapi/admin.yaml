@@ -177,6 +177,71 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/adjustments:
+    post:
+      operationId: adjust
+      summary: Correct deposits, without taking earnings
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Adjustments'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/allowance-lowerings:
+    post:
+      operationId: lowerAllowances
+      summary: Lower allowances to a level
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AllowanceLowerings'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/invoice-payments:
+    post:
+      operationId: payInvoices
+      summary: Apply earned cash to invoices
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/InvoicePayments'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/quality-grants:
+    post:
+      operationId: grantQuality
+      summary: Extend entitlements at no cost
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/QualityGrants'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/erasures:
+    post:
+      operationId: erase
+      summary: Remove accounts' names, references and reasons
+      x-roles: [billing]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Erasures'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/periods/{period}/close:
     parameters:
     - {name: period, in: path, required: true, schema: {type: integer, format: int64}}
@@ -270,6 +335,18 @@ paths:
           description: Success.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/shards/{shard}/names:
+    parameters:
+    - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: readNames
+      summary: Read the account names of a shard that this broker leads
+      x-roles: [billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Failure'}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, bearerFormat: JWT}
@@ -297,6 +374,7 @@ components:
         class: {$ref: '#/components/schemas/Class'}
         reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
         disputable: {type: boolean, description: Allows a chargeback.}
+        expires_at: {type: string, format: date-time, description: The unused rest of a promo deposit is then taken back.}
     BillAmounts:
       type: object
       additionalProperties: false
@@ -337,6 +415,78 @@ components:
       properties:
         account: {type: string, minLength: 1, maxLength: 255}
         frozen: {type: boolean}
+    Adjustments:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Adjustment'}, maxItems: 10000}
+    Adjustment:
+      type: object
+      additionalProperties: false
+      required: [account, amount, class, reference, reason]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        amount: {type: integer, format: int64, description: Positive or negative.}
+        class: {$ref: '#/components/schemas/Class'}
+        reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
+        reason: {type: string, maxLength: 500, description: Shown in statements.}
+    AllowanceLowerings:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/AllowanceLowering'}, maxItems: 10000}
+    AllowanceLowering:
+      type: object
+      additionalProperties: false
+      required: [account, level, reference]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        level: {type: integer, format: int64, description: 'The most that the account keeps, escrow included.'}
+        reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
+        reason: {type: string, maxLength: 500, description: Shown in statements.}
+    InvoicePayments:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/InvoicePayment'}, maxItems: 10000}
+    InvoicePayment:
+      type: object
+      additionalProperties: false
+      required: [account, amount, reference]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        amount: {type: integer, format: int64, description: The result has the part that earnings covered.}
+        reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
+    QualityGrants:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/QualityGrant'}, maxItems: 10000}
+    QualityGrant:
+      type: object
+      additionalProperties: false
+      required: [account, seconds, reference]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
+        seconds: {type: integer, format: int64}
+        reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
+        reason: {type: string, maxLength: 500, description: Shown in statements.}
+    Erasures:
+      type: object
+      additionalProperties: false
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/Erasure'}, maxItems: 10000}
+    Erasure:
+      type: object
+      additionalProperties: false
+      required: [account]
+      properties:
+        account: {type: string, minLength: 1, maxLength: 255}
     Results:
       type: object
       description: One result for each item, in order.
@@ -350,7 +500,9 @@ components:
       required: [code]
       properties:
         code: {$ref: '#/components/schemas/Code'}
-        amount: {type: integer, format: int64, description: What was credited or reversed.}
+        amount: {type: integer, format: int64, description: What was credited or taken. An adjustment's has the sign of the change.}
+        pending: {type: integer, format: int64, description: 'In escrow, and taken as far as it is refunded.'}
+        shortfall: {type: integer, format: int64, description: 'Already spent, and not taken.'}
         duplicate: {type: boolean, description: An earlier attempt had the effect.}
     Subjects:
       type: object
@@ -435,6 +587,7 @@ components:
         error: {type: string}
         leader_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
+        erasure_pending: {type: boolean, description: The broker has not confirmed that its files reflect every erasure.}
         key_ids: {type: array, items: {type: integer, format: int64}}
     ShardStatus:
       type: object
@@ -506,6 +659,13 @@ components:
         settled: {$ref: '#/components/schemas/ClassAmounts'}
         spent_quality: {type: integer, format: int64}
         spent_bill: {type: integer, format: int64}
+        adjusted_up: {$ref: '#/components/schemas/ClassAmounts'}
+        adjusted_down: {$ref: '#/components/schemas/ClassAmounts'}
+        promo_expired: {type: integer, format: int64}
+        allowance_lowered: {type: integer, format: int64}
+        invoices_paid: {type: integer, format: int64}
+        shortfall: {type: integer, format: int64}
+        granted_quality_s: {type: integer, format: int64}
     ClassAmounts:
       type: object
       additionalProperties: false

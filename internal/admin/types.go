@@ -64,6 +64,8 @@ type BrokerStatus struct {
 	ReplicaCount int    `json:"replica_count"`
 	// KeyIDs lists the ledger keys that are installed on the broker.
 	KeyIDs []uint16 `json:"key_ids"`
+	// ErasurePending reports that the broker has not confirmed that its files reflect every erasure.
+	ErasurePending bool `json:"erasure_pending,omitempty"`
 }
 
 // Member holds the settings that decide which replicas a broker hosts.

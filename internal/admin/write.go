@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/auth"
+	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -63,15 +64,18 @@ type ResultList[Item any] struct {
 // Result is the outcome of one write.
 type Result struct {
 	Code protocol.Code `json:"code"`
-	// Amount is what the write credited or took.
+	// Amount is what the write credited or took. For an Adjustment, it has the sign of the change.
 	Amount int64 `json:"amount,omitempty"`
+	op.Reclaim
 	// Duplicate reports that an earlier attempt already had the effect.
 	Duplicate bool `json:"duplicate,omitempty"`
 }
 
 // NewResult returns the result of an acknowledged write.
 func NewResult(outcome *op.Outcome) Result {
-	return Result{Amount: outcome.Amount, Duplicate: outcome.Duplicate}
+	result := Result{Amount: outcome.Amount, Duplicate: outcome.Duplicate}
+	_ = codec.Decode(outcome.Record, &result.Reclaim) // Without a record, it stays zero.
+	return result
 }
 
 // Err returns nil if the write was acknowledged, and otherwise a *protocol.Error.
@@ -89,6 +93,13 @@ func ValidateAccount(subject string) error {
 
 func validateReference(reference string) error {
 	return validateText("reference", reference, MaxReferenceLength)
+}
+
+func validateOptionalReason(reason string) error {
+	if reason == "" {
+		return nil
+	}
+	return validateText("reason", reason, op.MaxReasonLength)
 }
 
 func validateText(name, text string, maxLength int) error {

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -19,6 +21,8 @@ type Deposit struct {
 	Reference string `json:"reference"`
 	// Disputable marks a payment that may be charged back.
 	Disputable bool `json:"disputable,omitempty"`
+	// ExpiresAt is the time at which the unused rest of a promo deposit is taken back.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 var depositRoute = defineWriteRoute[Deposit]("/v1/deposits", auth.RoleBilling)
@@ -34,6 +38,8 @@ func (d Deposit) Validate() error {
 	classErr := validateClass(d.Class)
 	if d.Disputable && d.Class == payword.Promo {
 		classErr = errors.New("a promo deposit cannot be disputable")
+	} else if !d.ExpiresAt.IsZero() && d.Class != payword.Promo {
+		classErr = fmt.Errorf("a deposit of %v cannot expire; only promo can", d.Class)
 	}
 	return errors.Join(ValidateAccount(d.Account), validateAmount("amount", d.Amount, 1), classErr, validateReference(d.Reference))
 }
@@ -41,6 +47,9 @@ func (d Deposit) Validate() error {
 // BuildOperation implements Write.
 func (d Deposit) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
 	reference, note := op.HashReference(d.Reference), op.Note{Reference: d.Reference}
+	if !d.ExpiresAt.IsZero() {
+		return &op.DepositExpiring{Account: account, Reference: reference, Amount: d.Amount, ExpiresAt: d.ExpiresAt.Unix()}, note
+	}
 	return &op.Deposit{Account: account, Reference: reference, Amount: d.Amount, Class: d.Class, Disputable: d.Disputable}, note
 }
 

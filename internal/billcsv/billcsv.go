@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -39,4 +40,16 @@ func escapeFormulas(text string) string {
 		atCellStart = strings.ContainsRune(";\t\r\n", character) || atCellStart && (unicode.IsSpace(character) || character == '"')
 	}
 	return escaped.String()
+}
+
+// WritePayments writes a header and one row for each payment.
+func WritePayments(output io.Writer, payments []admin.InvoicePayment) error {
+	writer := csv.NewWriter(output)
+	// The writer keeps its first error for Error.
+	_ = writer.Write([]string{"account", "amount", "reference"})
+	for _, payment := range payments {
+		_ = writer.Write([]string{escapeFormulas(payment.Account), strconv.FormatInt(payment.Amount, 10), escapeFormulas(payment.Reference)})
+	}
+	writer.Flush()
+	return writer.Error()
 }

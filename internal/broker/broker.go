@@ -79,6 +79,8 @@ type broker struct {
 	// canUpgrade is set once every member is known to support op.LatestVersion.
 	canUpgrade atomic.Bool
 
+	erasures erasureProgress
+
 	// settingsMutex orders the changes of settings.
 	settingsMutex sync.Mutex
 	// settings is nil until shard 0 has been read.
@@ -169,6 +171,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
 	goroutines.Go(func() { b.followSettings(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
+	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
 	goroutines.Go(func() { b.settler.run(serving) })
 	goroutines.Go(func() { b.tracker.Run(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
@@ -216,6 +219,7 @@ func newBroker(options Options) (*broker, error) {
 	for id := range cluster.ShardCount {
 		b.shards = append(b.shards, newShard(id, cluster.ShardCount))
 	}
+	b.erasures.load(options.DataDirectory, len(b.shards))
 	if err := b.openSpools(options.DataDirectory); err != nil {
 		return nil, err
 	}

@@ -14,18 +14,20 @@ import (
 
 const (
 	// greetingInterval applies once the clocks agree and the ledger is upgraded.
-	greetingInterval = 30 * time.Second
+	greetingInterval = 10 * time.Second
 	greetingTimeout  = time.Second
 )
 
-// greeting is what brokers tell each other to agree on the time and on the ledger's version.
+// greeting is what brokers tell each other to agree on the time, the ledger's version and its erasures.
 type greeting struct {
 	Time          time.Time
 	LatestVersion uint16
+	// ErasureCounts is indexed by shard.
+	ErasureCounts []uint64
 }
 
 var greetMethod = defineControlMethod("Greet", func(_ context.Context, b *broker, _ struct{}) greeting {
-	return greeting{Time: b.clock.readLocal(), LatestVersion: op.LatestVersion}
+	return greeting{Time: b.clock.readLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
 })
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
@@ -53,6 +55,7 @@ func (b *broker) greetMembers(ctx context.Context) {
 	upgradedIDs, minClockCount := []uint16{b.id}, min(2, b.cluster.ReplicaCount)
 	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
 		if answer.err == nil {
+			b.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
 			if answer.result.LatestVersion >= op.LatestVersion {
 				upgradedIDs = append(upgradedIDs, answer.node.ID)

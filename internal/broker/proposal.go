@@ -80,6 +80,9 @@ func (p *proposal) buildEntry() {
 	}
 	p.maintenance.appendOperations(p.batch)
 	now, isTimeAgreed := b.clock.read()
+	if !p.maintenance.isEmpty() && isTimeAgreed && state.HasDuePromo(now) {
+		p.batch.Append(&op.ExpirePromo{})
+	}
 	var tariffFailure *protocol.Error
 	p.tariff, tariffFailure = b.getTariff()
 	for index := range p.requests {

@@ -48,9 +48,15 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 	if p, isProposal := proposalContext.(*proposal); isProposal {
 		results = &p.results
 	}
-	previousHash := s.ledger.Position().Hash
+	previousHash, previousVersion := s.ledger.Position().Hash, s.ledger.Version()
 	if err := s.history.Apply(entry, results); err != nil {
 		return err
+	}
+	if s.ledger.Version() != previousVersion {
+		// Earlier entries may hold names, so an erasure deletes their files.
+		if err := s.spool.EndSegment(); err != nil {
+			slog.Error("feed cannot be written", "shard", s.id, "error", err)
+		}
 	}
 	s.spool.Add(feed.Record{Position: s.ledger.Position(), PreviousHash: previousHash, Entry: ledger.StripTexts(entry)})
 	if isCheckpointEntry(entry) {

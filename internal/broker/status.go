@@ -29,6 +29,8 @@ type description struct {
 	Ledgers    []ledger.Status
 	PublicKeys []protocol.PublicKey
 	Gateways   []registry.Host
+	// PurgedErasures counts, by shard, the erasures that the broker's files reflect.
+	PurgedErasures []uint64
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
@@ -36,7 +38,7 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *
 	if err := b.keys.reload(); err != nil {
 		b.logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts()}
+	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.erasures.getPurged()}
 	for _, s := range b.shards {
 		result.Ledgers = append(result.Ledgers, s.ledger.Status())
 	}
@@ -79,7 +81,7 @@ func buildStatus(answers []controlAnswer[description], members []replica.Member,
 	}
 	for _, answer := range answers {
 		entry := admin.BrokerStatus{ID: answer.node.ID, Address: answer.node.Address, Reachable: answer.err == nil, KeyIDs: []uint16{}}
-		if answer.err != nil {
+		if entry.ErasurePending = hasPendingErasure(&answer.result, answers); answer.err != nil {
 			entry.Error = answer.err.Error()
 		}
 		if member := findMember(members, entry.ID); member != nil {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -22,26 +23,35 @@ type Row struct {
 	Line int
 }
 
+// Options says how to read a file.
+type Options struct {
+	// Disputable and ExpiresAt apply to the rows without a value in the optional
+	// columns disputable and expires.
+	Disputable bool
+	ExpiresAt  time.Time
+	// HasInvoices selects a file without the column class. Its rows have the class cash.
+	HasInvoices bool
+}
+
 // File is a validated, private copy of a deposit file, so that the rows that are
 // sent are the rows that were checked.
 type File struct {
-	directory  string
-	text       *os.File
-	size       int64
-	disputable bool
+	directory string
+	text      *os.File
+	size      int64
+	options   Options
 }
 
 // Open validates all of input. The header is the first line that has the columns
 // account, amount, class and reference, in any order and case; its delimiter is a
-// comma, a semicolon or a tab. A row with no value in the optional column
-// disputable gets the value of the parameter disputable. An error names a line.
+// comma, a semicolon or a tab. An error names a line.
 // The caller must close the File.
-func Open(input io.Reader, disputable bool) (*File, error) {
+func Open(input io.Reader, options Options) (*File, error) {
 	directory, err := os.MkdirTemp("", "chunkpay-import-")
 	if err != nil {
 		return nil, err
 	}
-	file := &File{directory: directory, disputable: disputable}
+	file := &File{directory: directory, options: options}
 	if err := file.load(input); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -93,10 +103,10 @@ func (f *File) load(input io.Reader) (err error) {
 // ReadRows yields the rows that are not empty, and ends after the first error.
 func (f *File) ReadRows() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		table, err := openTable(io.NewSectionReader(f.text, 0, f.size))
+		table, err := openTable(io.NewSectionReader(f.text, 0, f.size), f.options)
 		for err == nil {
 			var row Row
-			if row, err = table.readRow(f.disputable); err == nil && !yield(row, nil) {
+			if row, err = table.readRow(); err == nil && !yield(row, nil) {
 				return
 			}
 		}

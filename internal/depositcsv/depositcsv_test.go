@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -22,7 +23,7 @@ import (
 const cleanFile = "account,amount,class,reference\nzoé,1500,cash,r1\nb,20,promo,r2\n"
 
 func readDeposits(text string, disputable bool) (deposits []admin.Deposit, err error) {
-	file, err := depositcsv.Open(strings.NewReader(text), disputable)
+	file, err := depositcsv.Open(strings.NewReader(text), depositcsv.Options{Disputable: disputable})
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +111,23 @@ func TestReadTheDisputableColumn(t *testing.T) {
 	}
 }
 
+func TestReadTheExpiryColumn(t *testing.T) {
+	const header = "account,amount,class,reference,Expires_At\n"
+	deposits := testutil.Must(readDeposits(header+"a,5,promo,r1,2027-04-01\na,5,promo,r2,\n", false))
+	testutil.RequireEqual(t, "expiries", [2]time.Time{deposits[0].ExpiresAt, deposits[1].ExpiresAt}, [2]time.Time{time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC)})
+	for row, expectedMessage := range map[string]string{"a,5,promo,r,4/1/2027": `line 2: expiry "4/1/2027"`, "a,5,cash,r,2027-04-01": "line 2: a deposit of cash cannot expire"} {
+		if _, err := readDeposits(header+row, false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("row %q: Open = %v, expected an error with %q", row, err, expectedMessage)
+		}
+	}
+}
+
+func TestDepositsAreNotReadAsInvoices(t *testing.T) {
+	if _, err := depositcsv.Open(strings.NewReader(cleanFile), depositcsv.Options{HasInvoices: true}); err == nil || !strings.Contains(err.Error(), "holds deposits") {
+		t.Errorf("Open = %v, expected it to refuse the column class", err)
+	}
+}
+
 func TestLargeFileIsCheckedWholeAndNotHeldInMemory(t *testing.T) {
 	const rowCount = 200_000
 	rows := testutil.Must(os.Create(filepath.Join(t.TempDir(), "rows.csv")))
@@ -122,14 +140,14 @@ func TestLargeFileIsCheckedWholeAndNotHeldInMemory(t *testing.T) {
 	testutil.RequireNoError(t, output.Flush())
 	size := testutil.Must(rows.Stat()).Size()
 
-	file := testutil.Must(depositcsv.Open(io.NewSectionReader(rows, 0, size), false))
+	file := testutil.Must(depositcsv.Open(io.NewSectionReader(rows, 0, size), depositcsv.Options{}))
 	defer file.Close()
 	var memory runtime.MemStats
 	runtime.GC()
 	if runtime.ReadMemStats(&memory); int64(memory.HeapAlloc) > size/2 {
 		t.Errorf("the heap holds %d bytes for a file of %d", memory.HeapAlloc, size)
 	}
-	_, err := depositcsv.Open(io.MultiReader(io.NewSectionReader(rows, 0, size), strings.NewReader("a,1,cash,r9\na,1,cash,r3\n")), false)
+	_, err := depositcsv.Open(io.MultiReader(io.NewSectionReader(rows, 0, size), strings.NewReader("a,1,cash,r9\na,1,cash,r3\n")), depositcsv.Options{})
 	testutil.RequireEqual(t, "error", fmt.Sprint(err), `line 200002: reference "r9" repeats line 11`)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -20,11 +21,12 @@ const (
 	classColumn
 	referenceColumn
 	disputableColumn
+	expiresColumn
 
 	requiredColumnCount = disputableColumn
 )
 
-var columnNames = [...]string{"account", "amount", "class", "reference", "disputable"}
+var columnNames = [...]string{"account", "amount", "class", "reference", "disputable", "expires"}
 
 var (
 	// roundedNumber matches what a spreadsheet saves for a number of 12 digits or more.
@@ -39,32 +41,46 @@ type layout struct {
 	positions  [len(columnNames)]int
 	fieldCount int
 	delimiter  rune
+	options    Options
 }
 
 func normalizeNames(header []string) (names []string) {
 	for _, name := range header {
-		names = append(names, strings.ToLower(strings.TrimSpace(name)))
+		names = append(names, strings.Replace(strings.ToLower(strings.TrimSpace(name)), "expires_at", "expires", 1))
 	}
 	return names
 }
 
-func hasRequiredColumns(header []string) bool {
-	names := normalizeNames(header)
-	return !slices.ContainsFunc(columnNames[:requiredColumnCount], func(name string) bool { return !slices.Contains(names, name) })
+func (o Options) listRequiredNames() []string {
+	if o.HasInvoices {
+		return []string{"account", "amount", "reference"}
+	}
+	return columnNames[:requiredColumnCount]
 }
 
-func parseHeader(header []string, delimiter rune) (layout, error) {
-	names, result := normalizeNames(header), layout{fieldCount: len(header), delimiter: delimiter}
+func (o Options) hasRequiredColumns(header []string) bool {
+	names := normalizeNames(header)
+	return !slices.ContainsFunc(o.listRequiredNames(), func(name string) bool { return !slices.Contains(names, name) })
+}
+
+func parseHeader(header []string, delimiter rune, options Options) (layout, error) {
+	names, result := normalizeNames(header), layout{fieldCount: len(header), delimiter: delimiter, options: options}
 	for column, name := range columnNames {
 		result.positions[column] = slices.Index(names, name)
 		if slices.Contains(names[result.positions[column]+1:], name) {
 			return result, fmt.Errorf("the header has the column %s twice", name)
 		}
 	}
+	if options.HasInvoices && result.positions[classColumn] >= 0 {
+		return result, errors.New("the header has the column class, so the file holds deposits and not invoices")
+	}
 	return result, nil
 }
 
 func (l *layout) getField(fields []string, column int) string {
+	if column == classColumn && l.options.HasInvoices {
+		return payword.Cash.String()
+	}
 	if position := l.positions[column]; position >= 0 && position < len(fields) {
 		return strings.TrimSpace(fields[position])
 	}
@@ -86,31 +102,31 @@ func (l *layout) resemblesDeposit(fields []string) bool {
 	return len(fields) >= requiredColumnCount-1 && (hasClass || amountErr == nil)
 }
 
-func (l *layout) parseRow(fields []string, disputable bool) (admin.Deposit, error) {
+func (l *layout) parseRow(fields []string) (admin.Deposit, error) {
 	if len(fields) > l.fieldCount {
 		return admin.Deposit{}, fmt.Errorf("the row has %d fields, but the header has %d; write amounts without separators", len(fields), l.fieldCount)
 	}
-	deposit, err := l.parseDeposit(fields, disputable)
+	deposit, err := l.parseDeposit(fields)
 	if err == nil {
-		err = l.checkAmountIsWhole(fields, disputable)
+		err = l.checkAmountIsWhole(fields)
 	}
 	return deposit, err
 }
 
 // checkAmountIsWhole refuses a row that is also valid if its amount continues in
 // the next field, as 5,000 does.
-func (l *layout) checkAmountIsWhole(fields []string, disputable bool) error {
+func (l *layout) checkAmountIsWhole(fields []string) error {
 	amount, next := l.getField(fields, amountColumn), l.positions[amountColumn]+1
 	if l.delimiter != ',' || len(amount) > 3 || next == len(fields) || !digitGroup.MatchString(strings.TrimSpace(fields[next])) {
 		return nil
 	}
-	if _, err := l.parseDeposit(slices.Concat(fields[:next], fields[next+1:]), disputable); err != nil {
+	if _, err := l.parseDeposit(slices.Concat(fields[:next], fields[next+1:])); err != nil {
 		return nil
 	}
-	return fmt.Errorf("%s,%s may be one amount or two fields; write amounts without separators, or put the column class after amount", amount, fields[next])
+	return fmt.Errorf("%s,%s may be one amount or two fields; write amounts without separators, and put a column of text after amount", amount, fields[next])
 }
 
-func (l *layout) parseDeposit(fields []string, disputable bool) (deposit admin.Deposit, err error) {
+func (l *layout) parseDeposit(fields []string) (deposit admin.Deposit, err error) {
 	for column, name := range columnNames[:requiredColumnCount] {
 		if err := checkText(l.getField(fields, column)); err != nil {
 			return deposit, fmt.Errorf("%s %w", name, err)
@@ -123,8 +139,14 @@ func (l *layout) parseDeposit(fields []string, disputable bool) (deposit admin.D
 	if deposit.Class, err = parseClass(l.getField(fields, classColumn)); err != nil {
 		return deposit, err
 	}
-	if deposit.Disputable, err = parseDisputable(l.getField(fields, disputableColumn), disputable); err != nil {
+	if deposit.Disputable, err = parseDisputable(l.getField(fields, disputableColumn), l.options.Disputable); err != nil {
 		return deposit, err
+	}
+	deposit.ExpiresAt = l.options.ExpiresAt
+	if text := l.getField(fields, expiresColumn); text != "" && !l.options.HasInvoices {
+		if deposit.ExpiresAt, err = ParseExpiry(text); err != nil {
+			return deposit, err
+		}
 	}
 	return deposit, deposit.Validate()
 }
@@ -167,4 +189,14 @@ func ParseAmount(text string) (int64, error) {
 		return 0, fmt.Errorf("amount %q is not a whole number of micro-credits from 0 to 2^63-1, written without separators", text)
 	}
 	return int64(amount), nil
+}
+
+// ParseExpiry parses a time in RFC 3339, or a date, which means its start in UTC.
+func ParseExpiry(text string) (time.Time, error) {
+	for _, format := range []string{time.RFC3339, time.DateOnly} {
+		if expiry, err := time.Parse(format, text); err == nil && !expiry.IsZero() {
+			return expiry, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("expiry %q is not a date like 2027-04-01 or a time like 2027-04-01T00:00:00+02:00", text)
 }

@@ -44,7 +44,7 @@ func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func openTable(text io.Reader) (*table, error) {
+func openTable(text io.Reader, options Options) (*table, error) {
 	input := bufio.NewReaderSize(text, maxRowSize)
 	start, err := input.Peek(maxRowSize)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -52,17 +52,17 @@ func openTable(text io.Reader) (*table, error) {
 	}
 	if !bytes.Contains(start, []byte("\n")) && bytes.Contains(start, []byte("\r")) {
 		// Excel's format "CSV (Macintosh)" ends lines with a carriage return alone.
-		return openTable(lineFeedReader{input})
+		return openTable(lineFeedReader{input}, options)
 	}
 	lines := strings.SplitAfterN(string(start), "\n", maxHeaderLine+1)
 	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
 		for _, delimiter := range ",;\t" {
-			if hasRequiredColumns(splitLine(line, delimiter)) {
-				return startTable(input, lines[:index], delimiter)
+			if options.hasRequiredColumns(splitLine(line, delimiter)) {
+				return startTable(input, lines[:index], delimiter, options)
 			}
 		}
 	}
-	return nil, fmt.Errorf("none of the first %d lines is a header with the columns %s", maxHeaderLine, strings.Join(columnNames[:requiredColumnCount], ", "))
+	return nil, fmt.Errorf("none of the first %d lines is a header with the columns %s", maxHeaderLine, strings.Join(options.listRequiredNames(), ", "))
 }
 
 // lineFeedReader replaces each carriage return by a line feed.
@@ -90,7 +90,7 @@ func splitLine(line string, delimiter rune) []string {
 }
 
 // startTable reads input through the header, which follows titleLines.
-func startTable(input *bufio.Reader, titleLines []string, delimiter rune) (*table, error) {
+func startTable(input *bufio.Reader, titleLines []string, delimiter rune, options Options) (*table, error) {
 	if _, err := input.Discard(len(strings.Join(titleLines, ""))); err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func startTable(input *bufio.Reader, titleLines []string, delimiter rune) (*tabl
 	if err != nil {
 		return nil, err
 	}
-	if t.layout, err = parseHeader(header, delimiter); err != nil {
+	if t.layout, err = parseHeader(header, delimiter, options); err != nil {
 		return nil, fmt.Errorf("line %d: %w", headerLine, err)
 	}
 	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.resemblesDeposit(splitLine(line, delimiter)) }); index >= 0 {
@@ -130,12 +130,12 @@ func (t *table) readFields() (fields []string, line int, err error) {
 	return fields, t.lastLine, nil
 }
 
-func (t *table) readRow(disputable bool) (row Row, err error) {
+func (t *table) readRow() (row Row, err error) {
 	var fields []string
 	if fields, row.Line, err = t.readFields(); err != nil {
 		return row, err
 	}
-	if row.Deposit, err = t.parseRow(fields, disputable); err != nil {
+	if row.Deposit, err = t.parseRow(fields); err != nil {
 		return row, fmt.Errorf("line %d: %w", row.Line, err)
 	}
 	return row, nil

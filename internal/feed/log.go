@@ -186,6 +186,13 @@ func (l *Log) deleteFirstSegmentLocked() error {
 	return nil
 }
 
+// EndSegment makes the next Append start a file.
+func (l *Log) EndSegment() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.appendable = false
+}
+
 // DeleteThrough deletes the segments that hold no entry after the first entryCount.
 func (l *Log) DeleteThrough(entryCount uint64) error {
 	l.mutex.Lock()

@@ -86,6 +86,17 @@ func (s *Spool) Flush() error {
 	return err
 }
 
+// EndSegment keeps later records out of the files of the added ones.
+func (s *Spool) EndSegment() error {
+	defer s.log.EndSegment()
+	return s.Flush()
+}
+
+// DeleteThrough is [Log.DeleteThrough].
+func (s *Spool) DeleteThrough(entryCount uint64) error {
+	return errors.Join(s.Flush(), s.log.DeleteThrough(entryCount))
+}
+
 // Sync makes the added records durable.
 func (s *Spool) Sync() error { return errors.Join(s.Flush(), s.log.Sync()) }
 

@@ -32,6 +32,11 @@ const (
 	// Invariant: flagInDebt is set exactly if the debt is positive, and then
 	// the available cash and allowance are zero.
 	flagInDebt
+	// flagHasFunds is set if the account has a row of funds, and flagHasLots if that lists a lot.
+	flagHasFunds
+	flagHasLots
+	// flagErased is set from an op.Erase until billing sends the name again.
+	flagErased
 )
 
 // accountExtension holds the fields that only billing and spending use.
@@ -122,17 +127,17 @@ func (s *Shard) ensureExtension(account *account) *accountExtension {
 // repay debt first.
 func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
 	account := &row.value
+	*account.available.Of(class) += amount
 	if account.flags&flagInDebt != 0 && class != payword.Promo && amount > 0 {
 		extension := s.ensureExtension(account)
 		repaid := min(amount, extension.debt)
-		amount -= repaid
+		s.debitAvailable(row, class, repaid)
 		if extension.debt -= repaid; extension.debt == 0 {
 			account.flags &^= flagInDebt
 		}
 		*s.totals.DebtRepaid.Of(class) += repaid
 		s.emitMovement(EventDebtRepaid, row, class, repaid)
 	}
-	*account.available.Of(class) += amount
 }
 
 // checkStanding returns the code that keeps the account from opening and

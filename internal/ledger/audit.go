@@ -17,6 +17,8 @@ type Report struct {
 	Losses []Loss `json:"losses,omitempty"`
 
 	AccountCount int64 `json:"account_count"`
+	// InconsistentFundsCount is the number of accounts whose deposits do not fit their balance.
+	InconsistentFundsCount int64 `json:"inconsistent_funds_count"`
 	// OverdrawnCount is the number of accounts with a negative amount.
 	OverdrawnCount int64        `json:"overdrawn_count"`
 	Available      ClassAmounts `json:"available"`
@@ -67,6 +69,7 @@ func (s *Snapshot) Report() Report {
 	for index := range s.peers {
 		report.addEscrow(&s.peers[index])
 	}
+	report.InconsistentFundsCount = s.countInconsistentFunds(report.ChainEscrow.Promo)
 	return report
 }
 
@@ -174,6 +177,7 @@ func (r *AuditResult) checkShard(report *Report) {
 		redeemed += peer.Redeemed
 	}
 	checkEqual("the number of overdrawn accounts", report.OverdrawnCount, 0)
+	checkEqual("the number of accounts with inconsistent deposits", report.InconsistentFundsCount, 0)
 	checkEqual("the escrow of accounts", report.AccountEscrow, report.ChainEscrow.Sum())
 	checkEqual("the escrow towards all shards", escrow, report.ChainEscrow.Sum())
 	checkEqual("the value redeemed from all shards", redeemed, totals.Redeemed.Sum())

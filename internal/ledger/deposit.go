@@ -9,14 +9,17 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// depositRecord is keyed by its Reference, and never deleted.
+// depositRecord makes an op.Referenced take effect once. It is keyed by its
+// Reference, and never deleted.
 type depositRecord struct {
 	// credited is less than requested for an allowance that was not used up.
 	requested, credited int64
 	accountIndex        uint32
 	class               payword.Class
 	flags               uint8
-	_                   uint16
+	// kind is that of the operation, or 0 for an op.Deposit.
+	kind op.Kind
+	_    uint8
 }
 
 const (
@@ -46,41 +49,70 @@ func (s *Shard) claimReference(request *op.ClaimReference, result *Result) proto
 	return protocol.CodeOK
 }
 
+// checkRepeat reports whether the reference of operation has been used. If so, it
+// compares the record with expected, and returns the code of the repeat.
+func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, result *Result) (code protocol.Code, isRepeat bool) {
+	if _, isDeposit := operation.(*op.Deposit); !isDeposit {
+		expected.kind = operation.Definition().Kind
+	}
+	reference := operation.GetReference()
+	index, found := s.deposits.findRow((*[16]byte)(&reference))
+	if !found {
+		return protocol.CodeOK, false
+	}
+	record := &s.deposits.readRow(index).value
+	row := s.accounts.readRow(record.accountIndex)
+	if row.key != *operation.RoutingKey() || record.kind != expected.kind || record.requested != expected.requested ||
+		record.class != expected.class || record.flags&flagDisputable != expected.flags {
+		return protocol.CodeConflict, true
+	}
+	result.Duplicate, result.Amount, result.Balance = true, record.credited, s.readBalance(&row.value)
+	return protocol.CodeOK, true
+}
+
+// storeRecord stores the record that checkRepeat did not find.
+func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
+	reference := operation.GetReference()
+	record.accountIndex = accountIndex
+	s.deposits.editRow(&s.versions, s.deposits.insertRow(&s.versions, (*[16]byte)(&reference))).value = record
+}
+
+// wouldOverflow keeps every balance and every sum of balances in range, because
+// all credit comes from deposits and adjustments.
+func (s *state) wouldOverflow(amount int64) bool {
+	return amount > MaxAmount || amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum()-s.totals.AdjustedUp.Sum()
+}
+
 func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code {
 	if deposit.Amount <= 0 || !deposit.Class.Valid() || deposit.Disputable && deposit.Class == payword.Promo {
 		return protocol.CodeInvalidArgument
 	}
-	if index, found := s.deposits.findRow((*[16]byte)(&deposit.Reference)); found {
-		record := &s.deposits.readRow(index).value
-		row := s.accounts.readRow(record.accountIndex)
-		if row.key != deposit.Account || record.requested != deposit.Amount || record.class != deposit.Class ||
-			(record.flags&flagDisputable != 0) != deposit.Disputable {
-			return protocol.CodeConflict
-		}
-		result.Duplicate, result.Amount, result.Balance = true, record.credited, s.readBalance(&row.value)
-		return protocol.CodeOK
+	record := depositRecord{requested: deposit.Amount, credited: deposit.Amount, class: deposit.Class}
+	if deposit.Disputable {
+		record.flags = flagDisputable
 	}
-	// All credit comes from deposits, so this keeps every balance and every sum
-	// of balances in range.
-	if deposit.Amount > MaxAmount || deposit.Amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum() {
+	if code, isRepeat := s.checkRepeat(deposit, &record, result); isRepeat {
+		return code
+	}
+	if s.wouldOverflow(deposit.Amount) {
 		return protocol.CodeOverflow
 	}
 	accountIndex, row := s.ensureAccount(&deposit.Account)
-	record := depositRecord{requested: deposit.Amount, credited: deposit.Amount, accountIndex: accountIndex, class: deposit.Class}
 	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
-		record.credited = max(0, deposit.Amount-row.value.available.Allowance-row.value.allowanceEscrow)
-	}
-	if deposit.Disputable {
-		if !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
-			return protocol.CodeDisputeLimit
+		allowance := row.value.available.Allowance + row.value.allowanceEscrow
+		if row.value.flags&flagHasLots != 0 {
+			allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)
 		}
-		record.flags = flagDisputable
+		record.credited = max(0, deposit.Amount-allowance)
 	}
-	s.deposits.editRow(&s.versions, s.deposits.insertRow(&s.versions, (*[16]byte)(&deposit.Reference))).value = record
+	if deposit.Disputable && !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
+		return protocol.CodeDisputeLimit
+	}
+	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
 	s.emitBilling(EventDeposited, row, deposit.Class, record.credited, deposit.Reference)
-	s.addCredit(row, deposit.Class, record.credited)
+	s.addDeposit(accountIndex, deposit.Class, record.credited)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK
 }
@@ -131,7 +163,7 @@ func (s *Shard) takeCredit(row *accountRow, firstClass payword.Class, amount int
 	for _, class := range [...]payword.Class{firstClass, payword.Cash, payword.Allowance} {
 		taken := min(amount, *account.available.Of(class))
 		amount -= taken
-		*account.available.Of(class) -= taken
+		s.debitAvailable(row, class, taken)
 		*s.totals.ChargedBack.Of(class) += taken
 		s.emitBilling(EventChargedBack, row, class, taken, reference)
 	}

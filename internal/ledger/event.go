@@ -29,6 +29,14 @@ const (
 	EventDebtIncurred EventKind = "debt_incurred"
 	// EventDebtRepaid takes Amount from both Class and the debt.
 	EventDebtRepaid EventKind = "debt_repaid"
+	// EventAdjusted adds Amount, which may be negative, to Class.
+	EventAdjusted EventKind = "adjusted"
+	// EventPromoExpired, EventAllowanceLowered and EventInvoicePaid take Amount from Class.
+	EventPromoExpired     EventKind = "promo_expired"
+	EventAllowanceLowered EventKind = "allowance_lowered"
+	EventInvoicePaid      EventKind = "invoice_paid"
+	// EventShortfall changes no balance: an adjustment or a lowered allowance cannot take Amount.
+	EventShortfall EventKind = "shortfall"
 )
 
 // Event is one movement on one account, in micro-credits.
@@ -41,6 +49,7 @@ type Event struct {
 	Amount     int64             `json:"amount"`
 	Refund     int64             `json:"refund,omitempty"`
 	Fee        int64             `json:"fee,omitempty"`
+	Seconds    int64             `json:"seconds,omitempty"`
 	Chain      payword.ChainID   `json:"chain,omitzero"`
 	// Reference is the digest of the billing reference that caused the event, if any.
 	Reference Reference `json:"-"`
@@ -57,7 +66,7 @@ type Event struct {
 func (e *Event) ApplyTo(balance *protocol.Balance) {
 	available := selectClass(balance, e.Class)
 	switch e.Kind {
-	case EventDeposited:
+	case EventDeposited, EventAdjusted:
 		*available += e.Amount
 	case EventEscrowed:
 		*available -= e.Amount
@@ -68,13 +77,14 @@ func (e *Event) ApplyTo(balance *protocol.Balance) {
 	case EventEarned:
 		*selectClass(balance, e.Class.Earned()) += e.Amount
 		balance.Earned += e.Amount
-	case EventSpentQuality, EventSpentBill, EventChargedBack:
+	case EventSpentQuality, EventSpentBill, EventChargedBack, EventPromoExpired, EventAllowanceLowered, EventInvoicePaid:
 		*available -= e.Amount
 	case EventDebtIncurred:
 		balance.Debt += e.Amount
 	case EventDebtRepaid:
 		*available -= e.Amount
 		balance.Debt -= e.Amount
+	case EventShortfall, EventQualityGranted, EventErased:
 	}
 }
 
@@ -115,6 +125,14 @@ func (s *Shard) emitMovement(kind EventKind, row *accountRow, class payword.Clas
 func (s *Shard) emitBilling(kind EventKind, row *accountRow, class payword.Class, amount int64, reference Reference) {
 	if s.observer != nil && amount != 0 {
 		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount, Reference: reference, Operator: s.operator, Note: s.text})
+	}
+}
+
+// emitOperation emits event for operation, with its account, reference, operator and note.
+func (s *Shard) emitOperation(event Event, operation op.Referenced) {
+	if s.observer != nil {
+		event.Account, event.Reference, event.Operator, event.Note = *operation.RoutingKey(), operation.GetReference(), s.operator, s.text
+		s.emitEvent(event)
 	}
 }
 

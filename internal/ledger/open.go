@@ -105,6 +105,9 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		return protocol.CodeInsufficientFunds
 	}
 	record.payerIndex = session.accountIndex
+	if record.class == payword.Promo && s.version >= op.Version2 {
+		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
+	}
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
@@ -187,7 +190,11 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}
+	if row.value.tracksClass(record.class) {
+		s.recordSettlement(row, &record, consumed)
+	}
 	s.addCredit(row, record.class, refund)
+	s.collectLots(row, record.class, 0)
 }
 
 func (s *state) identifyIssued(payeeShard uint16, issued *issuedChains, sequence uint64) payword.ChainID {

@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -15,22 +15,6 @@ type ClosedPeriod struct {
 	ClosedAtMillis int64
 	// Totals are cumulative from the start of the shard.
 	Totals Totals
-}
-
-// nameFragment is one of the consecutive rows that hold a name.
-type nameFragment [16]byte
-
-func countFragments(nameLength uint32) uint64 {
-	const size = uint64(len(nameFragment{}))
-	return (uint64(nameLength) + size - 1) / size
-}
-
-func (s *state) readName(extension *accountExtension) string {
-	var name []byte
-	for offset := range uint32(countFragments(extension.nameLength)) {
-		name = append(name, s.names.readRow(extension.nameIndex + offset)[:]...)
-	}
-	return string(name[:extension.nameLength])
 }
 
 func (s *state) openPeriod() uint32 { return uint32(len(s.closedPeriods)) + 1 }
@@ -91,15 +75,7 @@ func (s *Shard) setBillAmount(change *op.SetBillAmount, result *Result) protocol
 		extension.bill = bill{period: period}
 	}
 	extension.bill.amount = change.Amount
-	if len(s.text) == len(change.Name) {
-		change.Name = s.text
-	}
-	if extension.nameLength == 0 {
-		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(change.Name))
-		for fragment := range slices.Chunk(change.Name, len(nameFragment{})) {
-			copy(s.names.editRow(&s.versions, s.names.appendRow(&s.versions))[:], fragment)
-		}
-	}
+	s.storeName(&row.value, change.Name)
 	result.Balance = s.readBalance(&row.value)
 	return protocol.CodeOK
 }
@@ -124,7 +100,7 @@ func (s *Snapshot) ClosedPeriods() []ClosedPeriod { return s.closedPeriods }
 
 // BillCredit is what one account spent on its bill in one period.
 type BillCredit struct {
-	// Account is the name that was passed to an op.SetBillAmount.
+	// Account is the name from an op.SetBillAmount. If the shard no longer has it, it is "id:" and the account ID.
 	Account string `json:"account"`
 	Amount  int64  `json:"amount"`
 }
@@ -137,15 +113,28 @@ func (s *Snapshot) ListBillCredits(period, offset uint32, limit int) (credits []
 		return nil, 0, fmt.Errorf("period %d is not closed: the open period of shard %d is %d", period, s.id, s.openPeriod())
 	}
 	start := sort.Search(int(s.billCredits.rowCount), func(index int) bool { return s.billCredits.readRow(uint32(index)).period >= period })
+	// unnamed maps an extension number to the index of a credit without a name.
+	unnamed := map[uint32]int{}
 	for index := max(offset, uint32(start)); index < s.billCredits.rowCount; index++ {
 		row := s.billCredits.readRow(index)
 		if row.period != period {
 			break
 		}
 		if len(credits) == limit {
-			return credits, index, nil
+			nextOffset = index
+			break
 		}
-		credits = append(credits, BillCredit{Account: s.readName(s.extensions.readRow(row.extensionIndex)), Amount: row.spent})
+		name := s.readName(s.extensions.readRow(row.extensionIndex))
+		if len(name) == 0 {
+			unnamed[row.extensionIndex+1] = len(credits)
+		}
+		credits = append(credits, BillCredit{Account: string(name), Amount: row.spent})
 	}
-	return credits, 0, nil
+	for index := uint32(0); len(unnamed) > 0 && index < s.accounts.rowCount; index++ {
+		row := s.accounts.readRow(index)
+		if creditIndex, isUnnamed := unnamed[row.value.extensionNumber]; isUnnamed {
+			credits[creditIndex].Account = "id:" + payword.AccountID(row.key).String()
+		}
+	}
+	return credits, nextOffset, nil
 }

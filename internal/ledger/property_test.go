@@ -17,7 +17,7 @@ var seedCount = flag.Uint64("seeds", 12, "number of seeds for the property test"
 
 // modelAccount is an account in a ledger without shards, escrow or settlement:
 // a redemption moves credit at once. Debt is negative paid credit.
-type modelAccount struct{ paid, promo, earned int64 }
+type modelAccount struct{ paid, promo, earned, invoiced int64 }
 
 func (m *modelAccount) addCredit(class payword.Class, amount int64) {
 	if class == payword.Promo {
@@ -63,6 +63,7 @@ type simulation struct {
 	// followers apply the same entries, and are restored from snapshots at random.
 	followers     []*Shard
 	earlierReport []Report
+	finance       financeModel
 }
 
 func drawElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -94,6 +95,7 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 		s.devices = append(s.devices, s.startDevice(id), s.startDevice(id))
 	}
 	s.earlierReport = s.collectReports()
+	s.startFinanceModel()
 	return s
 }
 
@@ -259,7 +261,7 @@ func (s *simulation) runSteps(stepCount int) {
 		step   func()
 	}{
 		{6, s.stepDeposit}, {1, s.stepChargeBack}, {20, s.stepOpen}, {4, s.stepRetryOpen}, {80, s.stepRedeem}, {3, s.stepSpend},
-		{8, s.stepTick}, {20, s.stepSend}, {50, s.stepReceive}, {1, s.stepAudit}, {1, s.stepRestoreFollower},
+		{8, s.stepTick}, {20, s.stepSend}, {50, s.stepReceive}, {1, s.stepAudit}, {1, s.stepRestoreFollower}, {8, s.stepFinance},
 	} {
 		steps = append(steps, slices.Repeat([]func(){weighted.step}, weighted.weight)...)
 	}
@@ -273,11 +275,14 @@ func TestShardsMatchTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, seed)
-			s.runSteps(6000)
+			s.runSteps(1000)
+			s.upgradeShards()
+			s.runSteps(5000)
 			s.serveFor(time.Minute)
+			s.finishReclaims()
 			for id, expected := range s.accounts {
 				balance := s.getBalance(id)
-				actual := modelAccount{paid: balance.Cash + balance.Allowance - balance.Debt, promo: balance.Promo, earned: balance.Earned}
+				actual := modelAccount{paid: balance.Cash + balance.Allowance - balance.Debt, promo: balance.Promo, earned: balance.Earned, invoiced: expected.invoiced}
 				expectEqual(t, "account "+id.String(), actual, *expected)
 				expectEqual(t, "escrow after all seals", balance.Escrow, 0)
 			}

@@ -91,11 +91,20 @@ type state struct {
 	accounts   keyedTable[account]
 	extensions table[accountExtension]
 	// names holds the account names that bill amounts have carried.
-	names       table[nameFragment]
-	billCredits table[billCreditRow]
-	deposits    keyedTable[depositRecord]
-	claims      keyedTable[referenceClaim]
-	sessions    table[session]
+	names table[nameFragment]
+	// nameRevision changes whenever a name may have, and erasureCount with each op.Erase.
+	nameRevision, erasureCount uint64
+	// plainNamesEnd is the entry count up to which entries may hold names outside their texts.
+	plainNamesEnd uint64
+	billCredits   table[billCreditRow]
+	deposits      keyedTable[depositRecord]
+	claims        keyedTable[referenceClaim]
+	funds         keyedTable[funds]
+	lots          keyedTable[lot]
+	expiries      expiryQueue
+	// operators holds the operators that lots refer to. It is append-only.
+	operators []string
+	sessions  table[session]
 	// sessionNames has the Number of each session that its client named, or 0. It
 	// is indexed like sessions, and may be shorter.
 	sessionNames table[uint64]
@@ -146,6 +155,10 @@ type Status struct {
 	// OutboxLength is the number of settlement items that are not acknowledged.
 	OutboxLength int
 	Totals       Totals
+	// NameRevision changes whenever a name may have, and ErasureCount with each op.Erase.
+	NameRevision, ErasureCount uint64
+	// PlainNamesEnd is the entry count up to which [StripTexts] may leave names in an entry.
+	PlainNamesEnd uint64
 	// PeerGenerations has the highest generation of each shard that this one has heard of.
 	PeerGenerations []uint16
 }
@@ -164,6 +177,7 @@ func (s *Shard) Status() Status {
 	status := Status{
 		Version: s.version, Generation: s.generation, Period: s.openPeriod(),
 		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
+		NameRevision: s.nameRevision, ErasureCount: s.erasureCount, PlainNamesEnd: s.plainNamesEnd,
 	}
 	for index := range s.peers {
 		status.OpenChainCount += int(s.peers[index].openChainCount)

@@ -14,7 +14,8 @@ import (
 // use with each other and with the shard, until Release.
 type Snapshot struct {
 	state
-	release func()
+	release    func()
+	omitsNames bool
 }
 
 // Snapshot captures the state by sharing its pages, which Apply then copies
@@ -32,6 +33,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
+	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
 	snapshot.peers = make([]peer, len(s.peers))
 	for index := range s.peers {
 		snapshot.peers[index] = s.peers[index].clone()
@@ -50,11 +52,12 @@ func (s *Snapshot) Position() Position { return s.getPosition() }
 func (s *Snapshot) Time() time.Time { return time.UnixMilli(s.wallMillis).UTC() }
 
 // Hash returns a digest of the whole state. Replicas that applied the same
-// entries have the same hash, whichever snapshots they restored on the way.
+// entries have the same hash, whichever snapshots they restored on the way. From
+// op.Version2, it does not cover the names.
 func (s *Snapshot) Hash() uint64 {
 	// A minimal buffer lets pages pass without a copy.
 	writer := newSnapshotWriter(io.Discard, minBufferSize)
-	s.write(writer)
+	s.write(writer, true)
 	return writer.hasher.Sum64()
 }
 

@@ -31,11 +31,14 @@ func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[keyedRow[depositRecord]](t, 40)
 	expectRowSize[keyedRow[referenceClaim]](t, 20)
 	expectRowSize[session](t, 112)
+	expectRowSize[keyedRow[funds]](t, 48)
+	expectRowSize[keyedRow[lot]](t, 64)
 	expectRowSize[escrowRecord](t, 12)
 }
 
 func TestSnapshotIsIsolatedFromApply(t *testing.T) {
 	s := newSimulation(t, 1)
+	s.upgradeShards()
 	for range 4 {
 		s.runSteps(500)
 		expected := encodeSnapshot(t, s.shards[0].Snapshot())
@@ -93,6 +96,11 @@ func buildBusyShard(t testing.TB) (shard *Shard, entries [][]byte) {
 		b.Append(&op.ClosePeriod{Period: 1})
 		b.Append(&op.SetFrozen{Account: payer, Frozen: false})
 		b.Append(&op.ChargeBack{Account: payer, Reference: deposit.Reference})
+	})
+	f.upgradeShards()
+	f.applyOperation(&op.DepositExpiring{Account: payer, Reference: f.makeReference(), Amount: 500, ExpiresAt: f.now.Unix() + 1})
+	f.applyBatch(0, func(b *Batch) {
+		b.AppendRequest(&op.Request{Operation: &op.Adjust{Account: payer, Reference: f.makeReference(), Amount: -5, Class: payword.Promo}, Operator: "operator", Note: []byte("note")})
 	})
 	return f.shards[0], entries
 }

@@ -54,16 +54,22 @@ func (s *state) Code(c *codec.Codec) {
 	c.Int64((*int64)(&s.servingTime))
 	c.Int64((*int64)(&s.epochStart))
 	c.Int64((*int64)(&s.epochSealDelay))
-	s.totals.Code(c)
+	s.totals.code(c, s.version)
 	for index := range codec.List(c, "closed periods", &s.closedPeriods, math.MaxInt32) {
 		c.Int64(&s.closedPeriods[index].ClosedAtMillis)
-		s.closedPeriods[index].Totals.Code(c)
+		s.closedPeriods[index].Totals.code(c, s.version)
 	}
 	c.Uint64(&s.metadataVersion)
 	c.Bytes("metadata", &s.metadata, MaxMetadataSize)
 	c.Uint32(&s.sessionCursor)
 	for index := range codec.List(c, "peers", &s.peers, MaxShardCount) {
 		s.peers[index].code(c)
+	}
+	if s.version >= op.Version2 {
+		c.Fields(24).Uint64(&s.nameRevision).Uint64(&s.erasureCount).Uint64(&s.plainNamesEnd).End()
+		for index := range codec.List(c, "operators", &s.operators, math.MaxInt32) {
+			c.String("operator", &s.operators[index], math.MaxInt32)
+		}
 	}
 }
 
@@ -115,7 +121,7 @@ type section interface {
 func (s *state) listSections() []section {
 	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.table, &s.claims.table, &s.sessions}
 	if s.version >= op.Version2 {
-		sections = append(sections, &s.sessionNames)
+		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table)
 	}
 	for peerIndex := range s.peers {
 		peer := &s.peers[peerIndex]
@@ -153,19 +159,22 @@ func (w *snapshotWriter) writeNumber(number uint64) {
 // WriteTo writes the snapshot in the format that [Shard.Restore] reads.
 func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	w := newSnapshotWriter(output, snapshotBufferSize)
-	s.write(w)
+	s.write(w, s.omitsNames)
 	w.writeNumber(w.hasher.Sum64())
 	err := w.output.Flush()
 	return w.size - int64(w.output.Buffered()), err
 }
 
-func (s *state) write(w *snapshotWriter) {
+func (s *state) write(w *snapshotWriter, omitsNames bool) {
 	w.writeBytes([]byte(snapshotMagic))
 	w.writeNumber(uint64(s.version))
 	header := codec.Append(nil, s)
 	w.writeNumber(uint64(len(header)))
 	w.writeBytes(header)
 	for _, section := range s.listSections() {
+		if omitsNames && s.version >= op.Version2 && section == any(&s.names) {
+			section = blankNames{&s.names}
+		}
 		section.write(w)
 	}
 }
@@ -271,7 +280,10 @@ func readState(input io.Reader) (*state, error) {
 	s.accounts.rebuildIndex()
 	s.deposits.rebuildIndex()
 	s.claims.rebuildIndex()
+	s.funds.rebuildIndex()
+	s.lots.rebuildIndex()
 	s.rebuildSessionIndex()
+	s.rebuildExpiryQueue()
 	return s, nil
 }
 
@@ -346,5 +358,5 @@ func (s *state) checkStructure() error {
 	if requiredCount > uint64(s.accounts.rowCount) {
 		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
 	}
-	return s.policy.Validate()
+	return errors.Join(s.checkFundsStructure(), s.policy.Validate())
 }

@@ -77,7 +77,7 @@ func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int6
 		s.totals.SpentQuality += amount
 		s.emitMovement(EventSpentQuality, row, payword.Cash, amount)
 	}
-	account.available.Cash -= amount
+	s.debitAvailable(row, payword.Cash, amount)
 	return expiresAt, protocol.CodeOK
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -55,19 +56,34 @@ type Totals struct {
 	Settled      ClassAmounts `json:"settled"`
 	SpentQuality int64        `json:"spent_quality"`
 	SpentBill    int64        `json:"spent_bill"`
+
+	// The remaining counters are 0 before op.Version2.
+	AdjustedUp       ClassAmounts `json:"adjusted_up"`
+	AdjustedDown     ClassAmounts `json:"adjusted_down"`
+	PromoExpired     int64        `json:"promo_expired"`
+	AllowanceLowered int64        `json:"allowance_lowered"`
+	InvoicesPaid     int64        `json:"invoices_paid"`
+	// Shortfall is what adjustments and lowered allowances could not take, because it had been spent.
+	Shortfall             int64 `json:"shortfall"`
+	GrantedQualitySeconds int64 `json:"granted_quality_s"`
 }
 
-func (t *Totals) listCounters() []*int64 {
+func (t *Totals) listCounters(version uint16) []*int64 {
 	counters := []*int64{&t.DebtIncurred, &t.Fees, &t.SpentQuality, &t.SpentBill}
 	for _, amounts := range []*ClassAmounts{&t.Deposited, &t.ChargedBack, &t.DebtRepaid, &t.Redeemed, &t.Earned, &t.Settled} {
 		counters = append(counters, &amounts.Allowance, &amounts.Promo, &amounts.Cash)
 	}
+	if version >= op.Version2 {
+		counters = append(counters, &t.PromoExpired, &t.AllowanceLowered, &t.InvoicesPaid, &t.Shortfall, &t.GrantedQualitySeconds)
+		for _, class := range Classes {
+			counters = append(counters, t.AdjustedUp.Of(class), t.AdjustedDown.Of(class))
+		}
+	}
 	return counters
 }
 
-// Code implements the binary encoding.
-func (t *Totals) Code(c *codec.Codec) {
-	for _, counter := range t.listCounters() {
+func (t *Totals) code(c *codec.Codec, version uint16) {
+	for _, counter := range t.listCounters(version) {
 		c.Int64(counter)
 	}
 }
@@ -79,8 +95,8 @@ func (t *Totals) Add(other Totals) { t.addMultiple(other, 1) }
 func (t *Totals) Subtract(other Totals) { t.addMultiple(other, -1) }
 
 func (t *Totals) addMultiple(other Totals, factor int64) {
-	otherCounters := other.listCounters()
-	for index, counter := range t.listCounters() {
+	otherCounters := other.listCounters(op.LatestVersion)
+	for index, counter := range t.listCounters(op.LatestVersion) {
 		*counter += factor * *otherCounters[index]
 	}
 }
@@ -93,9 +109,9 @@ func (t *Totals) Liability() ClassAmounts { return t.subtractOutflows(t.Redeemed
 // subtractOutflows returns all inflows minus all outflows, with payments as the
 // outflow for chunks.
 func (t *Totals) subtractOutflows(payments ClassAmounts) ClassAmounts {
-	net := ClassAmounts{Cash: -t.SpentQuality - t.SpentBill}
+	net := ClassAmounts{Allowance: -t.AllowanceLowered, Promo: -t.PromoExpired, Cash: -t.SpentQuality - t.SpentBill - t.InvoicesPaid}
 	for _, class := range Classes {
-		*net.Of(class) += *t.Deposited.Of(class) + *t.Earned.Of(class) -
+		*net.Of(class) += *t.Deposited.Of(class) + *t.Earned.Of(class) + *t.AdjustedUp.Of(class) - *t.AdjustedDown.Of(class) -
 			*t.ChargedBack.Of(class) - *t.DebtRepaid.Of(class) - *payments.Of(class)
 	}
 	return net

@@ -14,6 +14,10 @@ func init() { registerHandler((*Shard).upgrade) }
 func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 	if result.Duplicate = upgrade.Version <= s.version; !result.Duplicate {
 		s.version = upgrade.Version
+		s.createEscrowFunds()
+		if s.names.rowCount > 0 {
+			s.plainNamesEnd, s.nameRevision = s.entryCount, 1
+		}
 	}
 	return protocol.CodeOK
 }

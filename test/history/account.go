@@ -47,6 +47,8 @@ type accountTotals struct {
 	// opened is the value of all chains that the account has opened.
 	opened int64
 	earned int64
+	// invoiced is the part of earned that invoices have taken.
+	invoiced int64
 	// settled is the last settlement that a reply revealed. Settlement is
 	// asynchronous, so it may advance between any two steps, but never reverts.
 	settled settlement
@@ -84,16 +86,12 @@ func copyWith[Key comparable, Value any](original map[Key]Value, key Key, value 
 
 // applyOnce gives an acknowledged operation its effect, in the first of its
 // totalStepCount steps.
-func (s *accountState) applyOnce(o *Operation, totalStepCount int) {
+func (s *accountState) applyOnce(o *Operation, totalStepCount int) (violation *Violation) {
 	stepCount := s.applied[o.ID] + 1
 	if s.applied = copyWith(s.applied, o.ID, stepCount, stepCount < totalStepCount); stepCount > 1 {
-		return
+		return nil
 	}
 	switch o.Kind {
-	case KindDeposit:
-		s.funds[o.Deposit.Class] += o.Deposit.Amount
-	case KindChargeback:
-		s.funds[o.Deposit.Class] -= o.Deposit.Amount
 	case KindSpend:
 		s.funds[payword.Cash] -= o.Spend.Amount
 	case KindOpen:
@@ -103,7 +101,10 @@ func (s *accountState) applyOnce(o *Operation, totalStepCount int) {
 			s.opened += value
 		}
 	default:
+		violation = s.checkBilling(o)
+		s.funds[o.Deposit.Class] += o.computeChange()
 	}
+	return violation
 }
 
 // applyRedemption credits the payee, in one of the totalStepCount steps of the

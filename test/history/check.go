@@ -15,6 +15,7 @@ type Rule string
 const (
 	RuleChain        Rule = "P1, P2: each chain is a linearizable high-water mark"
 	RuleBalance      Rule = "P1, P6: each balance is linearizable"
+	RuleCorrection   Rule = "P1: billing takes only what the operation allows"
 	RuleIdempotence  Rule = "P2: a repeated request gets the same result"
 	RuleUniqueness   Rule = "P2: chain and session IDs are unique"
 	RuleOverdraft    Rule = "P3: no balance is negative"
@@ -59,6 +60,7 @@ func Check(history *History) []Violation {
 	c.checkExpiry()
 	c.checkLinearizability()
 	c.checkConservation()
+	c.checkGrants()
 	return c.violations
 }
 
@@ -69,7 +71,7 @@ func (c *checker) report(rule Rule, format string, arguments ...any) {
 // permittedRefusals lists the final codes that a valid request may receive. The
 // models check that the state justified those of a redemption or a spend.
 var permittedRefusals = map[Kind][]protocol.Code{
-	KindDeposit: {protocol.CodeDisputeLimit},
+	KindDeposit: {protocol.CodeDisputeLimit, protocol.CodeExpired},
 	KindOpen:    {protocol.CodeInsufficientFunds, protocol.CodeEscrowLimit, protocol.CodeInDebt},
 	KindSpend:   {protocol.CodeInsufficientFunds, protocol.CodeInDebt},
 	KindRedeem:  {protocol.CodeAlreadyFinal, protocol.CodeExpired},
@@ -126,8 +128,8 @@ func (c *checker) checkRepeats(o *Operation) {
 		sameTerms := slices.EqualFunc(first.Opened, attempt.Opened, func(a, b protocol.OpenResult) bool {
 			return a.Code == b.Code && a.Commitment.Terms == b.Commitment.Terms
 		})
-		if attempt.Code != first.Code || !sameTerms {
-			c.report(RuleIdempotence, "%v returned %v and then %v, or different terms", o, first.listCodes(), attempt.listCodes())
+		if attempt.Code != first.Code || attempt.Amount != first.Amount || !sameTerms {
+			c.report(RuleIdempotence, "%v returned %v and then %v, or different terms or amounts", o, first.listCodes(), attempt.listCodes())
 		}
 	}
 }
@@ -179,10 +181,8 @@ func (c *checker) checkConservation() {
 	for _, o := range c.Operations {
 		switch {
 		case !o.isAcknowledged():
-		case o.Kind == KindDeposit:
-			paidIn += o.Deposit.Amount
-		case o.Kind == KindChargeback:
-			paidIn -= o.Deposit.Amount
+		case o.Deposit != nil:
+			paidIn += o.computeChange()
 		case o.Kind == KindSpend:
 			spent += o.Spend.Amount
 		}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
@@ -151,21 +150,17 @@ func (e *adminEndpoint) String() string { return fmt.Sprintf("broker-%d/admin", 
 
 func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) (err error) {
 	client := e.client.Load()
-	var results []admin.Result
-	switch o.Kind {
-	case KindDeposit:
-		results, err = client.Deposit(ctx, []admin.Deposit{*o.Deposit})
-	case KindChargeback:
-		results, err = client.ChargeBack(ctx, []admin.Chargeback{{Account: o.Deposit.Account, Reference: o.Deposit.Reference}})
-	default:
+	if o.Deposit == nil {
 		account, err := client.GetAccount(ctx, sender.subject)
 		if err == nil {
 			attempt.Balance = &account.Balance
 		}
 		return err
 	}
+	results, err := sendBillingWrite(ctx, client, o)
 	if err != nil {
 		return err
 	}
+	attempt.Amount = results[0].Amount
 	return results[0].Err()
 }

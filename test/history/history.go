@@ -30,6 +30,13 @@ const (
 	KindOpen       Kind = "open"
 	KindSpend      Kind = "spend"
 	KindRedeem     Kind = "redeem"
+	KindAdjust     Kind = "adjust"
+	KindLowering   Kind = "lowering"
+	KindInvoice    Kind = "invoice"
+	KindGrant      Kind = "grant"
+	KindErase      Kind = "erase"
+	// KindExpiry is no request: it is the end of an expiring deposit.
+	KindExpiry Kind = "expiry"
 )
 
 // History is everything that the clients of one run sent and received. All
@@ -70,7 +77,7 @@ type Operation struct {
 	// Invalid, if not empty, says why the request must be refused.
 	Invalid string `json:",omitempty"`
 
-	// Deposit is set for a deposit, and for the chargeback that reverses it.
+	// Deposit has the parameters of an operation of billing.
 	Deposit *admin.Deposit   `json:",omitempty"`
 	Open    *protocol.Open   `json:",omitempty"`
 	Spend   *protocol.Spend  `json:",omitempty"`
@@ -93,6 +100,8 @@ type Attempt struct {
 	// sent on a new or recently used connection, and its sender did not time out.
 	Delivered bool `json:",omitempty"`
 
+	// Amount is that of an admin.Result.
+	Amount   int64                   `json:",omitempty"`
 	Balance  *protocol.Balance       `json:",omitempty"`
 	Session  payword.SessionID       `json:",omitzero"`
 	Opened   []protocol.OpenResult   `json:",omitempty"`

@@ -47,7 +47,7 @@ var plantedBugs = []struct {
 	}, []string{"stale-leader"}},
 	{planted.Bug{
 		Name: "lost high-water mark", File: "ledger/redeem.go",
-		Original: "*mark += tokenCount", Replacement: "*mark = claim.index",
+		Original: "*mark += tokenCount", Replacement: "*mark = claim.Index",
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "vote from an old disk", File: "replica/core/core.go",

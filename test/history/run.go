@@ -90,7 +90,7 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 }
 
 func newInjector(ctx context.Context, running *cluster.Cluster, options Options) (*injector, error) {
-	r, err := newRecorder(ctx, running.Config, accountCount)
+	r, err := newRecorder(ctx, running.Config, accountCount+1)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +115,11 @@ func (r *recorder) startLoad(ctx context.Context, options Options) (stop func())
 			r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Allowance, 200_000, false), 0)
 		}
 		r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Cash, 100_000, false), 0)
+		if account == correctedAccount {
+			d := &device{recorder: r, random: newRandom(), account: account}
+			clients.Go(func() { d.runCorrections(retries, load) })
+			continue
+		}
 		for range options.DeviceCount {
 			d := &device{recorder: r, random: newRandom(), account: account}
 			clients.Go(func() { d.run(retries, load) })

@@ -65,8 +65,7 @@ type transition = func(*accountState) *Violation
 func (b *stepBuilder) buildWrite(o *Operation) transition {
 	b.writeStepCounts[o.ID]++
 	return func(s *accountState) *Violation {
-		s.applyOnce(o, b.writeStepCounts[o.ID])
-		return nil
+		return s.applyOnce(o, b.writeStepCounts[o.ID])
 	}
 }
 

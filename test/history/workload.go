@@ -73,6 +73,8 @@ func (d *device) run(ctx, load context.Context) {
 			d.redeemOldChain(ctx)
 		case percentile < 75:
 			d.spendCash(ctx)
+		case percentile < 80:
+			d.sendBilling(ctx)
 		case percentile < 90:
 			d.depositCredit(ctx, drawElement(d.random, []payword.Class{payword.Cash, payword.Cash, payword.Promo}), 1+d.random.Int64N(20_000))
 		case percentile < 95:
@@ -133,9 +135,9 @@ func (d *device) spendCash(ctx context.Context) {
 func (d *device) openChains(ctx context.Context) (chains []*heldChain) {
 	d.sequence++
 	// Lower indexes are drawn more often, so some payees are much busier.
-	payee := min(d.random.IntN(len(d.logins)), d.random.IntN(len(d.logins)))
+	payee := min(d.random.IntN(accountCount), d.random.IntN(accountCount))
 	if payee == d.account {
-		payee = (payee + 1) % len(d.logins)
+		payee = (payee + 1) % accountCount
 	}
 	open := &protocol.Open{Session: d.session, Sequence: d.sequence, UseCash: drawPercent(d.random, 80)}
 	var secrets []*payword.Chain

@@ -16,7 +16,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"acknowledgement before fsync", "replica/core/replica.go", "if r.group.isSynced() {", "if true {"},
 	{"stale read", "replica/core/leadership.go",
 		"l.waitingReads = append(l.waitingReads, read)", "l.confirmedReads = append(l.confirmedReads, readRound{reads: []func(error){read}})"},
-	{"lost high-water mark", "ledger/redeem.go", "*mark += tokenCount", "*mark = claim.index"},
+	{"lost high-water mark", "ledger/redeem.go", "*mark += tokenCount", "*mark = claim.Index"},
 	{"vote from an old disk", "replica/core/core.go", "state.Recovering || !verified", "false"},
 	{"doubled refund", "ledger/open.go", "s.addCredit(row, record.class, refund)", "s.addCredit(row, record.class, 2*refund)"},
 

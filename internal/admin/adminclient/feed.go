@@ -77,6 +77,11 @@ func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, e
 	return f.readResource(ctx, shard, "history")
 }
 
+// ReadNames returns the current result of ledger.Snapshot.EncodeNames.
+func (f *FeedClient) ReadNames(ctx context.Context, shard uint16) ([]byte, error) {
+	return f.readResource(ctx, shard, "names")
+}
+
 func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) (data []byte, err error) {
 	// The response has no position, which must not turn the feed away from the leader.
 	independent := &FeedClient{client: f.client, http: f.http}

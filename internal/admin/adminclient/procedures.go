@@ -15,7 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const pollInterval = 250 * time.Millisecond
 
 // SetDraining starts or cancels the draining of a broker, and keeps its other settings.
 func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) error {
@@ -50,7 +50,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, id uint16, reportProgress
 		if broker.ReplicaCount == 0 && status.Serving {
 			return nil
 		}
-		if sleep.For(ctx, drainPollInterval) != nil {
+		if sleep.For(ctx, pollInterval) != nil {
 			return ctx.Err()
 		}
 	}
@@ -97,4 +97,28 @@ func prepareKey(cluster *config.Cluster, activeID uint16) (protocol.PublicKey, e
 		key.Key, err = cluster.LoadLedgerPublicKey(key.ID)
 	}
 	return key, err
+}
+
+// WaitUntilErased returns once the files of every broker reflect the erasures that
+// were acknowledged before the call. With an error, it lists the other brokers.
+func (c *Client) WaitUntilErased(ctx context.Context) (pendingIDs []uint16, err error) {
+	for {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return pendingIDs, cmp.Or(ctx.Err(), err)
+		}
+		pendingIDs = nil
+		for _, broker := range status.Brokers {
+			if broker.ErasurePending {
+				pendingIDs = append(pendingIDs, broker.ID)
+			}
+		}
+		// Only a serving leader is sure to have applied the erasure.
+		if len(pendingIDs) == 0 && status.Serving {
+			return nil, nil
+		}
+		if sleep.For(ctx, pollInterval) != nil {
+			return pendingIDs, ctx.Err()
+		}
+	}
 }

@@ -19,7 +19,8 @@ import (
 type FeedBackend interface {
 	// ReadPosition is a linearizable read. It fails unless the broker leads shard.
 	ReadPosition(shard uint16) (ledger.Position, *protocol.Error)
-	// TakeArchiveSnapshot is a linearizable read. It fails unless the broker leads shard.
+	// TakeSnapshot and TakeArchiveSnapshot are linearizable reads. They fail unless the broker leads shard.
+	TakeSnapshot(shard uint16) (*ledger.Snapshot, *protocol.Error)
 	TakeArchiveSnapshot(shard uint16) (*history.Snapshot, *protocol.Error)
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
@@ -32,7 +33,7 @@ type FeedBackend interface {
 
 func (s *Server) addFeed() {
 	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
-		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile,
+		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile, "names": s.serveNames,
 	} {
 		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
@@ -96,6 +97,15 @@ func (s *Server) serveHistoryFile(writer http.ResponseWriter, request *http.Requ
 	data, failure := s.options.Backend.ReadHistoryFile(shard, request.FormValue("name"))
 	if failure == nil {
 		_, _ = writer.Write(data) // fails only if the client has gone
+	}
+	return failure
+}
+
+func (s *Server) serveNames(writer http.ResponseWriter, _ *http.Request, shard uint16) *protocol.Error {
+	snapshot, failure := s.options.Backend.TakeSnapshot(shard)
+	if failure == nil {
+		defer snapshot.Release()
+		_, _ = writer.Write(snapshot.EncodeNames()) // fails only if the client has gone
 	}
 	return failure
 }

@@ -29,6 +29,8 @@ type snapshotProgress struct {
 	incoming Snapshot
 	// replaceFile is set if the current file is corrupt.
 	replaceFile bool
+	// requiredIndex makes a snapshot due once that entry is applied, unless the current one has it.
+	requiredIndex uint64
 	// Neither is attempted before the tick count reaches these values.
 	nextSaveTick, nextSendTick int
 }
@@ -72,10 +74,22 @@ func (c *Core) saveMostUrgentSnapshot() {
 	}
 }
 
+// RequireSnapshots makes the replica of each group save a snapshot that includes the entry at indexes[group].
+func (c *Core) RequireSnapshots(indexes []uint64) {
+	for _, g := range c.groups {
+		if g.replica != nil {
+			g.replica.snapshots.requiredIndex = indexes[g.id]
+		}
+	}
+}
+
 // getSnapshotUrgency returns at least 1 if a snapshot is due.
 func (r *replica) getSnapshotUrgency() float64 {
 	if r.snapshots.replaceFile {
 		return math.Inf(1)
+	}
+	if required := r.snapshots.requiredIndex; r.state.Snapshot.Index < required && required <= r.applier.dispatchedIndex {
+		return math.MaxFloat64
 	}
 	// The log may grow to the size of a small state or half that of a large one,
 	// which bounds both the write amplification and the replay at start. The threshold

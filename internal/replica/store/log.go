@@ -43,6 +43,8 @@ type log struct {
 	fileSize int
 	marker   uint64
 	buffer   []byte
+	// purgeEnd is the first segment after those that a purge is about to delete, or 0.
+	purgeEnd uint64
 }
 
 func (s *Store) getSegmentPath(number uint64) string {
@@ -133,7 +135,7 @@ func (l *log) countDeadSegments() int {
 // one idle group would make the log grow without bound.
 func (l *log) listRelocations() []core.Write {
 	live := l.segments[l.countDeadSegments():]
-	if len(live) <= 3 {
+	if len(live) <= 3 || l.purgeEnd != 0 {
 		return nil
 	}
 	totalSize, hostedCount := 0, 0
@@ -175,7 +177,12 @@ func (s *Store) startSegment() error {
 	if err != nil {
 		return err
 	}
-	if s.fileSize = 0; s.reusableCount > 0 {
+	if s.fileSize = 0; s.purgeEnd != 0 {
+		// A crash may have left a reused file under this name.
+		if err := files.RemoveAll(nextPath); err != nil {
+			return err
+		}
+	} else if s.reusableCount > 0 {
 		if err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath); err != nil {
 			return err
 		}
@@ -220,11 +227,18 @@ func (s *Store) removeSurplusSegments() error {
 		if s.reusableCount <= len(s.segments)/2 {
 			break
 		}
-		if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil {
+		if err := s.removeOldestSegment(); err != nil {
 			return err
 		}
-		s.segments, s.reusableCount = s.segments[1:], s.reusableCount-1
 	}
+	return nil
+}
+
+func (s *Store) removeOldestSegment() error {
+	if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil {
+		return err
+	}
+	s.segments, s.reusableCount = s.segments[1:], s.reusableCount-1
 	return nil
 }
 

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// maxExpiriesPerOperation bounds the time for which one op.ExpirePromo delays the shard.
+const maxExpiriesPerOperation = 16384
+
+func init() {
+	registerHandler((*Shard).depositExpiring)
+	registerHandler((*Shard).expirePromo)
+}
+
+func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) protocol.Code {
+	record := depositRecord{requested: deposit.Amount, class: payword.Promo}
+	if code, isRepeat := s.checkRepeat(deposit, &record, result); isRepeat {
+		if index, found := s.lots.findRow((*[16]byte)(&deposit.Reference)); found && s.lots.readRow(index).value.expiresAt != deposit.ExpiresAt {
+			return protocol.CodeConflict
+		}
+		return code
+	}
+	switch {
+	case deposit.Amount <= 0:
+		return protocol.CodeInvalidArgument
+	case deposit.ExpiresAt <= max(0, s.entry.wallMillis/1000):
+		return protocol.CodeExpired
+	case s.wouldOverflow(deposit.Amount):
+		return protocol.CodeOverflow
+	}
+	accountIndex, _ := s.ensureAccount(&deposit.Account)
+	record.credited, result.Amount = deposit.Amount, deposit.Amount
+	s.storeRecord(deposit, accountIndex, record)
+	s.totals.Deposited.Promo += deposit.Amount
+	s.emitOperation(Event{Kind: EventDeposited, Class: payword.Promo, Amount: deposit.Amount}, deposit)
+	added := lot{remaining: deposit.Amount, expiresAt: deposit.ExpiresAt, accountIndex: accountIndex, class: payword.Promo, cause: causeExpiry}
+	heap.Push(&s.expiries, expiry{deposit.ExpiresAt, s.insertLot(deposit.Reference, added) - 1})
+	s.addDeposit(accountIndex, payword.Promo, deposit.Amount)
+	return protocol.CodeOK
+}
+
+func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
+	for count := 0; count < maxExpiriesPerOperation && s.expiries.hasDue(s.entry.wallMillis/1000); count++ {
+		lot := &s.lots.editRow(&s.versions, heap.Pop(&s.expiries).(expiry).lotIndex).value
+		lot.isDue = 1
+		s.collectLots(s.accounts.editRow(&s.versions, lot.accountIndex), payword.Promo, 0)
+	}
+	return protocol.CodeOK
+}
+
+// HasDuePromo reports whether an op.ExpirePromo at the time now would have an effect.
+func (s *Shard) HasDuePromo(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.expiries.hasDue(now.Unix())
+}
+
+type expiry struct {
+	expiresAt int64
+	lotIndex  uint32
+}
+
+// expiryQueue is a heap of the expiring lots that are not due. It is derived
+// data: snapshots omit it, and its order is total.
+type expiryQueue []expiry
+
+func (s *state) rebuildExpiryQueue() {
+	for index := range s.lots.rowCount {
+		if lot := &s.lots.readRow(index).value; lot.isDue == 0 {
+			s.expiries = append(s.expiries, expiry{lot.expiresAt, index})
+		}
+	}
+	heap.Init(&s.expiries)
+}
+
+func (q expiryQueue) hasDue(now int64) bool { return len(q) > 0 && q[0].expiresAt <= now }
+
+func (q expiryQueue) Len() int { return len(q) }
+
+func (q expiryQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].expiresAt, q[j].expiresAt), cmp.Compare(q[i].lotIndex, q[j].lotIndex)) < 0
+}
+
+func (q expiryQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+
+func (q *expiryQueue) Push(element any) { *q = append(*q, element.(expiry)) }
+
+func (q *expiryQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

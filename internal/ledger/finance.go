@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func init() {
+	registerHandler((*Shard).adjustDeposits)
+	registerHandler((*Shard).lowerAllowance)
+	registerHandler((*Shard).payInvoice)
+}
+
+func (s *Shard) adjustDeposits(adjust *op.Adjust, result *Result) protocol.Code {
+	if adjust.Amount == 0 || adjust.Amount < -MaxAmount || !adjust.Class.Valid() {
+		return protocol.CodeInvalidArgument
+	}
+	record := depositRecord{requested: adjust.Amount, class: adjust.Class}
+	if adjust.Amount < 0 {
+		code := s.reclaimDeposits(adjust, record, causeAdjustment, result, func(int64) int64 { return -adjust.Amount })
+		result.Amount = -result.Amount
+		return code
+	}
+	if code, isRepeat := s.checkRepeat(adjust, &record, result); isRepeat {
+		return code
+	}
+	if s.wouldOverflow(adjust.Amount) {
+		return protocol.CodeOverflow
+	}
+	// A mistyped name must not receive a correction.
+	accountIndex, exists := s.accounts.findRow((*[16]byte)(&adjust.Account))
+	if !exists {
+		return protocol.CodeNotFound
+	}
+	record.credited, result.Amount = adjust.Amount, adjust.Amount
+	s.storeRecord(adjust, accountIndex, record)
+	*s.totals.AdjustedUp.Of(adjust.Class) += adjust.Amount
+	s.emitOperation(Event{Kind: EventAdjusted, Class: adjust.Class, Amount: adjust.Amount}, adjust)
+	s.addDeposit(accountIndex, adjust.Class, adjust.Amount)
+	return protocol.CodeOK
+}
+
+func (s *Shard) lowerAllowance(lowering *op.LowerAllowance, result *Result) protocol.Code {
+	if lowering.Level < 0 {
+		return protocol.CodeInvalidArgument
+	}
+	record := depositRecord{requested: lowering.Level, class: payword.Allowance}
+	return s.reclaimDeposits(lowering, record, causeLowering, result, func(allowance int64) int64 { return max(0, allowance-lowering.Level) })
+}
+
+// reclaimDeposits takes back deposits of record.class, once. computeAmount receives
+// the deposits that no other lot is about to take.
+func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, cause lotCause, result *Result, computeAmount func(deposits int64) int64) protocol.Code {
+	reference := operation.GetReference()
+	if code, isRepeat := s.checkRepeat(operation, &record, result); code != protocol.CodeOK {
+		return code
+	} else if !isRepeat {
+		accountIndex, exists := s.accounts.findRow((*[16]byte)(operation.RoutingKey()))
+		if !exists {
+			return protocol.CodeNotFound
+		}
+		s.storeRecord(operation, accountIndex, record)
+		funds, row := s.ensureFunds(accountIndex), s.accounts.editRow(&s.versions, accountIndex)
+		amount := computeAmount(funds.getDeposits(&row.value, record.class) - s.sumDueLots(funds, record.class))
+		if record.class == payword.Promo {
+			s.reduceExpiringLots(funds, amount, false)
+		}
+		added := lot{remaining: amount, accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
+		s.collectLots(row, record.class, s.insertLot(reference, added))
+	}
+	if index, found := s.lots.findRow((*[16]byte)(&reference)); found {
+		lot := &s.lots.readRow(index).value
+		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining, Shortfall: lot.shortfall})
+	}
+	return protocol.CodeOK
+}
+
+func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code {
+	if invoice.Amount <= 0 {
+		return protocol.CodeInvalidArgument
+	}
+	record := depositRecord{requested: invoice.Amount, class: payword.Cash}
+	if code, isRepeat := s.checkRepeat(invoice, &record, result); isRepeat {
+		return code
+	}
+	accountIndex, row := s.ensureAccount(&invoice.Account)
+	account := &row.value
+	if account.flags&flagFrozen != 0 {
+		return protocol.CodeFrozen
+	}
+	if account.available.Cash > 0 {
+		funds := s.ensureFunds(accountIndex)
+		record.credited = min(invoice.Amount, account.available.Cash, funds.getHoldings(account, payword.Cash)-funds.cashDeposits)
+	}
+	// An invoice that receives nothing is recorded too, or a delayed copy could take later earnings.
+	s.storeRecord(invoice, accountIndex, record)
+	account.available.Cash -= record.credited
+	s.totals.InvoicesPaid += record.credited
+	s.emitBilling(EventInvoicePaid, row, payword.Cash, record.credited, invoice.Reference)
+	result.Amount = record.credited
+	return protocol.CodeOK
+}

@@ -1,0 +1,334 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// From op.Version2, the ledger tracks what remains of an account's deposits, so
+// that a correction never takes earnings. An account spends its deposits first,
+// in this order: expiring lots by expiry, other deposits, and lots that a
+// correction is waiting for. Its escrow is the beginning of that order, so a lot
+// is taken as far as it lies beyond the escrow. See journal/deposits-and-earnings.md.
+
+// funds is keyed by account ID. An account has it once it holds a deposit of cash or
+// promo, promo in escrow, or a lot. All allowance is deposits, so it needs no counter.
+type funds struct {
+	// Invariant: each is at most the class's available credit plus its escrow.
+	promoDeposits, cashDeposits int64
+	promoEscrow                 int64
+	accountIndex                uint32
+	// firstLot is the index plus 1 of the first lot with a remainder, or 0.
+	firstLot uint32
+}
+
+// lot is a part of an account's deposits that is to be taken back. It is keyed by
+// the Reference of its operation.
+type lot struct {
+	// Invariant: the remainders of a class sum to at most its deposits.
+	remaining, taken, shortfall int64
+	// expiresAt is in Unix seconds, or 0 for the lot of a correction.
+	expiresAt    int64
+	accountIndex uint32
+	// next continues the list of funds.firstLot.
+	next          uint32
+	operatorIndex uint32
+	class         payword.Class
+	cause         lotCause
+	// isDue is 1 once the lot may be taken.
+	isDue uint8
+	_     uint8
+}
+
+type lotCause uint8
+
+// The numbers are part of the snapshot format.
+const (
+	causeAdjustment lotCause = 1
+	causeExpiry     lotCause = 2
+	causeLowering   lotCause = 3
+)
+
+func (f *funds) getEscrow(account *account, class payword.Class) int64 {
+	escrow := ClassAmounts{Allowance: account.allowanceEscrow, Promo: f.promoEscrow, Cash: account.escrow - account.allowanceEscrow - f.promoEscrow}
+	return *escrow.Of(class)
+}
+
+// getHoldings returns the available credit of class plus its escrow.
+func (f *funds) getHoldings(account *account, class payword.Class) int64 {
+	return *account.available.Of(class) + f.getEscrow(account, class)
+}
+
+func (f *funds) getDeposits(account *account, class payword.Class) int64 {
+	deposits := ClassAmounts{Allowance: f.getHoldings(account, payword.Allowance), Promo: f.promoDeposits, Cash: f.cashDeposits}
+	return *deposits.Of(class)
+}
+
+// addDeposits changes the deposits of class by amount, but not below 0.
+func (f *funds) addDeposits(class payword.Class, amount int64) {
+	switch class {
+	case payword.Promo:
+		f.promoDeposits = max(0, f.promoDeposits+amount)
+	case payword.Cash:
+		f.cashDeposits = max(0, f.cashDeposits+amount)
+	case payword.Allowance:
+	}
+}
+
+// editFunds returns the funds of an account that has flagHasFunds.
+func (s *Shard) editFunds(row *accountRow) *funds {
+	index, _ := s.funds.findRow(&row.key)
+	return &s.funds.editRow(&s.versions, index).value
+}
+
+// ensureFunds must be called before the operation changes the account's balance.
+func (s *Shard) ensureFunds(accountIndex uint32) *funds {
+	row := s.accounts.editRow(&s.versions, accountIndex)
+	if row.value.flags&flagHasFunds == 0 {
+		s.createFunds(accountIndex, 0)
+	}
+	return s.editFunds(row)
+}
+
+// createFunds counts as deposits only what exceeds all that the account ever
+// earned, because op.Version1 did not tell the two apart.
+func (s *Shard) createFunds(accountIndex uint32, promoEscrow int64) {
+	row := s.accounts.editRow(&s.versions, accountIndex)
+	row.value.flags |= flagHasFunds
+	created := &s.funds.editRow(&s.versions, s.funds.insertRow(&s.versions, &row.key)).value
+	*created = funds{accountIndex: accountIndex, promoEscrow: promoEscrow}
+	for _, class := range Classes {
+		created.addDeposits(class, created.getHoldings(&row.value, class)-row.value.earned)
+	}
+}
+
+// createEscrowFunds gives funds to each account that has promo in escrow at the upgrade.
+func (s *Shard) createEscrowFunds() {
+	promoEscrow := map[uint32]int64{}
+	for index := range s.peers {
+		for _, issued := range s.peers[index].issued {
+			for _, record := range issued.chains.listOpen(issued.sealed, issued.next) {
+				if record.class == payword.Promo {
+					promoEscrow[record.payerIndex] += record.value()
+				}
+			}
+		}
+	}
+	for _, accountIndex := range slices.Sorted(maps.Keys(promoEscrow)) {
+		s.createFunds(accountIndex, promoEscrow[accountIndex])
+	}
+}
+
+// addDeposit credits amount as a deposit.
+func (s *Shard) addDeposit(accountIndex uint32, class payword.Class, amount int64) {
+	if s.version >= op.Version2 && class != payword.Allowance {
+		s.ensureFunds(accountIndex).addDeposits(class, amount)
+	}
+	row := s.accounts.editRow(&s.versions, accountIndex)
+	s.addCredit(row, class, amount)
+	s.collectLots(row, class, 0)
+}
+
+// tracksClass reports whether a change of the account's credit in class concerns its funds.
+func (a *account) tracksClass(class payword.Class) bool {
+	return a.flags&flagHasLots != 0 || a.flags&flagHasFunds != 0 && class != payword.Allowance
+}
+
+// debitAvailable takes amount from the available credit of class, deposits first.
+// It spares those that a correction is waiting for, which are in escrow.
+func (s *Shard) debitAvailable(row *accountRow, class payword.Class, amount int64) {
+	*row.value.available.Of(class) -= amount
+	if row.value.tracksClass(class) {
+		funds := s.editFunds(row)
+		funds.addDeposits(class, -min(amount, max(0, funds.getDeposits(&row.value, class)-s.sumDueLots(funds, class))))
+	}
+}
+
+// recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed.
+func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) {
+	funds := s.editFunds(row)
+	funds.addDeposits(record.class, -consumed)
+	if record.class == payword.Promo {
+		funds.promoEscrow -= record.value()
+		s.reduceExpiringLots(funds, consumed, true)
+	}
+}
+
+// listLots yields the account's lots of class for writing, in order, with their numbers.
+func (s *Shard) listLots(funds *funds, class payword.Class) iter.Seq2[uint32, *keyedRow[lot]] {
+	return func(yield func(uint32, *keyedRow[lot]) bool) {
+		for number := funds.firstLot; number != 0; {
+			row := s.lots.editRow(&s.versions, number-1)
+			if row.value.class == class && !yield(number, row) {
+				return
+			}
+			number = row.value.next
+		}
+	}
+}
+
+func (s *Shard) sumDueLots(funds *funds, class payword.Class) (sum int64) {
+	for _, row := range s.listLots(funds, class) {
+		sum += int64(row.value.isDue) * row.value.remaining
+	}
+	return sum
+}
+
+// reduceExpiringLots removes up to amount from the expiring lots, earliest first.
+func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includesDue bool) {
+	for _, row := range s.listLots(funds, payword.Promo) {
+		if lot := &row.value; lot.cause == causeExpiry && (includesDue || lot.isDue == 0) {
+			part := min(amount, lot.remaining)
+			lot.remaining, amount = lot.remaining-part, amount-part
+		}
+	}
+}
+
+// insertLot stores added under reference, and returns its number.
+func (s *Shard) insertLot(reference Reference, added lot) uint32 {
+	link := &s.ensureFunds(added.accountIndex).firstLot
+	for *link != 0 {
+		next := &s.lots.editRow(&s.versions, *link-1).value
+		if added.expiresAt != 0 && (next.expiresAt == 0 || next.expiresAt > added.expiresAt) {
+			break
+		}
+		link = &next.next
+	}
+	added.next, added.operatorIndex = *link, s.internOperator()
+	index := s.lots.insertRow(&s.versions, (*[16]byte)(&reference))
+	s.lots.editRow(&s.versions, index).value, *link = added, index+1
+	s.accounts.editRow(&s.versions, added.accountIndex).value.flags |= flagHasLots
+	return index + 1
+}
+
+func (s *Shard) internOperator() uint32 {
+	index := slices.Index(s.operators, s.operator)
+	if index < 0 {
+		index, s.operators = len(s.operators), append(s.operators, s.operator)
+	}
+	return uint32(index)
+}
+
+// collectLots restores the invariants of class after a change of the account, and
+// takes what it can of the lots that are due. The lot with newNumber, unless that
+// is 0, belongs to the current operation.
+func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint32) {
+	account := &row.value
+	if !account.tracksClass(class) {
+		return
+	}
+	funds := s.editFunds(row)
+	funds.addDeposits(class, min(0, funds.getHoldings(account, class)-funds.getDeposits(account, class)))
+	// expiringSum and dueSum are the remainders of the preceding expiring lots and corrections.
+	var expiringSum, dueSum int64
+	for number, lotRow := range s.listLots(funds, class) {
+		lot := &lotRow.value
+		deposits, start := funds.getDeposits(account, class), max(expiringSum, funds.getEscrow(account, class))
+		var amount, shortfall int64
+		if lot.cause == causeExpiry {
+			amount = int64(lot.isDue) * max(0, expiringSum+lot.remaining-start)
+			expiringSum += lot.remaining - amount
+		} else {
+			shortfall = max(0, lot.remaining-(deposits-expiringSum-dueSum))
+			amount = max(0, min(lot.remaining-shortfall, deposits-start))
+			dueSum += lot.remaining - shortfall - amount
+		}
+		*account.available.Of(class) -= amount
+		funds.addDeposits(class, -amount)
+		s.bookLot(row, lotRow, amount, shortfall, number == newNumber)
+	}
+	s.unlinkEmptyLots(account, funds)
+}
+
+// bookLot records that amount was taken from a lot, and that shortfall never will be.
+func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfall int64, isNew bool) {
+	lot := &row.value
+	lot.remaining, lot.taken, lot.shortfall = lot.remaining-amount-shortfall, lot.taken+amount, lot.shortfall+shortfall
+	s.totals.Shortfall += shortfall
+	event := Event{Account: account.key, Class: lot.class, Amount: amount, Reference: row.key, Operator: s.operators[lot.operatorIndex]}
+	switch lot.cause {
+	case causeAdjustment:
+		event.Kind, event.Amount = EventAdjusted, -amount
+		*s.totals.AdjustedDown.Of(lot.class) += amount
+	case causeExpiry:
+		event.Kind = EventPromoExpired
+		s.totals.PromoExpired += amount
+	case causeLowering:
+		event.Kind = EventAllowanceLowered
+		s.totals.AllowanceLowered += amount
+	}
+	if isNew {
+		event.Note = s.text
+	}
+	if s.observer != nil && (amount != 0 || isNew) {
+		s.emitEvent(event)
+	}
+	if event.Kind, event.Amount = EventShortfall, shortfall; s.observer != nil && shortfall != 0 {
+		s.emitEvent(event)
+	}
+}
+
+func (s *Shard) unlinkEmptyLots(account *account, funds *funds) {
+	for link := &funds.firstLot; *link != 0; {
+		if next := &s.lots.editRow(&s.versions, *link-1).value; next.remaining == 0 {
+			*link, next.next = next.next, 0
+		} else {
+			link = &next.next
+		}
+	}
+	if funds.firstLot == 0 {
+		account.flags &^= flagHasLots
+	}
+}
+
+// countInconsistentFunds returns the number of accounts that break an invariant of
+// funds or lot, plus 1 if the funds do not add up to promoEscrow.
+func (s *state) countInconsistentFunds(promoEscrow int64) (count int64) {
+	for index := range s.funds.rowCount {
+		funds := &s.funds.readRow(index).value
+		account := &s.accounts.readRow(funds.accountIndex).value
+		promoEscrow -= funds.promoEscrow
+		var lotSums ClassAmounts
+		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
+			lot := &s.lots.readRow(number - 1).value
+			*lotSums.Of(lot.class) += lot.remaining
+		}
+		if slices.ContainsFunc(Classes[:], func(class payword.Class) bool {
+			deposits := funds.getDeposits(account, class)
+			return deposits > funds.getHoldings(account, class) || *lotSums.Of(class) > deposits
+		}) {
+			count++
+		}
+	}
+	if s.version >= op.Version2 && promoEscrow != 0 {
+		count++
+	}
+	return count
+}
+
+// checkFundsStructure verifies the references of funds and lots, and that the lists end.
+func (s *state) checkFundsStructure() error {
+	for index := range s.lots.rowCount {
+		if lot := &s.lots.readRow(index).value; lot.accountIndex >= s.accounts.rowCount || int(lot.operatorIndex) >= len(s.operators) {
+			return fmt.Errorf("lot %d refers to account %d and operator %d", index, lot.accountIndex, lot.operatorIndex)
+		}
+	}
+	var linkedCount uint32
+	for index := range s.funds.rowCount {
+		funds := &s.funds.readRow(index).value
+		if funds.accountIndex >= s.accounts.rowCount {
+			return fmt.Errorf("funds %d refer to account %d of %d", index, funds.accountIndex, s.accounts.rowCount)
+		}
+		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
+			if linkedCount++; max(number, linkedCount) > s.lots.rowCount {
+				return fmt.Errorf("funds %d have an invalid list of lots", index)
+			}
+		}
+	}
+	return nil
+}
