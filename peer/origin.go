@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -114,18 +114,18 @@ func (p *Peer) runOriginFetch(ctx context.Context, chunk *manifest.Chunk) {
 }
 
 func (p *Peer) fetchWithRetries(ctx context.Context, chunk *manifest.Chunk, buffer []byte) ([]byte, error) {
-	for attempt := 1; ; attempt++ {
+	timeout := originTimeout
+	return retry.Do(ctx, retry.Policy{InitialDelay: originRetryDelay, MaxDelay: originBackoff, Timeout: retry.NoTimeout, MaxAttempts: originAttemptCount}, func() ([]byte, error) {
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		// The timeout doubles, so that a link too slow for the first still plays.
-		attemptCtx, cancel := context.WithTimeout(ctx, originTimeout<<(attempt-1))
+		timeout *= 2
 		data, err := p.title.FetchChunk(attemptCtx, chunk, buffer)
-		cancel()
-		if err == nil || attempt == originAttemptCount || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) || !p.hasWaiter(chunk.ID) {
-			return data, err
+		if err != nil && (errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) || !p.hasWaiter(chunk.ID)) {
+			err = retry.Permanent(err)
 		}
-		if err := sleep.For(ctx, time.Duration(attempt)*originRetryDelay); err != nil {
-			return nil, err
-		}
-	}
+		return data, err
+	})
 }
 
 // hasWaiter reports whether a read is blocked on id. A prefetch is not repeated at

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -86,18 +87,21 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 	start := time.Now()
 	deadline := start.Add(fetchRetryTimeout)
 	for {
-		current, err := shard.fetchEntries(ctx, source)
-		if hasCode(err, protocol.CodeNotFound) {
-			current, err = w.startTimeline(ctx, source, shard)
-			target = nil
-		}
-		switch {
-		case hasCode(err, protocol.CodeUnavailable) && ctx.Err() == nil && time.Now().Before(deadline):
-			time.Sleep(fetchRetryDelay)
-			continue
-		case err != nil:
+		policy := retry.Policy{InitialDelay: fetchRetryDelay, MaxDelay: fetchRetryDelay, Timeout: time.Until(deadline)}
+		current, err := retry.Do(ctx, policy, func() (*ledger.Position, error) {
+			current, err := shard.fetchEntries(ctx, source)
+			if hasCode(err, protocol.CodeNotFound) {
+				current, err = w.startTimeline(ctx, source, shard)
+				target = nil
+			}
+			if !hasCode(err, protocol.CodeUnavailable) {
+				err = retry.Permanent(err)
+			}
+			return current, err
+		})
+		if err != nil {
 			return fmt.Errorf("archive shard %d: %w", shard.id, err)
-		case current != nil:
+		} else if current != nil {
 			// Followers do not extend the deadline: ticks give them new entries for ever.
 			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
 		}

@@ -13,7 +13,7 @@ import (
 // writeTimeout also limits the delay that a broker adds to a host's stop.
 const writeTimeout = time.Second
 
-var dialPolicy = retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: heartbeatInterval}
+var dialPolicy = retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: heartbeatInterval, Timeout: retry.NoTimeout}
 
 // SendHeartbeats announces host to the broker that dial reaches, until ctx ends. It
 // then reports a clean stop.

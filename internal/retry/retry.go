@@ -5,22 +5,26 @@ package retry
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 )
 
+// NoTimeout is the Timeout of a Policy that only its context or MaxAttempts ends.
+const NoTimeout = time.Duration(math.MaxInt64)
+
 // Policy says when a failed call is repeated. Each delay is about twice the one
 // before, and is varied by a quarter.
 type Policy struct {
 	InitialDelay, MaxDelay time.Duration
-	// Timeout, unless 0, is the time after which no further attempt starts.
+	// Timeout is the time after which no further attempt starts, or NoTimeout.
 	Timeout time.Duration
 	// MaxAttempts, unless 0, limits the number of attempts.
 	MaxAttempts uint
 }
 
-// Permanent marks an error after which Do makes no further attempt.
+// Permanent marks an error after which Do makes no further attempt. It returns nil for nil.
 func Permanent(err error) error { return backoff.Permanent(err) }
 
 // retryAfterError is an error for which the server has named the least delay.
@@ -52,7 +56,7 @@ func Do[Result any](ctx context.Context, policy Policy, attempt func() (Result, 
 	result, _ := backoff.Retry(ctx, func() (result Result, _ error) {
 		result, d.lastErr = attempt()
 		return result, d.lastErr
-	}, backoff.WithBackOff(d), backoff.WithMaxElapsedTime(policy.Timeout), backoff.WithMaxTries(policy.MaxAttempts))
+	}, backoff.WithBackOff(d), backoff.WithMaxElapsedTime(max(policy.Timeout, time.Nanosecond)), backoff.WithMaxTries(policy.MaxAttempts))
 	// The error of ctx would hide whether an attempt may have had an effect.
 	if permanent, exists := errors.AsType[*backoff.PermanentError](d.lastErr); exists {
 		return result, permanent.Unwrap()

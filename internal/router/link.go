@@ -5,14 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -67,25 +66,24 @@ func (r *Router) startLink(address string) *link {
 	return l
 }
 
+// reportedFailureCount is the failure in a row that is logged, once for each outage.
+const reportedFailureCount = 4
+
 func (l *link) maintainConnection(ctx context.Context) {
-	delay := minRedialDelay
-	for {
-		start := time.Now()
-		err := l.serveConnection(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		if time.Since(start) > dialTimeout+maxRedialDelay {
-			delay = minRedialDelay
-		}
-		// The delay reaches this value once per outage, which limits the log.
-		if delay == maxRedialDelay/2 {
-			l.router.options.Logger.Warn("broker is unreachable", "address", l.address, "error", err)
-		}
-		if sleep.For(ctx, delay/2+rand.N(delay/2)) != nil {
-			return
-		}
-		delay = min(2*delay, maxRedialDelay)
+	for ctx.Err() == nil {
+		failureCount := 0
+		// Each call covers one outage, and ends after a connection that has lasted.
+		_, _ = retry.Do(ctx, retry.Policy{InitialDelay: minRedialDelay, MaxDelay: maxRedialDelay * 3 / 4, Timeout: retry.NoTimeout}, func() (struct{}, error) {
+			start := time.Now()
+			err := l.serveConnection(ctx)
+			if time.Since(start) > dialTimeout+maxRedialDelay || ctx.Err() != nil {
+				return struct{}{}, nil
+			}
+			if failureCount++; failureCount == reportedFailureCount {
+				l.router.options.Logger.Warn("broker is unreachable", "address", l.address, "error", err)
+			}
+			return struct{}{}, fmt.Errorf("connection to %s ended: %w", l.address, err)
+		})
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/playlist"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
@@ -300,11 +301,14 @@ func (v *Viewer) Close(ctx context.Context) error {
 // retryWhileUnavailable repeats operation during an outage of the network or the
 // origin, for at most timeout. The Source spaces the requests.
 func retryWhileUnavailable(ctx context.Context, timeout time.Duration, operation func() error) error {
-	for deadline := time.Now().Add(timeout); ; {
-		if err := operation(); !errors.Is(err, manifest.ErrUnavailable) || !time.Now().Before(deadline) || sleep.For(ctx, minRetryDelay) != nil {
-			return err
+	policy := retry.Policy{InitialDelay: minRetryDelay, MaxDelay: minRetryDelay, Timeout: timeout}
+	_, err := retry.Do(ctx, policy, func() (_ struct{}, err error) {
+		if err = operation(); !errors.Is(err, manifest.ErrUnavailable) {
+			err = retry.Permanent(err)
 		}
-	}
+		return struct{}{}, err
+	})
+	return err
 }
 
 // waitForSwitchOff reports whether peers are switched off, once a gateway has had

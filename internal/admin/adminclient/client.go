@@ -26,7 +26,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -241,30 +241,31 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 			return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 		}
 	}
-	deadline := time.Now().Add(c.RetryTimeout)
-	first, outcomeUnknown := int(c.preferred.Load()), false
-	for attempt := 0; ; attempt++ {
-		index := (first + attempt) % len(c.addresses)
-		response := new(Response)
-		failure := c.send(ctx, method, "https://"+c.addresses[index]+path, body, response)
-		if failure == nil {
-			c.preferred.Store(int64(index))
-			return response, nil
-		}
-		// A refused token ends the attempts, but says nothing about the earlier ones.
-		tokenRefused := failure.Reason == protocol.CodeLoginExpired || failure.Reason == protocol.CodeUnauthenticated
-		if !failure.Reason.Retryable() && !tokenRefused {
-			return nil, failure
-		}
-		outcomeUnknown = outcomeUnknown || failure.Reason == protocol.CodeUnknown
-		triedAll := (attempt+1)%len(c.addresses) == 0
-		if tokenRefused || ctx.Err() != nil || triedAll && (time.Now().After(deadline) || sleep.For(ctx, retryDelay+rand.N(retryDelay)) != nil) {
-			if outcomeUnknown {
-				failure.Reason = protocol.CodeUnknown
+	policy := retry.Policy{InitialDelay: retryDelay, MaxDelay: 2 * retryDelay, Timeout: c.RetryTimeout}
+	var failure *protocol.Error
+	outcomeUnknown := false
+	// One attempt of the policy asks each broker once.
+	response, err := retry.Do(ctx, policy, func() (*Response, error) {
+		first := int(c.preferred.Load())
+		for offset := range c.addresses {
+			index, response := (first+offset)%len(c.addresses), new(Response)
+			if failure = c.send(ctx, method, "https://"+c.addresses[index]+path, body, response); failure == nil {
+				c.preferred.Store(int64(index))
+				return response, nil
 			}
-			return nil, failure
+			// A refused token ends the attempts, but says nothing about the earlier ones.
+			tokenRefused := failure.Reason == protocol.CodeLoginExpired || failure.Reason == protocol.CodeUnauthenticated
+			isFinal := !failure.Reason.Retryable() && !tokenRefused
+			if outcomeUnknown = !isFinal && (outcomeUnknown || failure.Reason == protocol.CodeUnknown); isFinal || tokenRefused || ctx.Err() != nil {
+				return nil, retry.Permanent(failure)
+			}
 		}
+		return nil, failure
+	})
+	if err != nil && outcomeUnknown {
+		failure.Reason = protocol.CodeUnknown
 	}
+	return response, err
 }
 
 func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *protocol.Error {

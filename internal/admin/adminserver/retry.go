@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -21,20 +21,7 @@ const (
 // so that a change of leader fails no request. If it times out after any attempt
 // has ended as protocol.CodeUnknown, the failure has that code.
 func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *protocol.Error)) (Result, *protocol.Error) {
-	deadline, outcomeUnknown := time.Now().Add(ledgerRetryTimeout), false
-	for {
-		result, failure := attempt()
-		if failure == nil || !failure.Reason.Retryable() {
-			return result, failure
-		}
-		outcomeUnknown = outcomeUnknown || failure.Reason == protocol.CodeUnknown
-		if time.Now().After(deadline) || sleep.For(ctx, max(ledgerRetryDelay, failure.RetryAfter())) != nil {
-			if outcomeUnknown {
-				failure = protocol.Errorf(protocol.CodeUnknown, "%s", failure.Message)
-			}
-			return result, failure
-		}
-	}
+	return retry.DoRequest(ctx, retry.Policy{InitialDelay: ledgerRetryDelay, MaxDelay: ledgerRetryDelay, Timeout: ledgerRetryTimeout}, attempt)
 }
 
 // callUntilFinal repeats each of the idempotent requests until its reply is an

@@ -11,8 +11,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -82,12 +82,12 @@ func newWorker(b *benchmark, network *config.Network, index, workerCount int) *w
 
 func (w *worker) startSessions(ctx context.Context) error {
 	for pending := range slices.Chunk(slices.Clone(w.idle), sessionsPerCall) {
-		for deadline := time.Now().Add(drainTimeout); len(pending) > 0; {
-			var failure *protocol.Error
-			if pending, failure = w.tryStartSessions(pending); failure != nil &&
-				(!failure.Reason.Retryable() || time.Now().After(deadline) || sleep.For(ctx, minRetryDelay) != nil) {
-				return fmt.Errorf("start a session: %w", failure)
-			}
+		policy := retry.Policy{InitialDelay: minRetryDelay, MaxDelay: minRetryDelay, Timeout: drainTimeout}
+		if _, failure := retry.DoRequest(ctx, policy, func() (_ struct{}, failure *protocol.Error) {
+			pending, failure = w.tryStartSessions(pending)
+			return struct{}{}, failure
+		}); failure != nil {
+			return fmt.Errorf("start a session: %w", failure)
 		}
 	}
 	// Payers that started their sessions together have adjacent rows in the
