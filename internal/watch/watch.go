@@ -225,7 +225,7 @@ func isOutsideRollout(ctx context.Context, config *client.Config, name string) b
 	ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
 	defer cancel()
 	probe, err := client.New(client.Config{
-		Directory: config.Directory, Login: config.Login, Dialer: config.Dialer, Title: name,
+		Directory: config.Directory, Login: config.Login, Dialer: config.Dialer,
 		Handlers: client.Handlers{Connected: func(welcome client.Welcome) {
 			isOff.Store(!welcome.PeersEnabled)
 			cancel()
