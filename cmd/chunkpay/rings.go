@@ -3,13 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/rings"
 )
 
 func init() { registerCommand(newRingsCommand) }
@@ -36,9 +37,12 @@ func newRingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		graph := rings.NewGraph()
-		if err := stored.ReplayCluster(command.Context(), time.Now().Add(-*window), graph.AddEvent); err != nil {
+		graph, err := stored.ReadPayments(command.Context(), time.Now().Add(-*window))
+		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(stored.ListReports(), func(report archive.ShardReport) bool { return report.EntryGapCount > 0 }) {
+			command.PrintErrln("The archive's entries have gaps, whose payments this report lacks.")
 		}
 		found := graph.FindRings(int64(*price))
 		return printResult(command, found, func(output io.Writer) {

@@ -53,6 +53,8 @@ type manifest struct {
 	Incomplete bool `json:"incomplete"`
 	// RestoredGeneration is the highest generation that a restore has started.
 	RestoredGeneration uint16 `json:"restored_generation"`
+	// Graphs is replaced, never modified.
+	Graphs *graphCatalog `json:"graphs,omitempty"`
 }
 
 // Archive is a view of an archive directory, which another process may extend.
@@ -138,6 +140,8 @@ type Writer struct {
 	manifestMutex sync.Mutex
 	// downloadEventCount counts the starts and ends of snapshot downloads.
 	downloadEventCount int
+
+	graphs graphBuilder
 
 	inventoriesMutex     sync.Mutex
 	hasStoredInventories bool

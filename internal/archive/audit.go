@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -67,6 +68,9 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 		audit.Violations = append(audit.Violations, auditor.violations...)
 		audit.EventCount += auditor.eventCount
 		audit.GapCount += auditor.gapCount
+	}
+	if err := a.visitGraphs(time.Time{}, func([]byte) error { return nil }); err != nil {
+		audit.Violations = append(audit.Violations, err.Error())
 	}
 	audit.Balanced = len(audit.Violations) == 0
 	return audit, nil

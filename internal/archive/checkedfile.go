@@ -29,10 +29,7 @@ func writeCheckedFile(path string, content any) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(path, func(output io.Writer) error {
-		_, err := output.Write(formatEnvelope(xxh3.Hash(data), data))
-		return err
-	})
+	return writeBytes(path, formatEnvelope(xxh3.Hash(data), data))
 }
 
 func formatEnvelope(checksum uint64, content []byte) []byte {
@@ -64,4 +61,11 @@ func writeFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return durable.ReplaceFile(path, write)
+}
+
+func writeBytes(path string, data []byte) error {
+	return writeFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
 }

@@ -131,7 +131,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 			}
 		}
 		names := testutil.Must(fs.Glob(os.DirFS(directory), "shard-0001/*/*"))
-		names = append(names, manifestName, "shard-0001/"+inventoryName, "shard-0001/"+catalogName)
+		names = append(names, testutil.Must(fs.Glob(os.DirFS(directory), graphDirectoryName+"/*"))[0], manifestName, "shard-0001/"+inventoryName, "shard-0001/"+catalogName)
 		for _, name := range names {
 			for _, kind := range []string{"flip", "flip in header", "truncate", "remove"} {
 				t.Run(fmt.Sprint(seed, " ", kind, " ", name), func(t *testing.T) {
@@ -149,7 +149,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 				checkCopy(t, copied, filepath.Join(copied, name))
 			})
 		}
-		for _, suffix := range []string{".entries", ".snapshot", ".history", openNotesName} {
+		for _, suffix := range []string{".entries", ".snapshot", ".history", ".graph", openNotesName} {
 			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) }) {
 				t.Errorf("the archive has no file that ends in %s", suffix)
 			}

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -70,10 +69,7 @@ func (s *shardArchive) readOpenNotes() (noteIndex, error) {
 }
 
 func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history.Record) error {
-	return writeFile(s.getOpenNotesPath(), func(output io.Writer) error {
-		_, err := output.Write(history.EncodeFile(segment, records))
-		return err
-	})
+	return writeBytes(s.getOpenNotesPath(), history.EncodeFile(segment, records))
 }
 
 // deriveFile writes the file of a segment that a replay has closed, unless it

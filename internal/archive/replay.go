@@ -231,9 +231,9 @@ func advanceToCut(ctx context.Context, replayers []*replayer) error {
 	}
 }
 
-// ReplayCluster passes to observe the events of all shards from since on, one
+// replayCluster passes to observe the events of all shards from since on, one
 // at a time, each after the events that caused it. It reports damage at the end.
-func (a *Archive) ReplayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
+func (a *Archive) replayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
 	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	var mutex sync.Mutex
 	for _, r := range replayers {

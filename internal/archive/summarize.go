@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -33,6 +34,9 @@ type indexer struct {
 	notesVersion notesVersion
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
+	payments         paymentLog
+	// startTime is when payments began to be summed, or zero if that was at the empty shard.
+	startTime time.Time
 	// err is the first failure to write a file during a replay.
 	err error
 }
@@ -63,10 +67,13 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 			}
 		}
 	}
+	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexEntries(ctx, shard) }); err != nil {
+		return err
+	}
+	if err := w.updateGraphs(); err != nil {
+		return err
+	}
 	return forEachShard(w.shards, func(shard *shardArchive) error {
-		if err := shard.indexEntries(ctx); err != nil {
-			return err
-		}
 		err := shard.indexer.updateHistory(ctx, source)
 		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
 			return err
@@ -79,7 +86,7 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 // since no restore could reach the entries after it either.
 func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shardArchive) error {
 	end, _ := shard.findEnd()
-	if err := shard.indexEntries(ctx); err != nil || shard.indexer.hasReachedEnd(end) {
+	if err := w.indexEntries(ctx, shard); err != nil || shard.indexer.hasReachedEnd(end) {
 		return err
 	}
 	shard.fetchMutex.Lock()
@@ -89,9 +96,20 @@ func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shard
 }
 
 // indexEntries replays the new entries, and lists the segments that they close.
-func (s *shardArchive) indexEntries(ctx context.Context) error {
+func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
 	if s.indexer == nil {
 		s.indexer = s.newIndexer()
+		if w.graphs.cursors != nil {
+			s.indexer.payments.after = w.graphs.cursors[s.id]
+		} else if cursors := w.getGraphCatalog().Cursors; cursors != nil {
+			s.indexer.payments.after = cursors[s.id]
+		} else {
+			// An archive without graphs may have hours of entries since its snapshots.
+			s.indexer.payments.after = s.getCatalog().Indexed
+			if s.indexer.payments.after != (Cursor{}) {
+				s.indexer.startTime = time.Now()
+			}
+		}
 	}
 	i := s.indexer
 	err := errors.Join(i.advance(ctx, nil), i.err)
@@ -126,6 +144,7 @@ func (s *shardArchive) newIndexer() *indexer {
 	if len(i.damage) > 0 {
 		i.snapshotDistance = 0
 	}
+	i.recorder.Observer = func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) }
 	i.recorder.OnClose = func(closed *history.ClosedSegment) {
 		awaitsNotes, err := s.deriveFile(closed)
 		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)

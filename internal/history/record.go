@@ -9,11 +9,11 @@
 package history
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -37,10 +37,10 @@ func (t *ChainTotals) add(other *ChainTotals) {
 }
 
 func (t *ChainTotals) code(c *codec.Codec) {
-	codeVarint(c, &t.Paid)
-	codeVarint(c, &t.Refunded)
-	codeVarint(c, &t.Earned)
-	codeVarint(c, &t.Fees)
+	c.Varint(&t.Paid)
+	c.Varint(&t.Refunded)
+	c.Varint(&t.Earned)
+	c.Varint(&t.Fees)
 }
 
 // Item is one event that concerns no chain, such as a deposit or a spend.
@@ -70,9 +70,9 @@ func (i *Item) code(c *codec.Codec) {
 	c.Int64(&i.TimeMillis)
 	c.String("kind", (*string)(&i.Kind), math.MaxUint8)
 	c.Uint8((*uint8)(&i.Class))
-	codeVarint(c, &i.Amount)
-	codeVarint(c, &i.Change)
-	codeVarint(c, &i.Seconds)
+	c.Varint(&i.Amount)
+	c.Varint(&i.Change)
+	c.Varint(&i.Seconds)
 	c.Array(i.Reference[:])
 	c.String("operator", &i.Operator, math.MaxInt32)
 	c.Bytes("note", &i.Note, math.MaxInt32)
@@ -87,28 +87,19 @@ type Record struct {
 	Chains       ChainTotals
 	// Items is in order of application.
 	Items []Item
+	// Deliveries is empty except in the record of deliveryAccount.
+	Deliveries []op.Delivery
 }
 
 // Code implements the binary encoding.
 func (r *Record) Code(c *codec.Codec) {
 	c.Array(r.Account[:])
-	codeVarint(c, &r.ClosingTotal)
+	c.Varint(&r.ClosingTotal)
 	r.Chains.code(c)
 	for index := range codec.List(c, "items", &r.Items, math.MaxInt32) {
 		r.Items[index].code(c)
 	}
-}
-
-func codeVarint(c *codec.Codec, value *int64) {
-	var buffer [binary.MaxVarintLen64]byte
-	if !c.Decoding() {
-		c.Array(binary.AppendVarint(buffer[:0], *value))
-	} else if decoded, size := binary.Varint(c.Buffer()); size > 0 {
-		*value = decoded
-		c.Array(buffer[:size])
-	} else {
-		c.Fail(codec.ErrTruncated)
-	}
+	op.CodeDeliveries(c, &r.Deliveries)
 }
 
 // SumBalance returns an account's total: all classes plus escrow, less debt.

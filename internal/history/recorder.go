@@ -34,6 +34,8 @@ type Catalog struct {
 	Open     Segment
 	Erasures []Erasure
 	Losses   []ledger.Loss
+	// Payments covers all closed segments, also those that Closed no longer lists.
+	Payments []DayPayments
 }
 
 type accountItem struct {
@@ -55,9 +57,17 @@ type Recorder struct {
 	id      uint16
 	mutex   sync.Mutex
 	catalog Catalog
-	totals  totalsTable
+	segmentContent
+}
+
+// segmentContent is what a Recorder holds of the open segment.
+type segmentContent struct {
+	totals totalsTable
 	// items is shared with snapshots, so it is only appended to or replaced.
 	items []accountItem
+	// payments has no Day.
+	payments   DayPayments
+	deliveries DeliveryTable
 }
 
 // NewRecorder returns the empty shard id of a cluster of shardCount shards.
@@ -72,7 +82,7 @@ func (r *Recorder) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.Ledger.Reset()
-	r.catalog, r.totals, r.items = Catalog{}, totalsTable{}, nil
+	r.catalog, r.segmentContent = Catalog{}, segmentContent{}
 }
 
 // Apply is [ledger.Shard.Apply]. Segment boundaries depend only on the entries.
@@ -112,10 +122,16 @@ func (r *Recorder) recordEvent(event *ledger.Event) {
 	switch event.Kind {
 	case ledger.EventEscrowed, ledger.EventDebtRepaid:
 		// These move credit within the account's total.
+	case ledger.EventDeliveries:
+		r.recordDeliveries(event.Note)
+		return
 	case ledger.EventSettled:
 		r.totals.add(event.Account, ChainTotals{Paid: event.Amount, Refunded: event.Refund})
 	case ledger.EventEarned:
 		r.totals.add(event.Account, ChainTotals{Earned: event.Amount, Fees: event.Fee})
+		r.payments.TokenCount += event.CountTokens()
+		r.payments.Earned += event.Amount
+		r.payments.Fees += event.Fee
 	default:
 		r.recordItem(event)
 	}
@@ -167,11 +183,12 @@ func (r *Recorder) closeSegmentLocked() {
 	}
 	if r.OnClose != nil {
 		r.totals.flush()
-		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, totals: r.totals, items: r.items, balances: r.Ledger.Snapshot()})
+		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, segmentContent: r.segmentContent, balances: r.Ledger.Snapshot()})
 	}
+	r.catalog.Payments = addPayments(r.catalog.Payments, r.getOpenPaymentsLocked())
 	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))
 	r.catalog.Open = newEmptySegment(segment.End, segment.EndMillis)
-	r.totals, r.items = totalsTable{}, nil
+	r.segmentContent = segmentContent{}
 }
 
 func newEmptySegment(position ledger.Position, timeMillis int64) Segment {
@@ -238,8 +255,7 @@ type ClosedSegment struct {
 	Segment
 	// Erasures lists those up to the end of the segment.
 	Erasures []Erasure
-	totals   totalsTable
-	items    []accountItem
+	segmentContent
 	balances *ledger.Snapshot
 }
 
@@ -265,6 +281,9 @@ func (s *ClosedSegment) BuildRecords() []Record {
 	}
 	for index, row := range s.totals.rows {
 		records[index].Account, records[index].Chains = row.account, row.ChainTotals
+	}
+	if index, found := s.totals.findRow(deliveryAccount); found {
+		records[index].Deliveries = s.deliveries.Rows
 	}
 	for _, item := range s.items {
 		index, _ := s.totals.findRow(item.account)

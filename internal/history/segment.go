@@ -97,6 +97,10 @@ type Gap struct {
 	Until time.Time `json:"until"`
 }
 
+func newUnreadableGap(segment Segment) Gap {
+	return Gap{Cause: CauseUnreadable, After: convertMillis(segment.StartMillis), Until: convertMillis(segment.EndMillis)}
+}
+
 func (g Gap) String() string {
 	span := "until " + g.Until.Format(time.RFC3339)
 	if !g.After.IsZero() {

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -31,16 +33,18 @@ type Snapshot struct {
 }
 
 type trailer struct {
-	catalog Catalog
-	rows    []accountTotals
-	items   []accountItem
+	catalog    Catalog
+	rows       []accountTotals
+	items      []accountItem
+	payments   DayPayments
+	deliveries []op.Delivery
 }
 
 // Snapshot captures the state. The caller must call Release.
 func (r *Recorder) Snapshot() *Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, r.totals.copyRows(), r.items}}
+	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, r.totals.copyRows(), r.items, r.payments, slices.Clone(r.deliveries.Rows)}}
 }
 
 // Report is [ledger.Snapshot.Report] with the times of the shard's losses.
@@ -84,6 +88,11 @@ func (t *trailer) Code(c *codec.Codec) {
 		codeTime(c, &loss.LostAfter)
 		codeTime(c, &loss.ResumedAt)
 	}
+	for index := range codec.List(c, "days", &catalog.Payments, math.MaxInt32) {
+		catalog.Payments[index].code(c)
+	}
+	t.payments.code(c)
+	op.CodeDeliveries(c, &t.deliveries)
 	for index := range codec.List(c, "accounts", &t.rows, math.MaxInt32) {
 		c.Array(t.rows[index].account[:])
 		t.rows[index].code(c)
@@ -133,6 +142,7 @@ func (r *Recorder) Restore(input io.Reader) error {
 			return fmt.Errorf("%w: history trailer: %w", ledger.ErrCorruptSnapshot, err)
 		}
 	}
-	r.catalog, r.totals, r.items = t.catalog, totalsTable{rows: t.rows}, t.items
+	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: totalsTable{rows: t.rows}, items: t.items, payments: t.payments}
+	r.deliveries.Add(t.deliveries...)
 	return nil
 }

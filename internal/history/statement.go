@@ -215,7 +215,7 @@ func (h *AccountHistory) sumDays() (days map[string]*Totals, gaps []Gap) {
 	for index, part := range slices.Backward(h.Parts) {
 		date := formatDate(part.StartMillis)
 		if part.Unreadable {
-			addGap(Gap{Cause: CauseUnreadable, After: convertMillis(part.StartMillis), Until: convertMillis(part.EndMillis)})
+			addGap(newUnreadableGap(part.Segment))
 		} else if part.ClosingTotal != nil {
 			reachTotal(*part.ClosingTotal, date)
 			addTotals(date, &part.Totals)
@@ -230,8 +230,18 @@ func (h *AccountHistory) sumDays() (days map[string]*Totals, gaps []Gap) {
 	return days, gaps
 }
 
-// ParseDayCount parses the span of a statement in a request.
+// RemoveInternalDetails removes what billing wrote for colleagues, not for the account's owner.
+func (s *Statement) RemoveInternalDetails() {
+	for index := range s.Movements {
+		s.Movements[index].Attribution = Attribution{Reference: s.Movements[index].Reference}
+	}
+}
+
+// ParseDayCount parses the span of a statement in a request, which may be empty.
 func ParseDayCount(text string) (int, *protocol.Error) {
+	if text == "" {
+		return DefaultDayCount, nil
+	}
 	count, err := strconv.ParseUint(text, 10, 16)
 	if err != nil || count == 0 {
 		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "days %q is not an integer between 1 and %d", text, math.MaxUint16)

@@ -21,12 +21,19 @@ const (
 	minClosure  = 0.5
 	// sizePenalty is the closure that a further member must add to its group.
 	sizePenalty = 0.005
+	// minMemberShare is the least part of an average member's internal payments. Below
+	// it, an account is likely an honest peer of a member that also watches.
+	minMemberShare = 0.15
 	// minPlayback is the least internal value of a group, as playback time.
 	minPlayback = 2 * time.Minute
 
-	// Chunks flow from viewers who are ahead to those behind, so rarely in a circle.
-	minCircularShare = 0.7
-	maxPlaybackRate  = 2.0
+	// The viewers of a small swarm also pay each other in circles. But some of them
+	// fetch each chunk from the origin, so they pay for less than they play, and they
+	// part after one title.
+	minCircularShare  = 0.9
+	minCircleRate     = 1.0
+	minCirclePlayback = time.Hour
+	maxPlaybackRate   = 2.0
 	// maxPayerPlayback is longer than any one title.
 	maxPayerPlayback = 4 * time.Hour
 
@@ -51,10 +58,14 @@ func (g *Graph) FindRings(price int64) []Ring {
 	var candidates []Ring
 	g.mergeGroups(func(members []int32) {
 		ring := g.measureGroup(members)
-		if ring.Closure >= minClosure && float64(ring.Internal.Sum()) >= minPlayback.Seconds()*valuePerSecond {
-			if ring.Evidence = g.collectEvidence(members, valuePerSecond); len(ring.Evidence) > 0 {
-				candidates = append(candidates, ring)
-			}
+		if ring.Closure < minClosure || float64(ring.Internal.Sum()) < minPlayback.Seconds()*valuePerSecond {
+			return
+		}
+		if core := g.removeMinorMembers(members, ring.Internal.Sum()); len(core) < len(members) {
+			members, ring = core, g.measureGroup(core)
+		}
+		if ring.Evidence = g.collectEvidence(members, valuePerSecond); len(ring.Evidence) > 0 && ring.Closure >= minClosure {
+			candidates = append(candidates, ring)
 		}
 	})
 	scoreRing := func(ring Ring) float64 { return ring.Closure - sizePenalty*float64(len(ring.Accounts)) }
@@ -131,6 +142,20 @@ func (g *Graph) measureGroup(members []int32) (ring Ring) {
 	return ring
 }
 
+func (g *Graph) removeMinorMembers(members []int32, internal int64) (core []int32) {
+	var turnover [maxGroupSize]int64
+	g.visitInternalPayments(members, func(payer, payee int, value ledger.ClassAmounts) {
+		turnover[payer] += value.Sum()
+		turnover[payee] += value.Sum()
+	})
+	for index, member := range members {
+		if float64(turnover[index]) >= minMemberShare*2*float64(internal)/float64(len(members)) {
+			core = append(core, member)
+		}
+	}
+	return core
+}
+
 func (g *Graph) collectEvidence(members []int32, valuePerSecond float64) (evidence []string) {
 	// Bit j of reachable[i] is set if payments lead from member i to member j.
 	var reachable [maxGroupSize]uint64
@@ -147,14 +172,22 @@ func (g *Graph) collectEvidence(members []int32, valuePerSecond float64) (eviden
 		}
 	}
 	var internal, circular, peakWindowPaid int64
+	var paidInCircles, receivedInCircles [maxGroupSize]int64
 	g.visitInternalPayments(members, func(payer, payee int, value ledger.ClassAmounts) {
 		internal += value.Sum()
 		if reachable[payee]>>payer&1 == 1 {
-			circular += value.Sum()
+			paidInCircles[payer] += value.Sum()
+			receivedInCircles[payee] += value.Sum()
 		}
 		peakWindowPaid = max(peakWindowPaid, g.accounts[members[payer]].peakWindowPaid)
 	})
-	if share := float64(circular) / float64(internal); share >= minCircularShare {
+	var payingTime time.Duration
+	for index, member := range members {
+		circular += min(paidInCircles[index], receivedInCircles[index])
+		payingTime += time.Duration(g.accounts[member].minuteCount) * time.Minute
+	}
+	leastSeconds := min(minCircleRate*payingTime.Seconds(), float64(len(members))*minCirclePlayback.Seconds())
+	if share := float64(circular) / float64(internal); share >= minCircularShare && float64(circular)/valuePerSecond >= leastSeconds {
 		evidence = append(evidence, fmt.Sprintf("%.0f%% of the value moves in a circle", 100*share))
 	}
 	if rate := float64(peakWindowPaid) / valuePerSecond / rateWindow.Seconds(); rate > maxPlaybackRate {

@@ -6,8 +6,6 @@
 package rings
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -36,12 +34,30 @@ type account struct {
 	payees         []payment
 	// windowPaid is what the account paid in the rate window with the number window.
 	window, windowPaid, peakWindowPaid int64
+	// minuteCount counts the minutes with a payment, and windowMinutes has a bit for each in the window.
+	minuteCount   int64
+	windowMinutes uint16
 }
 
 type payment struct {
 	payee int32
 	value ledger.ClassAmounts
 }
+
+// Payment is one redemption.
+type Payment struct {
+	Payer, Payee      payword.AccountID
+	Value, TimeMillis int64
+	Class             payword.Class
+}
+
+// NewPayment returns the payment of an EventEarned, which does not name the payer.
+func NewPayment(event *ledger.Event) Payment {
+	return Payment{Payee: event.Account, Value: event.Amount + event.Fee, TimeMillis: event.TimeMillis, Class: event.Class}
+}
+
+// FindRateWindow returns the number of the interval over which the payment's rate is measured.
+func (p *Payment) FindRateWindow() int64 { return p.TimeMillis / rateWindow.Milliseconds() }
 
 // NewGraph returns an empty Graph.
 func NewGraph() *Graph {
@@ -58,7 +74,8 @@ func (g *Graph) AddEvent(event *ledger.Event) {
 		delete(g.payers, event.Chain)
 	case ledger.EventEarned:
 		if payer, known := g.payers[event.Chain]; known {
-			g.addPayment(payer, g.ensureAccount(event.Account), event)
+			payment := NewPayment(event)
+			g.addPayment(payer, &payment)
 		}
 	default:
 	}
@@ -73,24 +90,40 @@ func (g *Graph) ensureAccount(id payword.AccountID) int32 {
 	return index
 }
 
-func (g *Graph) addPayment(payerIndex, payeeIndex int32, event *ledger.Event) {
-	payer, value := &g.accounts[payerIndex], event.Amount+event.Fee
-	payer.paid += value
-	g.accounts[payeeIndex].received += value
-	// Events of different shards are only roughly in order of time.
-	if window := event.TimeMillis / rateWindow.Milliseconds(); window > payer.window {
-		payer.window, payer.windowPaid = window, 0
-	}
-	payer.windowPaid += value
-	payer.peakWindowPaid = max(payer.peakWindowPaid, payer.windowPaid)
+// AddPayment adds the next payment, in order of FindRateWindow.
+func (g *Graph) AddPayment(payment *Payment) { g.addPayment(g.ensureAccount(payment.Payer), payment) }
 
-	index := slices.IndexFunc(payer.payees, func(p payment) bool { return p.payee == payeeIndex })
-	if index < 0 {
-		if len(payer.payees) == maxPayees {
-			smallest := slices.MinFunc(payer.payees, func(a, b payment) int { return cmp.Compare(a.value.Sum(), b.value.Sum()) })
-			payer.payees = slices.DeleteFunc(payer.payees, func(p payment) bool { return p == smallest })
-		}
-		index, payer.payees = len(payer.payees), append(payer.payees, payment{payee: payeeIndex})
+func (g *Graph) addPayment(payerIndex int32, payment *Payment) {
+	payeeIndex := g.ensureAccount(payment.Payee)
+	payer := &g.accounts[payerIndex]
+	payer.paid += payment.Value
+	g.accounts[payeeIndex].received += payment.Value
+	// Events of different shards are only roughly in order of time.
+	if window := payment.FindRateWindow(); window > payer.window {
+		payer.window, payer.windowPaid, payer.windowMinutes = window, 0, 0
 	}
-	*payer.payees[index].value.Of(event.Class) += value
+	if minute := uint16(1) << (uint64(payment.TimeMillis) % uint64(rateWindow.Milliseconds()) / 60_000); payer.windowMinutes&minute == 0 {
+		payer.windowMinutes, payer.minuteCount = payer.windowMinutes|minute, payer.minuteCount+1
+	}
+	payer.windowPaid += payment.Value
+	payer.peakWindowPaid = max(payer.peakWindowPaid, payer.windowPaid)
+	*payer.editPayment(payeeIndex).Of(payment.Class) += payment.Value
+}
+
+// editPayment returns the value of the edge to payee, which it adds if necessary.
+func (a *account) editPayment(payee int32) *ledger.ClassAmounts {
+	smallest := 0
+	for index := range a.payees {
+		if a.payees[index].payee == payee {
+			return &a.payees[index].value
+		}
+		if a.payees[index].value.Sum() < a.payees[smallest].value.Sum() {
+			smallest = index
+		}
+	}
+	if len(a.payees) < maxPayees {
+		smallest, a.payees = len(a.payees), append(a.payees, payment{})
+	}
+	a.payees[smallest] = payment{payee: payee}
+	return &a.payees[smallest].value
 }

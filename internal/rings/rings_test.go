@@ -6,9 +6,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -128,6 +131,47 @@ func buildGraph(transfers []transfer) *Graph {
 	return graph
 }
 
+// buildHourlyGraphs stores and merges one graph for each hour, as an archive does.
+func buildHourlyGraphs(t *testing.T, transfers []transfer) *Graph {
+	merged := NewGraph()
+	for len(transfers) > 0 {
+		count := sort.Search(len(transfers), func(index int) bool { return transfers[index].second/3600 > transfers[0].second/3600 })
+		testutil.RequireNoError(t, codec.Decode(codec.Append(nil, buildGraph(transfers[:count])), merged))
+		transfers = transfers[count:]
+	}
+	return merged
+}
+
+var dayAccountCount = flag.Int("accounts", 50_000, "active accounts of BenchmarkDay; a full-size day has 5,000,000")
+
+// BenchmarkDay merges the hourly graphs of a day and searches them. Each account
+// watches for 6 hours, and has 8 stored edges in each, within a swarm of 50.
+func BenchmarkDay(b *testing.B) {
+	const hourCount, watchedHourCount, edgeCount, swarmSize = 24, 6, 8, 50
+	random, files, size := rand.New(rand.NewPCG(1, 0)), make([][]byte, hourCount), 0
+	for hour := range files {
+		graph, viewers := NewGraph(), random.Perm(*dayAccountCount)[:*dayAccountCount*watchedHourCount/hourCount]
+		for swarm := range slices.Chunk(viewers, swarmSize) {
+			for _, payer := range swarm {
+				for range edgeCount {
+					payee := swarm[random.IntN(len(swarm))]
+					graph.AddPayment(&Payment{Payer: makeAccountID(payer), Payee: makeAccountID(payee), Value: 20_000 + random.Int64N(50_000), Class: payword.Allowance})
+				}
+			}
+		}
+		files[hour] = codec.Append(nil, graph)
+		size += len(files[hour])
+	}
+	for b.Loop() {
+		graph := NewGraph()
+		for _, file := range files {
+			testutil.RequireNoError(b, codec.Decode(file, graph))
+		}
+		graph.FindRings(testPrice)
+	}
+	b.ReportMetric(float64(size)/1e6, "MB/day")
+}
+
 // The thresholds were chosen without these seeds.
 func TestPrecisionAndRecall(t *testing.T) {
 	var reportedCount, correctCount, memberCount float64
@@ -138,7 +182,7 @@ func TestPrecisionAndRecall(t *testing.T) {
 			totalByShape[shape]++
 			memberCount++
 		}
-		for _, ring := range buildGraph(n.transfers).FindRings(testPrice) {
+		for _, ring := range buildHourlyGraphs(t, n.transfers).FindRings(testPrice) {
 			for _, id := range ring.Accounts {
 				reportedCount++
 				if shape, isMember := n.ringShape[int(binary.LittleEndian.Uint32(id[:]))]; isMember {
@@ -158,6 +202,13 @@ func TestPrecisionAndRecall(t *testing.T) {
 	}
 }
 
+func TestHonestPeersOfAMemberAreNotListed(t *testing.T) {
+	found := buildGraph([]transfer{{0, 1, 2, 9000}, {0, 2, 3, 9000}, {0, 3, 1, 9000}, {0, 1, 4, 900}, {0, 5, 2, 900}}).FindRings(testPrice)
+	if len(found) != 1 || len(found[0].Accounts) != 3 {
+		t.Errorf("rings are %+v, expected only the cycle of 3", found)
+	}
+}
+
 func TestEvidence(t *testing.T) {
 	for _, testCase := range []struct {
 		name      string
@@ -167,6 +218,8 @@ func TestEvidence(t *testing.T) {
 		{"two viewers of a rare title", []transfer{{0, 1, 2, 2400}, {600, 1, 2, 2400}}, nil},
 		{"mutual payments", []transfer{{0, 1, 2, 500}, {0, 2, 1, 500}}, []string{"100% of the value moves in a circle"}},
 		{"payments to oneself", []transfer{{0, 1, 1, 500}}, []string{"100% of the value moves in a circle"}},
+		{"a small swarm with one strong uploader", []transfer{{0, 1, 2, 500}, {0, 2, 1, 100}, {0, 3, 2, 500}, {0, 2, 3, 100}}, nil},
+		{"two viewers that share their chunks", []transfer{{0, 1, 2, 120}, {0, 2, 1, 120}, {60, 1, 2, 120}, {60, 2, 1, 120}, {120, 1, 2, 120}, {120, 2, 1, 120}}, nil},
 		{"small mutual payments", []transfer{{0, 1, 2, 50}, {0, 2, 1, 50}}, nil},
 		{"fast payments", []transfer{{0, 1, 2, 7200}}, []string{"a member paid for 3.0 times the playback rate over 10m0s"}},
 	} {

@@ -79,7 +79,7 @@ func TestCommandsReportADamagedArchive(t *testing.T) {
 	data := testutil.Must(os.ReadFile(path))
 	data[len(data)/2] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-	for _, line := range []string{"audit --offline", "events", "rings", "restore"} {
+	for _, line := range []string{"audit --offline", "events", "rings --window 30m", "restore"} {
 		h.requireOutput(line, false, path)
 	}
 	h.requireOutput("restore --accept-data-loss", true, "Damage: "+path)
