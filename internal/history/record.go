@@ -49,7 +49,7 @@ type Item struct {
 	EntryCount uint64
 	TimeMillis int64
 	Kind       ledger.EventKind
-	Class      payword.Class
+	Class      payword.Class `json:",omitzero"`
 	// Amount is that of the event, and Change is its effect on the account's total.
 	Amount, Change int64
 	// Seconds is the quality that a grant added.
@@ -62,7 +62,7 @@ type Item struct {
 
 // BuildEvent returns the event from which the item of account was made, without its note.
 func (i *Item) BuildEvent(account payword.AccountID) ledger.Event {
-	return ledger.Event{Kind: i.Kind, TimeMillis: i.TimeMillis, Account: account, Class: i.Class, Amount: i.Amount, Reference: i.Reference, Operator: i.Operator}
+	return ledger.Event{Kind: i.Kind, TimeMillis: i.TimeMillis, Account: account, Class: i.Class, Amount: i.Amount, Seconds: i.Seconds, Reference: i.Reference, Operator: i.Operator}
 }
 
 func (i *Item) code(c *codec.Codec) {

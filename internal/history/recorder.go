@@ -16,8 +16,6 @@ const (
 	RetainedDayCount = 100
 	// maxSegmentItemCount bounds the memory of the open segment during an import.
 	maxSegmentItemCount = 1 << 16
-
-	eventErased ledger.EventKind = "erased"
 )
 
 // Erasure removes the notes of an account's items up to an entry.
@@ -147,9 +145,9 @@ func (r *Recorder) recordItem(event *ledger.Event) {
 	r.totals.add(event.Account, ChainTotals{})
 	r.items = append(r.items, accountItem{event.Account, Item{
 		EntryCount: entryCount, TimeMillis: event.TimeMillis, Kind: event.Kind, Class: event.Class,
-		Amount: event.Amount, Change: SumBalance(change), Reference: event.Reference, Operator: event.Operator, Note: bytes.Clone(event.Note),
+		Amount: event.Amount, Change: SumBalance(change), Seconds: event.Seconds, Reference: event.Reference, Operator: event.Operator, Note: bytes.Clone(event.Note),
 	}})
-	if event.Kind == eventErased {
+	if event.Kind == ledger.EventErased {
 		r.catalog.Erasures = append(r.catalog.Erasures, Erasure{event.Account, entryCount})
 		r.items = removeNotes(r.items, func(account payword.AccountID) bool { return account == event.Account })
 	}
