@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // EventGap is the kind of an event that stands for entries that the archive lacks.
@@ -26,9 +27,11 @@ type Event struct {
 	Shard  uint16 `json:"shard"`
 	Cursor Cursor `json:"cursor"`
 	ledger.Event
-	Reference       string `json:"reference,omitempty"`
-	ReferenceDigest string `json:"reference_digest,omitempty"`
-	Reason          string `json:"reason,omitempty"`
+	// Chain replaces that of the ledger.Event, which JSON would omit for the cluster's first chain.
+	Chain           *payword.ChainID `json:"chain,omitempty"`
+	Reference       string           `json:"reference,omitempty"`
+	ReferenceDigest string           `json:"reference_digest,omitempty"`
+	Reason          string           `json:"reason,omitempty"`
 }
 
 // eventReader adds the notes to the events of a replay.
@@ -78,7 +81,11 @@ func (r *eventReader) emitEntry() error {
 		}
 	}
 	for index := range r.entryEvents {
-		r.observe(&r.entryEvents[index])
+		event := &r.entryEvents[index]
+		if event.Kind == ledger.EventEscrowed || event.Kind == ledger.EventEarned || event.Kind == ledger.EventSettled {
+			event.Chain = &event.Event.Chain
+		}
+		r.observe(event)
 	}
 	r.entryEvents = r.entryEvents[:0]
 	return nil

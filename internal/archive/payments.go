@@ -103,7 +103,7 @@ type graphBuilder struct {
 // updateGraphs joins the redemptions that the indexers have replayed with their payers.
 func (w *Writer) updateGraphs() error {
 	b := &w.graphs
-	windows := map[int64][]rings.Payment{}
+	windows, isWriteDue := map[int64][]rings.Payment{}, time.Now().After(b.earliestNextWriteAt)
 	addRedemptions := func(redemptions []redemption) (unmatched []redemption) {
 		for _, next := range redemptions {
 			var found bool
@@ -137,7 +137,7 @@ func (w *Writer) updateGraphs() error {
 		}
 		b.isChanged = true
 	}
-	if time.Now().Before(b.earliestNextWriteAt) {
+	if !isWriteDue {
 		return nil
 	}
 	return w.writeGraph()

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bytes"
+	"encoding/json"
 	"maps"
 	"os"
 	"slices"
@@ -12,6 +14,17 @@ import (
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
+
+func TestFirstChainAppearsInEvents(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.openChain(testPayer, testPayer)
+	c.backUp(directory)
+	var lines []byte
+	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) {
+		lines = append(lines, testutil.Must(json.Marshal(event))...)
+	}))
+	testutil.RequireEqual(t, "events with a chain", bytes.Count(lines, []byte(`"chain":{"payer_shard":0,`)), 1)
+}
 
 func TestRingIsFoundWithoutEntries(t *testing.T) {
 	c, directory := newTestCluster(t, 1), t.TempDir()
