@@ -28,10 +28,27 @@ const (
 // timeoutBackoff is the delay before the dial that follows a timeout.
 var timeoutBackoff = backoff{initial: 4 * time.Second, limit: time.Minute}
 
-type congestionState struct {
-	dialPacer dialPacer
-	// pairingNotBefore delays FindPeers and refuses offers.
-	pairingNotBefore time.Time
+// pairingGate pauses new pairs while the service is overloaded.
+type pairingGate struct {
+	// notBefore delays FindPeers and standby chains, and refuses offers.
+	notBefore time.Time
+	// hasCommitment is set by the first commitment. Until then nothing is paused.
+	hasCommitment bool
+}
+
+// pause suspends new pairs because overload has delayed a request by delay.
+func (g *pairingGate) pause(delay time.Duration, now time.Time) {
+	if until := now.Add(min(delay*pairingPauseFactor, maxPairingPause)); g.hasCommitment && until.After(g.notBefore) {
+		g.notBefore = until
+	}
+}
+
+// postpone returns dueAt, or the end of the pause if that is later.
+func (g *pairingGate) postpone(dueAt time.Time) time.Time {
+	if g.notBefore.After(dueAt) {
+		return g.notBefore
+	}
+	return dueAt
 }
 
 // dialPacer raises the delay before a dial, and the dial's timeout, after each timeout.
@@ -69,39 +86,31 @@ func (p *dialPacer) runAttempt(ctx context.Context, dial func(context.Context) e
 }
 
 // recordReplyTime notes that the gateway answered a request after replyTime.
-func (c *Client) recordReplyTime(replyTime time.Duration, now time.Time) {
-	link := c.link
+func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
+	link := n.link
 	link.minReplyTime = min(link.minReplyTime, replyTime)
-	if !c.detectCongestion(replyTime, now) && now.Sub(link.openedAt) >= stableConnectionAge {
-		c.dialPacer = dialPacer{}
+	if !n.detectCongestion(replyTime, now) && now.Sub(link.openedAt) >= stableConnectionAge {
+		n.dialPacer = dialPacer{}
 	}
 }
 
 // detectCongestion reports whether a wait for a reply is too long for the link, and
 // then pauses new pairs.
-func (c *Client) detectCongestion(wait time.Duration, now time.Time) bool {
-	delay := wait - c.link.minReplyTime
+func (n *connection) detectCongestion(wait time.Duration, now time.Time) bool {
+	delay := wait - n.link.minReplyTime
 	if delay <= congestedReplyDelay {
 		return false
 	}
-	c.pausePairing(delay, now)
+	n.env.pairing.pause(delay, now)
 	return true
 }
 
-// pausePairing suspends new pairs because overload has delayed a request by delay,
-// unless the viewer has yet to get its first commitment.
-func (c *Client) pausePairing(delay time.Duration, now time.Time) {
-	if until := now.Add(min(delay*pairingPauseFactor, maxPairingPause)); c.hasCommitment && until.After(c.pairingNotBefore) {
-		c.pairingNotBefore = until
-	}
-}
-
 // checkPairing returns a refusal while new pairs would add to congestion.
-func (c *Client) checkPairing(now time.Time) *Error {
-	if sentAt := c.findOldestAttempt(); !sentAt.IsZero() {
-		c.detectCongestion(now.Sub(sentAt), now)
+func (n *connection) checkPairing(now time.Time) *Error {
+	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
+		n.detectCongestion(now.Sub(sentAt), now)
 	}
-	pause := c.pairingNotBefore.Sub(now)
+	pause := n.env.pairing.notBefore.Sub(now)
 	if pause <= 0 {
 		return nil
 	}

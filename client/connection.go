@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/sleep"
@@ -69,16 +67,31 @@ type link struct {
 	// outageDeadline is zero unless every ledger reply since some time has been
 	// CodeUnavailable or CodeUnknown. The first such reply after it ends the link.
 	outageDeadline time.Time
-	// signals holds encoded messages for the next frame.
-	signals [][]byte
 }
 
-type connectionState struct {
+// connectionHost supplies the contents of frames, and receives what is not a reply.
+type connectionHost interface {
+	// handleNewLink runs before the first frame of each connection.
+	handleNewLink(now time.Time)
+	// findMessageDeadline returns when a message forces a frame, or zero.
+	findMessageDeadline(now time.Time) time.Time
+	// appendMessages appends the messages that have no reply, and starts the requests that join the frame.
+	appendMessages(frame []byte, now time.Time) []byte
+	// handleWelcome receives each login, with isRenewal if it replaces an expired one. An error ends the link.
+	handleWelcome(welcome Welcome, isRenewal bool, now time.Time) error
+	handleSignal(signal Signal, now time.Time)
+}
+
+// connection keeps one logged-in link to any gateway, and carries the requests over it.
+type connection struct {
+	env       *environment
+	host      connectionHost
+	dialPacer dialPacer
 	// link is nil between connections.
 	link *link
-	// connectionErr is why the last attempt failed, or nil after a login.
-	connectionErr error
-	loginToken    string
+	// lastErr is why the last attempt failed, or nil after a login.
+	lastErr    error
+	loginToken string
 	// gatewaySeed fixes the order in which the client tries the gateways.
 	gatewaySeed uint64
 	// avoidedAddress is tried last in the next round.
@@ -95,255 +108,192 @@ type connectionState struct {
 func (c *Client) Disconnect(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.connectNotBefore = time.Now().Add(duration)
-	c.dropLink(errDisconnectCalled)
+	c.connection.connectNotBefore = time.Now().Add(duration)
+	c.connection.dropLink(errDisconnectCalled)
 }
 
-func (c *Client) isLoggedIn() bool { return c.link != nil && c.link.loggedIn }
+func (n *connection) isLoggedIn() bool { return n.link != nil && n.link.loggedIn }
 
-// maintainConnection connects and reads until the client stops. It acquires mutex.
-func (c *Client) maintainConnection() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for failureCount := 0; !c.isStopped(); {
-		if delay := time.Until(c.connectNotBefore); delay > 0 {
-			c.sleep(delay)
+// waitUntil is eventLoop.waitUntil, and names why there is no link if ctx ends.
+func (n *connection) waitUntil(ctx context.Context, condition func() bool) error {
+	err := n.env.waitUntil(ctx, condition)
+	if err != nil && !n.env.isStopped() && n.lastErr != nil {
+		return fmt.Errorf("%w (last connection error: %s)", err, n.lastErr.Error())
+	}
+	return err
+}
+
+func (n *connection) waitForLogin(ctx context.Context) error {
+	var refusal *Error
+	err := n.waitUntil(ctx, func() bool { return n.isLoggedIn() || errors.As(n.lastErr, &refusal) && !refusal.Reason.Retryable() })
+	if err != nil || n.isLoggedIn() {
+		return err
+	}
+	return n.lastErr
+}
+
+// maintainLink connects and reads until the client stops. It acquires mutex.
+func (n *connection) maintainLink() {
+	n.env.mutex.Lock()
+	defer n.env.mutex.Unlock()
+	for failureCount := 0; !n.env.isStopped(); {
+		if delay := time.Until(n.connectNotBefore); delay > 0 {
+			n.sleep(delay)
 			continue
 		}
-		if link := c.connect(failureCount); link != nil {
-			c.readFrames(link)
+		if link := n.connect(failureCount); link != nil {
+			n.readFrames(link)
 			if link.loggedIn && time.Since(link.openedAt) >= stableConnectionAge {
 				failureCount = 0
 			}
 		}
-		c.dispatch()
-		if err := c.connectionErr; !errors.Is(err, errDisconnectCalled) {
-			c.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
+		n.env.dispatch()
+		if err := n.lastErr; !errors.Is(err, errDisconnectCalled) {
+			n.env.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
 			failureCount++
 			var retryAfter time.Duration
 			if refusal, ok := errors.AsType[*Error](err); ok {
 				retryAfter = refusal.RetryAfter()
 			}
-			c.sleep(reconnectBackoff.drawDelay(failureCount, retryAfter))
+			n.sleep(reconnectBackoff.drawDelay(failureCount, retryAfter))
 		}
 	}
 }
 
 // sleep releases mutex for duration, or until the client stops.
-func (c *Client) sleep(duration time.Duration) {
-	c.mutex.Unlock()
-	defer c.mutex.Lock()
-	_ = sleep.For(c.lifetime, duration) // The caller checks isStopped.
+func (n *connection) sleep(duration time.Duration) {
+	n.env.mutex.Unlock()
+	defer n.env.mutex.Lock()
+	_ = sleep.For(n.env.lifetime, duration) // The caller checks isStopped.
 }
 
 // connect makes one round of attempts with mutex released. It returns the new
-// link, or sets connectionErr.
-func (c *Client) connect(failureCount int) *link {
+// link, or sets lastErr.
+func (n *connection) connect(failureCount int) *link {
 	attempt := dialRound{
-		config: &c.config, seed: c.gatewaySeed,
-		avoidedAddress: c.avoidedAddress, failureCount: failureCount, loginToken: c.loginToken, pacer: c.dialPacer,
+		config: &n.env.config, seed: n.gatewaySeed,
+		avoidedAddress: n.avoidedAddress, failureCount: failureCount, loginToken: n.loginToken, pacer: n.dialPacer,
 	}
-	attempt.startLink = func(link *link) error { return c.startLink(link, attempt.loginToken) }
-	c.mutex.Unlock()
+	attempt.startLink = func(link *link) error { return n.startLink(link, attempt.loginToken) }
+	n.env.mutex.Unlock()
 	// A handshake needs a deep stack, which the long-lived reader should not keep.
 	result := make(chan error)
-	go func() { result <- attempt.dialGateway(c.lifetime) }()
+	go func() { result <- attempt.dialGateway(n.env.lifetime) }()
 	err := <-result
-	c.mutex.Lock()
+	n.env.mutex.Lock()
 
-	c.loginToken, c.avoidedAddress, c.dialPacer = attempt.loginToken, "", attempt.pacer
+	n.loginToken, n.avoidedAddress, n.dialPacer = attempt.loginToken, "", attempt.pacer
 	if err != nil {
-		c.connectionErr = err
+		n.lastErr = err
 		return nil
 	}
-	c.dispatch()
+	n.env.dispatch()
 	return attempt.link
 }
 
 // startLink installs link and sends its first frame, which may be what completes the
 // connection. It returns an error if that fails. It acquires mutex.
-func (c *Client) startLink(link *link, loginToken string) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (n *connection) startLink(link *link, loginToken string) error {
+	n.env.mutex.Lock()
+	defer n.env.mutex.Unlock()
 	now := time.Now()
 	link.openedAt, link.receivedAt, link.helloDue = now, now, true
-	c.link, c.loginToken = link, loginToken
-	if c.isStopped() || now.Before(c.connectNotBefore) {
-		c.dropLink(errDisconnectCalled)
+	n.link, n.loginToken = link, loginToken
+	if n.env.isStopped() || now.Before(n.connectNotBefore) {
+		n.dropLink(errDisconnectCalled)
 		return nil
 	}
-	c.announceAgain(now)
-	c.tickets.recordConnection(now)
-	if c.sendDueFrame(now); c.link != link && !c.isStopped() && !errors.Is(c.connectionErr, errDisconnectCalled) {
-		return c.connectionErr
+	n.host.handleNewLink(now)
+	if n.sendDueFrame(now); n.link != link && !n.env.isStopped() && !errors.Is(n.lastErr, errDisconnectCalled) {
+		return n.lastErr
 	}
-	c.stats.Connections++
+	n.env.stats.Connections++
 	return nil
-}
-
-// dialRound is one round of connection attempts. Its methods need no lock.
-type dialRound struct {
-	config         *Config
-	avoidedAddress string
-	seed           uint64
-	failureCount   int
-	pacer          dialPacer
-	// loginToken is fetched if it is empty.
-	loginToken string
-	link       *link
-	startLink  func(*link) error
-}
-
-func (r *dialRound) dialGateway(ctx context.Context) error {
-	var err error
-	if r.loginToken == "" {
-		if r.loginToken, err = fetchLoginToken(ctx, r.config); err != nil {
-			return err
-		}
-	}
-	directory, err := callWithTimeout(ctx, r.config.Directory)
-	if err != nil {
-		return fmt.Errorf("client: directory: %w", err)
-	}
-	err = errors.New("client: the directory lists no gateway")
-	for _, address := range r.selectAddresses(directory) {
-		err = r.pacer.runAttempt(ctx, func(ctx context.Context) error {
-			conn, err := r.config.Dialer.Dial(ctx, address)
-			if err != nil {
-				return err
-			}
-			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			r.link = &link{conn: conn, address: address, directory: directory, minReplyTime: replyTimeout}
-			return r.startLink(r.link)
-		})
-		if err == nil {
-			return nil
-		}
-		err = fmt.Errorf("client: gateway %s: %w", address, err)
-	}
-	return err
-}
-
-// selectAddresses returns a random gateway and a few fallbacks. Consecutive
-// failed rounds move through all fallbacks, so none dials the whole directory.
-func (r *dialRound) selectAddresses(directory *Directory) []string {
-	order := slices.Clone(directory.Gateways)
-	rand.New(rand.NewPCG(r.seed, 0)).Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
-	if index := slices.Index(order, r.avoidedAddress); index >= 0 {
-		order = append(slices.Delete(order, index, index+1), r.avoidedAddress)
-	}
-	if len(order) <= 1+fallbacksPerRound {
-		return order
-	}
-	selected, fallbacks := order[:1:1], order[1:]
-	// The first failure is usually the loss of a connection, not a failed round.
-	offset := max(r.failureCount-1, 0) * fallbacksPerRound
-	for index := range fallbacksPerRound {
-		selected = append(selected, fallbacks[(offset+index)%len(fallbacks)])
-	}
-	return selected
-}
-
-func callWithTimeout[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	return call(ctx)
-}
-
-func fetchLoginToken(ctx context.Context, config *Config) (string, error) {
-	token, err := callWithTimeout(ctx, config.Login)
-	if err != nil {
-		return "", fmt.Errorf("client: login: %w", err)
-	}
-	if len(token) > protocol.MaxLoginTokenSize {
-		return "", protocol.Errorf(protocol.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
-	}
-	return token, nil
 }
 
 // refreshLogin fetches a new token in the background and sends it on the current
 // connection.
-func (c *Client) refreshLogin() {
-	link := c.link
+func (n *connection) refreshLogin() {
+	link := n.link
 	if link.refreshingLogin {
 		return
 	}
-	link.refreshingLogin, c.loginToken = true, ""
+	link.refreshingLogin, n.loginToken = true, ""
 	go func() {
-		token, err := fetchLoginToken(c.lifetime, &c.config)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.link != link {
+		token, err := fetchLoginToken(n.env.lifetime, &n.env.config)
+		n.env.mutex.Lock()
+		defer n.env.mutex.Unlock()
+		if n.link != link {
 			return
 		}
 		if err != nil {
-			c.dropLink(err)
+			n.dropLink(err)
 			return
 		}
-		c.loginToken, link.helloDue = token, true
-		c.schedule(time.Now())
+		n.loginToken, link.helloDue = token, true
+		n.env.schedule(time.Now())
 	}()
 }
 
 // findLinkDeadline returns when the silence of the gateway ends the link, or zero.
-func (c *Client) findLinkDeadline() time.Time {
-	if c.link == nil {
+func (n *connection) findLinkDeadline() time.Time {
+	if n.link == nil {
 		return time.Time{}
 	}
-	if !c.link.loggedIn {
-		return c.link.openedAt.Add(replyTimeout)
+	if !n.link.loggedIn {
+		return n.link.openedAt.Add(replyTimeout)
 	}
-	deadline := c.link.receivedAt.Add(protocol.IdleTimeout)
-	if sentAt := c.findOldestAttempt(); !sentAt.IsZero() {
+	deadline := n.link.receivedAt.Add(protocol.IdleTimeout)
+	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
 		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
 	}
 	return deadline
 }
 
 // findKeepAliveDeadline returns when an unanswered request forces a frame, or zero.
-func (c *Client) findKeepAliveDeadline() time.Time {
-	if c.findOldestAttempt().IsZero() {
+func (n *connection) findKeepAliveDeadline() time.Time {
+	if n.env.requests.findOldestAttempt().IsZero() {
 		return time.Time{}
 	}
-	return c.link.sentAt.Add(keepAliveInterval)
+	return n.link.sentAt.Add(keepAliveInterval)
 }
 
 // dropSilentLink ends the link if its deadline has passed.
-func (c *Client) dropSilentLink(now time.Time) {
-	if isDue(c.findLinkDeadline(), now) {
-		c.dialPacer.recordTimeout()
-		c.avoidedAddress = c.link.address
-		c.dropLink(fmt.Errorf("client: gateway %s timed out", c.link.address))
+func (n *connection) dropSilentLink(now time.Time) {
+	if isDue(n.findLinkDeadline(), now) {
+		n.dialPacer.recordTimeout()
+		n.avoidedAddress = n.link.address
+		n.dropLink(fmt.Errorf("client: gateway %s timed out", n.link.address))
 	}
 }
 
 // checkLedgerReply notes the outcome of a ledger request, and returns an error
 // if the gateway has not reached the ledger for too long.
-func (c *Client) checkLedgerReply(refusal *Error, now time.Time) error {
-	link := c.link
+func (n *connection) checkLedgerReply(refusal *Error, now time.Time) error {
+	link := n.link
 	switch {
 	case refusal == nil || refusal.Reason != protocol.CodeUnavailable && refusal.Reason != CodeUnknown:
-		link.outageDeadline, c.outageCount = time.Time{}, 0
+		link.outageDeadline, n.outageCount = time.Time{}, 0
 	case link.outageDeadline.IsZero():
-		link.outageDeadline = now.Add(outageBackoff.drawDelay(c.outageCount+1, 0))
+		link.outageDeadline = now.Add(outageBackoff.drawDelay(n.outageCount+1, 0))
 	case now.After(link.outageDeadline) && len(link.directory.Gateways) > 1:
-		c.outageCount++
-		c.avoidedAddress = link.address
+		n.outageCount++
+		n.avoidedAddress = link.address
 		return fmt.Errorf("client: gateway %s cannot reach the ledger: %w", link.address, refusal)
 	}
 	return nil
 }
 
 // dropLink closes the connection, if there is one, because of cause.
-func (c *Client) dropLink(cause error) {
-	link := c.link
+func (n *connection) dropLink(cause error) {
+	link := n.link
 	if link == nil {
 		return
 	}
-	c.link, c.connectionErr = nil, cause
+	n.link, n.lastErr = nil, cause
 	_ = link.conn.Close() // The connection is discarded in either case.
-	c.requeueRequests(time.Now())
-	if link.loggedIn && !c.isStopped() {
-		queueCallback(c, c.config.Handlers.Disconnected, cause)
+	n.env.requests.requeueRequests(cause, time.Now())
+	if link.loggedIn && !n.env.isStopped() {
+		queueCallback(n.env, n.env.config.Handlers.Disconnected, cause)
 	}
 }

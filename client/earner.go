@@ -15,19 +15,11 @@ const (
 	maxNonpayments      = 64
 )
 
-// earnerHost is what an earner needs from its Client.
-type earnerHost interface {
-	scheduler
-	// publishHandle tells the tracker, by deadline, and the application of a new handle.
-	publishHandle(handle payword.Handle, deadline time.Time)
-}
-
 // earner is what the payees of a Client share: the handles under which they accept
-// chains, and the limits on unpaid service. Its methods require the lock.
+// chains, and the limits on unpaid service.
 type earner struct {
-	host     earnerHost
-	policy   *Policy
-	welcome  *Welcome
+	env      *environment
+	swarm    *swarm
 	redeemer *redeemer
 	handles  handleList
 	payees   []*Payee
@@ -47,11 +39,35 @@ type nonpayment struct {
 	at            time.Time
 }
 
-func (e *earner) getSpendWindow() time.Duration { return getSpendWindow(&e.welcome.Parameters) }
+// Handle returns the handle under which payers should open chains. Its account
+// may be zero before the first login.
+func (c *Client) Handle() payword.Handle {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.earner.rotateHandles(time.Now())
+	return c.earner.getHandle()
+}
+
+// NewPayee starts the earning side of a pair. The payer must be the account that
+// the gateway authenticated, in Signal.Account, or that of a verified ticket. Always close the result.
+func (c *Client) NewPayee(payer payword.AccountID) *Payee {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.opener.registerAccount(time.Now())
+	return c.earner.newPayee(payer)
+}
+
+func (e *earner) getSpendWindow() time.Duration { return getSpendWindow(&e.env.welcome.Parameters) }
 
 // getHandle returns the handle under which payers should open chains.
 func (e *earner) getHandle() payword.Handle {
-	return payword.Handle{Account: e.welcome.Account, Nonce: e.handles.getCurrent().nonce}
+	return payword.Handle{Account: e.env.welcome.Account, Nonce: e.handles.getCurrent().nonce}
+}
+
+// publishHandle tells the tracker, by deadline, and the application of the current handle.
+func (e *earner) publishHandle(deadline time.Time) {
+	e.swarm.announceAgain(deadline)
+	queueCallback(e.env, e.env.config.Handlers.HandleChanged, e.getHandle())
 }
 
 // findDeadline returns when rotateHandles next has work.
@@ -63,18 +79,18 @@ func (e *earner) rotateHandles(now time.Time) {
 	window := e.getSpendWindow()
 	created, expired := e.handles.rotate(window, now)
 	if created {
-		e.host.publishHandle(e.getHandle(), now.Add(window/rotationsPerWindow/4))
+		e.publishHandle(now.Add(window / rotationsPerWindow / 4))
 	}
 	for _, nonce := range expired {
 		e.redeemer.finalizeHandle(nonce, now)
 	}
 	if created || len(expired) > 0 {
-		e.host.schedule(now)
+		e.env.schedule(now)
 	}
 }
 
 func (e *earner) newPayee(payer payword.AccountID) *Payee {
-	payee := &Payee{earner: e, payer: payer, closed: e.host.isClosing()}
+	payee := &Payee{earner: e, payer: payer, closed: e.env.closing}
 	if !payee.closed {
 		e.payees, e.hadPayee = append(e.payees, payee), true
 	}
@@ -92,13 +108,13 @@ func (e *earner) closePayees(now time.Time) {
 func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.AccountID, now time.Time) (*claim, error) {
 	e.rotateHandles(now)
 	terms := &commitment.Terms
-	handle, publicKey := e.handles.findHandle(terms.Payee.Nonce), e.welcome.Parameters.FindPublicKey(terms.KeyID)
+	handle, publicKey := e.handles.findHandle(terms.Payee.Nonce), e.env.welcome.Parameters.FindPublicKey(terms.KeyID)
 	switch {
-	case e.host.isStopped():
+	case e.env.isStopped():
 		return nil, ErrClosed
 	case terms.Payer != payer:
 		return nil, fmt.Errorf("%w: %v, expected %v", ErrWrongPayer, terms.Payer, payer)
-	case handle == nil || terms.Payee.Account != e.welcome.Account:
+	case handle == nil || terms.Payee.Account != e.env.welcome.Account:
 		return nil, fmt.Errorf("%w: chain %v", ErrUnknownHandle, terms.Chain)
 	case publicKey == nil:
 		return nil, fmt.Errorf("%w: %d", ErrUnknownKey, terms.KeyID)

@@ -1,24 +1,18 @@
 package client
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"time"
 
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ExchangeInterval is the longest that deferred work waits for a frame. It is just below
 // the silence after which a gateway sends Ping, which would cost a further frame.
+// Searches, standby chains, ticket renewals and redemptions can be deferred.
 const ExchangeInterval = 55 * time.Second
-
-// deferredState is the work that joins the next frame, and forces one only ExchangeInterval
-// after the last. Standby chains, ticket renewals and redemptions are deferred too.
-type deferredState struct {
-	// exchangeAt is when the periodic frame is due.
-	exchangeAt time.Time
-	// deferredCandidateCount is the argument of FindPeersLater, or 0.
-	deferredCandidateCount int
-	isReadingBalance       bool
-}
 
 // AdvanceExchange brings the next periodic frame forward to at. A load generator uses it to
 // spread the periods of viewers that it starts together.
@@ -29,38 +23,49 @@ func (c *Client) AdvanceExchange(at time.Time) {
 	c.schedule(time.Now())
 }
 
-// FindPeersLater is FindPeers, but waits for a frame that leaves anyway, at most 55 s.
-func (c *Client) FindPeersLater(count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.deferredCandidateCount == 0 {
-		c.deferredCandidateCount = max(count, 0)
-		c.schedule(time.Now())
+// The next methods implement connectionHost: they combine the parts' work into frames.
+
+func (c *Client) handleNewLink(now time.Time) { c.swarm.recordConnection(now) }
+
+func (c *Client) handleWelcome(welcome Welcome, isRenewal bool, now time.Time) error {
+	if account := c.welcome.Account; account != (payword.AccountID{}) && account != welcome.Account {
+		// The ledger would refuse the tokens permanently, and the client drop them.
+		err := fmt.Errorf("%w: wallet of %v, login of %v", ErrWalletAccount, account, welcome.Account)
+		c.stop(err)
+		return err
+	}
+	if c.connection.isLoggedIn() && welcome.PeersEnabled && (!c.welcome.PeersEnabled || isRenewal) {
+		// The tracker may have refused the last announcement.
+		c.swarm.announceAgain(now.Add(rand.N(announceDelay)))
+	}
+	c.welcome = welcome
+	return nil
+}
+
+func (c *Client) handleSignal(signal Signal, now time.Time) {
+	if signal.Kind != protocol.SignalRelease {
+		queueCallback(&c.environment, c.config.Handlers.Signal, signal)
+	} else if err := c.earner.acceptRelease(signal.Payload, signal.Account, now); err != nil {
+		c.config.Logger.Debug("ignored a release", "payer", signal.Account, "error", err)
 	}
 }
 
-// RefreshBalance reads the balance in the background, for LastBalance and the Observer.
-func (c *Client) RefreshBalance() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isReadingBalance || c.closing {
-		return
-	}
-	c.isReadingBalance = true
-	now, balance := time.Now(), new(Balance)
-	c.startRequest(now, &protocol.GetBalance{}, balance, func(timing Timing, refusal *Error) {
-		if c.isReadingBalance = false; refusal == nil {
-			c.recordBalance(BalanceEvent{Timing: timing, Balance: *balance, Read: true})
-		}
-	})
-	c.schedule(now)
+func (c *Client) findMessageDeadline(now time.Time) time.Time {
+	redeemAt := c.redeemer.findDeadline()
+	return findEarliest(c.swarm.findDeadline(now), c.opener.findDeadline(), redeemAt, c.findExchangeDeadline(redeemAt))
+}
+
+func (c *Client) appendMessages(frame []byte, now time.Time) []byte {
+	frame = c.swarm.appendMessages(frame, c.earner.getHandle().Nonce, now)
+	c.startDeferredWork(now)
+	return frame
 }
 
 // findExchangeDeadline returns when deferred work forces a frame, or zero. redeemAt is the
 // deadline of the next redemption.
 func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
-	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.deferredCandidateCount > 0 ||
-		c.tickets.isRenewalDue(c.exchangeAt) || c.hasDeferredChain()
+	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.swarm.deferredCandidateCount > 0 ||
+		c.swarm.tickets.isRenewalDue(c.exchangeAt) || c.opener.hasDeferredChain()
 	if !hasWork || c.closing {
 		return time.Time{}
 	}
@@ -70,18 +75,15 @@ func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
 // startDeferredWork adds the deferred requests to a frame that is being sent, and starts
 // the next period.
 func (c *Client) startDeferredWork(now time.Time) {
-	c.tickets.startDueRenewal(now)
-	if c.published.Title != "" {
-		c.findPeers(c.deferredCandidateCount, now)
-	}
+	c.swarm.startDeferredRequests(now)
 	// Redemptions join a frame early in the measure that their reply is free.
 	// journal/frame-coalescing.md has the measurements behind the thresholds.
 	horizon := c.redeemer.maxTokenAge / 8
-	if isOpening := c.startOpen(now); isDue(c.exchangeAt, now) {
+	if isOpening := c.opener.startOpen(now); isDue(c.exchangeAt, now) {
 		horizon = ExchangeInterval
 	} else if isOpening {
 		horizon = c.redeemer.maxTokenAge / 2
 	}
 	c.redeemer.startRedemptions(now, now.Add(horizon))
-	c.deferredCandidateCount, c.exchangeAt = 0, now.Add(ExchangeInterval)
+	c.exchangeAt = now.Add(ExchangeInterval)
 }

@@ -218,6 +218,12 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 		c.announce = *decodeMessage[Announce](message)
 	case protocol.TypeFindPeers:
 		return &protocol.Peers{Candidates: []Candidate{{Peer: 1}}}
+	case protocol.TypeIssueTicket:
+		now := time.Now()
+		return &protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.id, Ticket: protocol.Ticket{
+			Account: c.account, Key: decodeMessage[protocol.IssueTicket](message).Key, Title: protocol.DigestTitle(c.announce.Title),
+			Premium: c.announce.Premium, ExpiresAt: now.Add(protocol.MaxTicketLifetime).Unix(),
+		}}
 	case protocol.TypeSignal:
 		signal := decodeMessage[Signal](message)
 		s.conns[signal.Peer].push(&Signal{Peer: c.id, Account: c.account, Kind: signal.Kind, Payload: signal.Payload})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -17,16 +16,18 @@ const (
 	// abandonedPayeeDivisor shortens the chains of a payee that left one open.
 	abandonedPayeeDivisor = 4
 	maxAbandonedPayees    = 16
-	// releaseDelay is the longest that a release waits for a frame.
-	releaseDelay = 5 * time.Second
 )
 
 // refusalBackoff applies after a permanent refusal, whose cause, such as a low
 // balance, changes slowly.
 var refusalBackoff = backoff{initial: 10 * time.Second, limit: time.Minute}
 
-type payingState struct {
-	payers []*Payer
+// opener is what the payers of a Client share: the session in which it opens their chains.
+type opener struct {
+	env      *environment
+	redeemer *redeemer
+	swarm    *swarm
+	payers   []*Payer
 	// session is chosen by the client. If the ledger refuses that, it is zero until the
 	// ledger issues one. Each process starts its own, so an old copy of a wallet cannot
 	// repeat a sequence.
@@ -37,8 +38,7 @@ type payingState struct {
 	sessionRefusalCount int
 	startingSession     bool
 	// Invariant: a session has at most one Open in flight.
-	openInFlight  bool
-	hasCommitment bool
+	openInFlight bool
 	// refusedOpenCount is the number of consecutive Opens with a refused chain.
 	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
@@ -55,58 +55,58 @@ type chainOrder struct {
 	idealLength int
 }
 
-func (c *Client) hasSession() bool { return c.session != payword.SessionID{} }
+func (o *opener) hasSession() bool { return o.session != payword.SessionID{} }
 
-// findOpenDeadline returns when an Open or its session forces a frame, or zero.
-func (c *Client) findOpenDeadline() (deadline time.Time) {
-	if c.openInFlight || c.startingSession {
+// findDeadline returns when an Open or its session forces a frame, or zero.
+func (o *opener) findDeadline() (deadline time.Time) {
+	if o.openInFlight || o.startingSession {
 		return deadline
 	}
-	for _, payer := range c.payers {
+	for _, payer := range o.payers {
 		deadline = findEarliest(deadline, payer.openDueAt)
 	}
-	if !deadline.IsZero() && !c.hasSession() && deadline.Before(c.sessionNotBefore) {
-		return c.sessionNotBefore
+	if !deadline.IsZero() && !o.hasSession() && deadline.Before(o.sessionNotBefore) {
+		return o.sessionNotBefore
 	}
 	return deadline
 }
 
 // hasDeferredChain reports whether a chain waits for any frame, and could be opened in one.
-func (c *Client) hasDeferredChain() bool {
-	return !c.openInFlight && c.hasSession() && slices.ContainsFunc(c.payers, func(payer *Payer) bool { return payer.isDeferred })
+func (o *opener) hasDeferredChain() bool {
+	return !o.openInFlight && o.hasSession() && slices.ContainsFunc(o.payers, func(payer *Payer) bool { return payer.isDeferred })
 }
 
 // startOpen queues an Open if a chain is due or deferred, and reports whether it did. Without
 // a session it requests one.
-func (c *Client) startOpen(now time.Time) bool {
-	if !c.hasSession() {
-		c.startSession(now)
+func (o *opener) startOpen(now time.Time) bool {
+	if !o.hasSession() {
+		o.startSession(now)
 		return false
 	}
-	if !isDue(c.findOpenDeadline(), now) && !c.hasDeferredChain() {
+	if !isDue(o.findDeadline(), now) && !o.hasDeferredChain() {
 		return false
 	}
-	c.sequence++
-	open := &protocol.Open{Session: c.session, Sequence: c.sequence, UseCash: c.config.UseCash, Urgent: !c.hasCommitment}
+	o.sequence++
+	open := &protocol.Open{Session: o.session, Sequence: o.sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment}
 	var orders []chainOrder
-	for _, payer := range c.selectPayers(now) {
-		length, idealLength := c.chooseChainLength(payer, now)
-		tokens := payword.NewChain(payword.DeriveSalt(c.session, c.sequence, uint8(len(orders))), uint16(length))
+	for _, payer := range o.selectPayers(now) {
+		length, idealLength := o.chooseChainLength(payer, now)
+		tokens := payword.NewChain(payword.DeriveSalt(o.session, o.sequence, uint8(len(orders))), uint16(length))
 		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
 		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
 		payer.opening, payer.isDeferred, payer.openDueAt = true, false, time.Time{}
 	}
-	c.openInFlight = true
+	o.openInFlight = true
 	reply := new(protocol.Opened)
-	c.startRequest(now, open, reply, func(timing Timing, refusal *Error) { c.completeOpen(orders, reply, timing, refusal) })
+	o.env.requests.startRequest(now, open, reply, func(timing Timing, refusal *Error) { o.completeOpen(orders, reply, timing, refusal) })
 	return true
 }
 
 // selectPayers returns the payers of an Open. Those whose chain is deferred or was refused
 // follow the due ones, up to protocol.MaxChainsPerOpen, so that they rarely need a frame of their own.
-func (c *Client) selectPayers(now time.Time) []*Payer {
+func (o *opener) selectPayers(now time.Time) []*Payer {
 	var due, others []*Payer
-	for _, payer := range c.payers {
+	for _, payer := range o.payers {
 		if isDue(payer.openDueAt, now) {
 			due = append(due, payer)
 		} else if payer.isDeferred || payer.refusal != nil {
@@ -117,22 +117,33 @@ func (c *Client) selectPayers(now time.Time) []*Payer {
 	return due[:min(len(due), protocol.MaxChainsPerOpen)]
 }
 
-func (c *Client) startSession(now time.Time) {
-	if c.startingSession || c.closing || now.Before(c.sessionNotBefore) {
+// registerAccount starts a session if the process has sent the ledger nothing. The ledger
+// credits a payer's submission only to an account that it knows, so a payee registers
+// before it could vanish.
+func (o *opener) registerAccount(now time.Time) {
+	if o.session.IsClientSession() && o.sequence == 0 && !o.env.pairing.hasCommitment && !o.env.closing {
+		o.session = payword.SessionID{}
+		o.startSession(now)
+		o.env.schedule(now)
+	}
+}
+
+func (o *opener) startSession(now time.Time) {
+	if o.startingSession || o.env.closing || now.Before(o.sessionNotBefore) {
 		return
 	}
-	c.startingSession = true
+	o.startingSession = true
 	reply := new(protocol.SessionStarted)
-	c.startRequest(now, &protocol.StartSession{}, reply, func(timing Timing, refusal *Error) {
-		c.startingSession = false
+	o.env.requests.startRequest(now, &protocol.StartSession{}, reply, func(timing Timing, refusal *Error) {
+		o.startingSession = false
 		if refusal == nil {
-			c.session, c.sequence, c.sessionRefusalCount = reply.Session, 0, 0
-			c.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
+			o.session, o.sequence, o.sessionRefusalCount = reply.Session, 0, 0
+			o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 			return
 		}
-		c.sessionRefusalCount++
-		c.sessionNotBefore = timing.DoneAt.Add(refusalBackoff.drawDelay(c.sessionRefusalCount, 0))
-		for _, payer := range c.payers {
+		o.sessionRefusalCount++
+		o.sessionNotBefore = timing.DoneAt.Add(refusalBackoff.drawDelay(o.sessionRefusalCount, 0))
+		for _, payer := range o.payers {
 			payer.setRefusal(refusal)
 		}
 	})
@@ -140,85 +151,62 @@ func (c *Client) startSession(now time.Time) {
 
 // chooseChainLength returns the length to request, and the length that the pair
 // would get if it risked no escrow.
-func (c *Client) chooseChainLength(payer *Payer, now time.Time) (length, idealLength int) {
-	policy := &c.config.Policy
+func (o *opener) chooseChainLength(payer *Payer, now time.Time) (length, idealLength int) {
+	policy := &o.env.config.Policy
 	idealLength = max(policy.ChainLength, payer.estimateTokens(reservesPerChain*policy.OutageReserve, now))
 	idealLength = min(idealLength, payword.MaxChainLength)
 	length = idealLength
 	// Before the first reply, only the ledger's own limit on a chain's share applies.
-	if funds := c.computeFunds(); funds.IsKnown {
+	if funds := o.env.computeFunds(); funds.IsKnown {
 		length = int(min(int64(length), funds.AvailableTokens/int64(policy.BalanceShareDivisor)))
 	}
-	if slices.Contains(c.abandonedPayees, payer.payee.Account) {
+	if slices.Contains(o.abandonedPayees, payer.payee.Account) {
 		length /= abandonedPayeeDivisor
 	}
 	return max(length, min(minChainLength, idealLength)), idealLength
 }
 
-// Funds is the most recent balance, in tokens at the current price.
-type Funds struct {
-	// IsKnown is false before the first reply of the ledger.
-	IsKnown bool
-	// AvailableTokens can fund new chains.
-	AvailableTokens, EscrowTokens int64
-}
-
-// LastFunds returns what LastBalance allows the client to open.
-func (c *Client) LastFunds() Funds {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.computeFunds()
-}
-
-func (c *Client) computeFunds() Funds {
-	available, price := c.balance.Allowance+c.balance.Promo, int64(max(c.welcome.Parameters.Price, 1))
-	if c.config.UseCash {
-		available += c.balance.Cash
-	}
-	return Funds{IsKnown: c.hasBalance, AvailableTokens: available / price, EscrowTokens: c.balance.Escrow / price}
-}
-
-func (c *Client) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
-	c.openInFlight = false
+func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
+	o.openInFlight = false
 	if refusal == nil && len(reply.Results) != len(orders) {
 		refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d chains", len(reply.Results), len(orders))
 	}
 	if refusal != nil && isSessionRefusal(refusal.Reason) {
 		// The session expired, or other devices displaced it. The chains remain due.
-		if c.session = payword.NewClientSession(); c.sequence == 1 {
-			c.session = payword.SessionID{} // Brokers that are being upgraded start no such session.
+		if o.session = payword.NewClientSession(); o.sequence == 1 {
+			o.session = payword.SessionID{} // Brokers that are being upgraded start no such session.
 		}
-		c.sequence = 0
+		o.sequence = 0
 		for _, order := range orders {
 			order.payer.opening, order.payer.openDueAt = false, order.dueAt
 		}
 		return
 	}
-	defer c.planRefusedOrders(orders, timing.DoneAt)
+	defer o.planRefusedOrders(orders, timing.DoneAt)
 	if refusal != nil {
 		for _, order := range orders {
-			c.completeOrder(order, nil, timing, refusal)
+			o.completeOrder(order, nil, timing, refusal)
 		}
 		return
 	}
-	c.balance = reply.Balance
+	o.env.balance = reply.Balance
 	for index, order := range orders {
 		// The copy keeps one commitment from retaining the whole reply.
 		result := reply.Results[index]
-		c.completeOrder(order, &result.Commitment, timing, order.checkResult(&result))
+		o.completeOrder(order, &result.Commitment, timing, order.checkResult(&result))
 	}
-	c.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
+	o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 }
 
 // planRefusedOrders makes the refused chains of an Open due again, all at one time.
-func (c *Client) planRefusedOrders(orders []chainOrder, now time.Time) {
+func (o *opener) planRefusedOrders(orders []chainOrder, now time.Time) {
 	refused := slices.DeleteFunc(orders, func(order chainOrder) bool { return order.payer.refusal == nil })
 	if len(refused) == 0 {
-		c.refusedOpenCount = 0
+		o.refusedOpenCount = 0
 		return
 	}
-	c.refusedOpenCount++
-	retryAt := now.Add(drawRefusalDelay(refused[0].payer.refusal.Reason, c.refusedOpenCount))
+	o.refusedOpenCount++
+	retryAt := now.Add(drawRefusalDelay(refused[0].payer.refusal.Reason, o.refusedOpenCount))
 	for _, order := range refused {
 		order.payer.openDueAt = retryAt
 	}
@@ -229,33 +217,33 @@ func isSessionRefusal(code Code) bool {
 }
 
 // checkResult returns nil if result holds a commitment on the ordered chain.
-func (o *chainOrder) checkResult(result *protocol.OpenResult) *Error {
+func (order *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 	if result.Code != CodeOK {
 		return protocol.NewError(result.Code)
 	}
 	terms := &result.Commitment.Terms
-	if result.Commitment.Anchor.Token != o.tokens.Root() || terms.Payee != o.payee || terms.Length == 0 || terms.Length > o.tokens.Length() {
+	if result.Commitment.Anchor.Token != order.tokens.Root() || terms.Payee != order.payee || terms.Length == 0 || terms.Length > order.tokens.Length() {
 		return protocol.Errorf(CodeUnknown, "the commitment on chain %v does not match the request", terms.Chain)
 	}
 	return nil
 }
 
 // completeOrder passes commitment, or refusal if that is not nil, to the payer.
-func (c *Client) completeOrder(order chainOrder, commitment *payword.Commitment, timing Timing, refusal *Error) {
+func (o *opener) completeOrder(order chainOrder, commitment *payword.Commitment, timing Timing, refusal *Error) {
 	payer, now := order.payer, timing.DoneAt
 	payer.opening, timing.DueAt = false, order.dueAt
-	event := OpenEvent{Timing: timing, Payee: order.payee, Balance: c.balance}
+	event := OpenEvent{Timing: timing, Payee: order.payee, Balance: o.env.balance}
 	if refusal != nil {
 		event.Code = refusal.Reason
-		queueCallback(c, c.config.Observer.Open, event)
+		queueCallback(o.env, o.env.config.Observer.Open, event)
 		payer.setRefusal(refusal)
 		return
 	}
-	event.Terms, event.First, c.hasCommitment = commitment.Terms, !c.hasCommitment, true
-	queueCallback(c, c.config.Observer.Open, event)
+	event.Terms, event.First, o.env.pairing.hasCommitment = commitment.Terms, !o.env.pairing.hasCommitment, true
+	queueCallback(o.env, o.env.config.Observer.Open, event)
 	payer.setRefusal(nil)
 	if payer.closed {
-		c.releaseCommitment(payer.peer, commitment, now)
+		o.releaseCommitment(payer.peer, commitment, now)
 		return
 	}
 	payer.chains = append(payer.chains, &payerChain{tokens: order.tokens, commitment: commitment})
@@ -277,26 +265,20 @@ func drawRefusalDelay(code Code, refusalCount int) time.Duration {
 func (p *Payer) setRefusal(refusal *Error) {
 	p.refusal = refusal
 	if p.notify != nil && !p.closed {
-		p.client.callbacks = append(p.client.callbacks, p.notify)
+		p.opener.env.callbacks = append(p.opener.env.callbacks, p.notify)
 	}
 }
 
 // releaseCommitment asks the payee to finalize an unused chain, and the ledger too in case
 // the payee has left. If both fail, the escrow returns when the chain's epoch is sealed.
-func (c *Client) releaseCommitment(peer PeerID, commitment *payword.Commitment, now time.Time) {
-	c.redeemer.cancelCommitment(commitment, now)
-	if len(c.releases) == 0 {
-		c.releaseDeadline = now.Add(releaseDelay)
-	}
-	if len(c.releases) < maxQueuedSignals {
-		signal := Signal{Peer: peer, Kind: protocol.SignalRelease, Payload: codec.Append(nil, commitment)}
-		c.releases = append(c.releases, protocol.AppendMessage(nil, 0, &signal))
-	}
+func (o *opener) releaseCommitment(peer PeerID, commitment *payword.Commitment, now time.Time) {
+	o.redeemer.cancelCommitment(commitment, now)
+	o.swarm.queueRelease(peer, commitment, now)
 }
 
-func (c *Client) recordAbandonedPayee(account payword.AccountID) {
-	if len(c.abandonedPayees) == maxAbandonedPayees {
-		c.abandonedPayees = slices.Delete(c.abandonedPayees, 0, 1)
+func (o *opener) recordAbandonedPayee(account payword.AccountID) {
+	if len(o.abandonedPayees) == maxAbandonedPayees {
+		o.abandonedPayees = slices.Delete(o.abandonedPayees, 0, 1)
 	}
-	c.abandonedPayees = append(c.abandonedPayees, account)
+	o.abandonedPayees = append(o.abandonedPayees, account)
 }

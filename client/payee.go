@@ -51,8 +51,8 @@ type Payee struct {
 // finalized, which returns its escrow.
 func (p *Payee) AcceptCommitment(commitment *payword.Commitment) error {
 	e := p.earner
-	e.host.lock()
-	defer e.host.unlock()
+	e.env.mutex.Lock()
+	defer e.env.mutex.Unlock()
 	now := time.Now()
 	claim, err := e.admitCommitment(commitment, p.payer, now)
 	if err != nil {
@@ -60,13 +60,13 @@ func (p *Payee) AcceptCommitment(commitment *payword.Commitment) error {
 	}
 	if err = p.addChain(claim); err != nil {
 		e.redeemer.finalizeClaim(claim, now)
-		e.host.schedule(now)
+		e.env.schedule(now)
 	}
 	return err
 }
 
 func (p *Payee) addChain(added *claim) error {
-	policy, terms := p.earner.policy, &added.redemption.Terms
+	policy, terms := &p.earner.env.config.Policy, &added.redemption.Terms
 	if p.closed {
 		return ErrClosed
 	}
@@ -91,18 +91,18 @@ func (p *Payee) addChain(added *claim) error {
 // if it returns nil. After ErrWindowFull, try again on the next payment.
 func (p *Payee) Reserve(byteCount int) error {
 	e := p.earner
-	e.host.lock()
-	defer e.host.unlock()
+	e.env.mutex.Lock()
+	defer e.env.mutex.Unlock()
 	if byteCount < 0 || byteCount > payword.ChunkSize {
 		return fmt.Errorf("client: byteCount is %d, expected 0 to %d", byteCount, payword.ChunkSize)
 	}
-	now, policy := time.Now(), e.policy
+	now, policy := time.Now(), &e.env.config.Policy
 	e.rotateHandles(now)
 	e.expireNonpayments(now)
 	owedCount := int(payword.CountTokens(p.reservedBytes+int64(byteCount))) - p.paidTokenCount
 	windowSize := min(1+p.paidTokenCount/policy.WindowGrowthTokens, policy.MaxUnpaidChunks)
 	switch {
-	case p.closed || e.host.isStopped():
+	case p.closed || e.env.isStopped():
 		return ErrClosed
 	case e.hasNonpayment(p.payer):
 		return ErrPayerInDefault
@@ -121,15 +121,15 @@ func (p *Payee) Reserve(byteCount int) error {
 
 // Cancel reverses Reserve for bytes that were not delivered.
 func (p *Payee) Cancel(byteCount int) {
-	p.earner.host.lock()
-	defer p.earner.host.unlock()
+	p.earner.env.mutex.Lock()
+	defer p.earner.env.mutex.Unlock()
 	p.reservedBytes = max(p.reservedBytes-int64(byteCount), 0)
 }
 
 // UnpaidBytes returns the number of reserved bytes that no token covers.
 func (p *Payee) UnpaidBytes() int64 {
-	p.earner.host.lock()
-	defer p.earner.host.unlock()
+	p.earner.env.mutex.Lock()
+	defer p.earner.env.mutex.Unlock()
 	return p.countUnpaidBytes(0)
 }
 
@@ -162,9 +162,9 @@ func (p *Payee) countFundedTokens(now time.Time) (tokenCount int) {
 // so far adds none and is no error.
 func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	e := p.earner
-	e.host.lock()
-	defer e.host.unlock()
-	if p.closed || e.host.isStopped() {
+	e.env.mutex.Lock()
+	defer e.env.mutex.Unlock()
+	if p.closed || e.env.isStopped() {
 		return 0, ErrClosed
 	}
 	now := time.Now()
@@ -177,7 +177,7 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	if newTokenCount, err = e.redeemer.acceptPayment(chain, &payment, now); newTokenCount > 0 {
 		p.paidTokenCount += newTokenCount
 		// A token changes no other deadline, and this path runs for every chunk.
-		e.host.scheduleAt(e.redeemer.findClaimDeadline(chain), now)
+		e.env.scheduleAt(e.redeemer.findClaimDeadline(chain), now)
 	}
 	return newTokenCount, err
 }
@@ -185,11 +185,11 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 // Close ends the pair. Its chains accept no more tokens, and are finalized with
 // the next redemptions.
 func (p *Payee) Close() {
-	p.earner.host.lock()
-	defer p.earner.host.unlock()
+	p.earner.env.mutex.Lock()
+	defer p.earner.env.mutex.Unlock()
 	now := time.Now()
 	p.close(now)
-	p.earner.host.schedule(now)
+	p.earner.env.schedule(now)
 }
 
 func (p *Payee) close(now time.Time) {

@@ -56,7 +56,7 @@ func (c *payerChain) countRemaining() int { return int(c.commitment.Terms.Length
 
 // Payer is the paying side of one pair.
 type Payer struct {
-	client *Client
+	opener *opener
 	peer   PeerID
 	payee  payword.Handle
 	notify func()
@@ -89,7 +89,7 @@ func (c *Client) NewPayer(candidate Candidate, notify func()) *Payer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	payer := c.newPayer(candidate, notify)
+	payer := c.opener.newPayer(candidate, notify)
 	payer.openDueAt = now
 	c.schedule(now)
 	return payer
@@ -101,9 +101,9 @@ func (c *Client) NewStandbyPayer(candidate Candidate, notify func()) *Payer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	payer := c.newPayer(candidate, notify)
+	payer := c.opener.newPayer(candidate, notify)
 	payer.isDeferred = true
-	if c.link != nil {
+	if c.connection.link != nil {
 		c.scheduleAt(c.exchangeAt, now)
 	}
 	return payer
@@ -112,32 +112,34 @@ func (c *Client) NewStandbyPayer(candidate Candidate, notify func()) *Payer {
 // RequestFunds sends a waiting request for a chain within delay, or after the pause that
 // an overloaded service causes.
 func (p *Payer) RequestFunds(delay time.Duration) {
-	c := p.client
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	env := p.opener.env
+	env.mutex.Lock()
+	defer env.mutex.Unlock()
 	if now := time.Now(); p.isDeferred && !p.closed {
-		dueAt := now.Add(delay)
-		if dueAt.Before(c.pairingNotBefore) {
-			dueAt = c.pairingNotBefore
-		}
-		p.openDueAt = findEarliest(p.openDueAt, dueAt)
-		c.scheduleAt(p.openDueAt, now)
+		p.openDueAt = findEarliest(p.openDueAt, env.pairing.postpone(now.Add(delay)))
+		env.scheduleAt(p.openDueAt, now)
 	}
 }
 
-func (c *Client) newPayer(candidate Candidate, notify func()) *Payer {
-	payer := &Payer{client: c, peer: candidate.Peer, payee: candidate.Handle, notify: notify, closed: c.closing}
+func (o *opener) newPayer(candidate Candidate, notify func()) *Payer {
+	payer := &Payer{opener: o, peer: candidate.Peer, payee: candidate.Handle, notify: notify, closed: o.env.closing}
 	if !payer.closed {
-		c.payers = append(c.payers, payer)
+		o.payers = append(o.payers, payer)
 	}
 	return payer
+}
+
+func (o *opener) closePayers(now time.Time, abandoned bool) {
+	for len(o.payers) > 0 {
+		o.payers[0].close(now, abandoned)
+	}
 }
 
 // TakeCommitments returns the commitments that no earlier call returned. Call it
 // only while the peer connection is up, and send them before any later Payment.
 func (p *Payer) TakeCommitments() []*payword.Commitment {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	var commitments []*payword.Commitment
 	for _, chain := range p.chains {
 		if !chain.taken {
@@ -153,8 +155,8 @@ func (p *Payer) TakeCommitments() []*payword.Commitment {
 
 // FundedBytes returns the number of bytes that the taken commitments still cover.
 func (p *Payer) FundedBytes() int64 {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	return p.countFundedBytes()
 }
 
@@ -171,8 +173,8 @@ func (p *Payer) countFundedBytes() int64 {
 // Err returns why the last request for a chain was refused, or nil if it was
 // not. The Payer repeats the request with back-off until it is closed.
 func (p *Payer) Err() error {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	if p.refusal == nil {
 		return nil
 	}
@@ -183,8 +185,8 @@ func (p *Payer) Err() error {
 // and returns the payments now owed: one token for each started 256 KiB of the
 // pair's total. It pays nothing and returns ErrUnfunded beyond FundedBytes.
 func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	if p.closed {
 		return nil, ErrClosed
 	}
@@ -199,8 +201,8 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 		tokenCount := min(int(payword.CountTokens(int64(-p.prepaidBytes))), chain.countRemaining())
 		chain.revealedIndex += uint16(tokenCount)
 		p.paidTokenCount += tokenCount
-		p.client.stats.TokensPaid += int64(tokenCount)
-		p.client.stats.CreditPaid += int64(tokenCount) * int64(chain.commitment.Terms.Price)
+		p.opener.env.stats.TokensPaid += int64(tokenCount)
+		p.opener.env.stats.CreditPaid += int64(tokenCount) * int64(chain.commitment.Terms.Price)
 		p.prepaidBytes += tokenCount * payword.ChunkSize
 		payments = append(payments, Payment{
 			Chain: chain.commitment.Terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
@@ -240,7 +242,7 @@ func (p *Payer) requestChainIfLow(now time.Time) {
 			remainingCount += chain.countRemaining()
 		}
 	}
-	policy := &p.client.config.Policy
+	policy := &p.opener.env.config.Policy
 	reserveCount := max(p.estimateTokens(policy.OutageReserve, now), policy.MaxUnpaidChunks)
 	if p.shortLength > 0 {
 		// Funds are scarce, and a full reserve would withhold them from other pairs.
@@ -250,10 +252,10 @@ func (p *Payer) requestChainIfLow(now time.Time) {
 	case chainCount >= 2 || p.isDeferred && len(p.chains)+len(p.retiredChains) == 0:
 	case remainingCount <= reserveCount:
 		p.openDueAt = now
-		p.client.schedule(now)
+		p.opener.env.schedule(now)
 	case !p.isDeferred && p.shortLength == 0 && remainingCount <= reserveCount+p.estimateTokens(min(policy.OutageReserve, ExchangeInterval), now):
 		p.isDeferred = true
-		p.client.schedule(now)
+		p.opener.env.schedule(now)
 	}
 }
 
@@ -261,15 +263,15 @@ func (p *Payer) requestChainIfLow(now time.Time) {
 // opened. A chain survives one change of handle, and is replaced after the next.
 // A handle of another account is ignored.
 func (p *Payer) SetPayee(handle payword.Handle) {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	if p.closed || handle == p.payee || handle.Account != p.payee.Account {
 		return
 	}
 	// Honest handles change once in a rotation period. Following faster changes
 	// would let a payee move ever more of the payer's funds into escrow.
 	now := time.Now()
-	if now.Sub(p.replacedAt) >= getSpendWindow(&p.client.welcome.Parameters)/rotationsPerWindow/2 {
+	if now.Sub(p.replacedAt) >= getSpendWindow(&p.opener.env.welcome.Parameters)/rotationsPerWindow/2 {
 		for _, chain := range p.chains {
 			if chain.commitment.Terms.Payee != p.payee {
 				chain.expiring, p.replacedAt = true, now
@@ -283,8 +285,8 @@ func (p *Payer) SetPayee(handle payword.Handle) {
 // SetPeer records the payee's current address at the gateway, to which unused
 // commitments are released.
 func (p *Payer) SetPeer(peer PeerID) {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	p.peer = peer
 }
 
@@ -297,32 +299,32 @@ func (p *Payer) Close() { p.lockAndClose(false) }
 func (p *Payer) Abandon() { p.lockAndClose(true) }
 
 func (p *Payer) lockAndClose(abandoned bool) {
-	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
 	now := time.Now()
 	p.close(now, abandoned)
-	p.client.schedule(now)
+	p.opener.env.schedule(now)
 }
 
 func (p *Payer) close(now time.Time, abandoned bool) {
 	if p.closed {
 		return
 	}
-	c := p.client
+	o := p.opener
 	for _, chain := range slices.Concat(p.retiredChains, p.chains) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
-			c.releaseCommitment(p.peer, chain.commitment, now)
+			o.releaseCommitment(p.peer, chain.commitment, now)
 		} else if abandoned {
-			c.redeemer.addPayerClaim(payword.Redemption{
+			o.redeemer.addPayerClaim(payword.Redemption{
 				Terms: chain.commitment.Terms, Anchor: chain.commitment.Anchor,
 				Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
 			}, now)
 		}
 	}
 	// A payee that never received a commitment has left no chain open, and after Suspend the fault is the payer's.
-	if abandoned && !c.closing && (p.paidTokenCount > 0 || len(p.chains) > 0 && p.chains[0].taken) {
-		c.recordAbandonedPayee(p.payee.Account)
+	if abandoned && !o.env.closing && (p.paidTokenCount > 0 || len(p.chains) > 0 && p.chains[0].taken) {
+		o.recordAbandonedPayee(p.payee.Account)
 	}
 	p.closed, p.chains, p.retiredChains, p.prepaidBytes = true, nil, nil, 0
-	c.payers = removeElement(c.payers, p)
+	o.payers = removeElement(o.payers, p)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,21 +24,12 @@ const (
 	amountTriggerDivisor = 4
 )
 
-// redeemerHost is what a redeemer needs from its Client.
-type redeemerHost interface {
-	requester
-	isClosing() bool
-	markWalletChanged(now time.Time)
-	// reportRedemption receives every outcome, and loss unless nothing was lost.
-	reportRedemption(event RedeemEvent, loss *Error)
-}
-
 // redeemer holds the claims of a Client, and submits each until the ledger
-// acknowledges it or refuses it permanently. Its methods require the lock.
+// acknowledges it or refuses it permanently.
 type redeemer struct {
-	host   redeemerHost
-	policy *Policy
-	claims []*claim
+	env               *environment
+	markWalletChanged func(now time.Time)
+	claims            []*claim
 	// maxTokenAge is Policy.MaxTokenAge with this client's jitter.
 	maxTokenAge time.Duration
 	// flushedAt makes everything due that was held at that time.
@@ -53,16 +45,23 @@ type redeemer struct {
 	lossCode Code
 }
 
-// submission is a claim as it was when its request was built.
-type submission struct {
-	claim                *claim
-	redemption           payword.Redemption
-	dueAt, newestTokenAt time.Time
+// Flush redeems every token that the client holds at the time of the call, and
+// waits until each is acknowledged or permanently refused. It returns
+// ErrEarningsLost if any earned token was refused since the last Flush.
+func (c *Client) Flush(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.redeemer.flush(now)
+	c.schedule(now)
+	err := c.connection.waitUntil(ctx, func() bool { return !c.hasCallbacks() && c.redeemer.isFlushed(now) })
+	return errors.Join(err, c.redeemer.takeLoss())
 }
 
-func newRedeemer(host redeemerHost, policy *Policy) redeemer {
+func newRedeemer(env *environment, markWalletChanged func(now time.Time)) redeemer {
 	// Clients that start together would otherwise redeem together in every period.
-	return redeemer{host: host, policy: policy, maxTokenAge: policy.MaxTokenAge - rand.N(policy.MaxTokenAge/16+1)}
+	age := env.config.Policy.MaxTokenAge
+	return redeemer{env: env, markWalletChanged: markWalletChanged, maxTokenAge: age - rand.N(age/16+1)}
 }
 
 func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
@@ -78,7 +77,7 @@ func (r *redeemer) addEarnedClaim(commitment *payword.Commitment) *claim {
 func (r *redeemer) addPayerClaim(redemption payword.Redemption, now time.Time) {
 	if !r.isFull() {
 		r.claims = append(r.claims, &claim{redemption: redemption, source: SourcePayer, unsentSince: now})
-		r.host.markWalletChanged(now)
+		r.markWalletChanged(now)
 	}
 }
 
@@ -113,7 +112,7 @@ func (r *redeemer) acceptPayment(claim *claim, payment *Payment, now time.Time) 
 		r.unredeemedTokens += newTokenCount
 		r.tokensEarned += int64(newTokenCount)
 		r.creditEarned += claim.computeEarning(newTokenCount)
-		r.host.markWalletChanged(now)
+		r.markWalletChanged(now)
 	}
 	return newTokenCount, err
 }
@@ -122,7 +121,7 @@ func (r *redeemer) acceptPayment(claim *claim, payment *Payment, now time.Time) 
 func (r *redeemer) finalizeClaim(claim *claim, now time.Time) {
 	if !claim.redemption.Final {
 		claim.redemption.Final, claim.unsentSince = true, findEarliest(claim.unsentSince, now)
-		r.host.markWalletChanged(now)
+		r.markWalletChanged(now)
 	}
 }
 
@@ -137,7 +136,7 @@ func (r *redeemer) finalizeHandle(nonce payword.Nonce, now time.Time) {
 
 // hasPayerReachedLimit reports whether payer has Policy.MaxUnredeemedTokens unacknowledged tokens.
 func (r *redeemer) hasPayerReachedLimit(payer payword.AccountID) bool {
-	if r.unredeemedTokens < r.policy.MaxUnredeemedTokens {
+	if r.unredeemedTokens < r.env.config.Policy.MaxUnredeemedTokens {
 		return false
 	}
 	tokenCount := 0
@@ -146,7 +145,7 @@ func (r *redeemer) hasPayerReachedLimit(payer payword.AccountID) bool {
 			tokenCount += claim.countUnredeemed()
 		}
 	}
-	return tokenCount >= r.policy.MaxUnredeemedTokens
+	return tokenCount >= r.env.config.Policy.MaxUnredeemedTokens
 }
 
 func (r *redeemer) fillStats(stats *Stats) {
@@ -184,7 +183,7 @@ func (r *redeemer) takeLoss() error {
 func (r *redeemer) cancelRequests() {
 	for _, claim := range r.claims {
 		if claim.request != nil {
-			r.host.removeRequest(claim.request)
+			r.env.requests.removeRequest(claim.request)
 		}
 		claim.unsentSince, claim.inFlightSince, claim.request, claim.retryAt = claim.findOldest(), time.Time{}, nil, time.Time{}
 	}
@@ -202,12 +201,12 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 	if claim.isCancellation() {
 		deadline = claim.unsentSince.Add(maxCancellationAge)
 	}
-	if claim.countUnredeemed()*amountTriggerDivisor >= r.policy.MaxUnredeemedTokens {
+	if claim.countUnredeemed()*amountTriggerDivisor >= r.env.config.Policy.MaxUnredeemedTokens {
 		deadline = findEarliest(deadline, claim.newestTokenAt)
 	}
 	if !claim.unsentSince.After(r.flushedAt) {
 		deadline = findEarliest(deadline, r.flushedAt)
-	} else if r.host.isClosing() {
+	} else if r.env.closing {
 		deadline = claim.unsentSince
 	}
 	return deadline
@@ -221,121 +220,4 @@ func (r *redeemer) findDeadline() (deadline time.Time) {
 		}
 	}
 	return deadline
-}
-
-// startRedemptions adds redemptions to a frame that is being sent. Once one earned
-// chain is due by horizon, all go in one request, so that their deadlines stay together.
-func (r *redeemer) startRedemptions(now, horizon time.Time) {
-	var earned []*claim
-	earnedDue := false
-	for _, candidate := range r.claims {
-		switch {
-		case !candidate.isSubmittable() || candidate.retryAt.After(now):
-		case candidate.isCancellation() && now.Sub(candidate.unsentSince) < minCancellationAge && !isDue(r.findClaimDeadline(candidate), now):
-		case candidate.source == SourcePayer:
-			r.submitClaims([]*claim{candidate}, now)
-		default:
-			earned = append(earned, candidate)
-			earnedDue = earnedDue || isDue(r.findClaimDeadline(candidate), horizon)
-		}
-	}
-	if earnedDue {
-		for batch := range slices.Chunk(earned, protocol.MaxRedemptionsPerRedeem) {
-			r.submitClaims(batch, now)
-		}
-	}
-}
-
-// submitClaims queues one request for claims, which all have the same payee.
-func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
-	redeem := &protocol.Redeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
-	submissions := make([]submission, len(claims))
-	for index, claim := range claims {
-		redeem.Redemptions[index] = claim.redemption
-		submissions[index] = submission{claim, claim.redemption, findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
-	}
-	reply := new(protocol.Redeemed)
-	pending := r.host.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
-		if refusal == nil && len(reply.Results) != len(submissions) {
-			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
-		}
-		for index := range submissions {
-			if refusal != nil {
-				r.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, timing)
-			} else {
-				r.completeSubmission(&submissions[index], reply.Results[index], timing)
-			}
-		}
-		if refusal == nil && reply.HasBalance {
-			r.host.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
-		}
-	})
-	for _, claim := range claims {
-		claim.request, claim.inFlightSince, claim.unsentSince, claim.retryAt = pending, claim.unsentSince, time.Time{}, time.Time{}
-	}
-}
-
-// isTokenRefusal reports whether code proves that a token can never be credited.
-// Any other refusal, even an unknown one, leaves an earned token in the wallet.
-func isTokenRefusal(code Code) bool {
-	return slices.Contains([]Code{protocol.CodeAlreadyFinal, protocol.CodeExpired, protocol.CodeChainLost, protocol.CodeBadTag, protocol.CodeBadToken}, code)
-}
-
-func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, timing Timing) {
-	claim, now := sent.claim, timing.DoneAt
-	timing.DueAt = sent.dueAt
-	event := RedeemEvent{
-		Timing: timing, Terms: sent.redemption.Terms, Index: sent.redemption.Index, Final: sent.redemption.Final,
-		Source: claim.source, Code: result.Code, CreditedCount: result.CreditedCount,
-		TokenCount:    sent.redemption.Index - claim.acknowledgedIndex,
-		OldestTokenAt: claim.inFlightSince, NewestTokenAt: sent.newestTokenAt,
-		// A chain has one final index, which the process that accepted its tokens chose.
-		Acknowledged: result.Code == CodeOK || result.Code == CodeAlreadyFinal && sent.redemption.Final,
-	}
-	event.Dropped = !event.Acknowledged && (isTokenRefusal(result.Code) || claim.source == SourcePayer && !result.Code.Retryable())
-	claim.request, claim.inFlightSince = nil, time.Time{}
-	if !event.Acknowledged && !event.Dropped {
-		claim.refusalCount++
-		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
-		r.host.reportRedemption(event, nil)
-		return
-	}
-	finishedIndex := event.Index
-	var loss *Error
-	if event.Dropped {
-		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code)
-	}
-	r.host.reportRedemption(event, loss)
-	if claim.source != SourcePayer {
-		r.unredeemedTokens -= int(finishedIndex - claim.acknowledgedIndex)
-	}
-	claim.acknowledgedIndex, claim.refusalCount = finishedIndex, 0
-	if result.ReceiptTag != (payword.Tag{}) {
-		claim.redemption.Anchor = payword.Anchor{Index: event.Index, Token: sent.redemption.Token, Tag: result.ReceiptTag}
-	}
-	if event.Dropped || event.Final || claim.source != SourceEarned {
-		// Final keeps the pair from accepting tokens that nothing would redeem.
-		claim.redemption.Final = true
-		r.claims = removeElement(r.claims, claim)
-	}
-	r.host.markWalletChanged(now)
-}
-
-// recordLoss accounts for the unredeemed tokens of a claim that the ledger refused
-// with code. It returns nil unless this account lost earnings.
-func (r *redeemer) recordLoss(claim *claim, code Code) *Error {
-	tokenCount := claim.countUnredeemed()
-	// The process that wrote a wallet finalizes no chain below a token that it stored.
-	// A page that closed after its last frame saw no reply, and the ledger no longer
-	// tells a sealed chain from one that this frame closed.
-	wasCredited := claim.source == SourceWallet && (code == CodeAlreadyFinal || code == CodeExpired && claim.sentEarlier)
-	if tokenCount == 0 || claim.source == SourcePayer || wasCredited {
-		return nil
-	}
-	credit := claim.computeEarning(tokenCount)
-	r.tokensLost, r.creditLost, r.lossCode = r.tokensLost+int64(tokenCount), r.creditLost+credit, code
-	if claim.source == SourceEarned {
-		r.creditEarned -= credit
-	}
-	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
 }

@@ -40,7 +40,7 @@ func (e *earner) retireHandles() *protocol.RetireHandles {
 func (e *earner) renewHandle(now time.Time) {
 	if e.handles.getCurrent().retired {
 		e.handles = append(e.handles, newHandleState(now))
-		e.host.publishHandle(e.getHandle(), now)
+		e.publishHandle(now)
 	}
 }
 
@@ -63,12 +63,12 @@ func (c *claim) isCancellation() bool { return c.source == SourcePayer && c.rede
 // retireHandles lets payers free the chains that they opened for this process and that
 // it will never see. A viewer that has offered no upload has none.
 func (c *Client) retireHandles(now time.Time) {
-	if !c.earner.hadPayee && c.published.SpareKbps == 0 || c.link == nil {
+	if !c.earner.hadPayee && c.swarm.published.SpareKbps == 0 || c.connection.link == nil {
 		return
 	}
 	if retirement := c.earner.retireHandles(); retirement != nil {
 		c.earner.retiring = true
 		// One attempt is enough for a message that only hastens a refund.
-		c.startRequest(now, retirement, new(protocol.HandlesRetired), func(Timing, *Error) { c.earner.retiring = false }).once = true
+		c.requests.startRequest(now, retirement, new(protocol.HandlesRetired), func(Timing, *Error) { c.earner.retiring = false }).once = true
 	}
 }

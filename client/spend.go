@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -24,11 +22,11 @@ var (
 // and the current price.
 func (c *Client) GetEntitlement(ctx context.Context) (protocol.EntitlementState, error) {
 	var state protocol.EntitlementState
-	timing, err := c.call(ctx, &protocol.GetEntitlement{}, &state, false)
+	timing, err := c.connection.call(ctx, &protocol.GetEntitlement{}, &state, false)
 	if err != nil {
 		return protocol.EntitlementState{}, err
 	}
-	c.spender.recordBalance(BalanceEvent{Timing: timing, Balance: state.Balance, Read: true})
+	c.lockAndRecordBalance(BalanceEvent{Timing: timing, Balance: state.Balance, Read: true})
 	return state, nil
 }
 
@@ -75,19 +73,12 @@ func (r *spendRequest) buildMessages(spent *Spent) (request, reply Message) {
 	return &protocol.Spend{Session: p.Session, Sequence: p.Sequence, Purpose: p.Purpose, Amount: p.Amount}, spent
 }
 
-// spenderHost is what a spender needs from its Client.
-type spenderHost interface {
-	scheduler
-	caller
-	recordBalance(event BalanceEvent)
-}
-
 // spender makes one spend at a time, each with at most one effect across restarts.
 // Its methods acquire the lock.
 type spender struct {
-	host       spenderHost
-	saveWallet func() error
-	logger     *slog.Logger
+	env        *environment
+	connection *connection
+	wallet     *wallet
 	// pending is a request whose outcome is unknown, or nil.
 	pending *spendRequest
 	// busy is set during startSpend and resumeSpend.
@@ -101,7 +92,7 @@ func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, e
 	defer s.release()
 	// In a session of its own, no later open overwrites the stored result.
 	var started protocol.SessionStarted
-	if _, err := s.host.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
+	if _, err := s.connection.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
 		if refusal, _ := errors.AsType[*Error](err); refusal.Reason != CodeUnknown {
 			return Spent{}, err
 		}
@@ -130,8 +121,8 @@ func newNotSpentError(ctx context.Context) error {
 
 // acquire excludes other spends and returns the pending one.
 func (s *spender) acquire(expectPending bool) (*spendRequest, error) {
-	s.host.lock()
-	defer s.host.unlock()
+	s.env.mutex.Lock()
+	defer s.env.mutex.Unlock()
 	switch {
 	case s.busy || !expectPending && s.pending != nil:
 		return nil, ErrSpendPending
@@ -143,24 +134,24 @@ func (s *spender) acquire(expectPending bool) (*spendRequest, error) {
 }
 
 func (s *spender) release() {
-	s.host.lock()
-	defer s.host.unlock()
+	s.env.mutex.Lock()
+	defer s.env.mutex.Unlock()
 	s.busy = false
 }
 
 // savePending durably records spend, which may be nil.
 func (s *spender) savePending(spend *spendRequest) error {
-	s.host.lock()
+	s.env.mutex.Lock()
 	s.pending = spend
-	s.host.unlock()
-	return s.saveWallet()
+	s.env.mutex.Unlock()
+	return s.wallet.save()
 }
 
 // completeSpend sends spend until its outcome is known.
 func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resumed bool) (Spent, error) {
 	var spent Spent
 	request, reply := spend.buildMessages(&spent)
-	timing, err := s.host.call(ctx, request, reply, false)
+	timing, err := s.connection.call(ctx, request, reply, false)
 	refusal, refused := errors.AsType[*Error](err)
 	if refused && refusal.Reason.Retryable() {
 		// While the wallet holds the request, a later process would send it.
@@ -174,7 +165,7 @@ func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resume
 	}
 	if saveErr := s.savePending(nil); saveErr != nil {
 		// The stored request is harmless: repeating it returns this result again.
-		s.logger.Warn("saving the wallet failed", "error", saveErr)
+		s.env.config.Logger.Warn("saving the wallet failed", "error", saveErr)
 	}
 	if refused && isSessionRefusal(refusal.Reason) && (resumed || timing.AttemptCount > 1) {
 		return Spent{}, protocol.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
@@ -182,13 +173,6 @@ func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resume
 	if refused {
 		return Spent{}, refusal
 	}
-	s.recordBalance(BalanceEvent{Timing: timing, Balance: spent.Balance})
+	s.env.lockAndRecordBalance(BalanceEvent{Timing: timing, Balance: spent.Balance})
 	return spent, nil
-}
-
-func (s *spender) recordBalance(event BalanceEvent) {
-	s.host.lock()
-	defer s.host.unlock()
-	s.host.recordBalance(event)
-	s.host.schedule(time.Now())
 }

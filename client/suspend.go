@@ -18,13 +18,7 @@ func (c *Client) Suspend() {
 	c.suspended = c.suspended || !c.closing
 	c.closePairs(now, true)
 	c.redeemer.cancelRequests()
-	// Each turn sends one frame. If another goroutine is writing, the timer sends the rest.
-	for !c.isStopped() && isDue(c.findFrameDeadline(now), now) {
-		sentCount := c.stats.FramesSent
-		if c.sendDueFrame(now); c.stats.FramesSent == sentCount {
-			break
-		}
-	}
+	c.connection.sendDueFrames(now)
 	c.wallet.saveSoon(now)
 	c.schedule(now)
 }
@@ -45,9 +39,7 @@ func (c *Client) Resume() {
 // With abandoned, the payees may not have received the last commitments and tokens.
 func (c *Client) closePairs(now time.Time, abandoned bool) {
 	c.closing = true
-	for len(c.payers) > 0 {
-		c.payers[0].close(now, abandoned)
-	}
+	c.opener.closePayers(now, abandoned)
 	c.earner.closePayees(now)
 	c.retireHandles(now)
 	c.redeemer.flush(now)

@@ -29,12 +29,9 @@ func (t *Ticket) Covers(title protocol.TitleDigest, isPremium bool, now time.Tim
 	return t != nil && t.Ticket.Title == title && (t.Ticket.Premium || !isPremium) && t.ServiceTime(now).Unix() < t.Ticket.ExpiresAt
 }
 
-// ticketKeeper keeps a ticket for the announced title. Its methods require the lock.
+// ticketKeeper keeps a ticket for the announced title, unless Config.PeerKey is zero.
 type ticketKeeper struct {
-	host requester
-	// key is zero if the application needs no ticket.
-	key    protocol.PeerKey
-	notify func(*Ticket)
+	env *environment
 
 	current *Ticket
 	// title and isPremium describe the last announcement that was sent.
@@ -52,7 +49,7 @@ type ticketKeeper struct {
 func (c *Client) RenewTicket() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if k := &c.tickets; k.current != nil && k.refusalCount == 0 {
+	if k := &c.swarm.tickets; k.current != nil && k.refusalCount == 0 {
 		k.dueAt = findEarliest(k.dueAt, k.current.receivedAt.Add(time.Minute))
 		k.renewAt = findEarliest(k.renewAt, k.dueAt)
 		c.schedule(time.Now())
@@ -61,7 +58,7 @@ func (c *Client) RenewTicket() {
 
 // recordAnnounce notes the announcement that is being sent.
 func (k *ticketKeeper) recordAnnounce(announce *Announce, isNewTitle bool, now time.Time) {
-	if k.isNeeded = announce.Title != "" && k.key != (protocol.PeerKey{}); !k.isNeeded {
+	if k.isNeeded = announce.Title != "" && k.env.config.PeerKey != (protocol.PeerKey{}); !k.isNeeded {
 		return
 	}
 	if isNewTitle {
@@ -94,7 +91,7 @@ func (k *ticketKeeper) startDueRenewal(now time.Time) {
 	}
 	k.isRequested = true
 	issued := new(Ticket)
-	k.host.startRequest(now, &protocol.IssueTicket{Key: k.key}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
+	k.env.requests.startRequest(now, &protocol.IssueTicket{Key: k.env.config.PeerKey}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
 		k.isRequested, issued.receivedAt = false, timing.DoneAt
 		if refusal != nil {
 			k.refusalCount++
@@ -118,5 +115,5 @@ func (k *ticketKeeper) install(issued *Ticket) {
 		// The announcement changed while the request was in flight, or was refused.
 		k.renewAt, k.dueAt = now, now.Add(time.Second)
 	}
-	k.notify(issued)
+	queueCallback(k.env, k.env.config.Handlers.Ticket, issued)
 }

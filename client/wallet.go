@@ -3,44 +3,33 @@ package client
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 )
 
-// walletHost is what a wallet needs from its Client.
-type walletHost interface {
-	scheduler
-	// collectWalletContents returns the state to save. It requires the lock.
-	collectWalletContents() walletContents
-}
-
 // wallet keeps a Store current, with at most one background save in each interval.
-// Unless its comment says otherwise, a method requires the lock.
 type wallet struct {
-	host     walletHost
-	store    Store
-	interval time.Duration
-	logger   *slog.Logger
+	env             *environment
+	collectContents func() walletContents
 
 	// dueAt is when the next background save starts, or zero if nothing changed.
 	dueAt, savedAt time.Time
 	saving         bool
 
-	// storeMutex serializes the calls of store, and guards closed. It is acquired before the lock.
+	// storeMutex serializes the calls of the Store, and guards closed. It is acquired before the lock.
 	storeMutex sync.Mutex
 	closed     bool
 }
 
 // open locks the store and returns its contents. It needs no lock.
 func (w *wallet) open() (*walletContents, error) {
-	data, err := w.store.Open()
+	data, err := w.env.config.Wallet.Open()
 	if err != nil || data == nil {
 		return new(walletContents), err
 	}
 	contents, err := decodeWallet(data)
 	if err != nil {
-		return nil, errors.Join(err, w.store.Close())
+		return nil, errors.Join(err, w.env.config.Wallet.Close())
 	}
 	return contents, nil
 }
@@ -49,16 +38,16 @@ func (w *wallet) open() (*walletContents, error) {
 // at once, without the timer, which browsers throttle in hidden tabs.
 func (w *wallet) markChanged(now time.Time) {
 	if w.dueAt.IsZero() {
-		w.dueAt = now.Add(w.interval - min(now.Sub(w.savedAt), w.interval))
+		w.dueAt = now.Add(w.env.config.Policy.SaveInterval - min(now.Sub(w.savedAt), w.env.config.Policy.SaveInterval))
 	}
 	w.startDueSave(now)
-	w.host.scheduleAt(w.findDeadline(), now)
+	w.env.scheduleAt(w.findDeadline(), now)
 }
 
 // saveSoon starts a save now, or as soon as the one in progress has ended.
 func (w *wallet) saveSoon(now time.Time) {
-	if store, isUrgent := w.store.(UrgentStore); isUrgent && !w.host.isStopped() {
-		store.SaveUrgently(new(w.host.collectWalletContents()).encode())
+	if store, isUrgent := w.env.config.Wallet.(UrgentStore); isUrgent && !w.env.isStopped() {
+		store.SaveUrgently(new(w.collectContents()).encode())
 	}
 	w.dueAt = now
 	w.startDueSave(now)
@@ -73,19 +62,22 @@ func (w *wallet) findDeadline() time.Time {
 }
 
 func (w *wallet) startDueSave(now time.Time) {
-	if !isDue(w.findDeadline(), now) || w.host.isStopped() {
+	if !isDue(w.findDeadline(), now) || w.env.isStopped() {
 		return
 	}
 	w.saving = true
 	go func() {
 		err := w.save()
 		if err != nil && !errors.Is(err, ErrClosed) {
-			w.logger.Warn("saving the wallet failed", "error", err)
+			w.env.config.Logger.Warn("saving the wallet failed", "error", err)
 		}
-		w.host.lock()
-		defer w.host.unlock()
+		w.env.mutex.Lock()
+		defer w.env.mutex.Unlock()
 		w.saving = false
-		w.host.schedule(time.Now())
+		// After Suspend, the next save is due already and cannot count on the timer.
+		now := time.Now()
+		w.startDueSave(now)
+		w.env.schedule(now)
 	}()
 }
 
@@ -96,19 +88,19 @@ func (w *wallet) save() error {
 	if w.closed {
 		return ErrClosed
 	}
-	w.host.lock()
-	contents := w.host.collectWalletContents()
+	w.env.mutex.Lock()
+	contents := w.collectContents()
 	w.dueAt, w.savedAt = time.Time{}, time.Now()
-	w.host.unlock()
-	err := w.store.Save(contents.encode())
+	w.env.mutex.Unlock()
+	err := w.env.config.Wallet.Save(contents.encode())
 	if err == nil {
 		return nil
 	}
-	w.host.lock()
-	defer w.host.unlock()
+	w.env.mutex.Lock()
+	defer w.env.mutex.Unlock()
 	now := time.Now()
-	w.dueAt = now.Add(w.interval)
-	w.host.schedule(now)
+	w.dueAt = now.Add(w.env.config.Policy.SaveInterval)
+	w.env.schedule(now)
 	return fmt.Errorf("client: save wallet: %w", err)
 }
 
@@ -120,5 +112,5 @@ func (w *wallet) close() error {
 		return nil
 	}
 	w.closed = true
-	return w.store.Close()
+	return w.env.config.Wallet.Close()
 }

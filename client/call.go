@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Call sends any request of the viewer protocol and decodes its reply. It repeats
+// the request unchanged after a retryable refusal or a lost connection. The error
+// is an *Error; if ctx ends first, it has CodeUnknown and also wraps ctx.Err().
+func (c *Client) Call(ctx context.Context, request, reply Message) error {
+	_, err := c.connection.call(ctx, request, reply, false)
+	return err
+}
+
+// CallOnce is like Call, but makes one attempt.
+func (c *Client) CallOnce(ctx context.Context, request, reply Message) error {
+	_, err := c.connection.call(ctx, request, reply, true)
+	return err
+}
+
+// call waits for the outcome of message. It acquires mutex.
+func (n *connection) call(ctx context.Context, message, reply Message, once bool) (Timing, error) {
+	n.env.mutex.Lock()
+	defer n.env.mutex.Unlock()
+	var refusal *Error
+	now, done := time.Now(), false
+	pending := n.env.requests.startRequest(now, message, reply, func(_ Timing, result *Error) { refusal, done = result, true })
+	defer n.env.requests.removeRequest(pending)
+	if size := len(pending.encoded); size > protocol.MaxFrameSize {
+		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
+	}
+	pending.once = once
+	n.env.schedule(now)
+	if err := n.waitUntil(ctx, func() bool { return done }); err != nil {
+		return pending.Timing, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
+	}
+	if refusal != nil {
+		return pending.Timing, refusal
+	}
+	return pending.Timing, nil
+}
+
+// handleReply completes pending or arranges its next attempt, and returns the
+// gateway's refusal, if the reply is one.
+func (n *connection) handleReply(pending *request, message protocol.RawMessage, now time.Time) *Error {
+	n.recordReplyTime(now.Sub(pending.attemptAt), now)
+	refusal := message.Decode(pending.reply)
+	if refusal != nil && message.Type() != protocol.TypeError {
+		n.env.requests.completeRequest(pending, now, protocol.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
+		return nil
+	}
+	if refusal != nil && refusal.Reason == protocol.CodeLoginExpired && n.link.loggedIn {
+		n.refreshLogin()
+	}
+	if refusal == nil || !refusal.Reason.Retryable() && n.link.loggedIn || pending.once {
+		n.env.requests.completeRequest(pending, now, refusal)
+		return refusal
+	}
+	if refusal.Reason == protocol.CodeOverloaded {
+		n.env.pairing.pause(refusal.RetryAfter(), now)
+	}
+	pending.id = 0
+	pending.attemptAt = now.Add(requestBackoff.drawDelay(pending.AttemptCount, refusal.RetryAfter()))
+	return refusal
+}

@@ -1,0 +1,29 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// findEarliest returns the earliest of deadlines. Zero stands for no deadline.
+func findEarliest(deadlines ...time.Time) time.Time {
+	var earliest time.Time
+	for _, deadline := range deadlines {
+		if !deadline.IsZero() && (earliest.IsZero() || deadline.Before(earliest)) {
+			earliest = deadline
+		}
+	}
+	return earliest
+}
+
+func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
+
+// backoff is an exponential retry delay from initial up to limit.
+type backoff struct{ initial, limit time.Duration }
+
+// drawDelay returns a random delay after failureCount (at least 1) consecutive
+// failures. It is never less than retryAfter.
+func (b backoff) drawDelay(failureCount int, retryAfter time.Duration) time.Duration {
+	ceiling := min(b.initial<<min(failureCount-1, 16), b.limit)
+	return max(ceiling/4+rand.N(ceiling*3/4+1), retryAfter+rand.N(retryAfter/2+1))
+}

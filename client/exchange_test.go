@@ -1,0 +1,90 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// startStandbyPayers returns payers of a downloader whose last frame has just left.
+func (f *fixture) startStandbyPayers(count int) (downloader *Client, payers []*Payer) {
+	uploader := f.startClient("uploader")
+	downloader = f.startClient("downloader")
+	testutil.RequireNoError(f.t, downloader.Announce(Announce{Title: "title"}))
+	completeExchange()
+	f.takeFrames("downloader")
+	for range count {
+		payers = append(payers, downloader.NewStandbyPayer(f.buildCandidate(uploader), nil))
+	}
+	return downloader, payers
+}
+
+func requireFunded(t *testing.T, payers []*Payer) {
+	t.Helper()
+	for _, payer := range payers {
+		testutil.RequireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
+	}
+}
+
+func TestDeferredWorkSharesOnePeriodicFrame(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, payers := f.startStandbyPayers(3)
+		advanceTime(20 * time.Second)
+		downloader.FindPeersLater(4)
+		advanceTime(ExchangeInterval - 21*time.Second)
+		f.requireFrames("downloader")
+		advanceTime(2 * time.Second)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeFindPeers, protocol.TypeOpen})
+		requireFunded(t, payers)
+
+		// With no deferred work, there is no periodic frame.
+		advanceTime(ExchangeInterval)
+		f.requireFrames("downloader")
+	})
+}
+
+func TestStandbyChainsJoinAnEarlierFrame(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, payers := f.startStandbyPayers(2)
+		downloader.RefreshBalance()
+		completeExchange()
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeGetBalance, protocol.TypeOpen})
+		requireFunded(t, payers)
+	})
+}
+
+func TestRequestFundsOpensEveryStandbyChainWithinItsDelay(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		_, payers := f.startStandbyPayers(3)
+		payers[1].RequestFunds(2 * time.Second)
+		advanceTime(1900 * time.Millisecond)
+		f.requireFrames("downloader")
+		advanceTime(200 * time.Millisecond)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeOpen})
+		requireFunded(t, payers)
+
+		payers[1].RequestFunds(0)
+		completeExchange()
+		f.requireFrames("downloader")
+	})
+}
+
+func TestClosedStandbyPayerOpensNothing(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		_, payers := f.startStandbyPayers(1)
+		payers[0].Close()
+		advanceTime(2 * ExchangeInterval)
+		testutil.RequireEqual(t, "chain count", len(f.chains), 0)
+	})
+}
+
+func TestAdvanceExchangeBringsThePeriodicFrameForward(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, payers := f.startStandbyPayers(1)
+		downloader.AdvanceExchange(time.Now().Add(10 * time.Second))
+		advanceTime(11 * time.Second)
+		requireFunded(t, payers)
+	})
+}

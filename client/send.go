@@ -1,0 +1,73 @@
+package client
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// findDeadline returns when the connection must send a frame or end its link, or zero.
+func (n *connection) findDeadline(now time.Time) time.Time {
+	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline())
+}
+
+// findFrameDeadline returns when some message forces a frame, or zero.
+func (n *connection) findFrameDeadline(now time.Time) time.Time {
+	link := n.link
+	if link == nil || link.writing {
+		return time.Time{}
+	}
+	if link.helloDue || link.pongDue {
+		return now
+	}
+	return findEarliest(n.env.requests.findRequestDeadline(), n.host.findMessageDeadline(now), n.findKeepAliveDeadline())
+}
+
+// sendDueFrame sends one frame if a deadline forces it. It releases mutex during
+// the write, and the timer runs meanwhile, so that a blocked write times out.
+func (n *connection) sendDueFrame(now time.Time) {
+	if !isDue(n.findFrameDeadline(now), now) {
+		return
+	}
+	link := n.link
+	var err error
+	if frame := n.buildFrame(now); len(frame) > 0 {
+		n.env.stats.FramesSent++
+		link.writing, link.sentAt = true, now
+		n.env.schedule(now)
+		n.env.mutex.Unlock()
+		err = link.conn.WriteFrame(frame)
+		n.env.mutex.Lock()
+		link.writing = false
+	}
+	if err != nil && n.link == link {
+		n.dropLink(err)
+	}
+}
+
+// sendDueFrames sends frames until none is due. If another goroutine is writing, it
+// leaves the rest to the timer.
+func (n *connection) sendDueFrames(now time.Time) {
+	for sentCount := int64(-1); sentCount != n.env.stats.FramesSent; {
+		sentCount = n.env.stats.FramesSent
+		n.sendDueFrame(now)
+	}
+}
+
+// buildFrame returns everything that is due, and everything that would otherwise
+// need a frame of its own soon. What exceeds the size limit stays due.
+func (n *connection) buildFrame(now time.Time) []byte {
+	link := n.link
+	frame := make([]byte, 0, 2048)
+	if link.helloDue {
+		link.helloDue, link.helloID = false, n.env.requests.allocateRequestID()
+		frame = protocol.AppendMessage(frame, link.helloID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
+	}
+	frame = n.host.appendMessages(frame, now)
+	frame = n.env.requests.appendRequests(frame, now)
+	if len(frame) == 0 && (link.pongDue || isDue(n.findKeepAliveDeadline(), now)) {
+		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
+	}
+	link.pongDue = false
+	return frame
+}

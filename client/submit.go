@@ -1,0 +1,145 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// submission is a claim as it was when its request was built.
+type submission struct {
+	claim                *claim
+	redemption           payword.Redemption
+	dueAt, newestTokenAt time.Time
+}
+
+// startRedemptions adds redemptions to a frame that is being sent. Once one earned
+// chain is due by horizon, all go in one request, so that their deadlines stay together.
+func (r *redeemer) startRedemptions(now, horizon time.Time) {
+	var earned []*claim
+	earnedDue := false
+	for _, candidate := range r.claims {
+		switch {
+		case !candidate.isSubmittable() || candidate.retryAt.After(now):
+		case candidate.isCancellation() && now.Sub(candidate.unsentSince) < minCancellationAge && !isDue(r.findClaimDeadline(candidate), now):
+		case candidate.source == SourcePayer:
+			r.submitClaims([]*claim{candidate}, now)
+		default:
+			earned = append(earned, candidate)
+			earnedDue = earnedDue || isDue(r.findClaimDeadline(candidate), horizon)
+		}
+	}
+	if earnedDue {
+		for batch := range slices.Chunk(earned, protocol.MaxRedemptionsPerRedeem) {
+			r.submitClaims(batch, now)
+		}
+	}
+}
+
+// submitClaims queues one request for claims, which all have the same payee.
+func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
+	redeem := &protocol.Redeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
+	submissions := make([]submission, len(claims))
+	for index, claim := range claims {
+		redeem.Redemptions[index] = claim.redemption
+		submissions[index] = submission{claim, claim.redemption, findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
+	}
+	reply := new(protocol.Redeemed)
+	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
+		if refusal == nil && len(reply.Results) != len(submissions) {
+			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
+		}
+		for index := range submissions {
+			if refusal != nil {
+				r.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, timing)
+			} else {
+				r.completeSubmission(&submissions[index], reply.Results[index], timing)
+			}
+		}
+		if refusal == nil && reply.HasBalance {
+			r.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
+		}
+	})
+	for _, claim := range claims {
+		claim.request, claim.inFlightSince, claim.unsentSince, claim.retryAt = pending, claim.unsentSince, time.Time{}, time.Time{}
+	}
+}
+
+// isTokenRefusal reports whether code proves that a token can never be credited.
+// Any other refusal, even an unknown one, leaves an earned token in the wallet.
+func isTokenRefusal(code Code) bool {
+	return slices.Contains([]Code{protocol.CodeAlreadyFinal, protocol.CodeExpired, protocol.CodeChainLost, protocol.CodeBadTag, protocol.CodeBadToken}, code)
+}
+
+func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, timing Timing) {
+	claim, now := sent.claim, timing.DoneAt
+	timing.DueAt = sent.dueAt
+	event := RedeemEvent{
+		Timing: timing, Terms: sent.redemption.Terms, Index: sent.redemption.Index, Final: sent.redemption.Final,
+		Source: claim.source, Code: result.Code, CreditedCount: result.CreditedCount,
+		TokenCount:    sent.redemption.Index - claim.acknowledgedIndex,
+		OldestTokenAt: claim.inFlightSince, NewestTokenAt: sent.newestTokenAt,
+		// A chain has one final index, which the process that accepted its tokens chose.
+		Acknowledged: result.Code == CodeOK || result.Code == CodeAlreadyFinal && sent.redemption.Final,
+	}
+	event.Dropped = !event.Acknowledged && (isTokenRefusal(result.Code) || claim.source == SourcePayer && !result.Code.Retryable())
+	claim.request, claim.inFlightSince = nil, time.Time{}
+	if !event.Acknowledged && !event.Dropped {
+		claim.refusalCount++
+		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
+		r.reportRedemption(event, nil)
+		return
+	}
+	finishedIndex := event.Index
+	var loss *Error
+	if event.Dropped {
+		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code)
+	}
+	r.reportRedemption(event, loss)
+	if claim.source != SourcePayer {
+		r.unredeemedTokens -= int(finishedIndex - claim.acknowledgedIndex)
+	}
+	claim.acknowledgedIndex, claim.refusalCount = finishedIndex, 0
+	if result.ReceiptTag != (payword.Tag{}) {
+		claim.redemption.Anchor = payword.Anchor{Index: event.Index, Token: sent.redemption.Token, Tag: result.ReceiptTag}
+	}
+	if event.Dropped || event.Final || claim.source != SourceEarned {
+		// Final keeps the pair from accepting tokens that nothing would redeem.
+		claim.redemption.Final = true
+		r.claims = removeElement(r.claims, claim)
+	}
+	r.markWalletChanged(now)
+}
+
+// recordLoss accounts for the unredeemed tokens of a claim that the ledger refused
+// with code. It returns nil unless this account lost earnings.
+func (r *redeemer) recordLoss(claim *claim, code Code) *Error {
+	tokenCount := claim.countUnredeemed()
+	// The process that wrote a wallet finalizes no chain below a token that it stored.
+	// A page that closed after its last frame saw no reply, and the ledger no longer
+	// tells a sealed chain from one that this frame closed.
+	wasCredited := claim.source == SourceWallet && (code == CodeAlreadyFinal || code == CodeExpired && claim.sentEarlier)
+	if tokenCount == 0 || claim.source == SourcePayer || wasCredited {
+		return nil
+	}
+	credit := claim.computeEarning(tokenCount)
+	r.tokensLost, r.creditLost, r.lossCode = r.tokensLost+int64(tokenCount), r.creditLost+credit, code
+	if claim.source == SourceEarned {
+		r.creditEarned -= credit
+	}
+	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
+}
+
+// reportRedemption passes on an outcome, and loss unless that is nil.
+func (r *redeemer) reportRedemption(event RedeemEvent, loss *Error) {
+	// A cancellation carries no token, and is expected to fail while its payee is present.
+	if event.Source != SourcePayer || !event.Final || event.Code == CodeOK {
+		queueCallback(r.env, r.env.config.Observer.Redeem, event)
+	}
+	if loss != nil {
+		r.env.config.Logger.Warn("the ledger refused earned tokens", "chain", event.Terms.Chain, "error", loss)
+		queueCallback(r.env, r.env.config.Handlers.Refused, loss)
+	}
+}
