@@ -79,3 +79,10 @@ func (p *Peer) WaitForChunk(ctx context.Context, id manifest.ChunkID) error {
 	}
 	return err
 }
+
+// ExpectsPeers reports whether the Peer has a source, or is in a crowd whose members will soon hold what it needs.
+func (p *Peer) ExpectsPeers() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.sources) > 0 || p.isHoldingReadsLocked(time.Now())
+}

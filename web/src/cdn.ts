@@ -44,9 +44,10 @@ export class Cdn {
   async send(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
     const sendTo = async (url: string) => sender.send(await this.#authorize({ ...request, url }, isPremium));
     const { search, origin } = new URL(request.url);
-    if (search || !this.titleUrl.search || origin !== this.titleUrl.origin) return sendTo(request.url);
+    const titleQuery = this.titleUrl.search.slice(1);
+    if (search.includes(titleQuery) || origin !== this.titleUrl.origin) return sendTo(request.url);
     // A CDN that signs a directory expects the query on URLs that the playlists write without it.
-    const signedUrl = appendQuery(request.url, this.titleUrl.search.slice(1));
+    const signedUrl = appendQuery(request.url, titleQuery);
     if (this.#needsTitleQuery) return sendTo(signedUrl);
     const response = await sendTo(request.url);
     if (!isRefusal(response) || sender.signal.aborted) return response;
@@ -82,7 +83,8 @@ export class Cdn {
   async #fetchOnce(url: string, isStale: boolean): Promise<HttpResponse> {
     const { credentials, prepareRequest } = this.#options;
     const original = new Request(url, { credentials, cache: isStale ? "reload" : "default" });
-    const request = (await prepareRequest?.(original)) ?? original;
+    // Without an await, the request is in transit while the page constructs its player.
+    const request = prepareRequest ? await prepareRequest(original) : original;
     const controller = new AbortController();
     const timer = setTimeout(() => controller.abort(), MANIFEST_TIMEOUT_MS);
     try {

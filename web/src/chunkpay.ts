@@ -26,9 +26,9 @@ import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./t
 
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
-const MODULE_BYTES = 1_600_000;
-/** The longest that a failed verification waits for the operator's rollout setting. */
-const ROLLOUT_TIMEOUT_MS = 3000;
+const MODULE_BYTES = 1_800_000;
+/** The longest that a failed verification waits for the operator's rollout setting. At the start, the module may have to load. */
+const ROLLOUT_TIMEOUTS_MS = { starting: 15_000, playing: 3000 };
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
@@ -233,7 +233,8 @@ export class Chunkpay {
       .catch(() => undefined)
       // The operator may switch peers off in response to this very failure, so the player's next retry asks again.
       .then(() => (this.#rolloutLoading = undefined));
-    await Promise.race([this.#rolloutLoading, new Promise((resolve) => setTimeout(resolve, ROLLOUT_TIMEOUT_MS))]);
+    const timeoutMs = ROLLOUT_TIMEOUTS_MS[this.#loader.timeline.playheadSeconds === undefined ? "starting" : "playing"];
+    await Promise.race([this.#rolloutLoading, new Promise((resolve) => setTimeout(resolve, timeoutMs))]);
   }
 
   #checkOpen(): void {
@@ -322,7 +323,9 @@ export class Chunkpay {
     this.#runInBackground(session.getStatistics().then((status) => this.#recordStatus(status)));
   }
 
-  #recordStatus({ statistics, balance }: CoreStatus): void {
+  #recordStatus(status: CoreStatus): void {
+    const { statistics, balance } = status;
+    this.#cache.recordStatus(status);
     this.#emit("statistics", statistics);
     if (balance) this.#account.recordBalance(balance);
   }

@@ -59,6 +59,8 @@ export interface CoreError {
 export interface CoreStatus {
   statistics: Statistics;
   balance?: Balance;
+  /** Whether the peer has an uploader, or neighbours that will soon hold what it needs. */
+  expectsPeers: boolean;
 }
 
 /** No method may be called after `close`. */

@@ -5,6 +5,6 @@ export { sha256 } from "@noble/hashes/sha2.js";
 
 export function verifySignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
   // A table for the base point takes longer to build than the one verification that would use it.
-  ed25519.Point.BASE.precompute(2);
+  ed25519.Point.BASE.precompute(1);
   return ed25519.verify(signature, message, publicKey, { zip215: false });
 }

@@ -7,11 +7,15 @@ export async function computeHash(data: Bytes): Promise<Uint8Array> {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", data));
 }
 
-export async function verifySignature(publicKey: Bytes, message: Bytes, signature: Bytes): Promise<boolean> {
+/** Returns the function that checks a signature by `publicKey`. */
+export async function createVerifier(
+  publicKey: Bytes,
+): Promise<(message: Bytes, signature: Bytes) => Promise<boolean> | boolean> {
   try {
     const key = await crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]);
-    return await crypto.subtle.verify("Ed25519", key, signature, message);
+    return (message, signature) => crypto.subtle.verify("Ed25519", key, signature, message);
   } catch {
-    return (await import("./crypto-fallback.js")).verifySignature(publicKey, message, signature);
+    const { verifySignature } = await import("./crypto-fallback.js");
+    return (message, signature) => verifySignature(publicKey, message, signature);
   }
 }

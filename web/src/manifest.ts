@@ -1,6 +1,6 @@
 // A reader of version 1 of the manifest, which the Go package manifest defines. With it, playback does not depend on the
 // WebAssembly module. It decodes only bytes whose signature or hash it has checked.
-import { type Bytes, computeHash, verifySignature } from "./crypto.js";
+import { type Bytes, computeHash, createVerifier } from "./crypto.js";
 import type { ByteRange } from "./player.js";
 import { ChunkpayError } from "./types.js";
 
@@ -72,7 +72,10 @@ export class Manifest {
 
   /** Reads the root, and checks that one of `publisherKeys` signed it for `title`. */
   static async open(fetchFile: FetchFile, title: string, publisherKeys: Bytes[], isStale: boolean): Promise<Manifest> {
-    const root = await fetchFile(ROOT_PATH, isStale);
+    const [root, ...verifiers] = await Promise.all([
+      fetchFile(ROOT_PATH, isStale),
+      ...publisherKeys.map(createVerifier),
+    ]);
     const [signed, signature] = [root.subarray(0, -SIGNATURE_BYTES), root.subarray(-SIGNATURE_BYTES)];
     if (signed.length < MAGIC.length + 2 || decodeText(signed.subarray(0, MAGIC.length)) !== MAGIC) {
       throw new ChunkpayError("integrity", `${ROOT_PATH} has ${root.length} bytes and no manifest header`);
@@ -82,7 +85,7 @@ export class Manifest {
     if (version !== VERSION) {
       throw new ChunkpayError("unsupported_version", `${ROOT_PATH} is of version ${version}, expected ${VERSION}`);
     }
-    if (!(await Promise.all(publisherKeys.map((key) => verifySignature(key, signed, signature)))).includes(true)) {
+    if (!(await Promise.all(verifiers.map(async (verify) => verify(signed, signature)))).includes(true)) {
       throw new ChunkpayError("integrity", `no publisher key signed ${ROOT_PATH}`);
     }
     const [name] = [decoder.readString(), decoder.readString()];

@@ -82,12 +82,21 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
   const { signal } = controller;
   const request = { kind, url: "", headers: {} as Record<string, string>, signal };
   let headerText = "";
+  /** The time of the last request to the origin, without the verification that follows it. */
+  let originMs = 0;
 
-  const send: PlayerRequest["send"] = (httpRequest) => {
+  const send: PlayerRequest["send"] = async (httpRequest) => {
     xhr.requestTime = Date.now();
     const handleProgress = ({ lengthComputable, loaded, total }: ProgressEvent) =>
       xhr.dispatchEvent(new ProgressEvent("progress", { lengthComputable, loaded, total }));
-    return sendXhr(httpRequest, { withCredentials: xhr.withCredentials, timeoutMs, signal, handleProgress });
+    const response = await sendXhr(httpRequest, {
+      withCredentials: xhr.withCredentials,
+      timeoutMs,
+      signal,
+      handleProgress,
+    });
+    originMs = Date.now() - xhr.requestTime;
+    return response;
   };
 
   const xhr = Object.assign(new EventTarget(), {
@@ -114,7 +123,7 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
     send(): void {
       void chunkpay.load({ ...request, send }).then(({ status, url, data, original, durationMs }) => {
         if (signal.aborted) return;
-        if (!original) xhr.requestTime = Date.now() - Math.ceil(durationMs);
+        xhr.requestTime = Date.now() - (original ? originMs : Math.ceil(durationMs));
         headerText = (original as XhrResponse | undefined)?.headerText ?? "";
         const text = xhr.responseType === "arraybuffer" ? undefined : decodeText(data);
         Object.assign(xhr, {
