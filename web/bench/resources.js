@@ -27,12 +27,14 @@ async function readCounters(browser, viewer) {
   return { processInfo, cpuSeconds, threadSeconds, peerBytes, uploadedBytes, seconds: performance.now() / 1000 };
 }
 
-/** Returns the rates over one interval, and the memory of the browser beyond the cache at its end. */
+/** Returns the rates over one interval, and then the memory of the browser beyond the cache, after a collection. */
 async function measureInterval(browser, viewer) {
   const start = await readCounters(browser, viewer);
   await sleep(1000 * INTERVAL_SECONDS);
   const end = await readCounters(browser, viewer);
   const computeRate = (name) => (end[name] - start[name]) / (end.seconds - start.seconds);
+  await (await viewer.page.createCDPSession()).send("HeapProfiler.collectGarbage");
+  await sleep(1000);
   let memoryBytes = -(viewer.state.statistics?.cacheBytes ?? 0);
   for (const { id } of end.processInfo) {
     memoryBytes += 1024 * /^Pss_Anon:\s+(\d+)/m.exec(await readFile(`/proc/${id}/smaps_rollup`, "utf8"))[1];
@@ -50,8 +52,12 @@ async function measurePlayer(player, isPlain) {
   const title = `${player}-${isPlain}`;
   await publishTitle(site.cluster, title, { form: "8-mbit" });
   const browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
-  const open = async (browser, config) =>
-    (await site.createViewer({ title, bufferSeconds: 10, isFunded: true, ...config })).open(browser);
+  const open = async (browser, config) => {
+    const viewer = await site.createViewer({ title, bufferSeconds: 10, isFunded: true, ...config });
+    // The tab's HTTP cache is in memory.
+    viewer.cdn.intercept = () => ({ headers: { "Cache-Control": "no-store" } });
+    return viewer.open(browser);
+  };
   // The seeder's link has room for one downloader, so the last viewer buys from the measured one.
   const seeder = await open(others, {
     bufferSeconds: 90,

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
-import { CHUNK_BYTES } from "./cluster.js";
+import { CHUNK_BYTES, waitUntil } from "./cluster.js";
 import { ADD_CLONE, insertAdvert, rewriteUris, signUris, startAdvertServer } from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
-import { HEIGHTS, HIGH_ESTIMATE, parseSegmentNumber, publishTitle } from "./site/titles.js";
+import { HEIGHTS, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
 
 /** This segment starts at 4 s. */
 const ALTERED_SEGMENT = 3;
@@ -29,6 +29,7 @@ describe(
       const titles = {
         simple: {},
         shared: {},
+        unaffordable: {},
         signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
         cloned: { edits: ADD_CLONE },
         "single-file": { form: "single-file" },
@@ -150,7 +151,15 @@ describe(
       await refused.waitUntil("it fails", ({ fatalErrors }) => fatalErrors.length > 0);
       assert.deepEqual([refused.errorCodes, refused.state.videoHeight], [["origin_not_found"], 0]);
       await ownSite.cluster.run("settings", "--rollout", 0);
-      await (await openWithoutManifest()).waitForPosition(3);
+      // The gateways learn of the setting a moment later.
+      await waitUntil("a new page plays", async () => {
+        const viewer = await openWithoutManifest();
+        await viewer.waitUntil(
+          "it plays or fails",
+          ({ currentTime, fatalErrors }) => currentTime > 3 || fatalErrors.length > 0,
+        );
+        return viewer.state.currentTime > 3;
+      });
     });
 
     test("continues past an altered segment once the viewer has switched peers off", async (t) => {
@@ -189,6 +198,29 @@ describe(
           [playerHeader, "prepared", "session=1"],
           path,
         );
+      }
+    });
+
+    test("adds the query of titleUrl only for a CDN that refuses URLs without it", async (t) => {
+      const addQuery = (config) => (config.url += "?directory=a%2Fb");
+      const lenient = await openViewer(t, { title: "signed" }, undefined, addQuery);
+      const intercept = ({ url }) => !url.endsWith("directory=a%2Fb") && { status: 403 };
+      const strict = await openViewer(t, { title: "signed" }, intercept, addQuery);
+      await Promise.all([lenient.waitForPosition(2), strict.waitForPosition(2)]);
+      const findSegmentUrl = ({ cdn }) => cdn.requests.find(({ path }) => isVideoSegment(path, 1)).url;
+      const writtenUrl = "/signed/chunk-stream0-00001.m4s?signature=chunk-stream0-00001.m4s%2B";
+      assert.deepEqual([lenient, strict].map(findSegmentUrl), [writtenUrl, `${writtenUrl}&directory=a%2Fb`]);
+    });
+
+    test("fills the player's own buffer when it cannot buy", async (t) => {
+      await openUploader(t, "unaffordable");
+      const config = { title: "unaffordable", bufferSeconds: 0 };
+      const removeGateway = (config, cdn) => (config.options.swarm.gatewayUrl = cdn.url);
+      for (const viewer of [await openViewer(t, config), await openViewer(t, config, undefined, removeGateway)]) {
+        // A paused player's segments never become urgent.
+        await viewer.waitForPosition(0.1);
+        viewer.run("pause");
+        await viewer.waitUntil("it has buffered the title", ({ bufferedEnd }) => bufferedEnd > TITLE_SECONDS - 1);
       }
     });
 

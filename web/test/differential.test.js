@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { ADD_CLONE, addSecondCdn, insertAdvert, signUris, startAdvertServer } from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
-import { HIGH_ESTIMATE, parseSegmentNumber, publishTitle } from "./site/titles.js";
+import { HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
 
 const MAX_EXTRA_STALL_MS = 1000;
 const MAX_TRAFFIC_RATIO = 1.5;
@@ -28,12 +28,23 @@ function failTemporarily(cdn, durationMs, plan) {
   };
 }
 
-/** Takes the page offline once it has played to an odd second, which is between two requests for segments. */
+/** Waits until the buffer is full, and the position is at an odd second, which is between two requests for segments. */
+function waitForFullBuffer(viewer) {
+  const isFull = ({ currentTime, bufferedEnd }) =>
+    bufferedEnd > Math.min(currentTime + (viewer.config.bufferSeconds || Infinity), TITLE_SECONDS - 1);
+  return viewer.waitUntil(
+    "its buffer is full",
+    (state) => state.currentTime > 7 && isFull(state) && state.currentTime % 2 > 0.8 && state.currentTime % 2 < 1.3,
+  );
+}
+
 async function goOffline(viewer) {
-  await viewer.waitForPosition(7);
+  await waitForFullBuffer(viewer);
+  const { currentTime } = viewer.state;
   await viewer.page.setOfflineMode(true);
   await sleep(60_000);
   await viewer.page.setOfflineMode(false);
+  await viewer.waitForPosition(currentTime + 15);
 }
 
 /** Checks that the player has moved to the host "localhost", and that chunkpay has verified what came from there. */
@@ -46,12 +57,12 @@ function expectSecondCdn({ cdn, state }) {
 // which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
 // The longest cases come first.
 const CASES = {
-  "60 s offline": { players: [...HLS_JS, ["shaka", "dash"]], run: goOffline, endSeconds: 22 },
+  "60 s offline": { players: [...HLS_JS, ["shaka", "dash"]], run: goOffline },
   "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
   "an origin that is down for 40 s, with the default buffer": {
     config: { bufferSeconds: 0 },
     async run(viewer) {
-      await viewer.waitForPosition(7);
+      await waitForFullBuffer(viewer);
       viewer.cdn.intercept = () => ({ isReset: true });
       await sleep(40_000);
       viewer.cdn.intercept = () => undefined;
@@ -152,6 +163,8 @@ const concurrency = Math.max(6, availableParallelism() >> 1);
 
 describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), concurrency }, () => {
   let site, browser, adverts;
+  /** Pairs start in turn, because many browsers that start at once would stall each other. */
+  let starting = Promise.resolve();
 
   before(async () => {
     [site, adverts] = await Promise.all([Site.start(), startAdvertServer()]);
@@ -178,21 +191,28 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
     adverts?.stop();
   });
 
-  async function play(
-    { title = "simple", config, prepare, run, isAdvertExpected, endSeconds = END_SECONDS },
-    viewerConfig,
-  ) {
-    const viewer = await site.createViewer({ title, bufferSeconds: 10, ...config, ...viewerConfig });
-    await prepare?.(viewer, { site, advertUrl: adverts.url });
+  async function openPair({ title = "simple", config, prepare }, player, format) {
+    const open = async (isPlain) => {
+      const viewer = await site.createViewer({ title, bufferSeconds: 10, ...config, player, format, isPlain });
+      await prepare?.(viewer, { site, advertUrl: adverts.url });
+      return viewer.open(browser);
+    };
+    const opening = starting.then(() => Promise.all([true, false].map(open)));
+    starting = opening.catch(() => undefined);
+    return opening;
+  }
+
+  async function play(viewer, { run, isAdvertExpected, endSeconds = END_SECONDS }) {
     try {
-      await viewer.open(browser);
       await run?.(viewer);
       if (isAdvertExpected) await viewer.waitUntil("it shows the advert", ({ videoHeight }) => videoHeight === 90);
       await viewer.waitForPosition(endSeconds);
       const { cdn, state } = viewer;
-      return Object.assign(viewer, {
-        totals: { stallMs: Math.round(state.stallMs), requestCount: cdn.requests.length, byteCount: cdn.byteCount },
-      });
+      viewer.totals = {
+        stallMs: Math.round(state.stallMs),
+        requestCount: cdn.requests.length,
+        byteCount: cdn.byteCount,
+      };
     } finally {
       await viewer.dispose();
     }
@@ -201,9 +221,8 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
   for (const [name, testCase] of Object.entries(CASES)) {
     for (const [player, format] of testCase.players ?? HLS_JS) {
       test(`${name}: player ${player}, format ${format}`, async (t) => {
-        const [plain, assisted] = await Promise.all(
-          [true, false].map((isPlain) => play(testCase, { player, format, isPlain })),
-        );
+        const [plain, assisted] = await openPair(testCase, player, format);
+        await Promise.all([play(plain, testCase), play(assisted, testCase)]);
         const summary = `plain ${JSON.stringify(plain.totals)}, chunkpay ${JSON.stringify(assisted.totals)}`;
         t.diagnostic(summary);
         assert.ok(assisted.totals.stallMs <= plain.totals.stallMs + MAX_EXTRA_STALL_MS, summary);

@@ -84,7 +84,12 @@ describe("a page whose origin, peers or platform fail", { skip: findSkipReason("
     await player.waitForPlayback();
     await player.waitUntil("it reports the module", () => window.errorCodes.includes("wasm_unavailable"));
     await recordFragments(player);
-    await player.page.evaluate(() => window.hls.on("hlsError", (_, { frag }) => (window.failedIndex ??= frag?.sn)));
+    await player.page.evaluate(() =>
+      window.hls.on(
+        "hlsError",
+        (_, { details, frag }) => details === "fragLoadError" && (window.failedIndex ??= frag.sn),
+      ),
+    );
     await player.playFrom(54);
     await player.waitUntil("the altered segment fails", () => window.failedIndex === 30);
     const paths = (await getFragments(player)).map(([path]) => path);
@@ -106,7 +111,8 @@ describe("a page whose origin, peers or platform fail", { skip: findSkipReason("
     await cheater.page.evaluate(() => {
       const send = RTCDataChannel.prototype.send;
       RTCDataChannel.prototype.send = function (data) {
-        if (data.length > 8000) data[8000] ^= 1;
+        // The smallest piece of a chunk has 1 KiB.
+        if (data.length > 1000) data[1000] ^= 1;
         send.call(this, data);
       };
     });

@@ -93,6 +93,8 @@ class Viewer {
   /** What the page last reported. */
   state = { errors: [], fatalErrors: [] };
   commands = [];
+  /** May set up the tab of Puppeteer before it loads. */
+  prepareTab;
   #closeTab;
 
   get errorCodes() {
@@ -108,6 +110,7 @@ class Viewer {
     const ownContext = context ? undefined : await browser.createBrowserContext();
     this.page = await (context ?? ownContext).newPage({ type: "window" });
     this.#closeTab = () => (ownContext ?? this.page).close();
+    await this.prepareTab?.(this.page);
     await this.page.goto(this.pageUrl, { timeout: 90_000 });
     return this;
   }
