@@ -110,23 +110,43 @@ func (p *Publication) checkDestination(destination string) (isInPlace bool, err 
 	return source == destination, err
 }
 
-func (p *Publication) copyFiles(ctx context.Context, paths []string, directory string, reportProgress func(byteCount int64)) error {
-	group, groupCtx := errgroup.WithContext(ctx)
+// forEachPath calls operation concurrently, until the first error.
+func forEachPath(ctx context.Context, paths []string, operation func(path string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(copyWorkerCount)
-	var progressMutex sync.Mutex
 	for _, path := range paths {
 		group.Go(func() error {
-			if err := groupCtx.Err(); err != nil {
+			if err := ctx.Err(); err != nil {
 				return err
 			}
-			byteCount, err := p.copyFile(path, filepath.Join(directory, filepath.FromSlash(path)))
-			progressMutex.Lock()
-			defer progressMutex.Unlock()
-			reportProgress(byteCount)
-			return err
+			return operation(path)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	return group.Wait()
+}
+
+// copyFiles syncs the files only after it has written them all, so that one commit
+// of the file system's journal covers many (journal/dash-and-delivery-chains.md).
+func (p *Publication) copyFiles(ctx context.Context, paths []string, directory string, reportProgress func(byteCount int64)) error {
+	var progressMutex sync.Mutex
+	err := forEachPath(ctx, paths, func(path string) error {
+		byteCount, err := p.copyFile(path, filepath.Join(directory, filepath.FromSlash(path)))
+		progressMutex.Lock()
+		defer progressMutex.Unlock()
+		reportProgress(byteCount)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = forEachPath(ctx, paths, func(path string) error {
+		file, err := os.OpenFile(filepath.Join(directory, filepath.FromSlash(path)), os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+	if err != nil {
 		return err
 	}
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -154,5 +174,5 @@ func (p *Publication) copyFile(titlePath, destinationPath string) (int64, error)
 	if signedSize, isListed := p.layout.fileSizes[titlePath]; err == nil && isListed && byteCount != signedSize {
 		err = fmt.Errorf("%s changed from %d to %d bytes while it was being published", titlePath, signedSize, byteCount)
 	}
-	return byteCount, errors.Join(err, destination.Sync(), destination.Close())
+	return byteCount, errors.Join(err, destination.Close())
 }

@@ -160,10 +160,14 @@ type retryingReader struct {
 }
 
 func (r *retryingReader) Read(buffer []byte) (size int, err error) {
-	err = retryWhileUnavailable(r.ctx, outageTimeout, func() (err error) {
+	read := func() (err error) {
 		size, err = r.ReadSeeker.Read(buffer)
 		return err
-	})
+	}
+	// The read may have joined a prefetch, whose URL can differ from the player's.
+	if err = retryWhileUnavailable(r.ctx, outageTimeout, read); errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
+		err = retryWhileUnavailable(r.ctx, outageTimeout, read)
+	}
 	if err != nil && err != io.EOF { //nolint:errorlint // The error of a closed connection wraps io.EOF.
 		r.err = err
 	}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -94,19 +95,22 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 	}
 	uris, fileURLs := map[*playlist.Reference]string{}, map[string]*url.URL{}
 	isChanged := len(served.Variables) > 0
+	name := httpsource.DescribeURL(served.finalURL)
+	isUnmoved := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
+		name == httpsource.DescribeURL(served.requested) && name == httpsource.DescribeURL(served.logicalURL)
 	for index := range served.References {
 		reference := &served.References[index]
-		if uris[reference] = reference.URL.String(); !playlist.IsHTTP(reference.URL) {
+		if !playlist.IsHTTP(reference.URL) || isUnmoved && isPlainSegment(reference) {
 			continue
 		}
 		for _, alternative := range reference.Alternatives {
 			if _, err := v.learnReference(served, alternative, reference.Role); err != nil {
-				return nil, fmt.Errorf("%s:%d: %w", httpsource.DescribeURL(served.finalURL), reference.Line, err)
+				return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 			}
 		}
 		titlePath, err := v.learnReference(served, reference.URL, reference.Role)
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", httpsource.DescribeURL(served.finalURL), reference.Line, err)
+			return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 		}
 		target := served.finalURL.ResolveReference(reference.URL)
 		if titlePath != "" && reference.Role != playlist.Rendition && fileURLs[titlePath] == nil {
@@ -130,9 +134,17 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 		}), nil
 	}
 	if isChanged {
-		data = served.RewriteHLS(func(reference *playlist.Reference) string { return uris[reference] })
+		data = served.RewriteHLS(func(reference *playlist.Reference) string { return cmp.Or(uris[reference], reference.URL.String()) })
 	}
 	return data, nil
+}
+
+// isPlainSegment reports whether the route table needs no entry for a reference of a
+// playlist in the title's directory: the manifest path alone gives its URL.
+func isPlainSegment(reference *playlist.Reference) bool {
+	target := reference.URL
+	return reference.Role == playlist.Segment && reference.Alternatives == nil && playlist.IsPathRelative(target) &&
+		target.RawQuery == "" && target.RawPath == "" && !strings.Contains(target.Path, "..")
 }
 
 // learnReference records what a URI of served is, and returns its manifest path or "".

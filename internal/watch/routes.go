@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/playlist"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
@@ -169,14 +170,22 @@ func (r *routeTable) setListedURLs(fileURLs map[string]*url.URL) {
 func (r *routeTable) setRequestedURL(titlePath string, target *url.URL) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if listed := r.fileURLs[titlePath]; listed != nil {
-		listedBase, _ := playlist.CutPath(listed, titlePath)
-		base, found := playlist.CutPath(target, titlePath)
-		if delete(r.movedBases, base); found && base != listedBase {
-			r.movedBases[listedBase] = base
-		}
+	listedBase, _ := playlist.CutPath(r.findURLLocked(titlePath), titlePath)
+	base, found := playlist.CutPath(target, titlePath)
+	if delete(r.movedBases, base); found && base != listedBase && !playlist.IsPath(titlePath) {
+		r.movedBases[listedBase] = base
 	}
 	r.fileURLs[titlePath] = target
+}
+
+// findURLLocked returns the URL of a manifest path, without the title's query.
+func (r *routeTable) findURLLocked(titlePath string) *url.URL {
+	if target := r.fileURLs[titlePath]; target != nil {
+		return target
+	}
+	target := httpsource.JoinPath(r.titleURL, titlePath)
+	target.RawQuery = ""
+	return target
 }
 
 // listCandidates returns the URL of a manifest path, and then the same file under
@@ -184,16 +193,18 @@ func (r *routeTable) setRequestedURL(titlePath string, target *url.URL) {
 func (r *routeTable) listCandidates(titlePath string) []*url.URL {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	target := r.fileURLs[titlePath]
-	if target == nil {
-		target = httpsource.JoinPath(&url.URL{Scheme: r.titleURL.Scheme, Host: r.titleURL.Host, Path: r.titleURL.Path, RawPath: r.titleURL.RawPath}, titlePath)
-	}
+	target := r.findURLLocked(titlePath)
 	base, found := playlist.CutPath(target, titlePath)
 	if !found {
 		return []*url.URL{r.addTitleQuery(target)}
 	}
+	// A CDN of segments need not have the manifest or the playlists.
+	preferredBase := base
+	if !strings.HasPrefix(titlePath, manifest.PageDirectory+"/") && !playlist.IsPath(titlePath) {
+		preferredBase = cmp.Or(r.movedBases[base], base)
+	}
 	var candidates []*url.URL
-	for _, other := range append([]string{cmp.Or(r.movedBases[base], base)}, r.bases...) {
+	for _, other := range append([]string{preferredBase}, r.bases...) {
 		candidate, err := httpsource.ParseURL(other + httpsource.DescribeURL(target)[len(base):])
 		if err == nil && (candidates == nil || candidate.Host != candidates[0].Host) {
 			candidate.RawQuery = target.RawQuery
