@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/playlist"
 	"github.com/novellastream/chunkpay/manifest"
@@ -20,7 +21,7 @@ const clonedHostParameter = "chunkpay-host"
 // serveSteering relays a content steering manifest, with its URLs directed at the Viewer.
 func (v *Viewer) serveSteering(current *exchange) error {
 	// A player continues without its steering server, so it gets an error at once.
-	data, finalURL, err := v.fetchText(current, []*url.URL{current.upstream}, 0)
+	data, finalURL, err := v.fetchText(current, []*url.URL{current.upstream}, time.Nanosecond)
 	if err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ const (
 	optionalTimeout = 3 * time.Second
 	// responseHeaderTimeout ends a request on a connection that an outage has broken.
 	responseHeaderTimeout = 15 * time.Second
-	// minRetryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
-	minRetryDelay = 100 * time.Millisecond
+	// retryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
+	retryDelay = 100 * time.Millisecond
 	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
 	originConnectionCount = 8
 )
@@ -177,7 +177,7 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	}
 	title, err := v.openTitle(ctx, options)
 	if err != nil {
-		if ctx.Err() != nil || !options.Peer.Settings.OriginOnly && !isOutsideRollout(ctx, options.Peer.Client, options.Name) {
+		if ctx.Err() != nil || !options.Peer.Settings.OriginOnly && !isOutsideRollout(ctx, options.Peer.Client) {
 			return err
 		}
 		v.logger.Warn("peers are switched off, so the title plays without its manifest", "error", err)
@@ -217,7 +217,7 @@ func (v *Viewer) openTitle(ctx context.Context, options Options) (title *manifes
 }
 
 // isOutsideRollout asks a gateway whether the operator has switched peers off for the account.
-func isOutsideRollout(ctx context.Context, config *client.Config, name string) bool {
+func isOutsideRollout(ctx context.Context, config *client.Config) bool {
 	if config == nil {
 		return false
 	}
@@ -301,9 +301,9 @@ func (v *Viewer) Close(ctx context.Context) error {
 // retryWhileUnavailable repeats operation during an outage of the network or the
 // origin, for at most timeout. The Source spaces the requests.
 func retryWhileUnavailable(ctx context.Context, timeout time.Duration, operation func() error) error {
-	policy := retry.Policy{InitialDelay: minRetryDelay, MaxDelay: minRetryDelay, Timeout: timeout}
-	_, err := retry.Do(ctx, policy, func() (_ struct{}, err error) {
-		if err = operation(); !errors.Is(err, manifest.ErrUnavailable) {
+	_, err := retry.Do(ctx, retry.Policy{InitialDelay: retryDelay, MaxDelay: retryDelay, Timeout: timeout}, func() (struct{}, error) {
+		err := operation()
+		if err != nil && !errors.Is(err, manifest.ErrUnavailable) {
 			err = retry.Permanent(err)
 		}
 		return struct{}{}, err
