@@ -41,7 +41,7 @@ func newBundleCommand() *cobra.Command {
 			if err := bundle.Write(&data, cluster, node); err != nil {
 				return err
 			}
-			return durable.WriteOutput(*outputPath, data.Bytes(), 0o600)
+			return durable.WriteSecret(*outputPath, data.Bytes())
 		}
 		if term.IsTerminal(int(os.Stdout.Fd())) {
 			return errors.New("a bundle is binary and secret; pipe it to `chunkpay join`, or pass --output")

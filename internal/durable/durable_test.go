@@ -158,3 +158,10 @@ func TestMakeDirectoryCreatesPrivateParents(t *testing.T) {
 	requireMode(t, "a/b", fs.ModeDir|0o700)
 	testutil.RequireEqual(t, "an absent directory is reported", errors.Is(durable.SyncDirectory("absent"), fs.ErrNotExist), true)
 }
+
+func TestWriteSecretRestrictsExistingFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testutil.RequireNoError(t, errors.Join(os.WriteFile("file", nil, 0o600), os.Chmod("file", 0o644), durable.WriteSecret("file", []byte("key"))))
+	requireMode(t, "file", 0o600)
+	requireContent(t, "file", "key")
+}

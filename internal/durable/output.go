@@ -104,3 +104,13 @@ func CheckOutput(path string) error {
 	}
 	return file.Close()
 }
+
+// WriteSecret is like WriteOutput, but a regular file gets mode 0600 even if it exists.
+func WriteSecret(path string, data []byte) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if err := os.Chmod(path, 0o600); err != nil {
+			return err
+		}
+	}
+	return WriteOutput(path, data, 0o600)
+}
