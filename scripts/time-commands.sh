@@ -64,6 +64,7 @@ time_command chargeback 3 chunkpay chargeback viewer-@ card-@
 time_command bill-amount 3 chunkpay bill-amount viewer-@ 1000
 time_command spend 3 chunkpay spend viewer-@ 1000 --on bill
 time_command freeze 3 chunkpay freeze viewer-@
+time_command unfreeze 3 chunkpay freeze viewer-@ --undo
 time_command adjust 3 chunkpay adjust viewer-@ --class cash --amount -1000 --reference correction-@ --reason timing
 time_command 'deposit --expires' 3 chunkpay deposit viewer-@ 1000 --class promo --expires 2100-01-01
 time_command lower-allowance 3 chunkpay lower-allowance viewer-@ 0 --reference cancellation-@

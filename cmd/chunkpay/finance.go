@@ -129,18 +129,23 @@ func newGrantQualityCommand() *cobra.Command {
 
 func newEraseCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "erase ACCOUNT",
+		Use:     "erase ACCOUNT...",
 		GroupID: groupMoney,
 		Short:   "Remove an account's name, references and reasons from all files",
 		Long: "Remove an account's name, and the text of its references and reasons, from the brokers' files, and\n" +
 			"wait until every broker has done so. The archive follows with the next backup. The account's opaque\n" +
-			"ID, balance and debt stay. Export the open period's bill credits first, if they need the name.",
+			"ID, balance and debt stay. Export the open period's bill credits first, if they need the name.\n\n" +
+			"Every call makes each broker write a snapshot of all its shards, so name many accounts in one call.",
 		Example: "  chunkpay erase alice@example.com",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest wait for the brokers")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		result, err := sendItem(command.Context(), client, admin.Erasure{Account: arguments[0]})
+		erasures := make([]admin.Erasure, len(arguments))
+		for index, account := range arguments {
+			erasures[index].Account = account
+		}
+		results, err := adminclient.SendWrites(command.Context(), client, erasures)
 		if err != nil {
 			return err
 		}
@@ -150,8 +155,14 @@ func newEraseCommand() *cobra.Command {
 			return fmt.Errorf("the erasure is recorded, but the files of brokers %s may not reflect it yet; each finishes unaided once it runs: %w",
 				strings.Trim(fmt.Sprint(pendingIDs), "[]"), err)
 		}
-		return printResult(command, result, func(output io.Writer) {
-			fmt.Fprintln(output, "The account is erased on every broker. The archive follows with the next backup.")
-		})
+		var refusals []error
+		for index, result := range results {
+			if err := result.Err(); err != nil {
+				refusals = append(refusals, fmt.Errorf("account %q: %w", arguments[index], err))
+			}
+		}
+		return errors.Join(append(refusals, printResult(command, results, func(output io.Writer) {
+			fmt.Fprintf(output, "%d of %d accounts are erased on every broker. The archive follows with the next backup.\n", len(results)-len(refusals), len(results))
+		}))...)
 	})
 }

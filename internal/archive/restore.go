@@ -91,7 +91,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	}
 	ledger.ReclaimReferences(ledgers)
 	for _, shard := range ledgers {
-		newestGeneration = max(newestGeneration, slices.Max(shard.Status().PeerGenerations))
+		newestGeneration = max(newestGeneration, slices.Max(shard.Status().CounterpartGenerations))
 	}
 	if newestGeneration == math.MaxUint16 {
 		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)

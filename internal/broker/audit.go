@@ -29,7 +29,7 @@ type auditRound struct {
 // RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
 func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
-	first, failure := b.readPeerReports(ctx)
+	first, failure := b.readCounterpartReports(ctx)
 	if failure != nil {
 		return nil, failure
 	}
@@ -43,19 +43,21 @@ func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
 	return audit, nil
 }
 
-// readPeerReports is the first round, which needs neither hashes nor accounts.
-func (b *broker) readPeerReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
+// readCounterpartReports is the first round, which needs neither hashes nor accounts.
+func (b *broker) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
 	reports, failures := make([]ledger.Report, len(b.shards)), make([]*protocol.Error, len(b.shards))
 	var reads sync.WaitGroup
 	for _, s := range b.shards {
-		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader(ctx, b, s.id, reportPeersMethod, s.id) })
+		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader(ctx, b, s.id, reportCounterpartsMethod, s.id) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
 }
 
-var reportPeersMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *broker, shard uint16) shardAnswer[ledger.Report] {
-	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) { return snapshot.ReportPeers(), nil })
+var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *broker, shard uint16) shardAnswer[ledger.Report] {
+	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
+		return snapshot.ReportCounterparts(), nil
+	})
 })
 
 // commitCheckpointsMethod commits a checkpoint entry on each shard that the broker

@@ -101,7 +101,7 @@ func Format(cluster *config.Cluster, id uint16) error {
 
 // RemoveRuntimeRecord removes the tmpfs record of a stopped broker, as a reboot does.
 func RemoveRuntimeRecord(cluster *config.Cluster, id uint16) error {
-	return replica.RemoveRuntimeRecord(findRuntimeDirectory(cluster), buildLayout(cluster).ClusterID, replica.NodeID(id))
+	return replica.RemoveRuntimeRecord(selectRuntimeDirectory(cluster), buildLayout(cluster).ClusterID, replica.NodeID(id))
 }
 
 func buildLayout(cluster *config.Cluster) replica.Layout {
@@ -114,7 +114,7 @@ func buildLayout(cluster *config.Cluster) replica.Layout {
 	return layout
 }
 
-func findRuntimeDirectory(cluster *config.Cluster) string {
+func selectRuntimeDirectory(cluster *config.Cluster) string {
 	switch directory := cluster.Broker.RuntimeDirectory; directory {
 	case "":
 		return replica.DefaultRuntimeDirectory()
@@ -230,7 +230,7 @@ func newBroker(options Options) (*broker, error) {
 func (b *broker) startReplicas(directory string) (err error) {
 	b.node, err = replica.Start(replica.Config{
 		ID: replica.NodeID(b.id), Layout: buildLayout(b.cluster), Logger: b.logger,
-		Directory: directory, RuntimeDirectory: findRuntimeDirectory(b.cluster),
+		Directory: directory, RuntimeDirectory: selectRuntimeDirectory(b.cluster),
 		RoundInterval:   b.cluster.Broker.BatchWindow,
 		RebuildDelay:    b.cluster.Broker.RebuildDelay,
 		NewStateMachine: func(group replica.GroupID) replica.StateMachine { return b.shards[group] },

@@ -121,14 +121,14 @@ type shardAnswer[Result any] struct {
 func queryLeader[Argument, Result any](
 	ctx context.Context, b *broker, shard uint16, method controlMethod[Argument, shardAnswer[Result]], argument Argument,
 ) (Result, *protocol.Error) {
-	answer, failure := method.callBroker(ctx, b, b.findLeader(shard), argument, protocol.CodeUnavailable)
+	answer, failure := method.callBroker(ctx, b, b.getLeader(shard), argument, protocol.CodeUnavailable)
 	if failure != nil {
 		return answer.Result, failure
 	}
 	return answer.Result, answer.Failure
 }
 
-// findLeader returns the ID of the broker that serves shard, or 0.
-func (b *broker) findLeader(shard uint16) uint16 {
+// getLeader returns the ID of the broker that serves shard, or 0.
+func (b *broker) getLeader(shard uint16) uint16 {
 	return uint16(b.node.Leader(replica.GroupID(shard)))
 }

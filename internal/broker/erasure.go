@@ -18,10 +18,8 @@ import (
 const (
 	// purgedName is the file with erasureProgress.purged.
 	purgedName    = "purged-erasures.json"
-	purgeInterval = time.Second
+	purgeInterval = 500 * time.Millisecond
 	purgeTimeout  = 5 * time.Minute
-	// purgeIdleFactor keeps a stream of erasures from taking snapshots more than a fifth of the time.
-	purgeIdleFactor = 4
 )
 
 // erasureProgress holds counts of op.Erase, indexed by shard.
@@ -89,7 +87,8 @@ func (b *broker) followErasures(ctx context.Context, dataDirectory string) {
 				b.logger.Error("an erased name may still be in this broker's files", "error", err)
 			}
 		}
-		delay = min(max(purgeInterval, purgeIdleFactor*time.Since(start)), purgeTimeout)
+		// A stream of erasures takes snapshots at most half of the time.
+		delay = max(purgeInterval, time.Since(start))
 	}
 }
 

@@ -34,13 +34,13 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 		}
 	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	return changeOnBroker(ctx, b, b.findLeader(settingsShard), setMemberMethod, member)
+	return changeOnBroker(ctx, b, b.getLeader(settingsShard), setMemberMethod, member)
 }
 
 // RemoveBroker implements adminserver.Backend.
 func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	if findMember(b.node.Status().Members, id) != nil {
-		if failure := changeOnBroker(ctx, b, b.findLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
+		if failure := changeOnBroker(ctx, b, b.getLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}
 	}
@@ -77,7 +77,7 @@ func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*a
 			newest = max(newest, answer.result.Ledgers[override.Shard].Generation)
 		}
 		for _, other := range answer.result.Ledgers {
-			newest = max(newest, other.PeerGenerations[override.Shard])
+			newest = max(newest, other.CounterpartGenerations[override.Shard])
 		}
 	}
 	if newest == math.MaxUint16 {

@@ -62,15 +62,15 @@ func init() {
 func (s *Shard) Account(id payword.AccountID) op.AccountState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.findAccountState(&id)
+	return s.readAccountByID(&id)
 }
 
 func (s *Shard) getAccount(read *op.GetAccount, result *Result) protocol.Code {
-	result.Record = codec.Append(nil, new(s.findAccountState(&read.Account)))
+	result.Record = codec.Append(nil, new(s.readAccountByID(&read.Account)))
 	return protocol.CodeOK
 }
 
-func (s *state) findAccountState(id *payword.AccountID) op.AccountState {
+func (s *state) readAccountByID(id *payword.AccountID) op.AccountState {
 	index, found := s.accounts.findRow((*[16]byte)(id))
 	if !found {
 		return op.AccountState{}

@@ -35,7 +35,7 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 	}
 	s.results.reset()
 	s.operator = ""
-	s.prefetchPeers(len(s.entry.operations))
+	s.prefetchCounterparts(len(s.entry.operations))
 	texts, operationIndex := s.entry.texts, uint32(0)
 	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
 		s.prefetchOperations(operations)

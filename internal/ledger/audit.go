@@ -27,32 +27,32 @@ type Report struct {
 	AccountEscrow  int64        `json:"account_escrow"`
 	ChainEscrow    ClassAmounts `json:"chain_escrow"`
 	OpenChainCount int64        `json:"open_chain_count"`
-	// Peers is indexed by shard.
-	Peers []PeerReport `json:"peers"`
+	// Counterparts is indexed by shard.
+	Counterparts []CounterpartReport `json:"peers"`
 }
 
-// PeerReport describes the chains between the reporting shard and one peer.
-type PeerReport struct {
+// CounterpartReport describes the chains between the reporting shard and one counterpart.
+type CounterpartReport struct {
 	Flows
-	// OpenTokens is the sum of the high-water marks of the peer's open chains.
+	// OpenTokens is the sum of the high-water marks of the counterpart's open chains.
 	OpenTokens int64 `json:"open_tokens"`
-	// OutboxTokens is the sum of the marks that the peer has not acknowledged.
+	// OutboxTokens is the sum of the marks that the counterpart has not acknowledged.
 	OutboxTokens int64 `json:"outbox_tokens"`
 }
 
-// ReportPeers returns a report with only Shard and Peers, which is all that the
+// ReportCounterparts returns a report with only Shard and Counterparts, which is all that the
 // first round of [Audit] needs. It scans no account.
-func (s *Snapshot) ReportPeers() Report {
+func (s *Snapshot) ReportCounterparts() Report {
 	report := Report{Shard: s.id}
-	for index := range s.peers {
-		report.Peers = append(report.Peers, s.peers[index].buildReport())
+	for index := range s.counterparts {
+		report.Counterparts = append(report.Counterparts, s.counterparts[index].buildReport())
 	}
 	return report
 }
 
 // Report scans all accounts and chains.
 func (s *Snapshot) Report() Report {
-	report := s.ReportPeers()
+	report := s.ReportCounterparts()
 	report.Generation = s.generation
 	report.MayHaveLostEntries, report.Totals, report.AccountCount = s.mayHaveLostEntries, s.totals, int64(s.accounts.rowCount)
 	for index := range s.accounts.rowCount {
@@ -66,15 +66,15 @@ func (s *Snapshot) Report() Report {
 	for index := range s.extensions.rowCount {
 		report.Debt += s.extensions.readRow(index).debt
 	}
-	for index := range s.peers {
-		report.addEscrow(&s.peers[index])
+	for index := range s.counterparts {
+		report.addEscrow(&s.counterparts[index])
 	}
 	report.InconsistentFundsCount = s.countInconsistentFunds(report.ChainEscrow.Promo)
 	return report
 }
 
-func (r *Report) addEscrow(peer *peer) {
-	for _, issued := range peer.issued {
+func (r *Report) addEscrow(counterpart *counterpart) {
+	for _, issued := range counterpart.issued {
 		for _, record := range issued.chains.listOpen(issued.sealed, issued.next) {
 			*r.ChainEscrow.Of(record.class) += record.value()
 			r.OpenChainCount++
@@ -82,8 +82,8 @@ func (r *Report) addEscrow(peer *peer) {
 	}
 }
 
-func (p *peer) buildReport() PeerReport {
-	report := PeerReport{Flows: p.flows}
+func (p *counterpart) buildReport() CounterpartReport {
+	report := CounterpartReport{Flows: p.flows}
 	for _, received := range p.received {
 		for _, mark := range received.marks.listOpen(received.sealed, math.MaxUint64) {
 			report.OpenTokens += int64(mark)
@@ -148,7 +148,7 @@ func Audit(first, second []Report) AuditResult {
 
 func coversAllShards(reports []Report, shardCount int) bool {
 	for index := range reports {
-		if int(reports[index].Shard) != index || len(reports[index].Peers) != shardCount {
+		if int(reports[index].Shard) != index || len(reports[index].Counterparts) != shardCount {
 			return false
 		}
 	}
@@ -172,9 +172,9 @@ func (r *AuditResult) checkShard(report *Report) {
 		checkEqual(class.String()+" in balances and escrow", *report.Available.Of(class)+*report.ChainEscrow.Of(class), *expected.Of(class))
 	}
 	var escrow, redeemed int64
-	for _, peer := range report.Peers {
-		escrow += peer.Escrowed - peer.Refunded - peer.Settled
-		redeemed += peer.Redeemed
+	for _, counterpart := range report.Counterparts {
+		escrow += counterpart.Escrowed - counterpart.Refunded - counterpart.Settled
+		redeemed += counterpart.Redeemed
 	}
 	checkEqual("the number of overdrawn accounts", report.OverdrawnCount, 0)
 	checkEqual("the number of accounts with inconsistent deposits", report.InconsistentFundsCount, 0)
@@ -187,8 +187,8 @@ func (r *AuditResult) checkShard(report *Report) {
 
 // checkPair checks the chains from the shard payer to the shard payee.
 func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
-	earlyPayer, latePayer := &first[payer].Peers[payee], &second[payer].Peers[payee]
-	earlyPayee, latePayee := &first[payee].Peers[payer], &second[payee].Peers[payer]
+	earlyPayer, latePayer := &first[payer].Counterparts[payee], &second[payer].Counterparts[payee]
+	earlyPayee, latePayee := &first[payee].Counterparts[payer], &second[payee].Counterparts[payer]
 	funded := latePayer.Escrowed - latePayer.Refunded
 	if payer != payee && (second[payer].MayHaveLostEntries || second[payee].MayHaveLostEntries) {
 		r.UnfundedCredit += LossAmount(max(0, earlyPayee.Redeemed-funded))

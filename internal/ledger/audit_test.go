@@ -19,21 +19,21 @@ func TestAuditDetectsCorruptState(t *testing.T) {
 		{"minted credit", "promo in balances and escrow", func(d *device, _ payword.Terms) { editPayer(d).available.Promo++ }},
 		{"lost escrow", "escrow of accounts", func(d *device, _ payword.Terms) { editPayer(d).escrow-- }},
 		{"lost high-water mark", "acknowledged token count", func(d *device, terms payword.Terms) {
-			mark, _ := d.shards[1].peers[0].received[0].marks.editChain(&versions{}, terms.Chain.Sequence)
+			mark, _ := d.shards[1].counterparts[0].received[0].marks.editChain(&versions{}, terms.Chain.Sequence)
 			*mark = 0
 			d.redeemChain(terms, 30, false)
 		}},
 		{"doubled refund", "cash in balances and escrow", func(d *device, terms payword.Terms) {
-			issued := d.shards[0].peers[1].currentIssued()
+			issued := d.shards[0].counterparts[1].currentIssued()
 			record, _ := issued.chains.editChain(&versions{}, terms.Chain.Sequence)
 			d.shards[0].settleChain(1, issued, terms.Chain.Sequence, *record, 30)
 		}},
 		{"refund of redeemed tokens", "unrefunded escrow", func(d *device, _ payword.Terms) {
-			d.shards[0].refundSealedChains(1, d.shards[0].peers[1].currentIssued(), 1)
+			d.shards[0].refundSealedChains(1, d.shards[0].counterparts[1].currentIssued(), 1)
 		}},
 		{"dropped settlement item", "acknowledged token count", func(d *device, terms payword.Terms) {
 			d.redeemChain(terms, 30, true)
-			d.shards[1].peers[0].outbox = nil
+			d.shards[1].counterparts[0].outbox = nil
 		}},
 		{"redemption at another price", "fully settled redeemed value", func(d *device, terms payword.Terms) {
 			d.openChain(payee, 100)

@@ -108,9 +108,9 @@ func (g *loadGenerator) redeemBatch(shard uint16, size int, abandonedFraction fl
 // measureChainMemory returns the bytes in the chain tables of all shards.
 func (g *loadGenerator) measureChainMemory() (size int) {
 	for _, shard := range g.shards {
-		for _, peer := range shard.peers {
-			size += measureBlocks(peer.issued[0].chains.blocks)
-			for _, received := range peer.received {
+		for _, counterpart := range shard.counterparts {
+			size += measureBlocks(counterpart.issued[0].chains.blocks)
+			for _, received := range counterpart.received {
 				size += measureBlocks(received.marks.blocks)
 			}
 		}

@@ -19,8 +19,8 @@ func (s *Shard) advanceServingTime(tick *op.Tick, _ *Result) protocol.Code {
 	}
 	s.servingTime += min(tick.Elapsed, MaxTick)
 	for payerShard := range s.shardCount {
-		for index := range s.peers[payerShard].received {
-			s.sealDueEpochs(payerShard, &s.peers[payerShard].received[index])
+		for index := range s.counterparts[payerShard].received {
+			s.sealDueEpochs(payerShard, &s.counterparts[payerShard].received[index])
 		}
 	}
 	if s.servingTime-s.epochStart >= s.policy.EpochDuration {
@@ -30,15 +30,15 @@ func (s *Shard) advanceServingTime(tick *op.Tick, _ *Result) protocol.Code {
 }
 
 func (s *state) hasChainsInEpoch() bool {
-	return slices.ContainsFunc(s.peers, func(peer peer) bool {
-		return peer.currentIssued().next > peer.currentIssued().ended
+	return slices.ContainsFunc(s.counterparts, func(counterpart counterpart) bool {
+		return counterpart.currentIssued().next > counterpart.currentIssued().ended
 	})
 }
 
 // endEpochs ends the current epoch of the chains to every shard.
 func (s *Shard) endEpochs() {
 	for payeeShard := range s.shardCount {
-		if issued := s.peers[payeeShard].currentIssued(); issued.next > issued.ended {
+		if issued := s.counterparts[payeeShard].currentIssued(); issued.next > issued.ended {
 			issued.ended = issued.next
 			issued.epochs = append(issued.epochs, epoch{end: issued.ended, deadline: s.servingTime + s.epochSealDelay})
 			s.announceEpochEnd(payeeShard, issued)
@@ -55,8 +55,8 @@ func (s *Shard) announceEpochEnd(payeeShard uint16, issued *issuedChains) {
 // repeatEpochEnds announces all unsealed epochs to payeeShard again, after
 // either shard has lost state and with it an itemEnded or its itemSealed.
 func (s *Shard) repeatEpochEnds(payeeShard uint16) {
-	for index := range s.peers[payeeShard].issued {
-		if issued := &s.peers[payeeShard].issued[index]; issued.ended > issued.sealed {
+	for index := range s.counterparts[payeeShard].issued {
+		if issued := &s.counterparts[payeeShard].issued[index]; issued.ended > issued.sealed {
 			s.announceEpochEnd(payeeShard, issued)
 		}
 	}
@@ -107,11 +107,11 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 	}
 	s.endEpochs()
 	for payeeShard := range s.shardCount {
-		peer := &s.peers[payeeShard]
+		counterpart := &s.counterparts[payeeShard]
 		s.sendItem(payeeShard, settlementItem{
-			kind: itemSuperseded, generation: s.generation, sequence: peer.currentIssued().next, value: uint32(start.Generation),
+			kind: itemSuperseded, generation: s.generation, sequence: counterpart.currentIssued().next, value: uint32(start.Generation),
 		})
-		peer.startIssuing(start.Generation)
+		counterpart.startIssuing(start.Generation)
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
 	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0

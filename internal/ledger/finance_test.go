@@ -72,6 +72,17 @@ func TestAdjustmentWithinTheDepositsIsTakenAtOnce(t *testing.T) {
 	d.expectReclaim(&op.Adjust{Account: payer, Reference: d.makeReference(), Amount: -5000, Class: payword.Cash}, -5000, op.Reclaim{})
 }
 
+func TestDepositBeforeTheFirstEarningIsSpentFirst(t *testing.T) {
+	f := newFixture(t, 2)
+	f.upgradeShards()
+	f.fundAccount(payer, payword.Cash, 5000)
+	f.fundAccount(payee, payword.Cash, 1e6)
+	f.redeemChain(f.startDevice(payee).openChain(payer, 10), 10, true)
+	f.applyOperation(&op.PayInvoice{Account: payer, Reference: f.makeReference(), Amount: 900})
+	f.startDevice(payer).spendCash(protocol.PurposeQuality, 1000)
+	f.expectReclaim(&op.Adjust{Account: payer, Reference: f.makeReference(), Amount: -5000, Class: payword.Cash}, -4000, op.Reclaim{Shortfall: 1000})
+}
+
 func TestReferenceServesOneOperation(t *testing.T) {
 	d := newEarningDevice(t, payword.Cash)
 	reference := d.makeReference()

@@ -16,8 +16,9 @@ import (
 // correction is waiting for. Its escrow is the beginning of that order, so a lot
 // is taken as far as it lies beyond the escrow. See journal/deposits-and-earnings.md.
 
-// funds is keyed by account ID. An account has it once it holds a deposit of cash or
-// promo, promo in escrow, or a lot. All allowance is deposits, so it needs no counter.
+// funds is keyed by account ID. An account gets it when it first holds both earnings
+// and deposits of cash or promo, or promo in escrow, or a lot. All allowance is
+// deposits, so it needs no counter.
 type funds struct {
 	// Invariant: each is at most the class's available credit plus its escrow.
 	promoDeposits, cashDeposits int64
@@ -95,8 +96,8 @@ func (s *Shard) ensureFunds(accountIndex uint32) *funds {
 	return s.editFunds(row)
 }
 
-// createFunds counts as deposits only what exceeds all that the account ever
-// earned, because op.Version1 did not tell the two apart.
+// createFunds counts as deposits what exceeds all that the account ever earned. That
+// is exact, or a lower bound if the account held both under op.Version1.
 func (s *Shard) createFunds(accountIndex uint32, promoEscrow int64) {
 	row := s.accounts.editRow(&s.versions, accountIndex)
 	row.value.flags |= flagHasFunds
@@ -110,8 +111,8 @@ func (s *Shard) createFunds(accountIndex uint32, promoEscrow int64) {
 // createEscrowFunds gives funds to each account that has promo in escrow at the upgrade.
 func (s *Shard) createEscrowFunds() {
 	promoEscrow := map[uint32]int64{}
-	for index := range s.peers {
-		for _, issued := range s.peers[index].issued {
+	for index := range s.counterparts {
+		for _, issued := range s.counterparts[index].issued {
 			for _, record := range issued.chains.listOpen(issued.sealed, issued.next) {
 				if record.class == payword.Promo {
 					promoEscrow[record.payerIndex] += record.value()
@@ -126,12 +127,22 @@ func (s *Shard) createEscrowFunds() {
 
 // addDeposit credits amount as a deposit.
 func (s *Shard) addDeposit(accountIndex uint32, class payword.Class, amount int64) {
-	if s.version >= op.Version2 && class != payword.Allowance {
+	row := s.accounts.editRow(&s.versions, accountIndex)
+	if s.version >= op.Version2 && class != payword.Allowance && (row.value.earned > 0 || row.value.flags&flagHasFunds != 0) {
 		s.ensureFunds(accountIndex).addDeposits(class, amount)
 	}
-	row := s.accounts.editRow(&s.versions, accountIndex)
 	s.addCredit(row, class, amount)
 	s.collectLots(row, class, 0)
+}
+
+// prepareFirstEarning creates the funds of an account that has never earned, while
+// all that it holds is still known to be deposits.
+func (s *Shard) prepareFirstEarning(row *accountRow) {
+	account := &row.value
+	if s.version >= op.Version2 && account.available.Promo+account.available.Cash+account.escrow > account.allowanceEscrow {
+		accountIndex, _ := s.accounts.findRow(&row.key)
+		s.ensureFunds(accountIndex)
+	}
 }
 
 // tracksClass reports whether a change of the account's credit in class concerns its funds.

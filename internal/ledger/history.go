@@ -48,11 +48,11 @@ func (s *Shard) Position() Position {
 
 // Frontier is how far a shard has come in all that other shards depend on.
 type Frontier struct {
-	generation uint16
-	peers      []peerFrontier
+	generation   uint16
+	counterparts []counterpartFrontier
 }
 
-type peerFrontier struct {
+type counterpartFrontier struct {
 	nextSequence, outboxEnd uint64
 	inboxCursor             Cursor
 }
@@ -61,17 +61,17 @@ type peerFrontier struct {
 func (s *Shard) Frontier() Frontier {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	frontier := Frontier{generation: s.generation, peers: make([]peerFrontier, len(s.peers))}
-	for index := range s.peers {
-		peer := &s.peers[index]
-		frontier.peers[index] = peerFrontier{peer.currentIssued().next, peer.outboxOffset + uint64(len(peer.outbox)), peer.inboxCursor}
+	frontier := Frontier{generation: s.generation, counterparts: make([]counterpartFrontier, len(s.counterparts))}
+	for index := range s.counterparts {
+		counterpart := &s.counterparts[index]
+		frontier.counterparts[index] = counterpartFrontier{counterpart.currentIssued().next, counterpart.outboxOffset + uint64(len(counterpart.outbox)), counterpart.inboxCursor}
 	}
 	return frontier
 }
 
 // hasIssued is isIssuedBefore for the payer's shard at f.
 func (f *Frontier) hasIssued(chain payword.ChainID) bool {
-	return isIssuedBefore(chain, f.generation, f.peers[chain.PayeeShard].nextSequence)
+	return isIssuedBefore(chain, f.generation, f.counterparts[chain.PayeeShard].nextSequence)
 }
 
 // isIssuedBefore reports whether a payer's shard in generation, whose next chain to the
@@ -102,8 +102,8 @@ func (s *Shard) lacksDependency(operation op.Operation, frontiers []Frontier) bo
 				!frontiers[claim.PayerShard].hasIssued(payword.ChainID{Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence})
 		})
 	case *op.Acknowledge:
-		return o.Destination < s.shardCount && frontiers[o.Destination].generation <= s.peers[o.Destination].inboxCursor.Generation &&
-			frontiers[o.Destination].peers[s.id].inboxCursor.isBefore(Cursor{o.Generation, o.Offset})
+		return o.Destination < s.shardCount && frontiers[o.Destination].generation <= s.counterparts[o.Destination].inboxCursor.Generation &&
+			frontiers[o.Destination].counterparts[s.id].inboxCursor.isBefore(Cursor{o.Generation, o.Offset})
 	case *op.Deliver:
 		message, c := &s.message, codec.NewDecoder(o.Message)
 		if message.code(&c); c.Finish() != nil || message.source >= s.shardCount {
@@ -111,7 +111,7 @@ func (s *Shard) lacksDependency(operation op.Operation, frontiers []Frontier) bo
 		}
 		source := &frontiers[message.source]
 		end := Cursor{message.start.Generation, message.start.Offset + uint64(len(message.items))}
-		return Cursor{source.generation, source.peers[s.id].outboxEnd}.isBefore(end)
+		return Cursor{source.generation, source.counterparts[s.id].outboxEnd}.isBefore(end)
 	}
 	return false
 }

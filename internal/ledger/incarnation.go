@@ -19,8 +19,8 @@ const (
 func (s *Shard) SetIncarnation(incarnation uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range s.peers {
-		s.peers[index].currentIssued().setIncarnation(uint64(incarnation))
+	for index := range s.counterparts {
+		s.counterparts[index].currentIssued().setIncarnation(uint64(incarnation))
 	}
 }
 
@@ -30,7 +30,7 @@ func (c *issuedChains) setIncarnation(incarnation uint64) {
 }
 
 // startIssuing adds the chains of generation, in the same incarnation as the last.
-func (p *peer) startIssuing(generation uint16) {
+func (p *counterpart) startIssuing(generation uint16) {
 	issued := newIssuedChains(generation)
 	issued.setIncarnation(p.currentIssued().next >> incarnationShift)
 	p.issued = append(p.issued, issued)
@@ -40,7 +40,7 @@ func (p *peer) startIssuing(generation uint16) {
 // to this cluster's history. A restore starts one generation on all shards, above
 // every earlier one, so this shard's own generations give the incarnation.
 func (s *state) matchesIncarnation(generation uint16, sequence uint64) bool {
-	own := s.peers[s.id].issued
+	own := s.counterparts[s.id].issued
 	for index := range slices.Backward(own) {
 		if own[index].generation <= generation {
 			return own[index].next>>incarnationShift == sequence>>incarnationShift

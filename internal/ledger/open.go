@@ -111,14 +111,14 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
-	peer := &s.peers[request.PayeeShard]
-	issued := peer.currentIssued()
+	counterpart := &s.counterparts[request.PayeeShard]
+	issued := counterpart.currentIssued()
 	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
 	slot, _ := issued.chains.editChain(&s.versions, issued.next)
 	*slot = record
 	issued.next++
-	peer.openChainCount++
-	peer.flows.Escrowed += record.value()
+	counterpart.openChainCount++
+	counterpart.flows.Escrowed += record.value()
 	if s.observer != nil {
 		s.emitEvent(Event{
 			Kind: EventEscrowed, Account: row.key, Class: record.class, Amount: record.value(),
@@ -179,11 +179,11 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	row := s.accounts.editRow(&s.versions, record.payerIndex)
 	row.value.removeEscrow(&record)
 	*s.totals.Settled.Of(record.class) += consumed
-	peer := &s.peers[payeeShard]
-	peer.openChainCount--
-	peer.flows.Refunded += refund
-	peer.flows.Settled += consumed
-	peer.flows.SettledTokens += int64(tokenCount)
+	counterpart := &s.counterparts[payeeShard]
+	counterpart.openChainCount--
+	counterpart.flows.Refunded += refund
+	counterpart.flows.Settled += consumed
+	counterpart.flows.SettledTokens += int64(tokenCount)
 	if s.observer != nil {
 		s.emitEvent(Event{
 			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price,

@@ -6,7 +6,7 @@ import "github.com/novellastream/chunkpay/payword"
 func (s *Shard) FindPayer(chain payword.ChainID) (payer payword.AccountID, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	issued := s.peers[chain.PayeeShard].findIssued(chain.Generation)
+	issued := s.counterparts[chain.PayeeShard].findIssued(chain.Generation)
 	if issued == nil || chain.Sequence < issued.sealed || chain.Sequence >= issued.next {
 		return payer, false
 	}

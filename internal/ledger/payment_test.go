@@ -211,7 +211,7 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 	restoreShard(t, d.shards[0], backup)
 	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 2}) })
 	d.drainOutboxes()
-	expectEqual(t, "generation known to the payee's shard", d.shards[1].Status().PeerGenerations[0], 2)
+	expectEqual(t, "generation known to the payee's shard", d.shards[1].Status().CounterpartGenerations[0], 2)
 	expectEqual(t, "code of an old session", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
 	expectEqual(t, "credit of a lost chain", d.redeemChain(lost, 8, false), Credit{Code: protocol.CodeChainLost})
 	expectEqual(t, "credit of a lost generation", d.redeemChain(lostGeneration, 8, false), Credit{Code: protocol.CodeChainLost})

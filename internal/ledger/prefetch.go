@@ -64,14 +64,14 @@ func (l chainLocation[Value]) prefetchChain(list *prefetch.List) *Value {
 func (t *keyedTable[Value]) prefetchSlot(list *prefetch.List, key *[16]byte) (hash uint32) {
 	hash = hashKey(key)
 	if len(t.slots) > 0 {
-		prefetch.Add(list, &t.slots[findHomeSlot(hash, len(t.slots))])
+		prefetch.Add(list, &t.slots[computeHomeSlot(hash, len(t.slots))])
 	}
 	return hash
 }
 
 // prefetchMatch requests the first row whose key has hash, and returns its index, or math.MaxUint32.
 func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) uint32 {
-	for position := findHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
+	for position := computeHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
 		if uint32(t.slots[position]>>32) == hash {
 			index := uint32(t.slots[position]) - 1
 			t.prefetchRow(list, index)
@@ -87,30 +87,30 @@ func (t *table[Row]) prefetchRow(list *prefetch.List, index uint32) {
 	}
 }
 
-// prefetchPeers requests the ends of the chain tables and outboxes of all peers,
+// prefetchCounterparts requests the ends of the chain tables and outboxes of all counterparts,
 // if an entry with operationCount operations is likely to touch most of them. Each
 // loop loads only what the one before it has requested.
-func (s *Shard) prefetchPeers(operationCount int) {
-	if operationCount < len(s.peers) {
+func (s *Shard) prefetchCounterparts(operationCount int) {
+	if operationCount < len(s.counterparts) {
 		return
 	}
-	prefetch.Slice(s.peers)
-	for index := range s.peers {
-		peer := &s.peers[index]
-		prefetch.Value(peer.currentIssued())
-		prefetch.Slice(peer.received)
-		prefetch.Slice(peer.outbox[len(peer.outbox):min(len(peer.outbox)+prefetchedTailLength, cap(peer.outbox))])
+	prefetch.Slice(s.counterparts)
+	for index := range s.counterparts {
+		counterpart := &s.counterparts[index]
+		prefetch.Value(counterpart.currentIssued())
+		prefetch.Slice(counterpart.received)
+		prefetch.Slice(counterpart.outbox[len(counterpart.outbox):min(len(counterpart.outbox)+prefetchedTailLength, cap(counterpart.outbox))])
 	}
-	for index := range s.peers {
-		peer := &s.peers[index]
-		peer.currentIssued().chains.prefetchDirectory()
-		if len(peer.received) > 0 {
-			peer.received[len(peer.received)-1].marks.prefetchDirectory()
+	for index := range s.counterparts {
+		counterpart := &s.counterparts[index]
+		counterpart.currentIssued().chains.prefetchDirectory()
+		if len(counterpart.received) > 0 {
+			counterpart.received[len(counterpart.received)-1].marks.prefetchDirectory()
 		}
 	}
 	list := &s.prefetchList
-	for index := range s.peers {
-		issued := s.peers[index].currentIssued()
+	for index := range s.counterparts {
+		issued := s.counterparts[index].currentIssued()
 		issued.chains.prefetchBlock(list, issued.next)
 	}
 	list.Flush()
@@ -133,7 +133,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 		case *op.Redeem:
 			for _, claim := range o.Claims[:min(len(o.Claims), cap(marks)-len(marks))] {
 				if claim.PayerShard < s.shardCount {
-					if received := s.peers[claim.PayerShard].received; len(received) > 0 {
+					if received := s.counterparts[claim.PayerShard].received; len(received) > 0 {
 						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.Sequence))
 					}
 				}
@@ -165,7 +165,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 			s.accounts.prefetchRow(list, s.sessions.readRow(row).accountIndex)
 		}
 		if len(open.Chains) > 0 && open.Chains[0].PayeeShard < s.shardCount {
-			issued := s.peers[open.Chains[0].PayeeShard].currentIssued()
+			issued := s.counterparts[open.Chains[0].PayeeShard].currentIssued()
 			issued.chains.locateChain(issued.next + prefetchedChainLead).prefetchChain(list)
 		}
 	}
@@ -185,7 +185,7 @@ func (s *Shard) prefetchItems(source uint16, items []settlementItem) {
 	list := &s.prefetchList
 	var locations [prefetchWindow]chainLocation[escrowRecord]
 	var records [prefetchWindow]*escrowRecord
-	chains := &s.peers[source].currentIssued().chains
+	chains := &s.counterparts[source].currentIssued().chains
 	for index := range items {
 		locations[index] = chains.prefetchBlock(list, items[index].sequence)
 	}

@@ -58,7 +58,7 @@ func (r *Reconciler) recordEvent(event *Event) {
 // isIssued is isIssuedBefore for the current state of the payer's shard.
 func (r *Reconciler) isIssued(chain payword.ChainID) bool {
 	payer := r.shards[chain.PayerShard]
-	return isIssuedBefore(chain, payer.generation, payer.peers[chain.PayeeShard].currentIssued().next)
+	return isIssuedBefore(chain, payer.generation, payer.counterparts[chain.PayeeShard].currentIssued().next)
 }
 
 // Reconcile repairs each movement whose cause another shard lacks. Afterwards,
@@ -81,7 +81,7 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 // editReceivedChain returns the high-water mark of chain on the payee's shard, or
 // nil if the chain is closed or sealed.
 func (s *Shard) editReceivedChain(chain payword.ChainID) (mark *uint16, block *chainBlock[uint16], received *receivedChains) {
-	if received = s.peers[chain.PayerShard].ensureReceived(chain.Generation); chain.Sequence >= received.sealed {
+	if received = s.counterparts[chain.PayerShard].ensureReceived(chain.Generation); chain.Sequence >= received.sealed {
 		mark, block = received.marks.editChain(&s.versions, chain.Sequence)
 	}
 	return mark, block, received
@@ -103,7 +103,7 @@ func (s *Shard) closeReceivedChain(chain payword.ChainID) (tokenCount uint16, wa
 // instead of from a payer, and returns its value.
 func (s *Shard) writeOffRedemption(event *Event) (value int64) {
 	value = event.Amount + event.Fee
-	flows := &s.peers[event.Chain.PayerShard].flows
+	flows := &s.counterparts[event.Chain.PayerShard].flows
 	flows.Redeemed -= value
 	flows.RedeemedTokens -= value / int64(event.price)
 	*s.totals.Redeemed.Of(event.Class) -= value
@@ -117,7 +117,7 @@ func (s *Shard) writeOffRedemption(event *Event) (value int64) {
 func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64) {
 	// The mark exceeds the settlement only after an override of the payee's shard.
 	refund = max(0, event.Amount-int64(tokenCount)*int64(event.price))
-	flows := &s.peers[event.Chain.PayeeShard].flows
+	flows := &s.counterparts[event.Chain.PayeeShard].flows
 	flows.Settled -= refund
 	flows.SettledTokens -= refund / int64(event.price)
 	flows.Refunded += refund

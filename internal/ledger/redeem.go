@@ -31,11 +31,11 @@ func (s *Shard) redeemClaim(payee *accountRow, claim *op.Claim) Credit {
 		claim.Price > MaxPrice || claim.Fee > claim.Price {
 		return Credit{Code: protocol.CodeInvalidArgument}
 	}
-	peer := &s.peers[claim.PayerShard]
-	if peer.isLost(claim.Generation, claim.Sequence) || !s.matchesIncarnation(claim.Generation, claim.Sequence) {
+	counterpart := &s.counterparts[claim.PayerShard]
+	if counterpart.isLost(claim.Generation, claim.Sequence) || !s.matchesIncarnation(claim.Generation, claim.Sequence) {
 		return Credit{Code: protocol.CodeChainLost}
 	}
-	received := peer.ensureReceived(claim.Generation)
+	received := counterpart.ensureReceived(claim.Generation)
 	if claim.Sequence < received.sealed {
 		return Credit{Code: protocol.CodeExpired}
 	}
@@ -51,12 +51,15 @@ func (s *Shard) redeemClaim(payee *accountRow, claim *op.Claim) Credit {
 	*mark += tokenCount
 	if tokenCount > 0 {
 		class := claim.Class.Earned()
+		if payee.value.earned == 0 {
+			s.prepareFirstEarning(payee)
+		}
 		payee.value.earned += value - fee
 		*s.totals.Redeemed.Of(claim.Class) += value
 		*s.totals.Earned.Of(class) += value - fee
 		s.totals.Fees += fee
-		peer.flows.Redeemed += value
-		peer.flows.RedeemedTokens += int64(tokenCount)
+		counterpart.flows.Redeemed += value
+		counterpart.flows.RedeemedTokens += int64(tokenCount)
 		if s.observer != nil {
 			s.emitEvent(Event{
 				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee, price: claim.Price,
@@ -79,11 +82,11 @@ func (s *Shard) WouldCredit(redemption *payword.Redemption) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chain := redemption.Terms.Chain
-	if chain.PayerShard >= s.shardCount || s.peers[chain.PayerShard].isLost(chain.Generation, chain.Sequence) {
+	if chain.PayerShard >= s.shardCount || s.counterparts[chain.PayerShard].isLost(chain.Generation, chain.Sequence) {
 		return false
 	}
 	var mark uint16
-	for _, received := range s.peers[chain.PayerShard].received {
+	for _, received := range s.counterparts[chain.PayerShard].received {
 		if received.generation == chain.Generation {
 			if mark = received.marks.readChain(chain.Sequence); chain.Sequence < received.sealed {
 				return false

@@ -93,15 +93,15 @@ func (m *Cursor) Code(c *codec.Codec) {
 func (s *Shard) AppendSettlement(output []byte, destination uint16, from Cursor) (message []byte, itemCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	peer := &s.peers[destination]
-	skipCount := s.countItemsBefore(peer, from)
-	items := peer.outbox[skipCount:min(skipCount+maxItemsPerMessage, len(peer.outbox))]
+	counterpart := &s.counterparts[destination]
+	skipCount := s.countItemsBefore(counterpart, from)
+	items := counterpart.outbox[skipCount:min(skipCount+maxItemsPerMessage, len(counterpart.outbox))]
 	if len(items) == 0 {
 		return output, 0
 	}
 	outgoing := settlementMessage{
-		source: s.id, destination: destination, items: items, oldestOffset: peer.outboxOffset,
-		start: Cursor{Generation: s.generation, Offset: peer.outboxOffset + uint64(skipCount)},
+		source: s.id, destination: destination, items: items, oldestOffset: counterpart.outboxOffset,
+		start: Cursor{Generation: s.generation, Offset: counterpart.outboxOffset + uint64(skipCount)},
 	}
 	c := codec.NewEncoder(output)
 	outgoing.code(&c)
@@ -110,8 +110,8 @@ func (s *Shard) AppendSettlement(output []byte, destination uint16, from Cursor)
 
 // countItemsBefore returns the number of outbox items before cursor, or 0 if
 // cursor is not a position in the outbox.
-func (s *state) countItemsBefore(peer *peer, cursor Cursor) int {
-	if count := cursor.Offset - peer.outboxOffset; cursor.Generation == s.generation && count <= uint64(len(peer.outbox)) {
+func (s *state) countItemsBefore(counterpart *counterpart, cursor Cursor) int {
+	if count := cursor.Offset - counterpart.outboxOffset; cursor.Generation == s.generation && count <= uint64(len(counterpart.outbox)) {
 		return int(count)
 	}
 	return 0
@@ -129,14 +129,14 @@ func (s *Shard) acknowledgeItems(acknowledgement *op.Acknowledge, _ *Result) pro
 	if s.retainsOutbox {
 		return protocol.CodeOK
 	}
-	peer := &s.peers[acknowledgement.Destination]
-	count := s.countItemsBefore(peer, Cursor{Generation: acknowledgement.Generation, Offset: acknowledgement.Offset})
-	peer.outboxOffset += uint64(count)
-	if len(peer.outbox) <= maxItemsPerMessage {
-		peer.outbox = slices.Delete(peer.outbox, 0, count)
+	counterpart := &s.counterparts[acknowledgement.Destination]
+	count := s.countItemsBefore(counterpart, Cursor{Generation: acknowledgement.Generation, Offset: acknowledgement.Offset})
+	counterpart.outboxOffset += uint64(count)
+	if len(counterpart.outbox) <= maxItemsPerMessage {
+		counterpart.outbox = slices.Delete(counterpart.outbox, 0, count)
 	} else {
 		// Moving a long backlog on every acknowledgement would be quadratic.
-		peer.outbox = peer.outbox[count:]
+		counterpart.outbox = counterpart.outbox[count:]
 	}
 	return protocol.CodeOK
 }
@@ -145,7 +145,7 @@ func (s *Shard) sendItem(destination uint16, item settlementItem) {
 	if destination == s.id {
 		s.applyItem(s.id, &item)
 	} else {
-		s.peers[destination].outbox = append(s.peers[destination].outbox, item)
+		s.counterparts[destination].outbox = append(s.counterparts[destination].outbox, item)
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Co
 	if c.Finish() != nil || message.destination != s.id || message.source == s.id || message.source >= s.shardCount {
 		return protocol.CodeMalformed
 	}
-	cursor := &s.peers[message.source].inboxCursor
+	cursor := &s.counterparts[message.source].inboxCursor
 	if message.start.Generation > cursor.Generation {
 		// The source lost state, and its offsets restart from what survived.
 		// Applying an item again has no effect.
@@ -182,10 +182,10 @@ func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Co
 }
 
 func (s *Shard) applyItem(source uint16, item *settlementItem) {
-	peer := &s.peers[source]
+	counterpart := &s.counterparts[source]
 	switch item.kind {
 	case itemClosed:
-		issued := peer.findIssued(item.generation)
+		issued := counterpart.findIssued(item.generation)
 		if issued == nil || item.sequence < issued.sealed || item.sequence >= issued.next {
 			return
 		}
@@ -194,14 +194,14 @@ func (s *Shard) applyItem(source uint16, item *settlementItem) {
 			issued.chains.closeChain(record, block)
 		}
 	case itemEnded:
-		received := peer.ensureReceived(item.generation)
+		received := counterpart.ensureReceived(item.generation)
 		received.epochs = append(received.epochs, epoch{end: item.sequence, deadline: -time.Duration(item.value) * time.Second})
 	case itemSealed:
-		if issued := peer.findIssued(item.generation); issued != nil {
+		if issued := counterpart.findIssued(item.generation); issued != nil {
 			s.refundSealedChains(source, issued, min(item.sequence, issued.next))
 		}
 	case itemSuperseded:
-		received := peer.ensureReceived(item.generation)
+		received := counterpart.ensureReceived(item.generation)
 		received.successor, received.survivorCount = uint16(item.value), item.sequence
 	}
 }

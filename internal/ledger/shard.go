@@ -111,8 +111,8 @@ type state struct {
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	sessionIndex  sessionIndex
-	// peers is indexed by shard, and includes this one.
-	peers []peer
+	// counterparts is indexed by shard, and includes this one.
+	counterparts []counterpart
 }
 
 // NewShard returns the empty shard id of a cluster of shardCount shards. It
@@ -125,11 +125,11 @@ func NewShard(id, shardCount uint16) *Shard {
 }
 
 func newState(id, shardCount uint16) state {
-	s := state{id: id, shardCount: shardCount, version: op.Version1, policy: DefaultPolicy(), peers: make([]peer, shardCount)}
+	s := state{id: id, shardCount: shardCount, version: op.Version1, policy: DefaultPolicy(), counterparts: make([]counterpart, shardCount)}
 	s.epochSealDelay = s.policy.sealDelay()
 	s.rebuildSessionIndex()
-	for index := range s.peers {
-		s.peers[index].issued = []issuedChains{newIssuedChains(0)}
+	for index := range s.counterparts {
+		s.counterparts[index].issued = []issuedChains{newIssuedChains(0)}
 	}
 	return s
 }
@@ -159,8 +159,8 @@ type Status struct {
 	NameRevision, ErasureCount uint64
 	// PlainNamesEnd is the entry count up to which [StripTexts] may leave names in an entry.
 	PlainNamesEnd uint64
-	// PeerGenerations has the highest generation of each shard that this one has heard of.
-	PeerGenerations []uint16
+	// CounterpartGenerations has the highest generation of each shard that this one has heard of.
+	CounterpartGenerations []uint16 `json:"PeerGenerations"`
 }
 
 // Policy returns the current policy.
@@ -179,10 +179,10 @@ func (s *Shard) Status() Status {
 		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
 		NameRevision: s.nameRevision, ErasureCount: s.erasureCount, PlainNamesEnd: s.plainNamesEnd,
 	}
-	for index := range s.peers {
-		status.OpenChainCount += int(s.peers[index].openChainCount)
-		status.OutboxLength += len(s.peers[index].outbox)
-		status.PeerGenerations = append(status.PeerGenerations, s.peers[index].findNewestGeneration())
+	for index := range s.counterparts {
+		status.OpenChainCount += int(s.counterparts[index].openChainCount)
+		status.OutboxLength += len(s.counterparts[index].outbox)
+		status.CounterpartGenerations = append(status.CounterpartGenerations, s.counterparts[index].computeNewestGeneration())
 	}
 	return status
 }

@@ -34,9 +34,9 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
 	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
-	snapshot.peers = make([]peer, len(s.peers))
-	for index := range s.peers {
-		snapshot.peers[index] = s.peers[index].clone()
+	snapshot.counterparts = make([]counterpart, len(s.counterparts))
+	for index := range s.counterparts {
+		snapshot.counterparts[index] = s.counterparts[index].clone()
 	}
 	return snapshot
 }
@@ -97,8 +97,8 @@ func (s *Snapshot) ReadEscrow(payer payword.AccountID) (balance protocol.Balance
 		return balance, chains
 	}
 	for payeeShard := range s.shardCount {
-		for index := range s.peers[payeeShard].issued {
-			issued := &s.peers[payeeShard].issued[index]
+		for index := range s.counterparts[payeeShard].issued {
+			issued := &s.counterparts[payeeShard].issued[index]
 			for sequence, record := range issued.chains.listOpen(issued.sealed, issued.next) {
 				if record.payerIndex == payerIndex {
 					chains = append(chains, OpenChain{

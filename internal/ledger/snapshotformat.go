@@ -62,8 +62,8 @@ func (s *state) Code(c *codec.Codec) {
 	c.Uint64(&s.metadataVersion)
 	c.Bytes("metadata", &s.metadata, MaxMetadataSize)
 	c.Uint32(&s.sessionCursor)
-	for index := range codec.List(c, "peers", &s.peers, MaxShardCount) {
-		s.peers[index].code(c)
+	for index := range codec.List(c, "counterparts", &s.counterparts, MaxShardCount) {
+		s.counterparts[index].code(c)
 	}
 	if s.version >= op.Version2 {
 		c.Fields(24).Uint64(&s.nameRevision).Uint64(&s.erasureCount).Uint64(&s.plainNamesEnd).End()
@@ -73,7 +73,7 @@ func (s *state) Code(c *codec.Codec) {
 	}
 }
 
-func (p *peer) code(c *codec.Codec) {
+func (p *counterpart) code(c *codec.Codec) {
 	for index := range codec.List(c, "issued generations", &p.issued, math.MaxUint16+1) {
 		issued := &p.issued[index]
 		if c.Decoding() {
@@ -123,13 +123,13 @@ func (s *state) listSections() []section {
 	if s.version >= op.Version2 {
 		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table)
 	}
-	for peerIndex := range s.peers {
-		peer := &s.peers[peerIndex]
-		for index := range peer.issued {
-			sections = append(sections, &peer.issued[index].chains)
+	for counterpartIndex := range s.counterparts {
+		counterpart := &s.counterparts[counterpartIndex]
+		for index := range counterpart.issued {
+			sections = append(sections, &counterpart.issued[index].chains)
 		}
-		for index := range peer.received {
-			sections = append(sections, &peer.received[index].marks)
+		for index := range counterpart.received {
+			sections = append(sections, &counterpart.received[index].marks)
 		}
 	}
 	return sections
@@ -317,8 +317,8 @@ func (t *chainTable[Value]) read(r *snapshotReader) {
 // checkStructure verifies the references between tables, on which Apply relies.
 // Amounts are the subject of [Audit].
 func (s *state) checkStructure() error {
-	if len(s.peers) != int(s.shardCount) || slices.ContainsFunc(s.peers, func(peer peer) bool { return len(peer.issued) == 0 }) {
-		return fmt.Errorf("%d peers do not describe %d shards", len(s.peers), s.shardCount)
+	if len(s.counterparts) != int(s.shardCount) || slices.ContainsFunc(s.counterparts, func(counterpart counterpart) bool { return len(counterpart.issued) == 0 }) {
+		return fmt.Errorf("%d counterparts do not describe %d shards", len(s.counterparts), s.shardCount)
 	}
 	for index := range s.accounts.rowCount {
 		account := &s.accounts.readRow(index).value
@@ -348,8 +348,8 @@ func (s *state) checkStructure() error {
 	for index := range s.deposits.rowCount {
 		require(s.deposits.readRow(index).value.accountIndex)
 	}
-	for peerIndex := range s.peers {
-		for _, issued := range s.peers[peerIndex].issued {
+	for counterpartIndex := range s.counterparts {
+		for _, issued := range s.counterparts[counterpartIndex].issued {
 			for _, record := range issued.chains.listOpen(0, math.MaxUint64) {
 				require(record.payerIndex)
 			}

@@ -85,9 +85,11 @@ var keySeed = maphash.MakeSeed()
 
 func hashKey(key *[16]byte) uint32 { return uint32(maphash.Bytes(keySeed, key[:])) }
 
-// findHomeSlot maps hash to a slot monotonically, so that growing the index
+// computeHomeSlot maps hash to a slot monotonically, so that growing the index
 // reads and writes it in order.
-func findHomeSlot(hash uint32, slotCount int) int { return int(uint64(hash) * uint64(slotCount) >> 32) }
+func computeHomeSlot(hash uint32, slotCount int) int {
+	return int(uint64(hash) * uint64(slotCount) >> 32)
+}
 
 // findRow returns the index of the row with key.
 func (t *keyedTable[Value]) findRow(key *[16]byte) (index uint32, found bool) {
@@ -95,7 +97,7 @@ func (t *keyedTable[Value]) findRow(key *[16]byte) (index uint32, found bool) {
 		return 0, false
 	}
 	hash := hashKey(key)
-	for position := findHomeSlot(hash, len(t.slots)); t.slots[position] != 0; position = (position + 1) & (len(t.slots) - 1) {
+	for position := computeHomeSlot(hash, len(t.slots)); t.slots[position] != 0; position = (position + 1) & (len(t.slots) - 1) {
 		slot := t.slots[position]
 		if uint32(slot>>32) == hash && t.readRow(uint32(slot)-1).key == *key {
 			return uint32(slot) - 1, true
@@ -145,7 +147,7 @@ func (t *keyedTable[Value]) buildSlot(index uint32) uint64 {
 func countSlots(rowCount uint32) int { return 1 << bits.Len64(uint64(rowCount)*4/3+8) }
 
 func insertSlot(slots []uint64, slot uint64) {
-	position := findHomeSlot(uint32(slot>>32), len(slots))
+	position := computeHomeSlot(uint32(slot>>32), len(slots))
 	for slots[position] != 0 {
 		position = (position + 1) & (len(slots) - 1)
 	}

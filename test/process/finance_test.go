@@ -108,6 +108,7 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "closing liability", report.ClosingLiability, held)
 	h.requireOutput("period export 1", true, fmt.Sprintf("id:%v,1,10000", leaving.Handle().Account))
+	h.requireOutput("statement uploader", true, "typo")
 	h.requireBalancedAudit()
 	h.requireOutput("backup", true, "")
 	h.requireOutput("audit --offline", true, "")

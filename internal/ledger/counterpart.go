@@ -6,34 +6,34 @@ import (
 	"time"
 )
 
-// peer is what a shard keeps about one shard, as payer and as payee.
-type peer struct {
-	// issued has the chains that pay the peer's accounts, for each generation of
+// counterpart is what a shard keeps about each shard, itself included, as payer and as payee.
+type counterpart struct {
+	// issued has the chains that pay the counterpart's accounts, for each generation of
 	// this shard in ascending order. It is never empty.
 	issued         []issuedChains
 	openChainCount int64
-	// received has the chains that the peer issued, for each of its generations.
+	// received has the chains that the counterpart issued, for each of its generations.
 	received []receivedChains
 	flows    Flows
 
-	// outbox holds the items that the peer has not acknowledged. The first has
+	// outbox holds the items that the counterpart has not acknowledged. The first has
 	// the offset outboxOffset.
 	outbox       []settlementItem
 	outboxOffset uint64
-	// inboxCursor is the next item to apply from the peer.
+	// inboxCursor is the next item to apply from the counterpart.
 	inboxCursor Cursor
 }
 
-// Flows are the cumulative amounts between a shard and one peer shard. No
+// Flows are the cumulative amounts between a shard and one counterpart. No
 // counter ever decreases.
 type Flows struct {
-	// Escrowed is the value of the chains that the shard issued to the peer.
+	// Escrowed is the value of the chains that the shard issued to the counterpart.
 	// Settlement divides each chain into Settled and Refunded.
 	Escrowed      int64 `json:"escrowed"`
 	Refunded      int64 `json:"refunded"`
 	Settled       int64 `json:"settled"`
 	SettledTokens int64 `json:"settled_tokens"`
-	// Redeemed is the value that the shard credited from the peer's chains.
+	// Redeemed is the value that the shard credited from the counterpart's chains.
 	Redeemed       int64 `json:"redeemed"`
 	RedeemedTokens int64 `json:"redeemed_tokens"`
 }
@@ -88,10 +88,10 @@ func newReceivedChains(generation uint16) receivedChains {
 	return receivedChains{sealProgress: sealProgress{generation: generation}, marks: chainTable[uint16]{tombstone: math.MaxUint16}}
 }
 
-func (p *peer) currentIssued() *issuedChains { return &p.issued[len(p.issued)-1] }
+func (p *counterpart) currentIssued() *issuedChains { return &p.issued[len(p.issued)-1] }
 
 // findIssued returns the chains of generation, or nil.
-func (p *peer) findIssued(generation uint16) *issuedChains {
+func (p *counterpart) findIssued(generation uint16) *issuedChains {
 	for index := range p.issued {
 		if p.issued[index].generation == generation {
 			return &p.issued[index]
@@ -102,7 +102,7 @@ func (p *peer) findIssued(generation uint16) *issuedChains {
 
 // ensureReceived returns the chains of generation. A redemption may arrive
 // before any settlement item of its generation.
-func (p *peer) ensureReceived(generation uint16) *receivedChains {
+func (p *counterpart) ensureReceived(generation uint16) *receivedChains {
 	for index := range p.received {
 		if p.received[index].generation == generation {
 			return &p.received[index]
@@ -112,7 +112,7 @@ func (p *peer) ensureReceived(generation uint16) *receivedChains {
 	return &p.received[len(p.received)-1]
 }
 
-func (p *peer) findNewestGeneration() uint16 {
+func (p *counterpart) computeNewestGeneration() uint16 {
 	newest := p.inboxCursor.Generation
 	for index := range p.received {
 		newest = max(newest, p.received[index].generation, p.received[index].successor)
@@ -120,8 +120,8 @@ func (p *peer) findNewestGeneration() uint16 {
 	return newest
 }
 
-// isLost reports whether the peer has lost the escrow of a chain that it issued.
-func (p *peer) isLost(generation uint16, sequence uint64) bool {
+// isLost reports whether the counterpart has lost the escrow of a chain that it issued.
+func (p *counterpart) isLost(generation uint16, sequence uint64) bool {
 	for index := range p.received {
 		received := &p.received[index]
 		if generation < received.successor &&
@@ -132,8 +132,8 @@ func (p *peer) isLost(generation uint16, sequence uint64) bool {
 	return false
 }
 
-// clone returns a peer that shares only chain blocks with p.
-func (p *peer) clone() peer {
+// clone returns a counterpart that shares only chain blocks with p.
+func (p *counterpart) clone() counterpart {
 	clone := *p
 	clone.outbox, clone.issued, clone.received = slices.Clone(p.outbox), slices.Clone(p.issued), slices.Clone(p.received)
 	for index := range clone.issued {
