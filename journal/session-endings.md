@@ -40,6 +40,9 @@ committed, and a closing page cannot wait for that. With it, the messages may ar
 What remains is a payer that leaves while its `Open` is in flight, so that nobody has the commitment, or a few milliseconds before its
 payee's retirement arrives. The second is repaired if the payer's wallet returns within a minute.
 
+With pairs that connect before they are funded, the same test also gave 20 of 20, and 2 of 2 in Firefox. When only the payer closed, its
+uploader noticed after 0.3 s in Chromium and 0.8 s in Firefox, and the escrow returned with its next redemption, after 44 and 47 s.
+
 ## What browsers do
 
 A page that sent on a WebSocket in each event showed this (Chromium and Firefox ESR of Debian, headless):

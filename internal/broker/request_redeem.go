@@ -59,6 +59,7 @@ func proposeRedeem(p *proposal, r *request) {
 		return
 	}
 	// A payer can name any payee, so only the payee's own requests create its account.
+	// A payer's final redemption has passed verification only if the payee retired its handle.
 	payeeExists := r.fromPayee || state.Account(payee).Exists
 	p.accepted = p.accepted[:0]
 	for index := range redemptions {
@@ -66,7 +67,7 @@ func proposeRedeem(p *proposal, r *request) {
 		hasSameChain := func(other payword.Redemption) bool { return other.Terms.Chain == redemption.Terms.Chain }
 		switch {
 		case isRefusedRedemption(redeemResults[index]):
-		case !payeeExists:
+		case !payeeExists && !redemption.Final:
 			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeNotFound}
 		case r.isOverBudget && (!state.WouldCredit(redemption) || slices.ContainsFunc(p.accepted, hasSameChain)):
 			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeRateLimited}

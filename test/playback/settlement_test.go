@@ -55,11 +55,12 @@ func TestChainOfAPayeeThatLeftUnawareIsRefunded(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			payee := testutil.Must(client.New(*f.buildClientConfig(t, name+"-payee", 1)))
+			payee := testutil.Must(client.New(*f.buildClientConfig(t, name+"-payee", 0)))
 			payer := testutil.Must(client.New(*f.buildClientConfig(t, name+"-payer", initialAllowance)))
 			defer payee.Abort()
 			testutil.RequireNoError(t, errors.Join(payee.WaitConnected(t.Context()), payer.WaitConnected(t.Context())))
-			payee.NewPayee(payer.Account())
+			testutil.RequireNoError(t, payee.Announce(client.Announce{Title: name, SpareKbps: 1000}))
+			testutil.Must(payee.GetBalance(t.Context())) // The announcement precedes it.
 			opened := make(chan struct{}, 1)
 			payer.NewPayer(client.Candidate{Handle: payee.Handle()}, func() { opened <- struct{}{} })
 			<-opened
