@@ -41,7 +41,9 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			tlsrecord.FindSocket(hello).(*acceptedConn).acquirePermit()
+			if socket := tlsrecord.FindSocket(hello).(*acceptedConn); !socket.holdsPermit {
+				socket.acquirePermit()
+			}
 			return nil, nil
 		},
 		// The handshake is useful only when complete, so small records gain nothing.

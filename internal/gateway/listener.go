@@ -64,21 +64,23 @@ type limitListener struct {
 	// their connections wait for a complete ClientHello, with no buffer.
 	quietPool, busyPool, helloPool *leasePool
 
+	workers workerPool
+
 	sourceMutex sync.Mutex
 	// anonymousCounts holds the number of connections without a login, by source.
 	anonymousCounts map[netip.Addr]int
 }
 
-// newLimitListener returns a listener that calls serve in a new goroutine for each connection.
+// newLimitListener returns a listener that calls serve concurrently for each connection.
 func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, serve func(*acceptedConn)) *limitListener {
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
-		TCPListener: listener, metrics: metrics, limit: int64(limit),
+		TCPListener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
 		handshakePermits: make(chan struct{}, threadCount), anonymousCounts: make(map[netip.Addr]int),
 	}
 	// A handshake starts once those before it have released their permits.
 	startHandshake := func(c *acceptedConn) {
-		go serve(c)
+		l.workers.start(c)
 		l.acquirePermit()
 		l.releasePermit()
 	}
@@ -90,6 +92,7 @@ func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, se
 
 // acceptConnections returns when the listener is closed.
 func (l *limitListener) acceptConnections(logger *slog.Logger) {
+	defer l.workers.close()
 	for count := 1; ; count++ {
 		connection, err := l.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {

@@ -55,34 +55,66 @@ func (h *hub) handleHello(v *viewer, message protocol.RawMessage) *protocol.Erro
 	if refusal := message.Decode(&hello); refusal != nil {
 		return refusal
 	}
+	if result := v.earlyLogin; result != nil {
+		v.earlyLogin = nil
+		h.answerHello(v, message.RequestID(), result)
+		return nil
+	}
 	v.verifying = true
 	go h.completeHello(v, message.RequestID(), hello.LoginToken)
 	return nil
 }
 
+// loginResult is the outcome of hubOptions.verifyLogin.
+type loginResult struct {
+	login   login
+	refusal *protocol.Error
+}
+
+func (h *hub) verifyToken(token string) *loginResult {
+	verified, refusal := h.verifyLogin(token)
+	return &loginResult{verified, refusal}
+}
+
+// verifyFirstHello returns nil unless frame begins with a Hello. It lets the goroutine of
+// a handshake do the work of completeHello. The caller does not hold the mutex.
+func (h *hub) verifyFirstHello(frame []byte) *loginResult {
+	var hello protocol.Hello
+	if len(frame) == 0 {
+		return nil
+	}
+	if message, _, refusal := protocol.SplitMessage(frame); refusal != nil || message.Decode(&hello) != nil {
+		return nil
+	}
+	return h.verifyToken(hello.LoginToken)
+}
+
 // completeHello verifies token, answers the Hello, and then handles the messages
 // that followed it. It takes the mutex.
 func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
-	verified, refusal := h.verifyLogin(token)
+	result := h.verifyToken(token)
 	h.update(func() {
 		if v.closed {
 			return
 		}
-		if refusal == nil {
-			refusal = h.applyLogin(v, verified)
-		}
-		if refusal == nil {
-			h.sendWelcome(v, requestID)
-		} else {
-			h.refuseRequest(v, requestID, refusal)
-		}
+		h.answerHello(v, requestID, result)
 		input := v.deferredInput
 		v.verifying, v.deferredInput = false, nil
-		if h.handleMessages(v, input); !v.awaitsReplies() {
-			// A joiner does not wait for a tick.
-			h.writeOutput(v)
-		}
+		h.handleMessages(v, input)
+		h.writeCompleteOutput(v)
 	})
+}
+
+func (h *hub) answerHello(v *viewer, requestID uint32, result *loginResult) {
+	refusal := result.refusal
+	if refusal == nil {
+		refusal = h.applyLogin(v, result.login)
+	}
+	if refusal == nil {
+		h.sendWelcome(v, requestID)
+	} else {
+		h.refuseRequest(v, requestID, refusal)
+	}
 }
 
 func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {

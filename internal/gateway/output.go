@@ -77,6 +77,13 @@ func (h *hub) writeOutput(v *viewer) {
 	}
 }
 
+// writeCompleteOutput spares v the wait for a tick, unless it awaits further replies.
+func (h *hub) writeCompleteOutput(v *viewer) {
+	if !v.awaitsReplies() {
+		h.writeOutput(v)
+	}
+}
+
 // beginRequest counts a request that a broker or tracker will answer, and lets the output
 // of v wait for the reply. Output that is already waiting keeps its deadline, so no
 // message waits longer than holdTime.

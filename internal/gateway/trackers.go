@@ -237,9 +237,8 @@ func (h *hub) deliverTrackerReply(v *viewer, message protocol.RawMessage) {
 	} else if message.Type() == protocol.TypeSeedRange {
 		message = filterSeedRange(v, message)
 	}
-	if h.commitOutput(v, append(h.beginOutput(v), message...)); !v.awaitsReplies() {
-		h.writeOutput(v)
-	}
+	h.commitOutput(v, append(h.beginOutput(v), message...))
+	h.writeCompleteOutput(v)
 }
 
 // changeRoute follows a collision with the route of another gateway. That shows when a

@@ -28,6 +28,8 @@ type upgrade struct {
 	response []byte
 	// input has been read after the request.
 	input []byte
+	// login is the result for the Hello with which frame begins, or nil.
+	login *loginResult
 }
 
 // readSubprotocols sets frame from the values of subprotocolHeader, and reports
@@ -58,8 +60,7 @@ func (s *Server) serveConnection(socket *acceptedConn) {
 		socket.Close()
 		return
 	}
-	// A new goroutine waits for the client, which frees the handshake's deep stack.
-	go s.serveFirstRequest(connection)
+	s.serveFirstRequest(connection)
 }
 
 // serveFirstRequest answers a WebSocket upgrade directly, and passes all other
@@ -165,6 +166,7 @@ func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
 		connection.Conn.Close()
 		return
 	}
+	start.login = s.hub.verifyFirstHello(start.frame)
 	if connection.CanDetach() {
 		s.driver.attach(connection, start)
 	} else {

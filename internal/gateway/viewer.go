@@ -68,6 +68,8 @@ type viewer struct {
 	membership    membership
 	signals       signalLog
 	deferredInput []byte
+	// earlyLogin is the result for the first Hello, if that is known in advance.
+	earlyLogin *loginResult
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
 }

@@ -67,7 +67,9 @@ func (w *webSocket) attach(h *hub, scratch *webSocketScratch, connection stream)
 // receiveUpgrade handles what arrived with the upgrade request.
 func (w *webSocket) receiveUpgrade(start upgrade) {
 	if w.response = start.response; len(start.frame) > 0 && w.hub.chargeInput(&w.viewer, len(start.frame)) {
+		w.viewer.earlyLogin = start.login
 		w.hub.receiveFrame(&w.viewer, start.frame)
+		w.hub.writeCompleteOutput(&w.viewer)
 	}
 	w.receiveBytes(start.input)
 }

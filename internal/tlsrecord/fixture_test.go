@@ -2,7 +2,9 @@ package tlsrecord
 
 import (
 	"bytes"
-	"crypto/ed25519"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -33,7 +35,10 @@ func runForEachSuite(t *testing.T, test func(t *testing.T)) {
 }
 
 func newConfigs() (server, client *tls.Config) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return newConfigsWithKey(testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
+}
+
+func newConfigsWithKey(key crypto.Signer) (server, client *tls.Config) {
 	template := &x509.Certificate{DNSNames: []string{"gateway"}, NotAfter: time.Now().Add(time.Hour)}
 	encoded := testutil.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	server = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}, DynamicRecordSizingDisabled: true}
