@@ -92,6 +92,10 @@ export interface Statistics {
   uploaderCount: number;
   /** The number of peers that download from this viewer. */
   downloaderCount: number;
+  /** The number of connected uploaders that this viewer keeps in reserve. */
+  standbyCount: number;
+  /** The number of its uploaders so far that another viewer introduced, with no gateway involved. */
+  relayedPairCount: number;
   /** Micro-credits paid to peers. */
   spent: number;
   /** Micro-credits earned after fees and losses. They reach the balance within a minute. */

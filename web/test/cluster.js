@@ -108,11 +108,11 @@ export class Cluster {
     await Promise.all(accounts.map((account) => this.run("deposit", account, ALLOWANCE, "--class", "allowance")));
   }
 
-  /** Returns the sum of a metric over all gateways. */
-  async readGatewayMetric(name) {
+  /** Returns the sum of a metric over gateways, by default all. */
+  async readGatewayMetric(name, adminUrls = this.gatewayAdminUrls) {
     const ca = await readFile(join(this.directory, "keys", "ca.crt"));
     let sum = 0;
-    for (const url of this.gatewayAdminUrls) {
+    for (const url of adminUrls) {
       const [response] = await once(get(`${url}/metrics`, { ca }), "response");
       const line = (await text(response)).split("\n").find((line) => line.startsWith(`chunkpay_gateway_${name} `));
       sum += Number(line.split(" ")[1]);

@@ -124,6 +124,7 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"peerBytes": statistics.PeerBytes, "originBytes": statistics.OriginBytes,
 		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,
 		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
+		"standbyCount": statistics.StandbyCount, "relayedPairCount": statistics.RelayedPairCount,
 		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "peersEnabled": statistics.PeersEnabled,
 	}}
 	if viewer != nil {
