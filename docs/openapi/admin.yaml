@@ -295,6 +295,22 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Statement'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/savings:
+    get:
+      operationId: getSavings
+      summary: Report peer and origin bytes, credit paid out and money saved
+      x-roles: [billing, operator]
+      parameters:
+      - {name: from, in: query, schema: {type: string, format: date, description: 'By default, 29 days before `to`.'}}
+      - {name: to, in: query, schema: {type: string, format: date, description: 'By default, today in UTC.'}}
+      - {name: by, in: query, schema: {type: string, enum: [day, title, 'day,title'], default: day}}
+      - {name: cdn_price, in: query, schema: {type: number, default: 0.01, description: For one GB.}}
+      - {name: credit_value, in: query, schema: {type: number, default: 0, description: What one credit costs in the same currency.}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Savings'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/shards/{shard}/history:
     parameters:
     - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
@@ -715,6 +731,33 @@ components:
         shard: {type: integer, format: int64}
         broker: {type: integer, format: int64}
         accept_data_loss: {type: boolean}
+    Savings:
+      type: object
+      additionalProperties: false
+      required: [from, to, by, cdn_price, credit_value, rows, total, gaps]
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        by: {type: string}
+        cdn_price: {type: number}
+        credit_value: {type: number}
+        rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}
+        total: {$ref: '#/components/schemas/SavingsRow'}
+        gaps: {type: array, items: {type: object}, description: As in a statement.}
+    SavingsRow:
+      type: object
+      additionalProperties: false
+      required: [peer_bytes, origin_bytes, reported_peer_bytes, paid_chunks, credit_paid, saved, net_saved]
+      properties:
+        date: {type: string, format: date}
+        title: {type: string}
+        peer_bytes: {type: integer, format: int64}
+        origin_bytes: {type: integer, format: int64}
+        reported_peer_bytes: {type: integer, format: int64}
+        paid_chunks: {type: integer, format: int64}
+        credit_paid: {type: integer, format: int64}
+        saved: {type: number}
+        net_saved: {type: number}
     Statement:
       type: object
       additionalProperties: false

@@ -37,6 +37,17 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Balance'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/statement:
+    get:
+      operationId: getStatement
+      summary: Explain the caller's total by day, with each deposit, spend and adjustment
+      parameters:
+      - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 65535, default: 90}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Statement'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/session:
     post:
       operationId: startSession
@@ -145,6 +156,56 @@ components:
         shard: {type: integer, format: int64}
         generation: {type: integer, format: int64}
         number: {type: integer, format: int64}
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [opening_total, days, closing_total, movements, gaps]
+      properties:
+        opening_total: {type: integer, format: int64}
+        closing_total: {type: integer, format: int64, description: 'All classes plus escrow, less debt.'}
+        omitted_movement_count: {type: integer, format: int64, description: 'The earlier movements beyond 10,000.'}
+        days:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [date, deposited, paid, refunded, earned, fees, spent_quality, spent_bill, charged_back, adjusted, unitemized, closing_total]
+            properties:
+              date: {type: string, format: date}
+              deposited: {type: integer, format: int64}
+              paid: {type: integer, format: int64}
+              refunded: {type: integer, format: int64}
+              earned: {type: integer, format: int64}
+              fees: {type: integer, format: int64}
+              spent_quality: {type: integer, format: int64}
+              spent_bill: {type: integer, format: int64}
+              charged_back: {type: integer, format: int64}
+              adjusted: {type: integer, format: int64}
+              unitemized: {type: integer, format: int64}
+              closing_total: {type: integer, format: int64}
+        movements:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, kind, change]
+            properties:
+              time: {type: string, format: date-time}
+              kind: {type: string}
+              class: {type: string, enum: [allowance, promo, cash]}
+              change: {type: integer, format: int64}
+              seconds: {type: integer, format: int64}
+              reference: {type: string}
+        gaps:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [cause, until]
+            properties:
+              cause: {type: string, enum: [not_kept, unreadable, lost_writes]}
+              after: {type: string, format: date-time}
+              until: {type: string, format: date-time}
     SessionStarted:
       type: object
       additionalProperties: false

@@ -91,7 +91,8 @@ func (r *replayer) verifyRemainingFiles() []error {
 		}
 	}
 	_, notesErr := s.readOpenNotes()
-	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr), s.verifyHistory(func(history.Segment) bool { return true }))
+	_, namesErr := s.readNames()
+	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyHistory(func(history.Segment) bool { return true }))
 }
 
 // isStillListed is false for a snapshot that a running backup has superseded.

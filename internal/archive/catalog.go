@@ -18,6 +18,10 @@ type catalog struct {
 	Indexed Cursor `json:"indexed"`
 	// HasOpenNotes is true once the file openNotesName exists.
 	HasOpenNotes bool `json:"has_open_notes"`
+	// NameRevision is that of the ledger when the file namesName was fetched, or 0 if there is none.
+	NameRevision uint64 `json:"name_revision"`
+	// NameTimeline is the timeline of that revision. A restore may repeat revisions.
+	NameTimeline uint64 `json:"name_timeline"`
 	// Summaries precede the segments, up to the state Summarized.
 	Summaries  []summaryRecord `json:"summaries"`
 	Summarized Cursor          `json:"summarized"`

@@ -16,6 +16,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -44,6 +45,8 @@ func buildVariedArchive(t *testing.T, seed uint64) (c *testCluster, directory st
 	segmentSize = 1 << 10
 	t.Cleanup(func() { segmentSize = defaultSize })
 	c, directory = newTestCluster(t, seed), t.TempDir()
+	c.upgradeShards()
+	c.writeTexts(payword.AccountID{1}, "name")
 	for round := range 5 {
 		if c.runDays(round%2, 0); round == 1 {
 			c.runSteps(50)
@@ -107,7 +110,7 @@ func tryAudit(t *testing.T, directory string) error {
 }
 
 func TestDamageIsNeverSilent(t *testing.T) {
-	statesLoss := regexp.MustCompile("could lose any write after|not those statements|no shard can be read|is not an archive|feed version")
+	statesLoss := regexp.MustCompile("could lose any write after|not that history|no shard can be read|is not an archive|feed version")
 	for seed := range *damageSeedCount {
 		c, directory := buildVariedArchive(t, seed)
 		random, outcomes := rand.New(rand.NewPCG(seed, 1)), map[string]int{}
@@ -149,7 +152,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 				checkCopy(t, copied, filepath.Join(copied, name))
 			})
 		}
-		for _, suffix := range []string{".entries", ".snapshot", ".history", ".graph", openNotesName} {
+		for _, suffix := range []string{".entries", ".snapshot", ".history", ".graph", namesName, openNotesName} {
 			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) }) {
 				t.Errorf("the archive has no file that ends in %s", suffix)
 			}

@@ -96,7 +96,7 @@ func (c *testCluster) applyBatch(shard uint16, build func(*ledger.Batch)) ledger
 	if err := c.keepers[shard].Apply(entry, results); err != nil {
 		panic(err)
 	}
-	c.records[shard] = append(c.records[shard], feed.Record{Position: c.shards[shard].Position(), PreviousHash: previousHash, Entry: entry})
+	c.records[shard] = append(c.records[shard], feed.Record{Position: c.shards[shard].Position(), PreviousHash: previousHash, Entry: ledger.StripTexts(entry)})
 	return results.Operations[0]
 }
 
@@ -175,7 +175,7 @@ func (c *testCluster) ReadSnapshot(_ context.Context, shard uint16, consume func
 	c.mutex.Lock()
 	c.runSteps(c.stepsPerRead)
 	snapshot := c.keepers[shard].Snapshot()
-	snapshot.RemoveNotes()
+	snapshot.RemoveTexts()
 	c.mutex.Unlock()
 	defer snapshot.Release()
 	var buffer bytes.Buffer
@@ -190,6 +190,12 @@ func (c *testCluster) ReadHistoryFile(_ context.Context, shard uint16, segment h
 		return nil, protocol.NewError(protocol.CodeNotFound)
 	}
 	return c.keepers[shard].ReadFile(segment)
+}
+
+func (c *testCluster) ReadNames(_ context.Context, shard uint16) ([]byte, error) {
+	snapshot := c.shards[shard].Snapshot()
+	defer snapshot.Release()
+	return snapshot.EncodeNames(), nil
 }
 
 func (c *testCluster) ReadOpenItems(_ context.Context, shard uint16) ([]byte, error) {

@@ -112,7 +112,7 @@ func (s *shardArchive) deriveInventory() error {
 			return err
 		}
 	}
-	if len(s.snapshots) > 0 && !s.timelines[0].log.HasFirstEntry() {
+	if len(s.snapshots) > 0 && !s.timelines[0].log.HasEntryBefore(1) {
 		s.retainedFrom = s.snapshots[0].getCursor()
 	}
 	return nil

@@ -114,6 +114,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 	_ = forEachShard(replayers, func(shard *replayer) error { // cannot fail
 		s := shard.archive
 		_, historyErr := s.readOpenNotes()
+		historyErr = errors.Join(historyErr, shard.restoreNames())
 		for _, segment := range shard.recorder.GetCatalog().Closed {
 			_, err := s.store.Read(segment)
 			historyErr = errors.Join(historyErr, err)
@@ -132,7 +133,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 	if isAccepted || !losesEntries && !losesHistory {
 		return nil
 	}
-	loss := "A restore would keep every balance, but not those statements"
+	loss := "A restore would keep every balance, but not that history"
 	if losesEntries {
 		loss = "A restore could lose any write after " + r.Time.Format(time.RFC3339)
 	}

@@ -11,30 +11,33 @@ import (
 // snapshot written before limit. It keeps the history, on which statements depend.
 func (s *shardArchive) deleteFilesBefore(limit time.Time) error {
 	snapshots := s.listSnapshots()
-	for index, oldestKept := range slices.Backward(snapshots) {
-		if oldestKept.getCursor().isAfter(s.indexer.cursor) || !oldestKept.isWrittenBefore(limit) {
-			continue
+	for _, oldestKept := range slices.Backward(snapshots) {
+		if !oldestKept.getCursor().isAfter(s.indexer.cursor) && oldestKept.isWrittenBefore(limit) && s.canStartAt(oldestKept) {
+			return s.deleteFilesPreceding(oldestKept)
 		}
-		if s.retainedFrom != oldestKept.getCursor() {
-			// The entries before it are the only other way to this state.
-			if err := oldestKept.read(func(io.Reader) error { return nil }); err != nil {
-				continue
-			}
-			if err := s.editInventory(func() { s.retainedFrom = oldestKept.getCursor() }); err != nil {
-				return err
-			}
-		}
-		if err := s.deleteEntriesThrough(oldestKept.getCursor()); err != nil {
-			return err
-		}
-		for _, file := range snapshots[:index] {
-			if err := s.removeSnapshot(file); err != nil {
-				return err
-			}
-		}
-		break
 	}
 	return nil
+}
+
+// canStartAt verifies file, because the entries before it are the only other way to its state.
+func (s *shardArchive) canStartAt(file snapshotFile) bool {
+	return s.retainedFrom == file.getCursor() || file.read(func(io.Reader) error { return nil }) == nil
+}
+
+func (s *shardArchive) deleteFilesPreceding(oldestKept snapshotFile) (err error) {
+	cursor := oldestKept.getCursor()
+	if s.retainedFrom != cursor {
+		err = s.editInventory(func() { s.retainedFrom = cursor })
+	}
+	if err == nil {
+		err = s.deleteEntriesThrough(cursor)
+	}
+	for _, file := range s.listSnapshots() {
+		if err == nil && cursor.isAfter(file.getCursor()) {
+			err = s.removeSnapshot(file)
+		}
+	}
+	return err
 }
 
 func (s *shardArchive) deleteEntriesThrough(cursor Cursor) error {

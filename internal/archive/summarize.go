@@ -31,7 +31,8 @@ type indexer struct {
 	awaitsNotes map[history.Segment]bool
 	fileErrors  map[history.Segment]error
 	// notesVersion identifies the items for which the open notes were fetched.
-	notesVersion notesVersion
+	notesVersion   notesVersion
+	hasIntactNames bool
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
 	payments         paymentLog
@@ -75,6 +76,7 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 	}
 	return forEachShard(w.shards, func(shard *shardArchive) error {
 		err := shard.indexer.updateHistory(ctx, source)
+		err = errors.Join(err, shard.deletePlainNames(w.Logger))
 		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
 			return err
 		}
@@ -86,8 +88,11 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 // since no restore could reach the entries after it either.
 func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shardArchive) error {
 	end, _ := shard.findEnd()
-	if err := w.indexEntries(ctx, shard); err != nil || shard.indexer.hasReachedEnd(end) {
+	if err := w.indexEntries(ctx, shard); err != nil {
 		return err
+	}
+	if shard.indexer.hasReachedEnd(end) {
+		return w.prepareDeletionOfPlainNames(ctx, shard)
 	}
 	shard.fetchMutex.Lock()
 	defer shard.fetchMutex.Unlock()
@@ -205,7 +210,7 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	if fetchErr == nil {
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
-	return errors.Join(fetchErr, i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
 		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
 }
 
@@ -257,6 +262,7 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 func (i *indexer) writeSnapshot() error {
 	snapshot := i.recorder.Snapshot()
 	defer snapshot.Release()
+	snapshot.RemoveTexts()
 	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool {
 		return file.timeline != i.timeline || !i.cursor.isAfter(file.getCursor())
 	})

@@ -19,17 +19,17 @@ func Write(output io.Writer, period uint32, credits []ledger.BillCredit) error {
 	// The writer keeps its first error for Error.
 	_ = writer.Write([]string{"account", "period", "amount"})
 	for _, credit := range credits {
-		_ = writer.Write([]string{escapeFormulas(credit.Account), periodText, strconv.FormatInt(credit.Amount, 10)})
+		_ = writer.Write([]string{EscapeFormulas(credit.Account), periodText, strconv.FormatInt(credit.Amount, 10)})
 	}
 	writer.Flush()
 	return writer.Error()
 }
 
-// escapeFormulas inserts an apostrophe wherever a spreadsheet could see a formula
+// EscapeFormulas inserts an apostrophe wherever a spreadsheet could see a formula
 // begin: at the start of text, and after a character that some locale takes for a
 // separator. An apostrophe in those positions is doubled, so that removing one
 // from each restores text.
-func escapeFormulas(text string) string {
+func EscapeFormulas(text string) string {
 	var escaped strings.Builder
 	atCellStart := true
 	for _, character := range text {
@@ -48,7 +48,7 @@ func WritePayments(output io.Writer, payments []admin.InvoicePayment) error {
 	// The writer keeps its first error for Error.
 	_ = writer.Write([]string{"account", "amount", "reference"})
 	for _, payment := range payments {
-		_ = writer.Write([]string{escapeFormulas(payment.Account), strconv.FormatInt(payment.Amount, 10), escapeFormulas(payment.Reference)})
+		_ = writer.Write([]string{EscapeFormulas(payment.Account), strconv.FormatInt(payment.Amount, 10), EscapeFormulas(payment.Reference)})
 	}
 	writer.Flush()
 	return writer.Error()

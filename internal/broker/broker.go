@@ -32,10 +32,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
-// ALPN names of the services that only brokers may use.
+// ALPN names of the services for brokers. Gateways may call only the gatewayMethods.
 const (
 	raftProtocol    = "chunkpay-raft"
-	controlProtocol = "chunkpay-control-1"
+	controlProtocol = wire.ControlProtocol
 )
 
 // acceptRetryDelay follows a failed accept, such as at the open-file limit.
@@ -291,8 +291,8 @@ func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 	switch {
 	case protocol == raftProtocol && isBroker:
 		b.node.ServeConn(stream)
-	case protocol == controlProtocol && isBroker:
-		b.serveControl(ctx, stream)
+	case protocol == controlProtocol && (isBroker || peer.Role == config.RoleGateway):
+		b.serveControl(ctx, stream, isBroker)
 	case protocol == registry.Protocol && !isBroker:
 		b.gateways.ServeHeartbeats(stream, peer.ID)
 	default:

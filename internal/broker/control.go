@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -19,7 +20,7 @@ const (
 	// controlDialTimeout is how long a paused or partitioned broker delays an admin request.
 	controlDialTimeout = 700 * time.Millisecond
 	controlTimeout     = 10 * time.Second
-	controlPrefix      = "Control."
+	controlPrefix      = wire.ControlPrefix
 )
 
 // controlMethod is a call from one broker to another. The protocol is JSON-RPC
@@ -42,12 +43,16 @@ func defineControlMethod[Argument, Result any](name string, handle func(context.
 	return controlMethod[Argument, Result]{name: name}
 }
 
-func (b *broker) serveControl(ctx context.Context, stream net.Conn) {
+func (b *broker) serveControl(ctx context.Context, stream net.Conn, isBroker bool) {
 	_ = stream.SetDeadline(time.Now().Add(controlTimeout))
 	server := jsonrpc.NewServerCodec(stream)
 	var request rpc.Request
 	var argument json.RawMessage
 	if server.ReadRequestHeader(&request) != nil || server.ReadRequestBody(&argument) != nil {
+		return
+	}
+	if !isBroker && !gatewayMethods[request.ServiceMethod] {
+		b.logger.Warn("call refused: a gateway may not use the method", "method", request.ServiceMethod)
 		return
 	}
 	var result any

@@ -77,7 +77,7 @@ func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *
 // TakeArchiveSnapshot implements adminserver.FeedBackend.
 func (b *broker) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
 	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].history.Snapshot() }); failure == nil {
-		snapshot.RemoveNotes()
+		snapshot.RemoveTexts()
 	}
 	return snapshot, failure
 }

@@ -272,11 +272,11 @@ func (l *Log) HasCorruptTail() bool {
 	return err == nil || errors.Is(err, ErrChecksum)
 }
 
-// HasFirstEntry reports whether a file starts at the empty shard.
-func (l *Log) HasFirstEntry() bool {
+// HasEntryBefore reports whether a file starts before the entry after entryCount.
+func (l *Log) HasEntryBefore(entryCount uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.segments) > 0 && l.segments[0].startCount == 0
+	return len(l.segments) > 0 && l.segments[0].startCount < entryCount
 }
 
 // listCandidates returns the newest segments that start at or before after.

@@ -41,6 +41,7 @@ func (s *Server) newPublicHandler() http.Handler {
 	addRoute(http.MethodGet, protocol.ConnectPath, s.serveConnect)
 	addRoute(http.MethodGet, protocol.DirectoryPath, s.serveDirectory)
 	addRoute(http.MethodGet, "/v1/account", s.serveAccount)
+	addRoute(http.MethodGet, "/v1/statement", s.serveStatement)
 	addRoute(http.MethodGet, "/v1/balance", newLedgerHandler[protocol.GetBalance, protocol.Balance](s))
 	addRoute(http.MethodPost, "/v1/session", newLedgerHandler[protocol.StartSession, protocol.SessionStarted](s))
 	addRoute(http.MethodPost, "/v1/open", newLedgerHandler[protocol.Open, protocol.Opened](s))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/savings"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -65,6 +66,7 @@ type hub struct {
 	// urgentCount is the number of unanswered requests of joiners, the last from urgentAt.
 	urgentCount int
 	urgentAt    time.Duration
+	deliveries  savings.Collector
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.

@@ -61,6 +61,7 @@ type Server struct {
 	// legacyDriver serves the connections with TLS 1.2.
 	legacyDriver *goroutineDriver
 	router       *router.Router
+	control      controlClient
 	credentials  *credentials
 	logins       *loginVerifier
 
@@ -103,6 +104,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
+	// The copy keeps plain sockets.
+	s.control = controlClient{cluster, new(*network)}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
 		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, Trackers: s.hub,
@@ -185,6 +188,10 @@ func (s *Server) serve(ctx context.Context) error {
 	go s.listener.acceptConnections(s.logger)
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
+	group.Go(func() error {
+		s.hub.deliveries.Run(ctx, s.sendDeliveries)
+		return nil
+	})
 	s.runTimers(ctx)
 
 	s.draining.Store(true)

@@ -54,8 +54,9 @@ func (s *Snapshot) Report() ledger.Report {
 	return report
 }
 
-// RemoveNotes removes all notes, for a snapshot that no erasure will reach.
-func (s *Snapshot) RemoveNotes() {
+// RemoveTexts removes all names and notes, for a snapshot that no erasure will reach.
+func (s *Snapshot) RemoveTexts() {
+	s.OmitNames()
 	s.trailer.items = removeNotes(s.trailer.items, func(payword.AccountID) bool { return true })
 }
 

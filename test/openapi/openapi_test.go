@@ -195,6 +195,7 @@ func callViewerOperations(api *checkedAPI) {
 		step.spend.Session = started.Session
 		api.call(http.MethodPost, "/v1/spend", step.spend, step.expectedStatus, nil)
 	}
+	api.call(http.MethodGet, "/v1/statement?days=7", nil, http.StatusOK, nil)
 	var state protocol.EntitlementState
 	api.call(http.MethodGet, "/v1/entitlement", nil, http.StatusOK, &state)
 	purchase := state.BuildPurchase(protocol.PurposeQuality, 500_000)
@@ -207,7 +208,7 @@ func callViewerOperations(api *checkedAPI) {
 func callClusterOperations(api *checkedAPI) {
 	api.call(http.MethodPost, "/v1/periods/1/close", nil, http.StatusOK, nil)
 	api.call(http.MethodPost, "/v1/audit", nil, http.StatusOK, nil)
-	for _, path := range []string{"status", "accounts/alice", "accounts/alice/escrow", "accounts/alice/statement?days=7", "shards/0/history", "periods/1", "periods/1/bill-credits?shard=0"} {
+	for _, path := range []string{"status", "accounts/alice", "accounts/alice/escrow", "accounts/alice/statement?days=7", "shards/0/history", "savings?by=title", "periods/1", "periods/1/bill-credits?shard=0"} {
 		api.call(http.MethodGet, "/v1/"+path, nil, http.StatusOK, nil)
 	}
 	position := api.call(http.MethodGet, "/v1/shards/0/snapshot", nil, http.StatusOK, nil).Get("Chunkpay-Position")

@@ -3,17 +3,19 @@ package adminclient
 import (
 	"context"
 	"net/http"
-	"strconv"
+	"net/url"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/savings"
 )
 
-// GetStatement returns the statement of the last dayCount days, as far as the brokers keep them.
-func (c *Client) GetStatement(ctx context.Context, subject string, dayCount int) (*history.Statement, error) {
-	return Call[history.Statement](ctx, c, http.MethodGet, buildAccountPath(subject)+"/statement?days="+strconv.Itoa(dayCount), nil)
-}
-
-// GetHistory returns what GetStatement is built from, so that an archive can extend it.
+// GetHistory returns what a statement is built from, so that an archive can extend it.
 func (c *Client) GetHistory(ctx context.Context, subject string) (*history.AccountHistory, error) {
 	return Call[history.AccountHistory](ctx, c, http.MethodGet, buildAccountPath(subject)+"/history", nil)
+}
+
+// GetSavings returns the report for the parameters of savings.ParseQuery.
+func (c *Client) GetSavings(ctx context.Context, parameters url.Values) (*savings.Report, error) {
+	return Call[savings.Report](ctx, c, http.MethodGet, admin.PathSavings+"?"+parameters.Encode(), nil)
 }

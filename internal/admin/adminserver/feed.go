@@ -25,6 +25,8 @@ type FeedBackend interface {
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
+	// ReadUsage is a linearizable read, on whichever broker leads shard.
+	ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error)
 	// ReadAccountHistory is a linearizable read, on whichever broker leads the account's shard.
 	ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error)
 	// ReadSpool returns the records that follow after, if the broker has any.

@@ -99,6 +99,7 @@ func (s *Server) listRoutes() []route {
 		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
 		{"GET " + admin.PathAccounts + "{account}/history", accountReaders, s.handleHistory},
+		{"GET " + admin.PathSavings, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleSavings},
 		{"POST " + admin.PathBalances, accountReaders, s.handleBalances},
 		{"POST " + admin.PathPeriods + "{period}/close", billing, s.handleClosePeriod},
 		{"GET " + admin.PathPeriods + "{period}", billing, s.handleGetPeriod},

@@ -1,9 +1,7 @@
 package adminserver
 
 import (
-	"cmp"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
@@ -13,7 +11,7 @@ import (
 )
 
 func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	dayCount, failure := history.ParseDayCount(cmp.Or(request.FormValue("days"), strconv.Itoa(history.DefaultDayCount)))
+	dayCount, failure := history.ParseDayCount(request.FormValue("days"))
 	if failure != nil {
 		return nil, failure
 	}

@@ -1,0 +1,4 @@
+package admin
+
+// PathSavings answers with a savings.Report.
+const PathSavings = "/v1/savings"

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// namesName is the file with the account names that an export of bill credits needs.
+// Entries and snapshots cannot be edited, so they omit them.
+const namesName = "names"
+
+func (s *shardArchive) getNamesPath() string { return filepath.Join(s.store.Directory, namesName) }
+
+// readNames returns nil if the shard has no names.
+func (s *shardArchive) readNames() ([]byte, error) {
+	if s.getCatalog().NameRevision == 0 {
+		return nil, nil
+	}
+	data, err := os.ReadFile(s.getNamesPath())
+	if err == nil {
+		err = ledger.VerifyNames(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged or missing, so exports show account IDs until bill amounts are set again: %w", s.getNamesPath(), err)
+	}
+	return data, nil
+}
+
+func (r *replayer) restoreNames() error {
+	data, err := r.archive.readNames()
+	if data == nil {
+		return err
+	}
+	return r.state.RestoreNames(data)
+}
+
+// fetchNames replaces the file after each change of a name. It verifies the file once in each process.
+func (i *indexer) fetchNames(ctx context.Context, source Source) error {
+	s, revision := i.archive, i.state.Status().NameRevision
+	if !i.hasIntactNames {
+		_, err := s.readNames()
+		i.hasIntactNames = err == nil
+	}
+	content := *s.getCatalog()
+	if i.hasIntactNames && revision == content.NameRevision && (revision == 0 || i.cursor.Timeline == content.NameTimeline) {
+		return nil
+	}
+	data, err := source.ReadNames(ctx, s.id)
+	if err == nil {
+		err = ledger.VerifyNames(data)
+	}
+	if err == nil {
+		err = writeBytes(s.getNamesPath(), data)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch the names of shard %d: %w", s.id, err)
+	}
+	content.NameRevision, content.NameTimeline = revision, i.cursor.Timeline
+	return s.storeCatalog(&content)
+}
+
+// hasErasedPlainNames reports whether an account has been erased, and files remain
+// from the time when entries and snapshots held names.
+func (s *shardArchive) hasErasedPlainNames() bool {
+	end := s.indexer.state.Status().PlainNamesEnd
+	if end == 0 || len(s.indexer.recorder.GetCatalog().Erasures) == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.snapshots, func(file snapshotFile) bool { return file.Position.EntryCount <= end }) ||
+		slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.log.HasEntryBefore(end) })
+}
+
+// prepareDeletionOfPlainNames ends the current file of entries, and makes a snapshot after it due.
+func (w *Writer) prepareDeletionOfPlainNames(ctx context.Context, s *shardArchive) error {
+	if !s.hasErasedPlainNames() {
+		return nil
+	}
+	s.fetchMutex.Lock()
+	last, _ := s.findReadableEnd()
+	last.log.EndSegment()
+	s.fetchMutex.Unlock()
+	s.indexer.snapshotDistance = 0
+	return w.indexEntries(ctx, s)
+}
+
+// deletePlainNames deletes the files before the first snapshot that leaves no name.
+func (s *shardArchive) deletePlainNames(logger *slog.Logger) error {
+	for _, file := range s.listSnapshots() {
+		if !s.hasErasedPlainNames() || file.getCursor().isAfter(s.indexer.cursor) {
+			break
+		}
+		if file.Position.EntryCount > s.indexer.state.Status().PlainNamesEnd && s.canStartAt(file) {
+			logger.Info("deleting entries and snapshots that hold erased names", "shard", s.id, "until_entry", file.Position.EntryCount)
+			if err := s.deleteFilesPreceding(file); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package broker
+
+import (
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// gatewayMethods holds the names of the control methods that gateways may call.
+var gatewayMethods = map[string]bool{}
+
+// defineGatewayMethod is defineControlMethod for a method that gateways may call.
+func defineGatewayMethod[Argument, Result any](
+	name string, handle func(context.Context, *broker, Argument) (Result, *protocol.Error),
+) controlMethod[Argument, wire.ControlAnswer[Result]] {
+	gatewayMethods[controlPrefix+name] = true
+	return defineControlMethod(name, func(ctx context.Context, b *broker, argument Argument) (answer wire.ControlAnswer[Result]) {
+		answer.Result, answer.Failure = handle(ctx, b, argument)
+		return answer
+	})
+}
+
+// maxViewerStatements bounds the statements that a broker builds for viewers at
+// once, so that they cannot take its cores from payments.
+const maxViewerStatements = 4
+
+var viewerStatementSlots = make(chan struct{}, maxViewerStatements)
+
+var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *broker, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
+	select {
+	case viewerStatementSlots <- struct{}{}:
+		defer func() { <-viewerStatementSlots }()
+	case <-time.After(controlDialTimeout):
+		return nil, protocol.NewError(protocol.CodeOverloaded)
+	}
+	accountHistory, failure := b.ReadAccountHistory(ctx, query.Account)
+	if failure != nil {
+		return nil, failure
+	}
+	statement := accountHistory.BuildStatement(time.Now(), query.DayCount)
+	statement.RemoveInternalDetails()
+	return statement, nil
+})

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"net/rpc/jsonrpc"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	controlDialTimeout = 700 * time.Millisecond
+	controlTimeout     = 5 * time.Second
+	// statementCost is the number of ledger requests that a statement counts as.
+	statementCost = 20
+)
+
+// controlClient makes the rare calls to brokers that do not belong in a batch.
+type controlClient struct {
+	cluster *config.Cluster
+	network *config.Network
+}
+
+// callBroker calls method on the first broker that accepts a connection.
+func callBroker[Result any](ctx context.Context, s *Server, method string, argument any) (result Result, _ *protocol.Error) {
+	metadata := s.router.Metadata()
+	if metadata == nil {
+		return result, newNoMetadataError()
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	for _, index := range rand.Perm(len(metadata.Brokers)) {
+		dialContext, cancelDial := context.WithTimeout(ctx, controlDialTimeout)
+		stream, err := s.control.network.DialBroker(dialContext, router.ResolveBroker(s.control.cluster, metadata.Brokers[index]), wire.ControlProtocol)
+		if cancelDial(); err != nil {
+			continue
+		}
+		context.AfterFunc(ctx, func() { stream.NetConn().Close() })
+		var answer wire.ControlAnswer[Result]
+		if err := jsonrpc.NewClient(stream).Call(wire.ControlPrefix+method, argument, &answer); err != nil {
+			return result, protocol.Errorf(protocol.CodeUnknown, "broker %d did not answer %s", metadata.Brokers[index].ID, method)
+		}
+		return answer.Result, answer.Failure
+	}
+	return result, protocol.Errorf(protocol.CodeUnavailable, "no broker is reachable")
+}
+
+func (s *Server) sendDeliveries(ctx context.Context, deliveries []op.Delivery) *protocol.Error {
+	_, failure := callBroker[struct{}](ctx, s, wire.MethodReportDeliveries, deliveries)
+	return failure
+}
+
+// serveStatement returns the statement of the viewer's own account.
+func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Request) *protocol.Error {
+	verified, refusal := s.authenticateRequest(writer, request)
+	if refusal != nil {
+		return refusal
+	}
+	dayCount, refusal := history.ParseDayCount(request.URL.Query().Get("days"))
+	if refusal != nil {
+		return refusal
+	}
+	s.hub.lock()
+	refusal = s.hub.charge(s.hub.accounts.findAccount(verified.account), ledgerResource, min(statementCost, s.hub.settings.LedgerRequests.Burst))
+	s.hub.unlock()
+	if refusal != nil {
+		return refusal
+	}
+	statement, refusal := callBroker[json.RawMessage](request.Context(), s, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
+	if refusal == nil {
+		httpjson.WriteResponse(writer, statement, nil)
+	} else if refusal.Reason == protocol.CodeUnknown {
+		// A read has no effect.
+		refusal.Reason = protocol.CodeUnavailable
+	}
+	return refusal
+}
