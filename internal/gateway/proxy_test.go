@@ -2,12 +2,19 @@ package gateway
 
 import (
 	"crypto/tls"
+	"io"
+	"net"
 	"net/http"
+	"net/netip"
+	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/coder/websocket"
 	"github.com/gobwas/ws"
+	"github.com/pires/go-proxyproto"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -100,4 +107,33 @@ func TestDrainIsGradualAndWaitsForReplies(t *testing.T) {
 		waiting.expect(new(protocol.Balance))
 		testutil.RequireEqual(t, "viewers after the reply", drainRound(), 0)
 	})
+}
+
+func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reads PROXY headers")
+	}
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	listener, viewer := f.servers[0].listener, netip.MustParseAddr("203.0.113.7")
+	for _, version := range []byte{1, 2} {
+		header := testutil.Must(proxyproto.HeaderProxyFromAddrs(version, net.TCPAddrFromAddrPort(netip.AddrPortFrom(viewer, 1)), listener.Addr()).Format())
+		// A header that is complete before the accept decides the source. A late one is still removed.
+		for _, earlySize := range []int{len(header), 0} {
+			accepting := listenOnLoopback(t)
+			proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
+			testutil.Must(proxy.Write(header[:earlySize]))
+			listener.admitConnection(testutil.Must(accepting.AcceptTCP()))
+			listener.sourceMutex.Lock()
+			count := listener.anonymousCounts[viewer]
+			listener.sourceMutex.Unlock()
+			testutil.RequireEqual(t, "the viewer is the source", count == 1, earlySize > 0)
+
+			testutil.Must(proxy.Write(slices.Concat(header[earlySize:], []byte("HEAD "+protocol.DirectoryPath+" HTTP/1.0\r\n\r\n"))))
+			if response := string(testutil.Must(io.ReadAll(proxy))); !strings.HasPrefix(response, "HTTP/1.0 200") {
+				t.Errorf("version %d with %d early bytes: response is %q, expected status 200", version, earlySize, response)
+			}
+			proxy.Close()
+			testutil.WaitUntil(t, testTimeout, "the connection has ended", func() bool { return listener.countAnonymousState() == 0 })
+		}
+	}
 }
