@@ -24,7 +24,11 @@ const (
 )
 
 // listMachine is a state machine that keeps the first 8 bytes of each entry.
-type listMachine struct{ values []uint64 }
+type listMachine struct {
+	values []uint64
+	// loadGate, if set, blocks Reset until it is closed.
+	loadGate chan struct{}
+}
 
 func (m *listMachine) Apply(_ uint64, entry []byte, _ any) error {
 	if len(entry) < 8 {
@@ -34,7 +38,7 @@ func (m *listMachine) Apply(_ uint64, entry []byte, _ any) error {
 	return nil
 }
 
-func (m *listMachine) Snapshot() io.WriterTo { return &listMachine{m.values} }
+func (m *listMachine) Snapshot() io.WriterTo { return &listMachine{values: m.values} }
 
 func (m *listMachine) WriteTo(output io.Writer) (int64, error) {
 	return int64(8 * len(m.values)), binary.Write(output, binary.LittleEndian, m.values)
@@ -49,7 +53,12 @@ func (m *listMachine) Restore(input io.Reader) error {
 	return err
 }
 
-func (m *listMachine) Reset() { m.values = nil }
+func (m *listMachine) Reset() {
+	if m.loadGate != nil {
+		<-m.loadGate
+	}
+	m.values = nil
+}
 
 // testServer is the machine of one node: its listener, its disk and its process.
 type testServer struct {
@@ -59,8 +68,10 @@ type testServer struct {
 	diskGate sync.RWMutex
 	// realDirectory, if set, replaces disk with a directory of the real file system.
 	realDirectory string
-	node          *Node
-	machines      []*listMachine
+	// loadGates holds the loadGate of each group at the next start.
+	loadGates map[GroupID]chan struct{}
+	node      *Node
+	machines  []*listMachine
 }
 
 // testCluster runs real nodes over loopback TCP, on in-memory disks.
@@ -170,8 +181,8 @@ func (c *testCluster) startNode(id NodeID) {
 	server, config := c.servers[id], c.config
 	server.machines = nil
 	config.ID, config.Logger = id, config.Logger.With("node", id)
-	config.NewStateMachine = func(GroupID) StateMachine {
-		server.machines = append(server.machines, &listMachine{})
+	config.NewStateMachine = func(group GroupID) StateMachine {
+		server.machines = append(server.machines, &listMachine{loadGate: server.loadGates[group]})
 		return server.machines[len(server.machines)-1]
 	}
 	var files vfs.FS = errorfs.Wrap(server.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

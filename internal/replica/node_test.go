@@ -8,7 +8,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,6 +53,32 @@ func TestLeadershipIsSpreadAndHandedOver(t *testing.T) {
 	}
 	c.writeValues(5)
 	c.checkValues()
+}
+
+func TestLeadershipReturnsOnlyAfterEveryGroupHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newLayout(6, 3, 3))
+	c.writeValues(5)
+	c.killNode(3)
+	gate := make(chan struct{})
+	openGate := sync.OnceFunc(func() { close(gate) })
+	defer openGate()
+	c.servers[3].loadGates = map[GroupID]chan struct{}{0: gate}
+	c.writeValues(5)
+	c.startNode(3)
+	countGroups := func(matches func(GroupStatus) bool) int {
+		return len(slices.DeleteFunc(c.getNode(3).Status().Groups, func(group GroupStatus) bool { return !matches(group) }))
+	}
+	isLeading := func(group GroupStatus) bool { return group.Serving }
+	c.waitUntil("five groups have caught up", func() bool { return countGroups(func(group GroupStatus) bool { return group.WaitReason == "" }) == 5 })
+	// A transfer for preference starts within a second. An election, on a busy machine, may
+	// still choose node 3, but not for both of the groups that prefer it.
+	time.Sleep(2 * time.Second)
+	if count := countGroups(isLeading); count >= 2 {
+		t.Errorf("node 3 leads %d groups while it loads another", count)
+	}
+	openGate()
+	c.waitUntil("node 3 leads its share", func() bool { return countGroups(isLeading) == 2 })
 }
 
 func TestInvalidProposalsAreRefused(t *testing.T) {
@@ -215,7 +243,7 @@ func TestFormattedStateReachesEmptyNode(t *testing.T) {
 	c.acknowledged[0] = []uint64{1000, 1001}
 	for id, server := range c.servers {
 		if server.realDirectory = t.TempDir(); id != 3 {
-			c.requireNoError(FormatWithState(server.realDirectory, id, c.config.Layout, func(GroupID) io.WriterTo { return &listMachine{c.acknowledged[0]} }))
+			c.requireNoError(FormatWithState(server.realDirectory, id, c.config.Layout, func(GroupID) io.WriterTo { return &listMachine{values: c.acknowledged[0]} }))
 		}
 		c.startNode(id)
 	}

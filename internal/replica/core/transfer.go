@@ -37,6 +37,19 @@ func (l *leadership) getTargetMembers() []Member {
 	return substituteFailedMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
 }
 
+// isCatchingUp reports whether node, by its report, is not yet a current voter of
+// some group that it should host.
+func (c *Core) isCatchingUp(node NodeID, received *report) bool {
+	for index := range received.groups {
+		entry := &received.groups[index]
+		if member := entry.membership.findReplica(node); findMember(c.placement[index], node) >= 0 &&
+			(member.ID == 0 || member.Learner || entry.replica != member.ID || !entry.current) {
+			return true
+		}
+	}
+	return false
+}
+
 // chooseSuccessor returns the voter that is fitter to lead than this replica,
 // by health and then by placement rank, or 0.
 func (l *leadership) chooseSuccessor() ReplicaID {
@@ -55,7 +68,10 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 			continue
 		}
 		rank := getRank(targets, other.ID.Node())
-		if (report.health < bestHealth || report.health == bestHealth && rank < bestRank) && l.isCaughtUp(other.ID) {
+		// A node that is catching up needs its disk and its cores for that, so
+		// preference alone moves no leadership to it.
+		isPreferred := rank < bestRank && (findMember(targets, l.core.config.ID) < 0 || !l.core.isCatchingUp(other.ID.Node(), report))
+		if (report.health < bestHealth || report.health == bestHealth && isPreferred) && l.isCaughtUp(other.ID) {
 			best, bestHealth, bestRank = other.ID, report.health, rank
 		}
 	}
