@@ -25,6 +25,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/router"
@@ -61,7 +62,7 @@ type broker struct {
 	cluster *config.Cluster
 	id      uint16
 	logger  *slog.Logger
-	network *config.Network
+	network *mtls.Network
 	keys    *keyring
 	clock   clusterClock
 	metrics *metrics
@@ -207,7 +208,7 @@ func newBroker(options Options) (*broker, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.network, err = cluster.LoadNetwork(identity); err != nil {
+	if b.network, err = mtls.LoadNetwork(cluster, identity); err != nil {
 		return nil, err
 	}
 	if b.keys, err = loadKeyring(cluster); err != nil {

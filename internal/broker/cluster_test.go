@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/ledgerbench"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -62,7 +63,7 @@ func (f *fixture) startLoad() (waitForLoad func()) {
 func TestRollingRestartRenewsCertificatesUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3, func(settings *config.Cluster) { settings.Broker.BatchWindow = 20 * time.Millisecond })
-	network := require(f.cluster.Config.LoadNetwork(cluster.Gateway(1)))(f)
+	network := require(mtls.LoadNetwork(f.cluster.Config, cluster.Gateway(1)))(f)
 	readCertificate := func(node config.Node) *x509.Certificate {
 		connection := require(network.DialBroker(f.Context(), node, wire.BatchProtocol))(f)
 		defer connection.Close()

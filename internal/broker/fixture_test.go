@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
@@ -40,7 +41,7 @@ func startFixture(t *testing.T, brokerCount int, configure func(*config.Cluster)
 	}})
 	f := &fixture{T: t, cluster: running}
 	f.admin = require(adminclient.New(running.Config, ""))(f)
-	f.router = router.Connect(running.Config, require(running.Config.LoadNetwork(cluster.Gateway(1)))(f), router.Options{})
+	f.router = router.Connect(running.Config, require(mtls.LoadNetwork(running.Config, cluster.Gateway(1)))(f), router.Options{})
 	t.Cleanup(f.router.Close)
 	f.waitUntil("the router has metadata", func() bool { return f.router.Metadata() != nil })
 	return f

@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -174,7 +175,7 @@ func testBadRequests(f *fixture) {
 }
 
 func testGatewayCertificate(f *fixture) {
-	network := require(f.cluster.Config.LoadNetwork(cluster.Gateway(1)))(f)
+	network := require(mtls.LoadNetwork(f.cluster.Config, cluster.Gateway(1)))(f)
 	exchange := func(protocol string, request []byte) string {
 		connection := require(network.DialBroker(f.Context(), f.cluster.Config.Brokers[0], protocol))(f)
 		defer connection.Close()

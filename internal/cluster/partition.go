@@ -160,7 +160,7 @@ var (
 	socksSuccessReply = []byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0}
 )
 
-// readSOCKSRequest handles what config.Network sends: a greeting with one
+// readSOCKSRequest handles what mtls.Network sends: a greeting with one
 // method, and a CONNECT request for an IPv4 address.
 func readSOCKSRequest(connection net.Conn) (address string, err error) {
 	var request [10]byte

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 )
 
 const (
@@ -60,7 +61,7 @@ func (c *Cluster) RestartWith(identity config.Identity, executable string) error
 		if err != nil {
 			return err
 		}
-		command.Env = append(command.Env, config.ProxyVariable+"="+address)
+		command.Env = append(command.Env, mtls.ProxyVariable+"="+address)
 	}
 	started := &process{identity: identity, command: command, logPath: c.LogPath(identity), exited: make(chan struct{})}
 	if err := started.start(); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/registry"
 )
 
@@ -78,7 +79,7 @@ func RunHost(ctx context.Context, options Options) error {
 			return err
 		}
 	}
-	network, err := options.Cluster.LoadNetwork(options.Identity)
+	network, err := mtls.LoadNetwork(options.Cluster, options.Identity)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -27,7 +28,7 @@ const (
 // controlClient makes the rare calls to brokers that do not belong in a batch.
 type controlClient struct {
 	cluster *config.Cluster
-	network *config.Network
+	network *mtls.Network
 }
 
 // callBroker calls method on the first broker that accepts a connection.

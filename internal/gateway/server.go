@@ -23,6 +23,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
 	"github.com/novellastream/chunkpay/protocol"
@@ -42,7 +43,7 @@ type driver interface {
 	start(brokers *router.Router)
 	// attach takes over a connection whose upgrade has been accepted.
 	attach(connection *tlsrecord.Conn, start upgrade)
-	// wrapBrokerSocket implements [config.Network.WrapSocket].
+	// wrapBrokerSocket implements [mtls.Network.WrapSocket].
 	wrapBrokerSocket(socket net.Conn) net.Conn
 	// scheduleFlush implements hubOptions.scheduleFlush.
 	scheduleFlush()
@@ -76,7 +77,7 @@ type Server struct {
 func newServer(ctx context.Context, cluster *config.Cluster, identity config.Identity,
 	listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger,
 ) (*Server, error) {
-	network, networkErr := cluster.LoadNetwork(identity)
+	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	credentials, credentialsErr := loadCredentials(cluster)
 	logins, loginErr := loadLoginVerifier(ctx, cluster)
 	connectionLimit, limitErr := FindConnectionLimit(&cluster.Gateway)

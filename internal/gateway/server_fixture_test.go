@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/ratelimit"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/tracker"
@@ -72,7 +73,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 	t.Cleanup(f.stopGateways)
 	for _, node := range f.cluster.Gateways {
 		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
-		adminListener := tls.NewListener(listeners[node.AdminAddress], testutil.Must(f.cluster.LoadNetwork(identity)).AdminServerTLS())
+		adminListener := tls.NewListener(listeners[node.AdminAddress], testutil.Must(mtls.LoadNetwork(f.cluster, identity)).AdminServerTLS())
 		server := testutil.Must(newServer(ctx, f.cluster, identity, listeners[node.Address], adminListener, slog.New(slog.DiscardHandler)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {
@@ -95,7 +96,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 // runFakeBroker leads every shard. It refuses Spend, answers GetBalance with the
 // shard's number as cash, and answers Redeem with one result per redemption.
 func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener) {
-	network := testutil.Must(cluster.LoadNetwork(config.Identity{Role: config.RoleBroker, ID: 1}))
+	network := testutil.Must(mtls.LoadNetwork(cluster, config.Identity{Role: config.RoleBroker, ID: 1}))
 	leadership := make([]byte, cluster.ShardCount)
 	for shard := range leadership {
 		leadership[shard] = 1

@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
 
 // Connect starts a Router for the brokers of cluster, over the mutual TLS of
 // network. It sets ShardCount, Addresses, Window and Dial of options, and follows
 // the brokers that are later added to or removed from the metadata.
-func Connect(cluster *config.Cluster, network *config.Network, options Options) *Router {
+func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *Router {
 	// brokerIDs maps each address to the ID that its certificate must name.
 	var brokerIDs sync.Map
 	options.ShardCount, options.Addresses = cluster.ShardCount, nil

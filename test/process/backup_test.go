@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
@@ -139,7 +140,7 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 	h.requireOutput("spend "+payee.subject+" 600 --on bill", true, "")
 
 	// The close reaches only shard 0 before all brokers crash.
-	network, err := h.Config.LoadNetwork(h.ListRole(config.RoleBroker)[0])
+	network, err := mtls.LoadNetwork(h.Config, h.ListRole(config.RoleBroker)[0])
 	testutil.RequireNoError(t, err)
 	brokers := router.Connect(h.Config, network, router.Options{Logger: slog.New(slog.DiscardHandler)})
 	defer brokers.Close()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -34,7 +35,7 @@ func runTogether(functions []func()) {
 // connectEachBroker returns one router for each broker, which knows no other. The
 // routers use the certificate of a gateway.
 func (h *harness) connectEachBroker() (routers []*router.Router) {
-	network, err := h.Config.LoadNetwork(cluster.Gateway(1))
+	network, err := mtls.LoadNetwork(h.Config, cluster.Gateway(1))
 	testutil.RequireNoError(h.t, err)
 	for _, broker := range h.Config.Brokers {
 		direct := router.New(router.Options{

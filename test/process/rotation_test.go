@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
 )
@@ -38,7 +39,7 @@ func (h *harness) waitForOutput(line, expectedOutput string) {
 }
 
 // isAccepted reports whether broker 1 answers on a connection from network.
-func (h *harness) isAccepted(network *config.Network) bool {
+func (h *harness) isAccepted(network *mtls.Network) bool {
 	connection, err := network.DialBroker(h.ctx, h.Config.Brokers[0], wire.BatchProtocol)
 	if err != nil {
 		return false
@@ -60,7 +61,7 @@ func TestAuthorityRotationRefusesALeakedCertificate(t *testing.T) {
 
 	h.requireOutput("rotate-authority", true, "Step 1 of 3")
 	h.viewerTLS, h.admin = testutil.Must(h.Config.LoadViewerTLS()), testutil.Must(adminclient.New(h.Config, ""))
-	leaked := testutil.Must(h.copyConfiguration().LoadNetwork(cluster.Gateway(1)))
+	leaked := testutil.Must(mtls.LoadNetwork(h.copyConfiguration(), cluster.Gateway(1)))
 	h.runUnderTraffic(func() {
 		h.waitForOutput("rotate-authority", "Step 2 of 3")
 		// A gateway reads the viewers' certificate only once a minute.

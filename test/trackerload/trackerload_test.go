@@ -16,6 +16,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/internal/wire"
@@ -154,7 +155,7 @@ func (g *gateway) run(start time.Time) {
 
 func BenchmarkPopularTitle(b *testing.B) {
 	running := clustertest.Start(b, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1})
-	network := testutil.Must(running.Config.LoadNetwork(cluster.Gateway(1)))
+	network := testutil.Must(mtls.LoadNetwork(running.Config, cluster.Gateway(1)))
 	gateways := make([]*gateway, gatewayCount)
 	for index := range gateways {
 		g := &gateway{route: wire.Route(index), trackers: make(map[uint16]router.Tracker)}

@@ -21,6 +21,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -169,7 +170,7 @@ func (b *benchmark) connectWorkers(ctx context.Context) error {
 	if len(b.cluster.Gateways) == 0 {
 		return errors.New("the cluster lists no gateway whose certificate the benchmark could use")
 	}
-	network, err := b.cluster.LoadNetwork(config.Identity{Role: config.RoleGateway, ID: b.cluster.Gateways[0].ID})
+	network, err := mtls.LoadNetwork(b.cluster, config.Identity{Role: config.RoleGateway, ID: b.cluster.Gateways[0].ID})
 	if err != nil {
 		return err
 	}

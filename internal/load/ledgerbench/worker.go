@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/payword"
@@ -67,7 +67,7 @@ type worker struct {
 	redeemedReply     protocol.Redeemed
 }
 
-func newWorker(b *benchmark, network *config.Network, index, workerCount int) *worker {
+func newWorker(b *benchmark, network *mtls.Network, index, workerCount int) *worker {
 	w := &worker{
 		benchmark: b, epoch: time.Now(), concurrency: b.options.Concurrency / workerCount,
 		chainRate: float64(b.options.Rate) / 2 / float64(workerCount), random: rand.New(rand.NewPCG(b.options.Seed, uint64(index))),

@@ -1,4 +1,5 @@
-package config
+// Package mtls makes the mutual-TLS connections between the nodes of a cluster.
+package mtls
 
 import (
 	"context"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/net/proxy"
 
 	"github.com/novellastream/chunkpay/internal/coalesce"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/reload"
 )
 
@@ -23,19 +25,19 @@ const handshakeTimeout = 10 * time.Second
 
 // Network makes the mutual-TLS connections of one node.
 type Network struct {
-	Identity Identity
+	Identity config.Identity
 	// WrapSocket, if set, replaces the socket of each connection to a broker before its handshake.
 	WrapSocket func(net.Conn) net.Conn
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
 }
 
-func (c *Cluster) loadNodeTLS(identity Identity) (*tls.Config, error) {
-	certificate, err := c.KeyFiles().LoadKeyPair(identity.String())
+func loadNodeTLS(cluster *config.Cluster, identity config.Identity) (*tls.Config, error) {
+	certificate, err := cluster.KeyFiles().LoadKeyPair(identity.String())
 	if err != nil {
 		return nil, err
 	}
-	settings, err := c.LoadAdminTLS()
+	settings, err := cluster.LoadAdminTLS()
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +51,8 @@ func (c *Cluster) loadNodeTLS(identity Identity) (*tls.Config, error) {
 
 // LoadNetwork reads the certificate of the node with the given identity, and the
 // authority's. New connections follow changes of these files.
-func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
-	settings, err := reload.New(func() (*tls.Config, error) { return c.loadNodeTLS(identity) })
+func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, error) {
+	settings, err := reload.New(func() (*tls.Config, error) { return loadNodeTLS(cluster, identity) })
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +69,8 @@ func (c *Cluster) LoadNetwork(identity Identity) (*Network, error) {
 
 // DialBroker connects to a broker and verifies its identity. The ALPN name
 // protocol selects one of the services on the broker's port.
-func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) (*tls.Conn, error) {
-	identity := Identity{RoleBroker, broker.ID}
+func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol string) (*tls.Conn, error) {
+	identity := config.Identity{Role: config.RoleBroker, ID: broker.ID}
 	raw, err := n.dialer.DialContext(ctx, "tcp", broker.Address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", identity, err)
@@ -88,17 +90,17 @@ func (n *Network) DialBroker(ctx context.Context, broker Node, protocol string) 
 // AcceptNode completes the server handshake on raw, and returns the verified
 // identity of the other node. The connection's NegotiatedProtocol is one of
 // protocols, or empty if the other node named none. On an error, raw is closed.
-func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, Identity, error) {
+func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, config.Identity, error) {
 	settings := n.tls.Get().Clone()
 	settings.NextProtos = protocols
 	connection := tls.Server(coalesce.Wrap(raw), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
-		return nil, Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
+		return nil, config.Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
 	}
-	identity, err := ParseIdentity(connection.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	identity, err := config.ParseIdentity(connection.ConnectionState().PeerCertificates[0].Subject.CommonName)
 	if err != nil {
 		raw.Close()
-		return nil, Identity{}, err
+		return nil, config.Identity{}, err
 	}
 	return connection, identity, nil
 }
@@ -109,8 +111,8 @@ func (n *Network) AdminServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.tls.Get().Certificates[0], nil },
-		// Only probeNode uses the internal name. The request for a certificate
-		// tells it which authorities the node trusts.
+		// Only monitoring and the authority use the internal name. The request for a certificate
+		// tells the latter which authorities the node trusts.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if hello.ServerName != n.Identity.FormatServerName() {
 				return nil, nil
