@@ -1,0 +1,1 @@
+# Stalls while a replica catches up
