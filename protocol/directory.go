@@ -20,25 +20,36 @@ const (
 // Limits on the fields of a Directory.
 const (
 	MaxDirectoryGateways = 4096
-	MaxDirectoryTitles   = 4096
 	MaxAddressLength     = 262
 )
 
-// Directory maps titles to gateways. It is public and the same for all viewers,
+// Directory lists the public addresses of the gateways. It is public and the same for all viewers,
 // so a CDN can cache it.
 type Directory struct {
 	// Version is the version of the viewer protocol.
 	Version uint16 `json:"version"`
-	// Gateways holds the host:port of every gateway.
+	// Gateways holds host:port addresses, each of which serves every viewer and title.
 	Gateways []string `json:"gateways"`
-	// Widths lists the titles whose audience is spread over more than one gateway.
-	Widths []TitleWidth `json:"widths"`
+	Widths   NoWidths `json:"widths"`
 }
 
-// TitleWidth is the number of gateways that share the audience of Title.
-type TitleWidth struct {
-	Title string `json:"title"`
-	Width uint16 `json:"width"`
+// NoWidths stands for the title widths of release 0.2, whose programs require the list.
+// It encodes as an empty list, and discards the list that it decodes.
+type NoWidths struct{}
+
+// MarshalJSON implements json.Marshaler.
+func (NoWidths) MarshalJSON() ([]byte, error) { return []byte("[]"), nil }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (*NoWidths) UnmarshalJSON([]byte) error { return nil }
+
+// Code implements the binary encoding.
+func (NoWidths) Code(c *codec.Codec) {
+	const maxCount = 4096
+	for range c.Length("widths", 0, maxCount) {
+		c.String("title", new(string), MaxTitleLength)
+		c.Uint16(new(uint16))
+	}
 }
 
 // Code implements the binary encoding.
@@ -50,8 +61,5 @@ func (d *Directory) Code(c *codec.Codec) {
 	for index := range codec.List(c, "gateways", &d.Gateways, MaxDirectoryGateways) {
 		c.String("gateway address", &d.Gateways[index], MaxAddressLength)
 	}
-	for index := range codec.List(c, "widths", &d.Widths, MaxDirectoryTitles) {
-		c.String("title", &d.Widths[index].Title, MaxTitleLength)
-		c.Uint16(&d.Widths[index].Width)
-	}
+	d.Widths.Code(c)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,19 +10,31 @@ import (
 )
 
 func newTestDirectory(gatewayCount int) *Directory {
-	directory := &Directory{Version: Version, Widths: []TitleWidth{{Title: "finale", Width: 4}}}
+	directory := &Directory{Version: Version}
 	for index := range gatewayCount {
 		directory.Gateways = append(directory.Gateways, fmt.Sprintf("10.0.0.1:%d", 7000+index))
 	}
 	return directory
 }
 
+func TestWidthsOfAnOlderBrokerAreDiscarded(t *testing.T) {
+	expected := codec.Append(nil, newTestDirectory(2))
+	var directory Directory
+	err := codec.Decode(slices.Concat(expected[:len(expected)-1], []byte("\x01\x06finale\x04\x00")), &directory)
+	if actual := codec.Append(nil, &directory); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("directory encodes to %x (%v), expected %x", actual, err, expected)
+	}
+}
+
 func FuzzDirectory(f *testing.F) {
 	f.Add(codec.Append(nil, newTestDirectory(3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var directory Directory
-		if codec.Decode(data, &directory) == nil && !slices.Equal(codec.Append(nil, &directory), data) {
-			t.Errorf("%+v does not encode to its input %x", directory, data)
+		if codec.Decode(data, &directory) != nil {
+			return
+		}
+		if encoded := codec.Append(nil, &directory); !bytes.HasPrefix(data, encoded[:len(encoded)-1]) {
+			t.Errorf("%+v does not encode to the start of its input %x", directory, data)
 		}
 	})
 }

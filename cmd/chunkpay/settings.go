@@ -27,14 +27,13 @@ func newSettingsCommand() *cobra.Command {
 		Short:   "Show or change prices, windows, the rollout and the gateway directory",
 		Long: "Show or change the replicated settings. A change reaches every broker and gateway within about a\n" +
 			"second. Open chains keep their price, fee and windows. Amounts are in micro-credits.",
-		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25 --title-width finale=16",
+		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25",
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
 	price, fee := flags.Uint32("price", 0, "price of one token"), flags.Uint32("fee", 0, "part of the price that the uploader does not receive")
 	qualityPrice := flags.Uint32("quality-price", 0, "price of one hour of premium quality")
 	rollout := flags.Uint8("rollout", 0, "`percent` of accounts that may use peers")
-	widths := flags.StringToInt("title-width", nil, "spread a title over several gateways, as `TITLE=COUNT`")
 	retiredKey := flags.Uint16("retire-key", 0, "stop publishing the ledger key with this `ID`")
 	spendWindow := flags.Duration("spend-window", 0, "time in which a chain can pay for chunks")
 	redemptionWindow := flags.Duration("redemption-window", 0, "further time in which its tokens can be redeemed")
@@ -50,11 +49,6 @@ func newSettingsCommand() *cobra.Command {
 		"epoch-length":      func(s *admin.Settings) { s.EpochLengthSeconds = convertWindow(epochLength) },
 		"rollout":           func(s *admin.Settings) { s.RolloutPercent = *rollout },
 		"retire-key":        func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
-		"title-width": func(s *admin.Settings) {
-			for _, title := range slices.Sorted(maps.Keys(*widths)) {
-				s.SetTitleWidth(title, uint16(min(max((*widths)[title], 0), math.MaxUint16)))
-			}
-		},
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
 		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
@@ -85,9 +79,6 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
 	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
-	for _, entry := range settings.TitleWidths {
-		fmt.Fprintf(output, "title width    %s=%d\n", entry.Title, entry.Width)
-	}
 }
 
 func newRotateKeyCommand() *cobra.Command {

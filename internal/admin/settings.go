@@ -30,9 +30,8 @@ type Settings struct {
 	// RolloutPercent is the share of accounts that may use peers.
 	RolloutPercent uint8 `json:"rollout_percent"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
-	Gateways []string `json:"gateways"`
-	// TitleWidths spreads the audience of a title over several gateways.
-	TitleWidths []protocol.TitleWidth `json:"title_widths"`
+	Gateways    []string          `json:"gateways"`
+	TitleWidths protocol.NoWidths `json:"title_widths"`
 	// Brokers tells running services where brokers are that their
 	// configuration files do not list.
 	Brokers []wire.BrokerAddress `json:"brokers"`
@@ -89,7 +88,6 @@ func (s *Settings) Validate() error {
 	require(slices.ContainsFunc(s.PublicKeys, func(key protocol.PublicKey) bool { return key.ID == s.KeyID }),
 		"key_id %d is not in public_keys", s.KeyID)
 	require(len(s.Gateways) <= protocol.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), protocol.MaxDirectoryGateways)
-	require(len(s.TitleWidths) <= protocol.MaxDirectoryTitles, "title_widths has %d titles, maximum %d", len(s.TitleWidths), protocol.MaxDirectoryTitles)
 	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
 	for _, address := range s.Gateways {
 		requireAddress("gateway", address)
@@ -97,10 +95,6 @@ func (s *Settings) Validate() error {
 	for _, broker := range s.Brokers {
 		require(broker.ID != 0, "broker at %q has ID 0", broker.Address)
 		requireAddress("broker address", broker.Address)
-	}
-	for _, entry := range s.TitleWidths {
-		require(entry.Title != "" && len(entry.Title) <= protocol.MaxTitleLength, "title %q does not have 1 to %d bytes", entry.Title, protocol.MaxTitleLength)
-		require(entry.Width > 0, "title %q has width 0", entry.Title)
 	}
 	return errors.Join(errs...)
 }
@@ -116,13 +110,5 @@ func (s *Settings) SetGatewayListed(address string, listed bool) {
 	s.Gateways = slices.DeleteFunc(s.Gateways, func(other string) bool { return other == address })
 	if listed {
 		s.Gateways = append(s.Gateways, address)
-	}
-}
-
-// SetTitleWidth spreads the audience of title over width gateways. A width of 1 is the default.
-func (s *Settings) SetTitleWidth(title string, width uint16) {
-	s.TitleWidths = slices.DeleteFunc(s.TitleWidths, func(entry protocol.TitleWidth) bool { return entry.Title == title })
-	if width != 1 {
-		s.TitleWidths = append(s.TitleWidths, protocol.TitleWidth{Title: title, Width: width})
 	}
 }

@@ -91,7 +91,7 @@ func testRoles(f *fixture) {
 		f.expectCode(string(role)+" reads an account", err, expected[0])
 		_, err = client.Deposit(f.Context(), []admin.Deposit{{Account: "alice", Amount: 1, Class: payword.Cash, Reference: "by-" + string(role)}})
 		f.expectCode(string(role)+" deposits", err, expected[1])
-		_, err = client.UpdateSettings(f.Context(), func(s *admin.Settings) { s.SetTitleWidth("finale", 2) })
+		_, err = client.UpdateSettings(f.Context(), func(s *admin.Settings) { s.QualityPrice++ })
 		f.expectCode(string(role)+" changes the settings", err, expected[2])
 	}
 	loginToken := require(require(f.cluster.Config.LoadLoginIssuer())(f).IssueToken("alice", time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleSupport}}))(f)

@@ -56,7 +56,7 @@ func (b *broker) buildDefaultSettings() *admin.Settings {
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
 		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100, Windows: b.readFileWindows(),
-		Gateways: b.cluster.ListPublicAddresses(), TitleWidths: []protocol.TitleWidth{},
+		Gateways: b.cluster.ListPublicAddresses(),
 	}
 	for _, node := range b.cluster.Brokers {
 		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
@@ -189,7 +189,7 @@ func (b *broker) activateSettings(stamp uint64, record []byte) *protocol.Error {
 	b.loadMissingKeys(settings.PublicKeys)
 	metadata := wire.Metadata{
 		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
-		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways, Widths: settings.TitleWidths},
+		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways},
 		Parameters: protocol.Parameters{
 			ShardCount: b.cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
 			SpendWindowSeconds: spendWindowSeconds, PublicKeys: settings.PublicKeys,

@@ -71,7 +71,7 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 	}
 	audience := schedule.Build(work.Workload)
 	g.Workload, g.Part, g.PartCount = work.Workload, audience.ExtractPart(work.PartIndex, work.PartCount), work.PartCount
-	g.directory = g.buildDirectory(audience.PeakCount)
+	g.directory = g.buildDirectory()
 	g.Recorder, g.Logger = measure.NewRecorder(g.Workload.SecondCount()), logger
 	g.Book = verify.NewBook(g.Recorder, g.Cluster.Payments.SpendWindow)
 	g.FormatSwarm = g.getSwarmName
