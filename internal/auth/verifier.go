@@ -41,22 +41,8 @@ type Verifier struct {
 func NewVerifier(keys KeySet, rules Rules) *Verifier {
 	return &Verifier{KeySet: keys, rules: rules, parser: jwt.NewParser(
 		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
-		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(rules.Audience),
+		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(rules.Audience), jwt.WithLeeway(maxClockSkew),
 	)}
-}
-
-// payload holds all claims of a token, whatever their names and types.
-type payload struct{ jwt.MapClaims }
-
-func (p *payload) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &p.MapClaims) }
-
-// GetNotBefore applies maxClockSkew. The parser's own leeway would also extend the expiry.
-func (p *payload) GetNotBefore() (*jwt.NumericDate, error) {
-	notBefore, err := p.MapClaims.GetNotBefore()
-	if notBefore == nil {
-		return nil, err
-	}
-	return jwt.NewNumericDate(notBefore.Add(-maxClockSkew)), nil
 }
 
 // VerifyToken returns the claims of token, or a refusal that names the cause. With a
@@ -65,13 +51,16 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	if len(token) > protocol.MaxLoginTokenSize {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
 	}
-	var content payload
-	_, err := v.parser.ParseWithClaims(token, &content, v.findKey)
+	content := jwt.MapClaims{}
+	_, err := v.parser.ParseWithClaims(token, content, v.findKey)
 	claims := new(Claims)
 	// The parser has reported an invalid expiry in err.
 	claims.ExpiresAt, _ = content.GetExpirationTime()
-	if err == nil {
-		err = v.readClaims(content.MapClaims, claims)
+	if err == nil && !time.Now().Before(claims.ExpiresAt.Time) {
+		// The leeway is for nbf. A gateway enforces the exact expiry on open connections.
+		err = jwt.ErrTokenExpired
+	} else if err == nil {
+		err = v.readClaims(content, claims)
 	}
 	switch {
 	case err == nil:

@@ -155,10 +155,10 @@ func (d *loopDriver) runLoop() {
 		d.router.Flush()
 		// The router's goroutines now write the requests and read the replies.
 		runtime.Gosched()
-		unanswered, longestWait := d.router.InspectBacklog()
+		backlog := d.router.InspectBacklog()
 
 		d.hub.lock()
-		idle := len(events) == 0 && !unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
+		idle := len(events) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
 		closed := d.hub.closed
 		d.blocked = idle && !closed
 		d.hub.flushOutput()
@@ -171,17 +171,21 @@ func (d *loopDriver) runLoop() {
 			events = d.waitForEvents(buffer)
 		case len(events) == len(buffer):
 			events = d.poller.pollEvents(buffer)
-		case longestWait > d.tick/2:
-			events = d.pollOnTick(buffer, d.tick/overdueTickDivisor)
+		case backlog.LongestWait > d.tick/2:
+			events = d.pollOnTick(buffer, d.tick/overdueTickDivisor, d.tick)
+		case backlog.Urgent:
+			// A round usually ends three fifths of a tick after the requests have left.
+			events = d.pollOnTick(buffer, d.tick, d.tick*3/5-backlog.LongestWait)
 		default:
-			events = d.pollOnTick(buffer, d.tick)
+			events = d.pollOnTick(buffer, d.tick, d.tick)
 		}
 	}
 }
 
-func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick time.Duration) []unix.EpollEvent {
+// pollOnTick polls at the next multiple of tick, or after maxDelay if that is sooner.
+func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick, maxDelay time.Duration) []unix.EpollEvent {
 	d.hub.lock()
-	delay := pacing.FindAlignedDelay(d.hub.wallTime.Add(tickLead), tick)
+	delay := min(pacing.FindAlignedDelay(d.hub.wallTime.Add(tickLead), tick), maxDelay)
 	if d.hub.urgentCount > 0 {
 		delay = min(delay, d.findUrgentDelay())
 	}
@@ -195,7 +199,7 @@ func (d *loopDriver) waitForEvents(buffer []unix.EpollEvent) []unix.EpollEvent {
 	events, err := d.poller.waitForEvents(buffer)
 	if err != nil {
 		// The wait needs a free file descriptor; a tick does not.
-		return d.pollOnTick(buffer, d.tick)
+		return d.pollOnTick(buffer, d.tick, d.tick)
 	}
 	return events
 }

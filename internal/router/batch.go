@@ -29,6 +29,8 @@ type batch struct {
 	deadline time.Time
 	// sentAt is when the batch was last passed to a broker.
 	sentAt time.Time
+	// urgent is true if a joiner waits for one of the replies.
+	urgent bool
 	// replies is scratch space for Options.Deliver.
 	replies []Reply
 }
@@ -47,7 +49,7 @@ func (r *Router) newBatchLocked(shard uint16) *batch {
 		b = new(batch)
 	}
 	r.lastBatchID++
-	b.id, b.shard, b.deadline = r.lastBatchID, shard, time.Now().Add(r.options.Timeout)
+	b.id, b.shard, b.deadline, b.urgent = r.lastBatchID, shard, time.Now().Add(r.options.Timeout), false
 	b.packet = wire.BeginRequests(b.packet[:0], b.id, shard)
 	return b
 }
@@ -57,7 +59,7 @@ func (b *batch) hasCapacity(size int) bool {
 }
 
 func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to recipient) {
-	to.requestID = message.RequestID()
+	to.requestID, b.urgent = message.RequestID(), b.urgent || isUrgent(message)
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
 }

@@ -176,18 +176,26 @@ func (r *Router) CountServedShards() int {
 	return count
 }
 
-// InspectBacklog reports whether any request is unanswered, and the longest time
-// for which a broker has had one.
-func (r *Router) InspectBacklog() (unanswered bool, longestWait time.Duration) {
+// Backlog describes the unanswered requests.
+type Backlog struct {
+	Unanswered bool
+	// Urgent is true if a broker has a request that a joiner waits for.
+	Urgent bool
+	// LongestWait is the longest time for which a broker has had a request.
+	LongestWait time.Duration
+}
+
+// InspectBacklog returns the present Backlog.
+func (r *Router) InspectBacklog() Backlog {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
+	backlog, now := Backlog{Unanswered: r.queuedBytes > 0}, time.Now()
 	for _, l := range r.links {
 		for _, b := range l.inFlight {
-			longestWait = max(longestWait, now.Sub(b.sentAt))
+			backlog.Urgent, backlog.LongestWait = backlog.Urgent || b.urgent, max(backlog.LongestWait, now.Sub(b.sentAt))
 		}
 	}
-	return r.queuedBytes > 0, longestWait
+	return backlog
 }
 
 // Submit copies a request of account into the batch of shard. If it returns nil,
