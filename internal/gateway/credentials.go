@@ -41,9 +41,7 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if socket := tlsrecord.FindSocket(hello).(*acceptedConn); !socket.holdsPermit {
-				socket.acquirePermit()
-			}
+			tlsrecord.FindSocket(hello).(*acceptedConn).acquirePermit()
 			return nil, nil
 		},
 		// The handshake is useful only when complete, so small records gain nothing.

@@ -33,18 +33,12 @@ func FindHelloSize(header []byte) int {
 
 // Accept performs the server's handshake on socket, with the settings of config
 // but without its KeyLogWriter. Sessions resume only if config has explicit ticket
-// keys. The hooks of config may be called twice, and must not depend
-// on the ClientHello. Accept does not close socket.
+// keys. Accept does not close socket.
 func Accept(socket net.Conn, config *tls.Config) (*Conn, error) {
 	return (&Conn{Conn: socket}).performHandshake(config)
 }
 
 func (c *Conn) performHandshake(config *tls.Config) (*Conn, error) {
-	if handled, err := c.tryDirectHandshake(config); err != nil {
-		return nil, err
-	} else if handled {
-		return c, nil
-	}
 	tap := &handshakeTap{Conn: c.Conn, result: c}
 	config = config.Clone()
 	config.KeyLogWriter = &tap.secrets

@@ -2,9 +2,7 @@ package tlsrecord
 
 import (
 	"bytes"
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -35,10 +33,7 @@ func runForEachSuite(t *testing.T, test func(t *testing.T)) {
 }
 
 func newConfigs() (server, client *tls.Config) {
-	return newConfigsWithKey(testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
-}
-
-func newConfigsWithKey(key crypto.Signer) (server, client *tls.Config) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{DNSNames: []string{"gateway"}, NotAfter: time.Now().Add(time.Hour)}
 	encoded := testutil.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	server = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}, DynamicRecordSizingDisabled: true}

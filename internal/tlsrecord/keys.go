@@ -3,11 +3,13 @@ package tlsrecord
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"reflect"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -22,18 +24,16 @@ const (
 
 // cipherSuite is a TLS 1.3 cipher suite (RFC 8446, appendix B.4).
 type cipherSuite struct {
-	keySize, hashSize int
-	newAEAD           func(key []byte) (cipher.AEAD, error)
+	keySize int
+	newHash func() hash.Hash
+	newAEAD func(key []byte) (cipher.AEAD, error)
 }
 
 var cipherSuites = map[uint16]*cipherSuite{
-	tls.TLS_AES_128_GCM_SHA256:       {16, sha256.Size, newAESGCM},
-	tls.TLS_AES_256_GCM_SHA384:       {32, sha512.Size384, newAESGCM},
-	tls.TLS_CHACHA20_POLY1305_SHA256: {32, sha256.Size, chacha20poly1305.New},
+	tls.TLS_AES_128_GCM_SHA256:       {16, sha256.New, newAESGCM},
+	tls.TLS_AES_256_GCM_SHA384:       {32, sha512.New384, newAESGCM},
+	tls.TLS_CHACHA20_POLY1305_SHA256: {32, sha256.New, chacha20poly1305.New},
 }
-
-// secret holds a value of the key schedule in its first cipherSuite.hashSize bytes.
-type secret [sha512.Size384]byte
 
 func newAESGCM(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
@@ -43,36 +43,11 @@ func newAESGCM(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-// computeMAC is HMAC (RFC 2104) for a key of at most one block. A handshake needs two
-// dozen, for each of which crypto/hmac would allocate two hashes and two pads.
-func (s *cipherSuite) computeMAC(key, message []byte) (result secret) {
-	blockSize := sha256.BlockSize
-	if s.hashSize != sha256.Size {
-		blockSize = sha512.BlockSize
-	}
-	for _, pad := range [...]byte{0x36, 0x5c} {
-		input := make([]byte, blockSize, 2*sha512.BlockSize)
-		copy(input, key)
-		for index := range input {
-			input[index] ^= pad
-		}
-		if input = append(input, message...); s.hashSize == sha256.Size {
-			*(*[sha256.Size]byte)(result[:]) = sha256.Sum256(input)
-		} else {
-			result = sha512.Sum384(input)
-		}
-		message = result[:s.hashSize]
-	}
-	return result
-}
-
-// expandLabel is HKDF-Expand-Label (RFC 8446, section 7.1) for a size of at most one
-// hash. The output is the first size bytes of the result.
-func (s *cipherSuite) expandLabel(base *secret, label string, context []byte, size int) secret {
-	const prefix, firstBlock = "tls13 ", 1
-	info := append(make([]byte, 0, 64), 0, byte(size), byte(len(prefix)+len(label)))
-	info = append(append(append(info, prefix...), label...), byte(len(context)))
-	return s.computeMAC(base[:s.hashSize], append(append(info, context...), firstBlock))
+// expandLabel is HKDF-Expand-Label with an empty context (RFC 8446, section 7.1).
+func (s *cipherSuite) expandLabel(secret []byte, label string, size int) ([]byte, error) {
+	const prefix = "tls13 "
+	info := string([]byte{0, byte(size), byte(len(prefix) + len(label))}) + prefix + label + "\x00"
+	return hkdf.Expand(s.newHash, secret, info, size)
 }
 
 // trafficKey protects the records of one direction.
@@ -85,34 +60,36 @@ type trafficKey struct {
 	// nonce is a field because an argument of aead would be allocated on the heap.
 	nonce  [nonceSize]byte
 	suite  *cipherSuite
-	secret secret
+	secret []byte
 }
 
-// deriveKey implements RFC 8446, section 7.3.
-func (s *cipherSuite) deriveKey(base *secret) trafficKey {
-	key, iv := s.expandLabel(base, "key", nil, s.keySize), s.expandLabel(base, "iv", nil, nonceSize)
-	aead, err := s.newAEAD(key[:s.keySize])
+// deriveTrafficKey implements RFC 8446, section 7.3.
+func deriveTrafficKey(suite *cipherSuite, secret []byte) (trafficKey, error) {
+	if expected := suite.newHash().Size(); len(secret) != expected {
+		return trafficKey{}, fmt.Errorf("traffic secret has %d bytes, expected %d", len(secret), expected)
+	}
+	key, err := suite.expandLabel(secret, "key", suite.keySize)
 	if err != nil {
-		// An error depends only on the size of the key.
-		panic(fmt.Sprintf("derive a TLS traffic key: %v", err))
+		return trafficKey{}, err
 	}
-	return trafficKey{aead: aead, iv: [nonceSize]byte(iv[:]), suite: s, secret: *base}
-}
-
-// deriveTrafficKey is deriveKey for a secret from crypto/tls.
-func deriveTrafficKey(suite *cipherSuite, logged []byte) (trafficKey, error) {
-	if len(logged) != suite.hashSize {
-		return trafficKey{}, fmt.Errorf("traffic secret has %d bytes, expected %d", len(logged), suite.hashSize)
+	iv, err := suite.expandLabel(secret, "iv", nonceSize)
+	if err != nil {
+		return trafficKey{}, err
 	}
-	var base secret
-	copy(base[:], logged)
-	return suite.deriveKey(&base), nil
+	aead, err := suite.newAEAD(key)
+	return trafficKey{aead: aead, iv: [nonceSize]byte(iv), suite: suite, secret: secret}, err
 }
 
 // advanceGeneration replaces k with the next generation (RFC 8446, section 7.2).
 func (k *trafficKey) advanceGeneration() {
-	next := k.suite.expandLabel(&k.secret, "traffic upd", nil, k.suite.hashSize)
-	*k = k.suite.deriveKey(&next)
+	secret, err := k.suite.expandLabel(k.secret, "traffic upd", len(k.secret))
+	if err == nil {
+		*k, err = deriveTrafficKey(k.suite, secret)
+	}
+	if err != nil {
+		// An error depends only on the sizes, with which k itself was derived.
+		panic(fmt.Sprintf("update a TLS traffic key: %v", err))
+	}
 }
 
 // prefetchAEAD requests the expanded key and the tables of aead.

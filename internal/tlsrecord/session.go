@@ -1,11 +1,11 @@
-// Package tlsrecord is the server side of TLS 1.3 (RFC 8446) for a gateway: the record
-// layer, and the most common handshake. crypto/tls performs all other handshakes.
+// Package tlsrecord is the server's record layer of TLS 1.3 (RFC 8446, section 5),
+// for connections whose handshake crypto/tls has performed.
 //
 // A tls.Conn keeps buffers of the size of its largest record, and reaches its keys
 // through a chain of pointers, each a cache miss on a connection that is used every
 // few seconds. A [Session] holds only the keys, works in the caller's buffers and
 // performs no I/O. [Conn] is a net.Conn over a Session. All cryptographic primitives
-// are those of the Go project and of CIRCL. See journal/gateway-record-layer.md.
+// are those of the Go project. See journal/gateway-record-layer.md.
 package tlsrecord
 
 import (
@@ -51,7 +51,6 @@ const (
 	alertBadRecordMAC      alert = 20
 	alertRecordOverflow    alert = 22
 	alertIllegalParameter  alert = 47
-	alertDecryptError      alert = 51
 	alertUserCanceled      alert = 90
 )
 
