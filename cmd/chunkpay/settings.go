@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
-	"slices"
 	"strings"
 	"time"
 

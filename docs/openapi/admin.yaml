@@ -703,7 +703,7 @@ components:
         public_keys: {type: array, items: {$ref: '#/components/schemas/PublicKey'}, maxItems: 16}
         rollout_percent: {type: integer, format: int64}
         gateways: {type: array, items: {type: string}}
-        title_widths: {type: array, items: {$ref: '#/components/schemas/TitleWidth'}}
+        title_widths: {type: array, items: {}, deprecated: true, description: Always empty.}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
         redemption_window_s: {type: integer, format: int64, description: At least 3600.}
@@ -887,10 +887,3 @@ components:
       properties:
         id: {type: integer, format: int64}
         key: {type: string, format: byte, description: Ed25519.}
-    TitleWidth:
-      type: object
-      additionalProperties: false
-      required: [title, width]
-      properties:
-        title: {type: string}
-        width: {type: integer, format: int64}

@@ -129,7 +129,7 @@ components:
       properties:
         version: {type: integer, format: int64}
         gateways: {type: array, items: {type: string}}
-        widths: {type: array, items: {$ref: '#/components/schemas/TitleWidth'}}
+        widths: {type: array, items: {}, deprecated: true, description: Always empty.}
     Account:
       type: object
       additionalProperties: false
@@ -399,10 +399,3 @@ components:
       properties:
         id: {type: integer, format: int64}
         key: {type: string, format: byte, description: Ed25519.}
-    TitleWidth:
-      type: object
-      additionalProperties: false
-      required: [title, width]
-      properties:
-        title: {type: string}
-        width: {type: integer, format: int64}

@@ -136,9 +136,6 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 	}
 	directory := metadata.Directory
 	directory.Version = protocol.Version
-	if directory.Widths == nil {
-		directory.Widths = []protocol.TitleWidth{}
-	}
 	writer.Header().Set("Cache-Control", "public, max-age=30, stale-if-error=86400")
 	// A write fails only if the client has gone.
 	if request.URL.Query().Get("format") == "binary" {

@@ -234,8 +234,8 @@ func TestBacklogLastsFromSubmitToTheReply(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		expectBacklog := func(expectedUnanswered bool, expectedWait time.Duration) {
 			f.Helper()
-			if unanswered, wait := f.router.InspectBacklog(); unanswered != expectedUnanswered || wait != expectedWait {
-				f.Errorf("InspectBacklog() = (%t, %v), expected (%t, %v)", unanswered, wait, expectedUnanswered, expectedWait)
+			if backlog, expected := f.router.InspectBacklog(), (Backlog{Unanswered: expectedUnanswered, LongestWait: expectedWait}); backlog != expected {
+				f.Errorf("InspectBacklog() = %+v, expected %+v", backlog, expected)
 			}
 		}
 		f.first.update(func() { f.first.paused = true })

@@ -216,7 +216,6 @@ func callClusterOperations(api *checkedAPI) {
 
 	var settings admin.Settings
 	api.call(http.MethodGet, "/v1/settings", nil, http.StatusOK, &settings)
-	settings.SetTitleWidth("finale", 4)
 	api.call(http.MethodPut, "/v1/settings", settings, http.StatusOK, nil)
 	api.call(http.MethodPut, "/v1/brokers/1", admin.BrokerChange{Member: admin.Member{Zone: "east"}}, http.StatusOK, nil)
 	api.call(http.MethodDelete, "/v1/brokers/9", nil, http.StatusOK, nil)
