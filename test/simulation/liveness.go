@@ -190,7 +190,7 @@ func (s *simulation) waitForAcknowledgement(timeout time.Duration, group core.Gr
 }
 
 // chooseSettledLeader waits until placement has settled and the last delayed
-// messages and probations have passed, and returns a group and its leader.
+// messages and degraded periods have passed, and returns a group and its leader.
 func (s *simulation) chooseSettledLeader() (core.GroupID, *process) {
 	s.runFor(maxLateDelay)
 	s.checkConvergence()
@@ -199,7 +199,7 @@ func (s *simulation) chooseSettledLeader() (core.GroupID, *process) {
 	return group, leader
 }
 
-// checkSlowDisk requires that a leader with slow syncs hands over for good, and
+// checkSlowDisk requires that a leader with slow syncs hands over permanently, and
 // that its group keeps committing faster than that disk could.
 func (s *simulation) checkSlowDisk() {
 	group, slow := s.chooseSettledLeader()

@@ -80,7 +80,7 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 
 func (l *leadership) tickTransfer(isMaintenanceTick bool) {
 	if l.applier.isStalled() && l.applier.appliedIndex >= l.firstIndex {
-		l.core.startProbation("the state machine is stalled")
+		l.core.markDegraded("the state machine is stalled")
 	}
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 && l.transferTarget != 0 {

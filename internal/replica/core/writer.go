@@ -8,9 +8,9 @@ const (
 	// A disk is slow if slowWriteCount writes in a row take slowWriteTicks or more.
 	slowWriteTicks = 4
 	slowWriteCount = 3
-	// probationTicks is how long a node stays degraded after it recovers, so
+	// degradedTicks is how long a node stays degraded after it recovers, so
 	// that leadership does not return between two stalls.
-	probationTicks = 100
+	degradedTicks = 100
 	// maxUnsyncedSize is the size of waiting entries at which a leader refuses
 	// proposals. Its followers can commit them faster than it stores them.
 	maxUnsyncedSize = 64 << 20
@@ -83,16 +83,16 @@ func (c *Core) tickWriter() {
 		}
 	}
 	if !w.isUsable() {
-		c.startProbation("the disk is hung or full")
+		c.markDegraded("the disk is hung or full")
 	}
 }
 
-func (c *Core) startProbation(reason string) {
+func (c *Core) markDegraded(reason string) {
 	if c.tickCount >= c.degradedUntilTick {
 		c.reportDue = true
 		c.config.Logger.Warn("node is degraded and hands its groups over", "reason", reason)
 	}
-	c.degradedUntilTick = c.tickCount + probationTicks
+	c.degradedUntilTick = c.tickCount + degradedTicks
 }
 
 // persist adds the group's current state and entries to the next batch.
@@ -132,7 +132,7 @@ func (c *Core) finishWrite() {
 	if w.elapsedTicks < slowWriteTicks {
 		w.slowCount = 0
 	} else if w.slowCount++; w.slowCount >= slowWriteCount {
-		c.startProbation("the disk is slow")
+		c.markDegraded("the disk is slow")
 	}
 	w.syncedSequence, w.inProgress, w.elapsedTicks = w.stamp.Sequence, false, 0
 	waiters := w.waiters

@@ -16,7 +16,7 @@ const (
 	paddingWriteSize   = 16 << 10
 	// nextSegmentName is the name of a segment until its first records are synced.
 	nextSegmentName = "next"
-	// maxRetainedBufferSize keeps one large batch from holding memory for good.
+	// maxRetainedBufferSize keeps one large batch from holding memory permanently.
 	maxRetainedBufferSize = 16 << 20
 )
 
