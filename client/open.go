@@ -39,6 +39,8 @@ type opener struct {
 	startingSession     bool
 	// Invariant: a session has at most one Open in flight.
 	openInFlight bool
+	// unanswered is that Open, until it is answered or releaseUnansweredOpen has taken it.
+	unanswered *protocol.ReleaseOpen
 	// refusedOpenCount is the number of consecutive Opens with a refused chain.
 	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
@@ -96,10 +98,22 @@ func (o *opener) startOpen(now time.Time) bool {
 		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
 		payer.opening, payer.isDeferred, payer.openDueAt = true, false, time.Time{}
 	}
-	o.openInFlight = true
+	o.openInFlight, o.unanswered = true, &protocol.ReleaseOpen{Open: *open}
+	for _, order := range orders {
+		o.unanswered.Peers = append(o.unanswered.Peers, order.payer.peer)
+	}
 	reply := new(protocol.Opened)
 	o.env.requests.startRequest(now, open, reply, func(timing Timing, refusal *Error) { o.completeOpen(orders, reply, timing, refusal) })
 	return true
+}
+
+// releaseUnansweredOpen asks the gateway to release the chains of the Open in flight,
+// whose reply may come too late for this process. All payers must be closed.
+func (o *opener) releaseUnansweredOpen(now time.Time) {
+	if o.unanswered != nil {
+		o.env.requests.startRequest(now, o.unanswered, new(protocol.Opened), func(Timing, *Error) {}).once = true
+		o.unanswered = nil
+	}
 }
 
 // selectPayers returns the payers of an Open. Those whose chain is deferred or was refused
@@ -167,7 +181,7 @@ func (o *opener) chooseChainLength(payer *Payer, now time.Time) (length, idealLe
 }
 
 func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
-	o.openInFlight = false
+	o.openInFlight, o.unanswered = false, nil
 	if refusal == nil && len(reply.Results) != len(orders) {
 		refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d chains", len(reply.Results), len(orders))
 	}

@@ -17,6 +17,7 @@ func (c *Client) Suspend() {
 	// A Close in progress is hurried, and Resume does not undo it.
 	c.suspended = c.suspended || !c.closing
 	c.closePairs(now, true)
+	c.opener.releaseUnansweredOpen(now)
 	c.redeemer.cancelRequests()
 	c.connection.sendDueFrames(now)
 	c.wallet.saveSoon(now)

@@ -37,11 +37,23 @@ that left before they received them; the second step addresses only that case, a
 The retirement lists the chains that the payee still holds. Without that list, it would be safe only after the final redemptions had
 committed, and a closing page cannot wait for that. With it, the messages may arrive in any order.
 
-What remains is a payer that leaves while its `Open` is in flight, so that nobody has the commitment, or a few milliseconds before its
-payee's retirement arrives. The second is repaired if the payer's wallet returns within a minute.
+## A payer that leaves during its own Open
 
-With pairs that connect before they are funded, the same test also gave 20 of 20, and 2 of 2 in Firefox. When only the payer closed, its
-uploader noticed after 0.3 s in Chromium and 0.8 s in Firefox, and the escrow returned with its next redemption, after 44 and 47 s.
+I first accepted two windows of one round trip as too rare to matter: a payer that leaves while its `Open` is in flight, so that nobody
+has the commitment, and one that leaves just before its payee, so that both its release and its cancellation miss. That was wrong.
+Reloaded pages open several chains a second, and the test left one chain in escrow in 2 of its next 5 runs on a loaded machine. A trace
+of one showed the `Open` leaving 2 ms before `pagehide`.
+
+| Option | Verdict |
+| --- | --- |
+| Store the `Open` in the wallet, and repeat it on return | It helps a reload, but not a close |
+| The gateway voids an `Open` whose reply it could not deliver | Unsafe: the payer may have obtained the commitment by a repeat at another gateway |
+| **The last frame asks the gateway to repeat the `Open` and release its chains** | A release and a cancellation are what the payer may send anyway, so nothing new is trusted |
+
+The gateway sends the cancellation 3 s later, which closes the second window too.
+
+When only the payer closed, its uploader noticed after 0.3 s in Chromium and 0.8 s in Firefox, and the escrow returned with the
+uploader's next redemption, after 44 and 47 s.
 
 ## What browsers do
 

@@ -48,3 +48,25 @@ func (*HandlesRetired) Type() Type { return TypeHandlesRetired }
 
 // Code implements Message.
 func (*HandlesRetired) Code(*codec.Codec) {}
+
+// TypeReleaseOpen is the type of ReleaseOpen, which a gateway handles itself.
+const TypeReleaseOpen Type = 28
+
+// ReleaseOpen is sent by a viewer that leaves before the reply to Open. The gateway repeats
+// Open, sends each commitment to its payee in a SignalRelease, and answers with Opened.
+type ReleaseOpen struct {
+	Open Open
+	// Peers holds the address of the payee of each chain of Open.
+	Peers []PeerID
+}
+
+// Type implements Message.
+func (*ReleaseOpen) Type() Type { return TypeReleaseOpen }
+
+// Code implements Message.
+func (m *ReleaseOpen) Code(c *codec.Codec) {
+	m.Open.Code(c)
+	for index := range codec.List(c, "peers", &m.Peers, MaxChainsPerOpen) {
+		c.Uint64((*uint64)(&m.Peers[index]))
+	}
+}

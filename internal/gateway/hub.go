@@ -67,6 +67,8 @@ type hub struct {
 	urgentCount int
 	urgentAt    time.Duration
 	deliveries  savings.Collector
+	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
+	releasedOpens map[requestKey][]protocol.PeerID
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.
@@ -81,11 +83,12 @@ type hub struct {
 
 func newHub(options hubOptions) *hub {
 	return &hub{
-		hubOptions: options,
-		startTime:  time.Now(),
-		accounts:   newAccountTable(options.settings),
-		viewers:    viewerTable{route: drawRoute()},
-		instance:   rand.Uint64(),
+		hubOptions:    options,
+		startTime:     time.Now(),
+		accounts:      newAccountTable(options.settings),
+		viewers:       viewerTable{route: drawRoute()},
+		instance:      rand.Uint64(),
+		releasedOpens: make(map[requestKey][]protocol.PeerID),
 	}
 }
 
@@ -241,6 +244,9 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 			h.viewers.prefetchViewer(protocol.PeerID(reply.Tag))
 		}
 		for _, reply := range replies {
+			if len(h.releasedOpens) > 0 {
+				h.releaseOpened(protocol.PeerID(reply.Tag), reply.Message)
+			}
 			v := h.viewers.findViewer(protocol.PeerID(reply.Tag))
 			if v == nil {
 				continue

@@ -40,7 +40,9 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 		}
 		relay.Title, relay.Premium = append(title[:0], announce.Title...), announce.Premium
 	case signal.Kind == protocol.SignalRelease:
-		_, admitted = findReleasePayee(signal)
+		if _, admitted = findReleasePayee(signal); admitted {
+			h.cancelAfterLeaving(v, signal)
+		}
 	default:
 		admitted = v.signals.takeOffer(receiver)
 	}

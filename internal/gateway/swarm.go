@@ -21,6 +21,8 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleIssueTicket(v, message)
 	case protocol.TypeFindSeedRange:
 		return h.handleFindSeedRange(v, message)
+	case protocol.TypeReleaseOpen:
+		return h.handleReleaseOpen(v, message)
 	case protocol.TypeReport:
 		return h.handleReport(v, message)
 	default:

@@ -1,8 +1,10 @@
 package playback
 
 import (
+	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"github.com/novellastream/chunkpay/client"
@@ -68,6 +70,73 @@ func TestChainOfAPayeeThatLeftUnawareIsRefunded(t *testing.T) {
 			leave(t, payee)
 			testutil.RequireNoError(t, payer.Close(t.Context()))
 			testutil.WaitUntil(t, waitTimeout, "the escrow is refunded", func() bool {
+				return f.getBalance(t, name+"-payer").Allowance == initialAllowance
+			})
+		})
+	}
+}
+
+// deafDialer returns connections that deliver no frame after isDeaf is set.
+type deafDialer struct {
+	client.Dialer
+	client.Conn
+	isDeaf *atomic.Bool
+}
+
+func (d deafDialer) Dial(ctx context.Context, address string) (_ client.Conn, err error) {
+	d.Conn, err = d.Dialer.Dial(ctx, address)
+	return d, err
+}
+
+func (d deafDialer) ReadFrame() ([]byte, error) {
+	frame, err := d.Conn.ReadFrame()
+	if d.isDeaf.Load() {
+		return nil, err
+	}
+	return frame, err
+}
+
+func TestPayerThatLeavesFirstIsRefunded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for name, testCase := range map[string]struct{ seesOpened, payeeLeaves bool }{
+		"OpenInFlight":               {false, false},
+		"OpenInFlightAndPayeeLeaves": {false, true},
+		"ReleaseMissesThePayee":      {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tickets, payeeConfig := make(chan *client.Ticket, 8), f.buildClientConfig(t, name+"-payee", 0)
+			payeeConfig.PeerKey, payeeConfig.Handlers.Ticket = protocol.PeerKey{1}, func(ticket *client.Ticket) { tickets <- ticket }
+			payee := testutil.Must(client.New(*payeeConfig))
+			defer payee.Abort()
+			testutil.RequireNoError(t, payee.Announce(client.Announce{Title: name, SpareKbps: 1000}))
+			candidate := client.Candidate{Peer: (<-tickets).Peer}
+			if candidate.Handle = payee.Handle(); testCase.payeeLeaves {
+				candidate.Peer = 0 // The payee is already closing, and reads no signal.
+			}
+
+			isDeaf, payerConfig := new(atomic.Bool), f.buildClientConfig(t, name+"-payer", initialAllowance)
+			payerConfig.Dialer = deafDialer{Dialer: payerConfig.Dialer, isDeaf: isDeaf}
+			payer := testutil.Must(client.New(*payerConfig))
+			testutil.RequireNoError(t, payer.WaitConnected(t.Context()))
+			isDeaf.Store(!testCase.seesOpened)
+			payer.NewPayer(candidate, nil)
+			testutil.WaitUntil(t, waitTimeout, "the chain is open", func() bool {
+				return f.getBalance(t, name+"-payer").Escrow > 0 && (!testCase.seesOpened || payer.LastFunds().IsKnown)
+			})
+			payer.Suspend()
+			defer payer.Abort()
+			if testCase.seesOpened {
+				testutil.RequireNoError(t, payer.Flush(t.Context())) // Its own cancellation is too early.
+			}
+			if testCase.payeeLeaves {
+				testutil.RequireNoError(t, payee.Close(t.Context()))
+			}
+			testutil.WaitUntil(t, waitTimeout, "the escrow is refunded", func() bool {
+				if !testCase.payeeLeaves {
+					testutil.RequireNoError(t, payee.Flush(t.Context()))
+				}
 				return f.getBalance(t, name+"-payer").Allowance == initialAllowance
 			})
 		})

@@ -160,6 +160,9 @@ func payThreeTokens(payer, payee *connection, uploader protocol.Candidate) {
 	payee.call(&protocol.Redeem{Shard: commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 3, Token: chain.Token(3), Final: true},
 	}}, new(protocol.Redeemed))
+	payer.call(&protocol.ReleaseOpen{Peers: []protocol.PeerID{0}, Open: protocol.Open{
+		Session: started.Session, Sequence: 2, Chains: []protocol.ChainRequest{{Payee: uploader.Handle, Length: 1}},
+	}}, &opened)
 	payee.call(&protocol.RetireHandles{Nonces: []payword.Nonce{uploader.Handle.Nonce}}, new(protocol.HandlesRetired))
 }
 

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// A page that closes sends one last frame, and cannot act on a reply or a timer. The
+// gateway does for it what it would have done, with no more authority than it had.
+
+// cancellationDelay lets the protocol.RetireHandles of a payee arrive that left while a
+// release was on its way to it.
+const cancellationDelay = 3 * time.Second
+
+// requestKey identifies a request at the brokers, also after its viewer has left.
+type requestKey struct {
+	peer      protocol.PeerID
+	requestID uint32
+}
+
+// handleReleaseOpen repeats an Open, whose commitments releaseOpened then releases.
+func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var request protocol.ReleaseOpen
+	if refusal := message.Decode(&request); refusal != nil {
+		return refusal
+	}
+	open := protocol.AppendMessage(nil, message.RequestID(), &request.Open)
+	refusal := h.chargeMessage(v.account, open)
+	if refusal == nil {
+		refusal = h.charge(v.account, swarmResource, len(request.Peers))
+	}
+	if refusal == nil {
+		refusal = h.forwardLedgerRequest(v, open)
+	}
+	if refusal == nil {
+		h.releasedOpens[requestKey{v.peer, message.RequestID()}] = request.Peers
+	}
+	return refusal
+}
+
+// releaseOpened releases the commitments in reply, if it answers a protocol.ReleaseOpen of payer.
+func (h *hub) releaseOpened(payer protocol.PeerID, reply protocol.RawMessage) {
+	key := requestKey{payer, reply.RequestID()}
+	payees, found := h.releasedOpens[key]
+	delete(h.releasedOpens, key)
+	var opened protocol.Opened
+	if !found || reply.Decode(&opened) != nil {
+		return
+	}
+	for index, result := range opened.Results[:min(len(opened.Results), len(payees))] {
+		if result.Code != protocol.CodeOK {
+			continue
+		}
+		account := result.Commitment.Terms.Payer
+		if tracker := h.selectTracker(account[:]); tracker != nil {
+			signal := protocol.Signal{Peer: payer, Account: account, Kind: protocol.SignalRelease, Payload: codec.Append(nil, &result.Commitment)}
+			h.sendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
+		}
+		h.scheduleCancellation(&result.Commitment)
+	}
+}
+
+// cancelAfterLeaving schedules the cancellation of the chain that v releases, if v has left its swarm.
+func (h *hub) cancelAfterLeaving(v *viewer, release *protocol.Signal) {
+	var commitment payword.Commitment
+	if v.membership.announce.Title == "" && codec.Decode(release.Payload, &commitment) == nil {
+		h.scheduleCancellation(&commitment)
+	}
+}
+
+// scheduleCancellation arranges one attempt to finalize an unused chain as its payer. The
+// ledger refuses that unless the payee has given the chain up.
+func (h *hub) scheduleCancellation(commitment *payword.Commitment) {
+	terms := commitment.Terms
+	if terms.Chain.PayeeShard >= h.shardCount {
+		return
+	}
+	redeem := protocol.AppendMessage(nil, 1, &protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
+		{Terms: terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token, Final: true},
+	}})
+	time.AfterFunc(cancellationDelay, func() {
+		h.update(func() {
+			if !h.closed {
+				// No viewer has this tag. After a refusal, the escrow waits for the seal.
+				_ = h.submitRequest(terms.Chain.PayeeShard, terms.Payer, redeem, 0)
+			}
+		})
+	})
+}
