@@ -13,6 +13,7 @@ const catalogName = "catalog.json"
 
 // catalog records the history of a shard, which is kept without a time limit.
 type catalog struct {
+	Owner    owner            `json:"owner"`
 	Segments []catalogSegment `json:"segments"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
@@ -43,7 +44,9 @@ func (s *shardArchive) getCatalog() *catalog {
 }
 
 func (s *shardArchive) storeCatalog(content *catalog) error {
-	if err := writeCheckedFile(s.getCatalogPath(), content); err != nil {
+	stored := *content
+	stored.Owner = s.getOwner()
+	if err := writeCheckedFile(s.getCatalogPath(), stored); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -56,6 +59,9 @@ func (s *shardArchive) storeCatalog(content *catalog) error {
 func (s *shardArchive) loadCatalog() {
 	s.catalog = new(catalog)
 	err := readCheckedFile(s.getCatalogPath(), s.catalog)
+	if err == nil && s.catalog.Owner != s.getOwner() {
+		err = fmt.Errorf("it belongs to %v", s.catalog.Owner)
+	}
 	if err == nil {
 		return
 	}

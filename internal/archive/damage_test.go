@@ -184,3 +184,67 @@ func TestBackupRecoversFromDamage(t *testing.T) {
 		}
 	}
 }
+
+func replacePath(t *testing.T, source, destination string) {
+	testutil.RequireNoError(t, os.RemoveAll(destination))
+	if testutil.Must(os.Stat(source)).IsDir() {
+		testutil.RequireNoError(t, os.CopyFS(destination, os.DirFS(source)))
+	} else {
+		testutil.RequireNoError(t, os.WriteFile(destination, testutil.Must(os.ReadFile(source)), 0o600))
+	}
+}
+
+func TestFilesOfAnotherShardAreRefused(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runSteps(300)
+	c.backUp(directory)
+	for _, hasInventories := range []bool{true, false} {
+		// Both directions, because either shard may have more entries.
+		for _, shards := range [][2]string{{"shard-0001", "shard-0002"}, {"shard-0002", "shard-0001"}} {
+			for _, name := range []string{"", "timeline-000000", "timeline-000000/0000000000-00000000000000000000.entries"} {
+				t.Run(fmt.Sprint(hasInventories, shards, name), func(t *testing.T) {
+					copied := copyArchive(t, directory)
+					if !hasInventories {
+						for _, path := range testutil.Must(filepath.Glob(filepath.Join(copied, "shard-*", "*.json"))) {
+							testutil.RequireNoError(t, os.Remove(path))
+						}
+						testutil.RequireNoError(t, writeCheckedFile(filepath.Join(copied, manifestName), manifest{ClusterID: testClusterID, ShardCount: testShardCount}))
+					}
+					path := filepath.Join(copied, shards[1], name)
+					replacePath(t, filepath.Join(copied, shards[0], name), path)
+					_, restoreErr := c.tryRestore(t, copied, RestoreOptions{})
+					for _, err := range []error{tryAudit(t, copied), restoreErr} {
+						if err == nil || !strings.Contains(err.Error(), path) {
+							t.Errorf("the error is %v, expected it to name %s", err, path)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestEntriesOfAnotherClusterAreRefused(t *testing.T) {
+	var directories [2]string
+	for index := range directories {
+		c := newTestCluster(t, uint64(index))
+		c.runSteps(100 + 200*index)
+		directories[index] = t.TempDir()
+		c.backUp(directories[index])
+	}
+	const name = "shard-0001/timeline-000000"
+	replacePath(t, filepath.Join(directories[1], name), filepath.Join(directories[0], name))
+	if _, err := Open(directories[0], testClusterID); err == nil || !strings.Contains(err.Error(), name) {
+		t.Errorf("Open returned %v, expected it to name %s", err, name)
+	}
+}
+
+func TestStatementRefusesTheHistoryOfAnotherShard(t *testing.T) {
+	c, directory := buildVariedArchive(t, 1)
+	id := c.accounts[0].Shard(testShardCount)
+	path := filepath.Join(directory, fmt.Sprintf("shard-%04d", id))
+	replacePath(t, filepath.Join(directory, fmt.Sprintf("shard-%04d", (id+1)%testShardCount)), path)
+	if _, err := ReadHistory(directory, testClusterID, c.accounts[0]); err == nil || !strings.Contains(err.Error(), path) {
+		t.Errorf("ReadHistory returned %v, expected it to name %s", err, path)
+	}
+}

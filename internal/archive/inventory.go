@@ -16,6 +16,7 @@ const inventoryName = "inventory.json"
 // inventory records the entries and snapshots of a shard. It is written after a
 // file is added, and before one is deleted.
 type inventory struct {
+	Owner        owner            `json:"owner"`
 	Timelines    []timelineRecord `json:"timelines"`
 	RetainedFrom Cursor           `json:"retained_from"`
 }
@@ -40,7 +41,7 @@ func (s *shardArchive) editInventory(edit func()) error {
 	defer s.inventoryMutex.Unlock()
 	s.mutex.Lock()
 	edit()
-	content := inventory{RetainedFrom: s.retainedFrom}
+	content := inventory{Owner: s.getOwner(), RetainedFrom: s.retainedFrom}
 	for _, t := range s.timelines {
 		record := timelineRecord{Number: t.number, End: t.end}
 		for _, file := range s.snapshots {
@@ -65,11 +66,17 @@ func (s *shardArchive) loadInventory() error {
 		}
 		return s.deriveInventory()
 	}
+	if content.Owner != s.getOwner() {
+		return s.describeForeignFile(s.getInventoryPath(), content.Owner.String())
+	}
 	s.retainedFrom = content.RetainedFrom
 	for _, record := range content.Timelines {
 		t, err := s.openTimeline(record.Number)
 		if err != nil {
 			return err
+		}
+		if path := t.log.FindContradiction(record.End); path != "" {
+			return s.describeForeignFile(path, "another shard, cluster or restore")
 		}
 		t.end = record.End
 		t.extend(t.log.End())
@@ -121,6 +128,9 @@ func (s *shardArchive) deriveInventory() error {
 func (s *shardArchive) deriveTimeline(number uint64) error {
 	t, err := s.openTimeline(number)
 	if err != nil {
+		return err
+	}
+	if err := s.checkEntryOwner(t); err != nil {
 		return err
 	}
 	if t.end = t.log.End(); t.log.HasCorruptTail() {

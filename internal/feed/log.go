@@ -257,6 +257,36 @@ func (l *Log) Locate(entryCount uint64) string {
 	return l.getPath(missing) + " is missing"
 }
 
+// FindPath returns the path of the newest file that starts at or before the entry
+// after entryCount, or the directory if there is none.
+func (l *Log) FindPath(entryCount uint64) string {
+	if candidates := l.listCandidates(ledger.Position{EntryCount: entryCount}); len(candidates) > 0 {
+		return l.getPath(candidates[0])
+	}
+	return l.directory
+}
+
+// FindContradiction returns the path of a file whose record at the entry count of
+// position has another hash, or "" if there is none.
+func (l *Log) FindContradiction(position ledger.Position) string {
+	if end := l.End(); position.EntryCount == 0 || end.EntryCount == position.EntryCount && end.Hash == position.Hash {
+		return ""
+	}
+	for _, candidate := range l.listCandidates(ledger.Position{EntryCount: position.EntryCount - 1}) {
+		data, _ := l.readSegment(candidate) // Read reports the same failure.
+		for record, rest, err := ParseRecord(data); err == nil; record, rest, err = ParseRecord(rest) {
+			if record.Position.EntryCount != position.EntryCount {
+				continue
+			}
+			if record.Position.Hash == position.Hash {
+				return ""
+			}
+			return l.getPath(candidate)
+		}
+	}
+	return ""
+}
+
 // HasCorruptTail reports whether the last file has a whole record after End, which
 // an interrupted write does not leave.
 func (l *Log) HasCorruptTail() bool {
