@@ -67,6 +67,8 @@ func TestReadNamesTheInvalidRow(t *testing.T) {
 		"c,0,cash,r3":                   "line 4: amount 0 is not between",
 		"c,1000000000000001,cash,r3":    "line 4: amount 1000000000000001 is not between",
 		"1.23457E+11,5,cash,r3":         `line 4: account "1.23457E+11" was rounded`,
+		"#N/A,5,cash,r3":                `line 4: account "#N/A" is a spreadsheet's error value`,
+		"c,5,cash,#REF!":                `line 4: reference "#REF!" is a spreadsheet's error value`,
 		"c,1,000,cash,r3":               "line 4: the row has 5 fields",
 		"c,5,gold,r3":                   `line 4: credit class "gold"`,
 		"c,5,cash,r1":                   `line 4: reference "r1" repeats line 2`,
@@ -83,18 +85,20 @@ func TestReadNamesTheInvalidRow(t *testing.T) {
 func TestReadRefusesAnAmbiguousFile(t *testing.T) {
 	const noteHeader = "account,class,reference,amount,note\n"
 	for text, expectedMessage := range map[string]string{
-		"a1,100,cash,r0\n" + cleanFile:                            "line 1 holds a deposit",
-		"Title\na1,1.5,cash,r\"0\n" + cleanFile:                   "line 2 holds a deposit",
-		"a1,100,csah,r0\n" + cleanFile:                            "line 1 holds a deposit",
-		noteHeader + "x,cash,r,5,000":                             "line 2: 5,000 may be one amount",
-		noteHeader + "x,cash,r,5,000.00,":                         "line 2: 5,000.00 may be one amount",
-		"account,class,amount,reference,note\nx,cash,5,000,r":     "line 2: 5,000 may be one amount",
-		"account,class,reference,amount,\nx,cash,r,5,000":         "line 2: the row has 5 fields",
-		cleanFile + "c,5,cash,000123\nc,5,cash,123":               `line 5: reference "123" repeats line 4`,
-		cleanFile + `c,5,cash,"=""0123"""`:                        "line 4: reference",
-		"Title\n" + cleanFile + `c,5,cash,r"3`:                    "line 5: bare",
-		"account,amount,class,reference,disputable\nx,5,cash,r,?": `line 2: disputable is "?"`,
-		cleanFile + `"` + strings.Repeat("c,5,cash,r\n", 200_000): "after line 3: the row exceeds",
+		"a1,100,cash,r0\n" + cleanFile:                               "line 1 holds a deposit",
+		"Title\na1,1.5,cash,r\"0\n" + cleanFile:                      "line 2 holds a deposit",
+		"a1,100,csah,r0\n" + cleanFile:                               "line 1 holds a deposit",
+		"a1,1.5,csah,r0\n" + cleanFile:                               "line 1 holds a deposit",
+		"account,amount,class,reference,Disputable?\nx,5,cash,r,yes": `line 1: the column "Disputable?" would be ignored`,
+		noteHeader + "x,cash,r,5,000":                                "line 2: 5,000 may be one amount",
+		noteHeader + "x,cash,r,5,000.00,":                            "line 2: 5,000.00 may be one amount",
+		"account,class,amount,reference,note\nx,cash,5,000,r":        "line 2: 5,000 may be one amount",
+		"account,class,reference,amount,\nx,cash,r,5,000":            "line 2: the row has 5 fields",
+		cleanFile + "c,5,cash,000123\nc,5,cash,123":                  `line 5: reference "123" repeats line 4`,
+		cleanFile + `c,5,cash,"=""0123"""`:                           "line 4: reference",
+		"Title\n" + cleanFile + `c,5,cash,r"3`:                       "line 5: bare",
+		"account,amount,class,reference,disputable\nx,5,cash,r,?":    `line 2: disputable is "?"`,
+		cleanFile + `"` + strings.Repeat("c,5,cash,r\n", 200_000):    "after line 3: the row exceeds",
 	} {
 		if _, err := readDeposits(text, false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("file %.100q: Open = %v, expected an error with %q", text, err, expectedMessage)
@@ -118,6 +122,15 @@ func TestReadTheExpiryColumn(t *testing.T) {
 	for row, expectedMessage := range map[string]string{"a,5,promo,r,4/1/2027": `line 2: expiry "4/1/2027"`, "a,5,cash,r,2027-04-01": "line 2: a deposit of cash cannot expire"} {
 		if _, err := readDeposits(header+row, false); err == nil || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("row %q: Open = %v, expected an error with %q", row, err, expectedMessage)
+		}
+	}
+}
+
+func TestInvoiceAboveTheHeaderIsRefused(t *testing.T) {
+	for _, amount := range []string{"1000", `"1,000"`, "10.00", "$10", "1\u00a0000 €", "1E+06"} {
+		text := "a," + amount + ",r0\naccount,amount,reference\nb,5,r1\n"
+		if _, err := depositcsv.Open(strings.NewReader(text), depositcsv.Options{HasInvoices: true}); err == nil || !strings.Contains(err.Error(), "line 1 holds") {
+			t.Errorf("amount %s: Open = %v, expected it to refuse line 1", amount, err)
 		}
 	}
 }

@@ -31,6 +31,10 @@ var columnNames = [...]string{"account", "amount", "class", "reference", "disput
 var (
 	// roundedNumber matches what a spreadsheet saves for a number of 12 digits or more.
 	roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+	// errorValue matches what a spreadsheet saves for a formula that failed.
+	errorValue = regexp.MustCompile(`^(#N/A|#NAME\?|#(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|DIV/0)!|#{3,}|Err:\d{3})$`)
+	// formattedNumber matches a number with any sign, separators, exponent and currency symbol.
+	formattedNumber = regexp.MustCompile(`^[-+(\p{Sc}\p{Zs}]*\d[\d.,'\p{Zs}]*(E\+\d+)?[)\p{Sc}]*$`)
 	// digitGroup matches what follows a comma inside a number.
 	digitGroup = regexp.MustCompile(`^\d{2,3}(\.\d+)?$`)
 )
@@ -71,6 +75,9 @@ func parseHeader(header []string, delimiter rune, options Options) (layout, erro
 			return result, fmt.Errorf("the header has the column %s twice", name)
 		}
 	}
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, "disputable") }); index >= 0 && result.positions[disputableColumn] < 0 {
+		return result, fmt.Errorf("the column %q would be ignored; name it disputable", header[index])
+	}
 	if options.HasInvoices && result.positions[classColumn] >= 0 {
 		return result, errors.New("the header has the column class, so the file holds deposits and not invoices")
 	}
@@ -98,8 +105,7 @@ func (l *layout) resemblesDeposit(fields []string) bool {
 		_, err := parseClass(field)
 		return err == nil
 	})
-	_, amountErr := ParseAmount(l.getField(fields, amountColumn))
-	return len(fields) >= requiredColumnCount-1 && (hasClass || amountErr == nil)
+	return len(fields) >= requiredColumnCount-1 && (hasClass || formattedNumber.MatchString(l.getField(fields, amountColumn)))
 }
 
 func (l *layout) parseRow(fields []string) (admin.Deposit, error) {
@@ -160,6 +166,8 @@ func checkText(text string) error {
 		return fmt.Errorf(`%q is not UTF-8; save the file as "CSV UTF-8"`, text)
 	case strings.Contains(text, "E+") && roundedNumber.MatchString(text):
 		return fmt.Errorf("%q was rounded by a spreadsheet; format the column as text", text)
+	case (text[0] == '#' || text[0] == 'E') && errorValue.MatchString(text):
+		return fmt.Errorf("%q is a spreadsheet's error value; correct that cell", text)
 	case strings.HasPrefix(text, `="`):
 		return fmt.Errorf("%q is a spreadsheet formula; save its value instead", text)
 	}
