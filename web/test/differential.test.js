@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { ADD_CLONE, addSecondCdn, insertAdvert, signUris, startAdvertServer } from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
-import { HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
+import { CLEAR_KEY, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
 
 const MAX_EXTRA_STALL_MS = 1000;
 const MAX_TRAFFIC_RATIO = 1.5;
@@ -31,7 +31,7 @@ function failTemporarily(cdn, durationMs, plan) {
 /** Waits until the buffer is full, and the position is at an odd second, which is between two requests for segments. */
 function waitForFullBuffer(viewer) {
   const isFull = ({ currentTime, bufferedEnd }) =>
-    bufferedEnd > Math.min(currentTime + (viewer.config.bufferSeconds || Infinity), TITLE_SECONDS - 1);
+    bufferedEnd > Math.min(currentTime + (viewer.config.bufferSeconds || Infinity) - 2, TITLE_SECONDS - 1);
   return viewer.waitUntil(
     "its buffer is full",
     (state) => state.currentTime > 7 && isFull(state) && state.currentTime % 2 > 0.8 && state.currentTime % 2 < 1.3,
@@ -57,7 +57,7 @@ function expectSecondCdn({ cdn, state }) {
 // which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
 // The longest cases come first.
 const CASES = {
-  "60 s offline": { players: [...HLS_JS, ["shaka", "dash"]], run: goOffline },
+  "60 s offline": { players: ALL_PLAYERS, run: goOffline },
   "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
   "an origin that is down for 40 s, with the default buffer": {
     config: { bufferSeconds: 0 },
@@ -97,6 +97,32 @@ const CASES = {
     prepare: ({ cdn }) => (cdn.intercept = () => ({ ignoresRange: true })),
   },
   "a single file": { players: ALL_PLAYERS, title: "single-file" },
+  "a single file with an index": {
+    players: ALL_PLAYERS.slice(1),
+    title: "indexed",
+    // video.js starts to load each whole file, and aborts after its first bytes.
+    prepare: ({ cdn }) => (cdn.bitsPerSecond = 20e6),
+  },
+  "CENC with ClearKey": {
+    players: [["shaka", "dash"]],
+    title: "encrypted",
+    config: { shakaConfig: { drm: { clearKeys: { [CLEAR_KEY.id]: CLEAR_KEY.key } } } },
+  },
+  "seeks that abandon requests": {
+    players: ALL_PLAYERS,
+    prepare: ({ cdn }) => (cdn.bitsPerSecond = 4e6),
+    async run(viewer) {
+      for (const seconds of [60, 20, 80]) {
+        await viewer.waitUntil("it plays", ({ currentTime }) => currentTime % 20 > 1);
+        viewer.run("seek", seconds);
+        await viewer.waitUntil(
+          `it is at ${seconds} s`,
+          ({ currentTime }) => currentTime >= seconds && currentTime < seconds + 10,
+        );
+      }
+    },
+    endSeconds: 92,
+  },
   "a token in the path": {
     players: ALL_PLAYERS,
     prepare({ cdn, config }) {
@@ -178,6 +204,8 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
       simple: {},
       ladder: { form: "ladder" },
       "single-file": { form: "single-file" },
+      indexed: { form: "indexed" },
+      encrypted: { form: "encrypted" },
       signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
       cloned: { edits: ADD_CLONE },
       interstitial: { edits: { "media_0.m3u8": addInterstitial, "media_1.m3u8": addInterstitial } },

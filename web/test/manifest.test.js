@@ -4,9 +4,9 @@ import { randomBytes } from "node:crypto";
 import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { build } from "esbuild";
 import { findSkipReason } from "./browser.js";
-import { CHUNK_BYTES, Cluster, WEB_DIRECTORY } from "./cluster.js";
+import { CHUNK_BYTES, Cluster } from "./cluster.js";
+import { importSource } from "./source.js";
 
 /** Fills three pages, whose bounds differ in their number of digits. */
 const SEGMENT_COUNT = 600;
@@ -17,10 +17,7 @@ describe("the manifest reader", { skip: findSkipReason("chrome") }, () => {
   let cluster, Manifest, verifyChunk, publisherKey;
 
   before(async () => {
-    globalThis.isSecureContext = true;
-    const entryPoints = [join(WEB_DIRECTORY, "src/manifest.ts")];
-    const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
-    ({ Manifest, verifyChunk } = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`));
+    ({ Manifest, verifyChunk } = await importSource("manifest.ts"));
 
     cluster = await Cluster.start();
     for (let index = 0; index < SEGMENT_COUNT; index++) files.set(`vidéo/part${index}.ts`, randomBytes(100 + index));

@@ -83,6 +83,9 @@ describe(
     test("dash.js buys byte ranges of a single file from video.js on HLS", () =>
       trade(chromium, { player: "videojs", format: "hls" }, { player: "dash" }, "single-file"));
 
+    test("video.js buys from Shaka, on a single file with an index", () =>
+      trade(chromium, { player: "shaka", format: "dash" }, { player: "videojs", format: "dash" }, "indexed"));
+
     test("hls.js plays, pays and earns in Firefox", { skip: findSkipReason("firefox") }, async (t) => {
       const firefox = await launchBrowser("firefox", { acceptInsecureCerts: true });
       t.after(() => firefox.close());

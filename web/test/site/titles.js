@@ -1,8 +1,8 @@
 // Titles whose HLS playlists and MPD describe the same CMAF files. The picture is tiny and padded to its bit rate, so
 // that many pages can play at once.
-import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { makeOnce, runProgram } from "../cluster.js";
+import { makeOnce, runProgram, WEB_DIRECTORY } from "../cluster.js";
 
 export const TITLE_SECONDS = 100;
 /** The heights of the renditions of the form "ladder". Each other form has only the second. */
@@ -16,8 +16,40 @@ const FORMS = {
   advert: { kilobitRates: { 90: 200 }, seconds: 4 },
 };
 
+/** The ID and the key of the form "encrypted", in hexadecimal. */
+export const CLEAR_KEY = { id: "11".repeat(16), key: "22".repeat(16) };
+/** The forms that Shaka Packager makes: one file for each stream, with an index, which the MPD names in SegmentBase. */
+const PACKAGER_FLAGS = {
+  indexed: [],
+  encrypted: [
+    "--enable_raw_key_encryption",
+    "--keys",
+    `key_id=${CLEAR_KEY.id}:key=${CLEAR_KEY.key}`,
+    "--clear_lead",
+    "0",
+  ],
+};
+
+async function runPackager(cwd, flags) {
+  await runProgram(
+    "ffmpeg",
+    ["-loglevel", "error", "-i", join(await encodeTitle("simple"), "master.m3u8"), "-c", "copy", "input.mp4"],
+    { cwd },
+  );
+  const streams = ["video", "audio"].map((stream) => `in=input.mp4,stream=${stream},output=${stream}.mp4`);
+  const packager = join(WEB_DIRECTORY, "node_modules/shaka-packager/index.js");
+  await runProgram(
+    process.execPath,
+    [packager, ...streams, "--segment_duration", "2", "--mpd_output", "main.mpd", ...flags],
+    { cwd },
+  );
+  await rm(join(cwd, "input.mp4"));
+}
+
 /** Returns the directory of a title. Segment N of stream S, both from 0 and 1 on, is chunk-streamS-0000N.m4s. */
 export function encodeTitle(form) {
+  if (form in PACKAGER_FLAGS)
+    return makeOnce(`packaged-${form}`, (directory) => runPackager(directory, PACKAGER_FLAGS[form]));
   const { kilobitRates, flags = [], seconds = TITLE_SECONDS } = FORMS[form];
   const renditions = Object.entries(kilobitRates).flatMap(([height, rate], index) =>
     `-map 0:v -s:v:${index} ${(height * 16) / 9}x${height} -b:v:${index} ${rate}k -maxrate:v:${index} ${rate}k -bufsize:v:${index} ${rate}k`.split(
