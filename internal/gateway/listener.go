@@ -25,7 +25,7 @@ const (
 
 	// leaseCount is the capacity of a pool for each thread, at about 50 KB a lease. It
 	// keeps a core busy while a login takes up to a quarter of a second.
-	leaseCount = 384
+	leaseCount = 256
 	// minLoginTime is the least time that a connection has for its handshake and login.
 	minLoginTime = 2 * time.Second
 	// minHelloTime is the least time that a busy source has for the rest of a ClientHello.

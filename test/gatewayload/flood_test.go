@@ -33,10 +33,10 @@ import (
 )
 
 const (
-	viewerCount    = 4000
+	viewerCount    = 1000
 	anonymousCount = 10_000
 	// requestInterval is the time between the balance requests of each viewer.
-	requestInterval = 8 * time.Second
+	requestInterval = 2 * time.Second
 	joinInterval    = 50 * time.Millisecond
 	phaseDuration   = 16 * time.Second
 	// requestTimeout is the latency that a failed request counts as.
