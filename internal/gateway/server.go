@@ -25,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpserver"
 	"github.com/novellastream/chunkpay/internal/mtls"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sys/affinity"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -33,6 +34,8 @@ const (
 	// httpIdleTimeout frees the connection slots of idle HTTP clients.
 	httpIdleTimeout = 15 * time.Second
 	maxHeaderSize   = 16 << 10
+	// minPackedViewerCount is the audience from which sharing CPUs with other gateways pays.
+	minPackedViewerCount = 2000
 	// shutdownTimeout lets HTTP requests reach the router's timeout.
 	shutdownTimeout = 2 * time.Second
 )
@@ -212,6 +215,7 @@ func (s *Server) serve(ctx context.Context) error {
 
 func (s *Server) runTimers(ctx context.Context) {
 	sweepTicker, keyTicker := time.NewTicker(sweepPeriod), time.NewTicker(time.Minute)
+	var packer affinity.Packer
 	defer sweepTicker.Stop()
 	defer keyTicker.Stop()
 	for {
@@ -219,7 +223,9 @@ func (s *Server) runTimers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-sweepTicker.C:
-			s.hub.sweepViewers()
+			if err := packer.Review(s.hub.sweepViewers() >= minPackedViewerCount); err != nil {
+				s.logger.Debug("cannot change the CPU affinity", "error", err)
+			}
 		case <-keyTicker.C:
 			if err := s.credentials.refresh(); err != nil {
 				s.logger.Warn("keeping the previous public certificate", "error", err)

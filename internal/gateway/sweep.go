@@ -20,9 +20,10 @@ const (
 )
 
 // sweepViewers enforces the timeouts of a part of the viewers. It replaces a
-// timer per connection. It takes the mutex.
-func (h *hub) sweepViewers() {
+// timer per connection. It takes the mutex, and returns the number of viewers.
+func (h *hub) sweepViewers() (viewerCount int) {
 	h.update(func() {
+		viewerCount = h.viewers.countViewers()
 		phase := h.sweepCount % sweepsPerCycle
 		h.sweepCount++
 		for slot := phase; slot < len(h.viewers.slots); slot += sweepsPerCycle {
@@ -39,6 +40,7 @@ func (h *hub) sweepViewers() {
 			h.accounts.removeIdleAccounts(h.now)
 		}
 	})
+	return viewerCount
 }
 
 func (h *hub) checkViewer(v *viewer) {
