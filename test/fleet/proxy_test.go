@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,12 +83,22 @@ func TestViewersWorkBehindEachProxy(t *testing.T) {
 			first, second := p.startHost(p.reserveAddress(), 1), p.startHost(p.reserveAddress(), 2)
 			p.startProxy(program, configuration, first, second)
 			var viewers []*client.Client
+			var candidateCount atomic.Int64
+			handlers := client.Handlers{Peers: func(candidates []client.Candidate) { candidateCount.Store(int64(len(candidates))) }}
 			for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS12, tls.VersionTLS13, tls.VersionTLS13} {
 				settings := testutil.Must(p.Config.LoadViewerTLS())
 				settings.MinVersion, settings.MaxVersion = version, version
-				viewers = append(viewers, p.connectViewer(settings, client.Handlers{}))
-				p.requireDirectoryHead(settings)
+				viewers = append(viewers, p.connectViewer(settings, handlers))
+				announce := client.Announce{Title: "title", HeldAhead: 1000, SpareKbps: 50_000, Transports: 1}
+				testutil.RequireNoError(t, viewers[len(viewers)-1].Announce(announce))
 			}
+			p.requireDirectoryHead(testutil.Must(p.Config.LoadViewerTLS()))
+			// The proxy has spread the viewers over both hosts, which must not split their swarm.
+			testutil.WaitUntil(t, testTimeout, "a viewer finds all the others", func() bool {
+				viewers[0].FindPeers(len(viewers))
+				time.Sleep(300 * time.Millisecond)
+				return candidateCount.Load() == int64(len(viewers)-1)
+			})
 			testutil.RequireNoError(t, first.stop())
 			for _, viewer := range viewers {
 				p.requireBalance(viewer)
