@@ -1,0 +1,61 @@
+# An upload rate that follows the link
+
+## Problem
+
+A page uploaded at a fixed 10 Mbit/s. In `realistic.json`, 30% of uploaders offer 25 or 50 Mbit/s and hold two thirds of the capacity, so
+the cap wasted most of it. On a slower link the same cap filled the home's queue. A hidden tab reached a fifth of the cap, because each
+piece waited for a timer that the browser runs once a second.
+
+## What to measure
+
+| Signal | Why not, or why |
+| --- | --- |
+| The arrival of a chunk's token | Needs no new message, but gives one sample for each 700 ms at 3 Mbit/s, and includes the downloader's hashing. Not built. |
+| An acknowledgement of each piece | Waits behind the connection's own congestion window, which restarts after every idle period, and in the downloader's downlink queue. Both look like uplink delay. Not built. |
+| **A probe to another, idle downloader** | Crosses only the shared queue. With one downloader it shares that connection, and the rate then follows that path. |
+
+A probe is a `Have` with a request ID, so it needed one new message, `Echo`. The lowest of three samples counts.
+
+## Controller
+
+LEDBAT holds a standing queue at its target. Pairs last about 100 s, so each new pair would take that queue for its baseline, and the queue
+would creep up. This controller instead cuts the rate at 15 ms and approaches the capacity again at 2.5% a second, which leaves the queue empty
+most of the time. Growth only while the link is 60% busy keeps an unused rate from rising to a value at which one chunk is a burst.
+Pieces shrank from 100 ms to 8 ms, since one piece is itself a burst.
+
+In the fluid model of `peer/uplink_test.go` (1 to 100 Mbit/s, round trips of 5 to 150 ms, with and without a flow of 40%), it uses over 90% of
+what is spare at 3 Mbit/s and above, at a p95 delay under 20 ms. The first version of that model delivered the other flow's bytes in lumps with each piece, and so held
+a 1 Mbit/s link at the minimum rate; that was the model's fault.
+
+## On a shaped link
+
+`experiments/uplink/measure.py`: WebRTC through a token bucket with 2 s of queue and a 40 ms round trip, in network namespaces, beside 20 UDP
+probes a second. One run each, of 60 s after 30 s of warm-up, on a shared 32-core machine with a load average of 19 to 29. The share counts
+chunk bytes only; packet headers take about another 8%.
+
+| Uploader | Link | Downloaders | Share of the link | Added delay p50 / p99 / max | Max while starting |
+| --- | --- | --- | --- | --- | --- |
+| native | 3 Mbit/s | 1 | 84% | 1 / 16 / 19 ms | 77 ms |
+| native | 5 Mbit/s | 4 | 87% | 1 / 24 / 29 ms | 54 ms |
+| native | 20 Mbit/s | 4 | 87% | 3 / 17 / 23 ms | 34 ms |
+| Chromium | 6 Mbit/s | 1 | 87% | 1 / 14 / 17 ms | 64 ms |
+| Chromium | 20 Mbit/s | 4 | 78% | 2 / 21 / 26 ms | 52 ms |
+| Chromium, hidden | 5 Mbit/s | 4 | 85% | 1 / 17 / 43 ms | 68 ms |
+| Chromium, hidden | 20 Mbit/s | 4 | 77% | 3 / 22 / 27 ms | 53 ms |
+
+The first doubling overshoots once, to above 50 ms. A slower start would delay a 50 Mbit/s link by more than the present 5 s.
+
+## Hidden tabs
+
+Echoes wake the module, but not when nothing is in flight. The build therefore gives Go's runtime a `setTimeout` that also asks a worker,
+whose timers are not throttled. That also keeps the peer's 250 ms tick. It starts only in a page that uploads.
+
+## A fault that short pieces exposed
+
+A test took "one piece" for "one chunk", and failed: a downloader that disconnected before the last piece was not counted as unpaid. That had
+always been so below 21 Mbit/s. A chunk now counts from its first piece.
+
+## `FixedRate`
+
+`sim` has no queue to measure: a class's rate is what its link has to spare. It sets `Uplink.FixedRate`, so its figures leave out the
+controller's ramp and the part of a link that the table above shows unused.
