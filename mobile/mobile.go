@@ -50,6 +50,9 @@ type Config struct {
 	StateDirectory string
 	// CacheDirectory holds the chunks of the last title. The system may empty it.
 	CacheDirectory string
+	// TitlesURL is the CDN's directory that holds a directory for each title. Settings.Seed
+	// and Settings.ServeEarlierTitles need it.
+	TitlesURL string
 	// EntitlementIn is "query" (the default), "header" or "cookie".
 	EntitlementIn string
 	// UseCash lets cash pay for chunks once allowance and promo are used up.
@@ -91,6 +94,7 @@ type Session struct {
 	transport     peer.Transport
 	iceServers    atomic.Pointer[[]webrtc.ICEServer]
 	proxy         *proxy
+	uplink        peer.Uplink
 	// ctx ends when Close is called.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -101,8 +105,10 @@ type Session struct {
 	idleClient *client.Client
 
 	// mutex guards the fields below, and is never held while waiting for the network.
-	mutex                   sync.Mutex
-	viewer                  *watch.Viewer
+	mutex  sync.Mutex
+	viewer *watch.Viewer
+	// seeder is nil until the viewer first agrees to it.
+	seeder                  *watch.Seeder
 	cancelOpen              context.CancelFunc
 	entitlement             payword.Entitlement
 	settings                Settings
@@ -190,16 +196,17 @@ func (s *Session) Open(title *Title) (string, error) {
 	if ctx.Err() != nil {
 		return "", fmt.Errorf("the session was closed, or another title was opened: %w", ctx.Err())
 	}
+	previous := s.getViewer()
 	_ = s.releaseWallet(handoverTimeout) // The next holder redeems what is left.
+	s.handOverTitle(previous, title.Name)
 	clientConfig := s.buildClientConfig()
 	options := watch.Options{
 		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
-		// One directory for all titles keeps the cache within its size.
-		CacheDirectory: filepath.Join(s.config.CacheDirectory, "chunkpay"),
+		CacheDirectory: s.resolveTitleCache(), Seeder: s.getSeeder(),
 		// Other apps can reach the port, but cannot guess the path.
 		PathPrefix: "/" + rand.Text(),
 		// updateState starts the upload, once it has checked the network.
-		Peer: peer.Config{Client: &clientConfig, Transports: []peer.Transport{s.transport}, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
+		Peer: peer.Config{Client: &clientConfig, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
 	}
 	if title.StitchedURL != "" {
 		options.Stitching = &watch.Stitching{PlaylistURL: title.StitchedURL, BaseURLs: strings.Fields(title.BaseURLs), AdvertHosts: strings.Fields(title.AdvertHosts)}
@@ -213,6 +220,11 @@ func (s *Session) Open(title *Title) (string, error) {
 		s.viewer = viewer
 		viewer.SetEntitlement(s.entitlement)
 	})
+}
+
+// resolveTitleCache returns the one directory of all titles, which keeps the cache within its size.
+func (s *Session) resolveTitleCache() string {
+	return filepath.Join(s.config.CacheDirectory, "chunkpay")
 }
 
 // releaseWallet closes the wallet's holder. The caller holds walletMutex.
@@ -240,5 +252,7 @@ func (s *Session) Close() error {
 	s.walletMutex.Lock()
 	defer s.walletMutex.Unlock()
 	defer s.proxy.stop()
-	return s.releaseWallet(closeTimeout)
+	seederClosed := make(chan error, 1)
+	go func() { seederClosed <- s.closeSeeder() }()
+	return errors.Join(s.releaseWallet(closeTimeout), <-seederClosed)
 }

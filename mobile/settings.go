@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 type Settings struct {
 	// Upload serves other viewers for credit. Set it only once the viewer has agreed.
 	Upload bool
+	// Seed fetches and serves titles that lack uploaders, and ServeEarlierTitles keeps serving
+	// a title once another is opened. Each needs Upload, and the viewer's separate consent.
+	Seed               bool
+	ServeEarlierTitles bool
 	// UploadBitsPerSecond caps the upload rate, which otherwise follows the link.
 	UploadBitsPerSecond int64
 	CacheBytes          int64
@@ -47,6 +52,9 @@ func (s *Session) SetSettings(settings *Settings) error {
 	if settings == nil || min(settings.UploadBitsPerSecond, settings.CacheBytes, settings.SpendingLimit) < 0 {
 		return fmt.Errorf("settings %+v are absent or have a negative value", settings)
 	}
+	if (settings.Seed || settings.ServeEarlierTitles) && s.config.TitlesURL == "" {
+		return errors.New("the settings Seed and ServeEarlierTitles need Config.TitlesURL")
+	}
 	return s.updateState(func() { s.settings = *settings })
 }
 
@@ -71,14 +79,14 @@ func (s *Session) updateState(change func()) error {
 	defer s.mutex.Unlock()
 	wasBackground := s.isBackground
 	if change(); s.viewer == nil || s.viewer.Peer == nil {
-		return nil
+		return s.updateSeederLocked()
 	}
 	if s.isBackground {
 		s.viewer.Peer.Suspend()
 	} else if wasBackground {
 		s.viewer.Peer.Resume()
 	}
-	return s.viewer.Peer.UpdateSettings(s.settings.convert(s.isMetered))
+	return errors.Join(s.viewer.Peer.UpdateSettings(s.settings.convert(s.isMetered)), s.updateSeederLocked())
 }
 
 // SetICEServers sets the STUN and TURN servers for new connections, as a JSON

@@ -84,3 +84,13 @@ func (p *Peer) ReserveCache(size int64) {
 	defer p.mutex.Unlock()
 	p.cache.reservedSize = size
 }
+
+// HasBufferBelow reports whether the Peer is playing, still needs chunks, and holds less
+// than playTime ahead.
+func (p *Peer) HasBufferBelow(playTime time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	_, isIncomplete := p.findFirstMissingLocked()
+	return isIncomplete && p.window.isPlaying(now) && p.measureBufferLocked(now) < playTime
+}

@@ -65,7 +65,8 @@ func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) 
 	cacheRoot := filepath.Dir(options.CacheDirectory)
 	settings.UploadBitsPerSecond, settings.CacheSize = options.Peer.Settings.UploadBitsPerSecond, options.Peer.Settings.CacheSize
 	seeder, err := watch.StartSeeder(watch.SeederOptions{
-		TitlesURL: options.TitleURL, PublisherKeys: options.PublisherKeys, Directory: filepath.Dir(cacheRoot), Peer: options.Peer, Settings: settings,
+		TitlesURL: options.TitleURL, PublisherKeys: options.PublisherKeys, Peer: options.Peer, Settings: settings,
+		WalletDirectory: filepath.Dir(cacheRoot), CacheDirectory: filepath.Dir(cacheRoot),
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -23,13 +24,16 @@ import (
 	"github.com/novellastream/chunkpay/peer/seed"
 )
 
+// maxSlotCount leaves slots for the earlier titles that are starting or closing.
+const maxSlotCount = 3 * seed.MaxTitles
+
 // SeederOptions configures a Seeder.
 type SeederOptions struct {
 	// TitlesURL is the origin's directory that holds a directory for each title.
 	TitlesURL     string
 	PublisherKeys []ed25519.PublicKey
-	// Directory receives a wallet and a cache for each slot.
-	Directory string
+	// WalletDirectory and CacheDirectory, which may be the same, receive those of each slot.
+	WalletDirectory, CacheDirectory string
 	// Peer gives the Client, whose Wallet is replaced, the Transports, the Uplink and the Logger.
 	Peer     peer.Config
 	Settings seed.Settings
@@ -41,12 +45,18 @@ type Seeder struct {
 	options SeederOptions
 	origin  *httpsource.Source
 	lock    *flock.Flock
+	// ctx ends at Close, which waits for handovers, the goroutines of TakeCache.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	handovers sync.WaitGroup
+	// takenSlots holds the slots of TakeCache that are in use, which follow those of seeding.
+	takenSlots sync.Map
 }
 
 // StartSeeder starts a Seeder, which waits for neither the origin nor a gateway.
 func StartSeeder(options SeederOptions) (s *Seeder, err error) {
 	options.Peer.Uplink, options.Peer.Logger = cmp.Or(options.Peer.Uplink, new(peer.Uplink)), cmp.Or(options.Peer.Logger, slog.Default())
-	s = &Seeder{options: options, lock: flock.New(filepath.Join(options.Directory, "seed.lock"))}
+	s = &Seeder{options: options, lock: flock.New(filepath.Join(options.WalletDirectory, "seed.lock"))}
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
 	}
@@ -55,9 +65,12 @@ func StartSeeder(options SeederOptions) (s *Seeder, err error) {
 	if s.origin, err = httpsource.New(&http.Client{Transport: transport}, options.TitlesURL, nil); err != nil {
 		return nil, fmt.Errorf("titles URL: %w", err)
 	}
-	s.origin.SpoolDirectory = options.Directory
+	s.origin.SpoolDirectory = options.CacheDirectory
 	if isLocked, err := s.lock.TryLock(); !isLocked {
-		return nil, cmp.Or(err, fmt.Errorf("another seeder is using %s", options.Directory))
+		return nil, cmp.Or(err, fmt.Errorf("another seeder is using %s", options.WalletDirectory))
+	}
+	for slot := seed.MaxTitles; slot < maxSlotCount; slot++ {
+		s.clearSlot(slot)
 	}
 	trackerClient := *options.Peer.Client
 	trackerClient.Wallet = nil
@@ -69,18 +82,25 @@ func StartSeeder(options SeederOptions) (s *Seeder, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Unlock())
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 
 // Close redeems the earnings, and keeps the cache for the next start.
 func (s *Seeder) Close(ctx context.Context) error {
+	s.cancel()
+	s.handovers.Wait()
 	defer s.origin.Close()
 	return errors.Join(s.Seeder.Close(ctx), s.lock.Unlock())
 }
 
-// resolveSlot returns the directory of a slot's cache. Its wallet is beside it.
+func (s *Seeder) resolveWallet(name string) string {
+	return filepath.Join(s.options.WalletDirectory, name+".wallet")
+}
+
+// resolveSlot returns the directory of a slot's cache.
 func (s *Seeder) resolveSlot(slot int) string {
-	return filepath.Join(s.options.Directory, fmt.Sprintf("seed-%d", slot))
+	return filepath.Join(s.options.CacheDirectory, fmt.Sprintf("seed-%d", slot))
 }
 
 func (s *Seeder) resolveTitleFile(slot int) string {
@@ -107,7 +127,7 @@ func (s *Seeder) startSlot(ctx context.Context, slot int, name string, config pe
 	if err := errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(s.resolveTitleFile(slot), []byte(name), 0o600)); err != nil {
 		return nil, err
 	}
-	return s.startPeer(ctx, name, directory, directory+".wallet", config)
+	return s.startPeer(ctx, name, directory, s.resolveWallet(filepath.Base(directory)), config)
 }
 
 func (s *Seeder) startPeer(ctx context.Context, name, cacheDirectory, walletPath string, config peer.Config) (_ *peer.Peer, err error) {
@@ -130,19 +150,48 @@ func (s *Seeder) ServeCachedTitles(ctx context.Context, cacheRoot string) {
 	slices.SortFunc(entries, func(a, b os.DirEntry) int {
 		return findLatestChange(filepath.Join(cacheRoot, a.Name())).Compare(findLatestChange(filepath.Join(cacheRoot, b.Name())))
 	})
-	settings := s.options.Settings
-	for _, entry := range entries[max(len(entries)-cmp.Or(settings.MaxTitles, seed.DefaultMaxTitles), 0):] {
-		openContext, cancel := context.WithTimeout(ctx, manifestTimeout)
-		p, err := s.startPeer(openContext, entry.Name(), filepath.Join(cacheRoot, entry.Name()), filepath.Join(s.options.Directory, "seed-title-"+entry.Name()+".wallet"), peer.Config{
-			Uplink: s.options.Peer.Uplink, Logger: s.options.Peer.Logger,
-			Settings: peer.Settings{UploadBitsPerSecond: settings.UploadBitsPerSecond, CacheSize: settings.CacheSize},
-		})
-		if err == nil && !s.KeepServing(p, nil) {
-			err = p.Close(openContext)
+	for _, entry := range entries[max(len(entries)-cmp.Or(s.options.Settings.MaxTitles, seed.DefaultMaxTitles), 0):] {
+		s.serveCache(ctx, entry.Name(), filepath.Join(cacheRoot, entry.Name()), s.resolveWallet("seed-title-"+entry.Name()), func() {})
+	}
+}
+
+// TakeCache moves away the cache directory of a closed Viewer, and serves it in the
+// background as an earlier title. It deletes the cache when it drops the title.
+func (s *Seeder) TakeCache(name, cacheDirectory string) {
+	for slot := seed.MaxTitles; slot < maxSlotCount; slot++ {
+		if _, isTaken := s.takenSlots.LoadOrStore(slot, true); isTaken {
+			continue
 		}
-		if cancel(); err != nil {
-			s.options.Peer.Logger.Warn("a cached title cannot be served", "title", entry.Name(), "error", err)
+		directory := s.resolveSlot(slot)
+		release := func() {
+			s.clearSlot(slot)
+			s.takenSlots.Delete(slot)
 		}
+		if err := errors.Join(os.MkdirAll(s.options.CacheDirectory, 0o700), os.Rename(cacheDirectory, directory)); err != nil {
+			s.options.Peer.Logger.Warn("an earlier title cannot be served", "title", name, "error", err)
+			release()
+			return
+		}
+		s.handovers.Go(func() { s.serveCache(s.ctx, name, directory, s.resolveWallet(filepath.Base(directory)), release) })
+		return
+	}
+}
+
+// serveCache serves a cache as an earlier title, and calls release once it no longer does.
+func (s *Seeder) serveCache(ctx context.Context, name, cacheDirectory, walletPath string, release func()) {
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
+	defer cancel()
+	// The Peer joins no swarm before KeepServing, which applies the current limits.
+	settings := peer.Settings{UploadBitsPerSecond: s.options.Settings.UploadBitsPerSecond, CacheSize: s.options.Settings.CacheSize}
+	p, err := s.startPeer(ctx, name, cacheDirectory, walletPath, peer.Config{Uplink: s.options.Peer.Uplink, Logger: s.options.Peer.Logger, Settings: settings})
+	if err == nil {
+		if s.KeepServing(p, release) {
+			return
+		}
+		err = p.Close(ctx)
+	}
+	if release(); err != nil && s.ctx.Err() == nil {
+		s.options.Peer.Logger.Warn("an earlier title cannot be served", "title", name, "error", err)
 	}
 }
 

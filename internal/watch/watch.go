@@ -59,6 +59,8 @@ type Options struct {
 	EntitlementCarrier Carrier
 	// PathPrefix, such as "/secret", starts the path of every URL that the handler serves.
 	PathPrefix string
+	// Seeder, which may be nil, lends the chunks of the title that it holds.
+	Seeder *Seeder
 	// Peer configures the peer, except for its Title and Store.
 	Peer peer.Config
 }
@@ -191,6 +193,9 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	config.Title = title
 	if config.Store, err = diskstore.Open(options.CacheDirectory, title.ID()); err != nil {
 		return fmt.Errorf("open the cache: %w", err)
+	}
+	if options.Seeder != nil {
+		config.Store = options.Seeder.OverlayStore(title, config.Store)
 	}
 	if v.Peer, err = peer.New(config); err != nil {
 		return err

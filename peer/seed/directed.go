@@ -283,5 +283,5 @@ func (s *Seeder) fetchChunks(ctx context.Context, p *peer.Peer, chunks peer.Rang
 func (s *Seeder) isPlayerBufferLow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.player != nil && s.player.Statistics().BufferedTime < lowBufferTime
+	return s.player != nil && s.player.HasBufferBelow(lowBufferTime)
 }

@@ -85,7 +85,7 @@ func (s *Seeder) UpdateSettings(settings Settings) error {
 func (s *Seeder) SetPlayer(player *peer.Peer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.player != nil {
+	if s.player != nil && s.player != player {
 		s.player.ReserveCache(0)
 		s.playbackEndedAt = time.Now()
 	}
@@ -129,23 +129,6 @@ func (s *Seeder) ListPeers() (peers []*peer.Peer) {
 		peers = append(peers, h.peer)
 	}
 	return peers
-}
-
-// StopServing closes the Peers that serve title, and waits until they have released
-// their wallets and Stores. Call it before playing a title that KeepServing has taken.
-func (s *Seeder) StopServing(title string) {
-	s.mutex.Lock()
-	var stopped []*holding
-	for _, h := range s.holdings {
-		if h.slot == noSlot && h.peer.Title().Name() == title {
-			s.closeHoldingLocked(h)
-			stopped = append(stopped, h)
-		}
-	}
-	s.mutex.Unlock()
-	for _, h := range stopped {
-		<-h.closed
-	}
 }
 
 // Statistics returns the current statistics. It also works after Close.

@@ -1,0 +1,90 @@
+package mobile
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/novellastream/chunkpay/internal/watch"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/seed"
+)
+
+// updateSeederLocked applies the state to the seeder, which it starts at the first consent.
+func (s *Session) updateSeederLocked() (err error) {
+	limits := s.settings.convert(s.isMetered || s.isBackground || s.settings.OriginOnly)
+	settings := seed.Settings{
+		Seed: s.settings.Seed, ServeEarlierTitles: s.settings.ServeEarlierTitles,
+		UploadBitsPerSecond: limits.UploadBitsPerSecond, CacheSize: limits.CacheSize,
+	}
+	if s.seeder == nil {
+		if !settings.Seed && !settings.ServeEarlierTitles || settings.UploadBitsPerSecond == 0 || s.ctx.Err() != nil {
+			return nil
+		}
+		if s.seeder, err = watch.StartSeeder(watch.SeederOptions{
+			TitlesURL: s.config.TitlesURL, PublisherKeys: s.publisherKeys, Settings: settings,
+			WalletDirectory: filepath.Dir(s.walletPath), CacheDirectory: filepath.Join(s.config.CacheDirectory, "chunkpay-seed"),
+			Peer: peer.Config{Client: &s.clientConfig, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Logger: slog.Default()},
+		}); err != nil {
+			return err
+		}
+	}
+	if s.isBackground {
+		for _, served := range s.seeder.ListPeers() {
+			served.Suspend()
+		}
+	}
+	if s.viewer != nil {
+		s.seeder.SetPlayer(s.viewer.Peer)
+	}
+	return s.seeder.UpdateSettings(settings)
+}
+
+func (s *Session) getSeeder() *watch.Seeder {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.seeder
+}
+
+// handOverTitle passes the cache of a closed viewer to the seeder, unless the title
+// nextName will use it.
+func (s *Session) handOverTitle(closed *watch.Viewer, nextName string) {
+	seeder := s.getSeeder()
+	if seeder == nil || closed == nil || closed.Peer == nil {
+		return
+	}
+	seeder.SetPlayer(nil)
+	if closed.Title.Name() != nextName && s.GetSettings().ServeEarlierTitles {
+		seeder.TakeCache(closed.Title.Name(), s.resolveTitleCache())
+	}
+}
+
+func (s *Session) closeSeeder() error {
+	seeder := s.getSeeder()
+	if seeder == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return seeder.Close(ctx)
+}
+
+// SeedStatistics describes the titles other than the current one.
+type SeedStatistics struct {
+	TitleCount int64
+	// FetchedBytes came from the CDN, for seeding.
+	FetchedBytes  int64
+	UploadedBytes int64
+	CacheBytes    int64
+	// Earned is in micro-credits.
+	Earned int64
+}
+
+// GetSeedStatistics returns the totals of the Session.
+func (s *Session) GetSeedStatistics() *SeedStatistics {
+	var statistics seed.Statistics
+	if seeder := s.getSeeder(); seeder != nil {
+		statistics = seeder.Statistics()
+	}
+	return &SeedStatistics{int64(len(statistics.Titles)), statistics.FetchedBytes, statistics.UploadedBytes, statistics.CacheBytes, int64(statistics.Earned)}
+}
