@@ -21,7 +21,7 @@ const (
 	minClosure  = 0.5
 	// sizePenalty is the closure that a further member must add to its group.
 	sizePenalty = 0.005
-	// minMemberShare is the least part of an average member's internal payments. Below
+	// minMemberShare is the least that a member pays or receives, against a typical payer. Below
 	// it, an account is likely an honest peer of a member that also watches.
 	minMemberShare = 0.15
 	// minPlayback is the least internal value of a group, as playback time.
@@ -143,13 +143,18 @@ func (g *Graph) measureGroup(members []int32) (ring Ring) {
 }
 
 func (g *Graph) removeMinorMembers(members []int32, internal int64) (core []int32) {
-	var turnover [maxGroupSize]int64
+	var paid, received [maxGroupSize]float64
 	g.visitInternalPayments(members, func(payer, payee int, value ledger.ClassAmounts) {
-		turnover[payer] += value.Sum()
-		turnover[payee] += value.Sum()
+		paid[payer] += float64(value.Sum())
+		received[payee] += float64(value.Sum())
 	})
+	// The mean is weighted by value, so that many minor members do not lower it.
+	var typicalPaid float64
+	for index := range members {
+		typicalPaid += paid[index] * paid[index] / float64(internal)
+	}
 	for index, member := range members {
-		if float64(turnover[index]) >= minMemberShare*2*float64(internal)/float64(len(members)) {
+		if max(paid[index], received[index]) >= minMemberShare*typicalPaid {
 			core = append(core, member)
 		}
 	}
