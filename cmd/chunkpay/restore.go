@@ -38,7 +38,7 @@ func newRestoreCommand() *cobra.Command {
 			return updateArchive(command, func(writer *archive.Writer) error {
 				restored, err := writer.Restore(command.Context(), options)
 				if err == nil {
-					err = broker.FormatRestored(settings, restored.Shards, restored.Stores)
+					err = broker.FormatRestored(settings, restored.Shards, restored.Stores, restored.Spills)
 				}
 				if err != nil {
 					return err

@@ -90,6 +90,7 @@ func (r *replayer) verifyRemainingFiles() []error {
 			r.addDamage(file, func() error { return err })
 		}
 	}
+	r.verifySpills(func(_ int, err error) { r.damage = append(r.damage, err) })
 	_, notesErr := s.readOpenNotes()
 	_, namesErr := s.readNames()
 	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyHistory(func(history.Segment) bool { return true }))

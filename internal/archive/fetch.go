@@ -39,6 +39,7 @@ type Source interface {
 	ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error)
 	ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error
 	ReadHistoryFile(ctx context.Context, shard uint16, segment history.Segment) ([]byte, error)
+	ReadSpill(ctx context.Context, shard uint16, name string) ([]byte, error)
 	ReadNames(ctx context.Context, shard uint16) ([]byte, error)
 	ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/references"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -41,7 +42,9 @@ type testCluster struct {
 	shards   []*ledger.Shard
 	records  [testShardCount][]feed.Record
 	accounts []payword.AccountID
-	chains   []payword.Terms
+	// spills holds the files of all shards by name.
+	spills map[string][]byte
+	chains []payword.Terms
 	// expectedDays sums the events of each account and date, without package history.
 	expectedDays map[payword.AccountID]map[string]history.Totals
 }
@@ -49,6 +52,7 @@ type testCluster struct {
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	t.Logf("seed %d", seed)
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2027, 3, 1, 12, 0, 0, 0, time.UTC)}
+	c.spills = map[string][]byte{}
 	c.expectedDays = map[payword.AccountID]map[string]history.Totals{}
 	c.resetShards()
 	for number := range testAccountCount {
@@ -92,9 +96,14 @@ func (c *testCluster) sumEvent(event *ledger.Event) {
 func (c *testCluster) applyBatch(shard uint16, build func(*ledger.Batch)) ledger.Result {
 	batch, results := ledger.NewBatch(testShardCount), new(ledger.Results)
 	build(batch)
+	files := map[int][]byte{}
+	c.keepers[shard].OnSpill = func(index int, file []byte) { files[index] = file }
 	entry, previousHash := batch.Finish(c.now, ledger.DefaultTariff()), c.shards[shard].Position().Hash
 	if err := c.keepers[shard].Apply(entry, results); err != nil {
 		panic(err)
+	}
+	for index, file := range files {
+		c.spills[references.FormatName(index, c.shards[shard].ListSpills()[index].Checksum)] = file
 	}
 	c.records[shard] = append(c.records[shard], feed.Record{Position: c.shards[shard].Position(), PreviousHash: previousHash, Entry: ledger.StripTexts(entry)})
 	return results.Operations[0]
@@ -196,6 +205,10 @@ func (c *testCluster) ReadNames(_ context.Context, shard uint16) ([]byte, error)
 	snapshot := c.shards[shard].Snapshot()
 	defer snapshot.Release()
 	return snapshot.EncodeNames(), nil
+}
+
+func (c *testCluster) ReadSpill(_ context.Context, _ uint16, name string) ([]byte, error) {
+	return c.spills[name], nil
 }
 
 func (c *testCluster) ReadOpenItems(_ context.Context, shard uint16) ([]byte, error) {

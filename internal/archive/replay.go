@@ -32,6 +32,8 @@ type replayer struct {
 	// damage has one error for each damaged file, and damagedAt what they refer to.
 	damage    []error
 	damagedAt map[any]bool
+	// newSpills holds, by index, the files of the entry being applied.
+	newSpills map[int][]byte
 	// beforeGap and onGap, if set, are called on both sides of each gap, and
 	// afterEntry after each entry.
 	beforeGap  func()
@@ -123,6 +125,9 @@ func (r *replayer) applyRecord(record *feed.Record) error {
 		r.addDamage(record.Position, func() error {
 			return fmt.Errorf("%s at entry %d, but nothing is lost", r.timeline.log.Locate(r.cursor.EntryCount-1), r.cursor.EntryCount)
 		})
+	}
+	if err := r.writeSpills(); err != nil {
+		return err
 	}
 	if r.cursor == r.archive.getCatalog().Summarized {
 		// The history continues exactly where the summaries end.

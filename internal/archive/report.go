@@ -2,6 +2,7 @@ package archive
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/history"
@@ -41,6 +42,9 @@ func (i *indexer) publishFindings(logger *slog.Logger) {
 	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.catalogErr)
 	for _, segment := range content.listSegments() {
 		problems = appendError(problems, i.fileErrors[segment])
+	}
+	for _, index := range slices.Sorted(maps.Keys(i.spillErrors)) {
+		problems = append(problems, i.spillErrors[index])
 	}
 	var damage []string
 	for _, err := range problems {

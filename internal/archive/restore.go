@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/references"
 )
 
 // ErrDamaged reports an archive that has lost data.
@@ -34,8 +35,10 @@ type RestoreOptions struct {
 type Restored struct {
 	Shards []*history.Recorder `json:"-"`
 	// Stores has the files that the catalog of each shard lists.
-	Stores     []history.Store `json:"-"`
-	Generation uint16          `json:"generation"`
+	Stores []history.Store `json:"-"`
+	// Spills has the spills of each shard.
+	Spills     []references.Store `json:"-"`
+	Generation uint16             `json:"generation"`
 	// Time is that of the last restored entry of the shard that ends first. Writes
 	// that were acknowledged after it may be lost, and their amount is unknown.
 	Time time.Time `json:"time"`
@@ -63,6 +66,8 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	writeErrors := make([]error, len(replayers))
 	for id, r := range replayers {
 		restored.Shards, restored.Stores, ledgers = append(restored.Shards, r.recorder), append(restored.Stores, r.archive.store), append(ledgers, r.state)
+		restored.Spills = append(restored.Spills, r.archive.spills)
+		r.storeSpills()
 		r.recorder.OnClose = func(closed *history.ClosedSegment) {
 			_, err := r.archive.deriveFile(closed)
 			writeErrors[id] = errors.Join(writeErrors[id], err)
@@ -89,7 +94,9 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
 		return nil, err
 	}
-	ledger.ReclaimReferences(ledgers)
+	for _, r := range replayers {
+		ledger.ReclaimReferences(ledgers, r.state, r.readSpillsSince(restored.Time))
+	}
 	for _, shard := range ledgers {
 		newestGeneration = max(newestGeneration, slices.Max(shard.Status().CounterpartGenerations))
 	}
@@ -97,7 +104,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)
 	}
 	restored.Generation = max(newestGeneration+1, options.MinGeneration)
-	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...)); err != nil {
+	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
 		return nil, err
 	}
 	if restored.Audit = auditShards(replayers); !restored.Audit.Balanced {
@@ -115,6 +122,10 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		s := shard.archive
 		_, historyErr := s.readOpenNotes()
 		historyErr = errors.Join(historyErr, shard.restoreNames())
+		shard.verifySpills(func(index int, err error) {
+			shard.state.MarkSpillLost(index)
+			historyErr = errors.Join(historyErr, err)
+		})
 		for _, segment := range shard.recorder.GetCatalog().Closed {
 			_, err := s.store.Read(segment)
 			historyErr = errors.Join(historyErr, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/references"
 )
 
 const (
@@ -35,6 +36,7 @@ type shardArchive struct {
 	// manifest is the archive's, as it was when the archive was opened.
 	manifest manifest
 	store    history.Store
+	spills   references.Store
 	// fetchMutex admits one fetch at a time.
 	fetchMutex sync.Mutex
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
@@ -64,7 +66,8 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 	directory := filepath.Join(archiveDirectory, fmt.Sprintf("shard-%04d", id))
 	return &shardArchive{
 		id: id, shardCount: content.ShardCount, manifest: *content, directory: directory,
-		store: history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
+		store:  history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
+		spills: references.Store{Directory: filepath.Join(directory, "references")},
 	}
 }
 

@@ -35,7 +35,9 @@ type indexer struct {
 	hasIntactNames bool
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
-	payments         paymentLog
+	// spillErrors holds, by index, the spills that the archive lacks.
+	spillErrors map[int]error
+	payments    paymentLog
 	// startTime is when payments began to be summed, or zero if that was at the empty shard.
 	startTime time.Time
 	// err is the first failure to write a file during a replay.
@@ -149,6 +151,7 @@ func (s *shardArchive) newIndexer() *indexer {
 	if len(i.damage) > 0 {
 		i.snapshotDistance = 0
 	}
+	i.storeSpills()
 	i.recorder.Observer = func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) }
 	i.recorder.OnClose = func(closed *history.ClosedSegment) {
 		awaitsNotes, err := s.deriveFile(closed)
@@ -210,7 +213,7 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	if fetchErr == nil {
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
-	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
 		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
 }
 

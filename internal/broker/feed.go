@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/references"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,11 +21,12 @@ const spoolFlushInterval = time.Second
 
 func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }
 
-// openSpools also tells each shard where its history is.
+// openSpools also tells each shard where its history and its spills are.
 func (b *broker) openSpools(dataDirectory string) (err error) {
 	maxSize := int64(b.cluster.Broker.FeedRetentionMiB) << 20 / int64(len(b.shards))
+	index := references.NewIndex(filepath.Join(dataDirectory, "references", "index"), b.logger)
 	for _, s := range b.shards {
-		s.history.Store = locateHistory(dataDirectory, s.id)
+		s.history.Store, s.references.Store, s.references.Index = locateHistory(dataDirectory, s.id), locateSpills(dataDirectory, s.id), index
 		if s.spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", formatShardName(s.id)), maxSize); err != nil {
 			return err
 		}
@@ -32,11 +34,12 @@ func (b *broker) openSpools(dataDirectory string) (err error) {
 	return nil
 }
 
-// flushSpools runs until ctx ends, and then closes the spools. It also maintains the history.
+// flushSpools runs until ctx ends, and then closes the spools. It also maintains the history and the spills.
 func (b *broker) flushSpools(ctx context.Context) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { b.maintainHistory(ctx) })
+	maintenance.Go(func() { b.maintainIndex(ctx) })
 	ticker := time.NewTicker(spoolFlushInterval)
 	defer ticker.Stop()
 	for write, stopped := (*feed.Spool).Flush, false; !stopped; {

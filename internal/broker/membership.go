@@ -40,6 +40,9 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 // RemoveBroker implements adminserver.Backend.
 func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	if findMember(b.node.Status().Members, id) != nil {
+		if failure := b.waitUntilFilesAreFetched(ctx, id); failure != nil {
+			return failure
+		}
 		if failure := changeOnBroker(ctx, b, b.getLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/references"
 	"github.com/novellastream/chunkpay/internal/replica"
 )
 
@@ -48,8 +49,8 @@ func replaceFounders(cluster *config.Cluster) error {
 }
 
 // FormatRestored creates the disk of every broker of cluster with the state of
-// shards and the history in stores, and records these brokers as the founders.
-func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores []history.Store) error {
+// shards and the files in stores and spills, and records these brokers as the founders.
+func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores []history.Store, spills []references.Store) error {
 	if err := replaceFounders(cluster); err != nil {
 		return err
 	}
@@ -72,7 +73,8 @@ func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores 
 			})
 			for id, state := range shards {
 				if _, isHosted := hosted.Load(id); isHosted && err == nil {
-					err = stores[id].CopyTo(locateHistory(directory, uint16(id)), state.GetCatalog())
+					err = errors.Join(stores[id].CopyTo(locateHistory(directory, uint16(id)), state.GetCatalog()),
+						spills[id].CopyTo(locateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
 				}
 			}
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/references"
 )
 
 // shard is this broker's copy of one shard. It implements replica.StateMachine.
@@ -16,11 +17,14 @@ type shard struct {
 	id         uint16
 	shardCount uint16
 	// history applies the entries, and ledger is its ledger, for reading.
-	history     *history.Keeper
-	ledger      *ledger.Shard
-	spool       *feed.Spool
-	checkpoints checkpointStore
-	retirements retirementTable
+	history    *history.Keeper
+	ledger     *ledger.Shard
+	references *references.Keeper
+	// restoreCount counts the loaded snapshots, and repairedCount those whose missing files have been requested.
+	restoreCount, repairedCount atomic.Uint64
+	spool                       *feed.Spool
+	checkpoints                 checkpointStore
+	retirements                 retirementTable
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64
@@ -28,7 +32,9 @@ type shard struct {
 
 func newShard(id, shardCount uint16) *shard {
 	keeper := history.NewKeeper(id, shardCount)
-	return &shard{id: id, shardCount: shardCount, history: keeper, ledger: keeper.Ledger}
+	spills := references.NewKeeper(id, keeper.Ledger)
+	keeper.OnSpill = spills.AddFile
+	return &shard{id: id, shardCount: shardCount, history: keeper, ledger: keeper.Ledger, references: spills}
 }
 
 func (s *shard) isServing() bool { return s.servingChanges.Load()%2 == 1 }
@@ -73,7 +79,10 @@ func (s *shard) Apply(index uint64, entry []byte, proposalContext any) error {
 func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.history.Snapshot(), s} }
 
 // Restore implements replica.StateMachine.
-func (s *shard) Restore(snapshot io.Reader) error { return s.history.Restore(snapshot) }
+func (s *shard) Restore(snapshot io.Reader) error {
+	defer s.restoreCount.Add(1)
+	return s.history.Restore(snapshot)
+}
 
 // Reset implements replica.StateMachine.
 func (s *shard) Reset() { s.history.Reset() }
@@ -86,11 +95,11 @@ type singleUseSnapshot struct {
 
 func (s singleUseSnapshot) WriteTo(writer io.Writer) (int64, error) {
 	defer s.snapshot.Release()
-	// A restart does not apply the entries in the snapshot again, so the spool and
-	// the history files must have them. Other brokers have both too, so a failure
+	// A restart does not apply the entries in the snapshot again, so the spool, the
+	// history and the spills must have them. Other brokers have these too, so a failure
 	// is no reason to let the log grow.
-	if err := errors.Join(s.shard.spool.Sync(), s.shard.history.Flush()); err != nil {
-		slog.Error("feed or history cannot be synced", "error", err)
+	if err := errors.Join(s.shard.spool.Sync(), s.shard.history.Flush(), s.shard.references.Flush()); err != nil {
+		slog.Error("feed, history or references cannot be synced", "error", err)
 	}
 	return s.snapshot.WriteTo(writer)
 }

@@ -38,7 +38,7 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *
 	if err := b.keys.reload(); err != nil {
 		b.logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.node.Status(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.erasures.getPurged()}
+	result := description{Replicas: b.describeReplicas(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.erasures.getPurged()}
 	for _, s := range b.shards {
 		result.Ledgers = append(result.Ledgers, s.ledger.Status())
 	}
@@ -54,7 +54,7 @@ func (b *broker) describeBrokers(ctx context.Context) []controlAnswer[descriptio
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
 func (b *broker) CheckReadiness() error {
-	for _, group := range b.node.Status().Groups {
+	for _, group := range b.describeReplicas().Groups {
 		if group.WaitReason != "" {
 			return fmt.Errorf("replica of shard %d waits: %s", group.Group, group.WaitReason)
 		}

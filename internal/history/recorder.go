@@ -51,6 +51,8 @@ type Recorder struct {
 	// OnClose, if set, receives each segment that closes, during Apply. It must
 	// not call the Recorder, and must release the segment.
 	OnClose func(*ClosedSegment)
+	// OnSpill, if set, receives the file of each ledger.EventSpilled, during Apply.
+	OnSpill func(index int, file []byte)
 
 	id      uint16
 	mutex   sync.Mutex
@@ -122,6 +124,11 @@ func (r *Recorder) recordEvent(event *ledger.Event) {
 		// These move credit within the account's total.
 	case ledger.EventDeliveries:
 		r.recordDeliveries(event.Note)
+		return
+	case ledger.EventSpilled:
+		if r.OnSpill != nil {
+			r.OnSpill(int(event.Amount), event.Note)
+		}
 		return
 	case ledger.EventSettled:
 		r.totals.add(event.Account, ChainTotals{Paid: event.Amount, Refunded: event.Refund})

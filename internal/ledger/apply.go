@@ -34,7 +34,7 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 		s.results = &s.discardedResults
 	}
 	s.results.reset()
-	s.operator = ""
+	s.operator, s.recall = "", nil
 	s.prefetchCounterparts(len(s.entry.operations))
 	texts, operationIndex := s.entry.texts, uint32(0)
 	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
@@ -49,6 +49,7 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 			operationIndex++
 		}
 	}
+	s.spillIfFull()
 	s.results = nil
 	s.entryCount, s.historyHash, s.wallMillis = s.entryCount+1, HashEntry(s.historyHash, StripTexts(entry)), s.entry.wallMillis
 	return nil

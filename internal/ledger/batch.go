@@ -99,6 +99,9 @@ func (b *Batch) AppendRequest(request *op.Request) {
 		b.operator = request.Operator
 		b.Append(&op.SetOperator{Operator: request.Operator})
 	}
+	if request.Recall != nil && request.Recall.SpillCount > 0 {
+		b.Append(request.Recall)
+	}
 	operation, text := request.Operation, entryText{operationIndex: uint32(b.operationCount), text: request.Note}
 	if named, hasName := operation.(*op.SetBillAmount); hasName {
 		// The operation keeps the length of the name, which decides the layout of the state.

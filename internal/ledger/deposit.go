@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -37,12 +38,19 @@ func init() {
 	registerHandler((*Shard).chargeBackDeposit)
 }
 
+func newReferenceClaim(account payword.AccountID) referenceClaim {
+	return referenceClaim(binary.LittleEndian.Uint32(account[4:]))
+}
+
 func (s *Shard) claimReference(request *op.ClaimReference, result *Result) protocol.Code {
-	claim := referenceClaim(binary.LittleEndian.Uint32(request.Account[4:]))
-	index, found := s.claims.findRow((*[16]byte)(&request.Reference))
-	if !found {
-		s.claims.editRow(&s.versions, s.claims.insertRow(&s.versions, (*[16]byte)(&request.Reference))).value = claim
-	} else if s.claims.readRow(index).value != claim {
+	claim := newReferenceClaim(request.Account)
+	stored, found, code := s.claims.findRow(s, op.ReferenceKey{Table: op.TableClaims, Reference: request.Reference})
+	switch {
+	case code != protocol.CodeOK:
+		return code
+	case !found:
+		s.claims.setRow(&s.versions, request.Reference, claim)
+	case stored != claim:
 		return protocol.CodeConflict
 	}
 	result.Duplicate = found
@@ -50,17 +58,16 @@ func (s *Shard) claimReference(request *op.ClaimReference, result *Result) proto
 }
 
 // checkRepeat reports whether the reference of operation has been used. If so, it
-// compares the record with expected, and returns the code of the repeat.
+// compares the record with expected, and returns the code of the repeat. It also
+// returns true, with protocol.CodeUnavailable, if it cannot tell.
 func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, result *Result) (code protocol.Code, isRepeat bool) {
 	if _, isDeposit := operation.(*op.Deposit); !isDeposit {
 		expected.kind = operation.Definition().Kind
 	}
-	reference := operation.GetReference()
-	index, found := s.deposits.findRow((*[16]byte)(&reference))
+	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: operation.GetReference()})
 	if !found {
-		return protocol.CodeOK, false
+		return code, code != protocol.CodeOK
 	}
-	record := &s.deposits.readRow(index).value
 	row := s.accounts.readRow(record.accountIndex)
 	if row.key != *operation.RoutingKey() || record.kind != expected.kind || record.requested != expected.requested ||
 		record.class != expected.class || record.flags&flagDisputable != expected.flags {
@@ -72,9 +79,8 @@ func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, re
 
 // storeRecord stores the record that checkRepeat did not find.
 func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
-	reference := operation.GetReference()
 	record.accountIndex = accountIndex
-	s.deposits.editRow(&s.versions, s.deposits.insertRow(&s.versions, (*[16]byte)(&reference))).value = record
+	s.deposits.setRow(&s.versions, operation.GetReference(), record)
 }
 
 // wouldOverflow keeps every balance and every sum of balances in range, because
@@ -135,11 +141,10 @@ func (s *Shard) reserveDisputable(extension *accountExtension, amount int64) boo
 }
 
 func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) protocol.Code {
-	index, found := s.deposits.findRow((*[16]byte)(&chargeback.Reference))
+	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: chargeback.Reference})
 	if !found {
-		return protocol.CodeNotFound
+		return cmp.Or(code, protocol.CodeNotFound)
 	}
-	record := &s.deposits.editRow(&s.versions, index).value
 	row := s.accounts.editRow(&s.versions, record.accountIndex)
 	switch {
 	case row.key != chargeback.Account:
@@ -150,6 +155,7 @@ func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) pro
 		result.Duplicate = true
 	default:
 		record.flags |= flagChargedBack
+		s.deposits.setRow(&s.versions, chargeback.Reference, record)
 		s.takeCredit(row, record.class, record.credited, chargeback.Reference)
 	}
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)

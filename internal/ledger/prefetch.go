@@ -128,7 +128,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 				continue
 			}
 		case *op.ClaimReference:
-			s.claims.prefetchSlot(list, (*[16]byte)(&o.Reference))
+			s.claims.current.prefetchSlot(list, (*[16]byte)(&o.Reference))
 			continue
 		case *op.Redeem:
 			for _, claim := range o.Claims[:min(len(o.Claims), cap(marks)-len(marks))] {
@@ -140,7 +140,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 			}
 		case op.Referenced:
 			reference := o.GetReference()
-			s.deposits.prefetchSlot(list, (*[16]byte)(&reference))
+			s.deposits.current.prefetchSlot(list, (*[16]byte)(&reference))
 		}
 		if key := operation.RoutingKey(); key != nil {
 			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(key))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -130,16 +129,4 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	}
 	s.addCredit(payer, event.Class, refund)
 	return refund
-}
-
-// ReclaimReferences claims the reference of every deposit again. A reference is
-// claimed on its own shard, whose history may end before the deposit.
-func ReclaimReferences(shards []*Shard) {
-	for _, shard := range shards {
-		for index := range shard.deposits.rowCount {
-			deposit := shard.deposits.readRow(index)
-			claim := op.ClaimReference{Reference: deposit.key, Account: shard.accounts.readRow(deposit.value.accountIndex).key}
-			shards[Reference(deposit.key).Shard(shard.shardCount)].claimReference(&claim, new(Result))
-		}
-	}
 }

@@ -39,8 +39,10 @@ type scratch struct {
 	entry   decodedEntry
 	results *Results
 	// operator and text belong to the operation that is being applied.
-	operator         string
-	text             []byte
+	operator string
+	text     []byte
+	// recall is the last one of the entry.
+	recall           *op.Recall
 	message          settlementMessage
 	discardedResults Results
 	event            Event
@@ -97,11 +99,12 @@ type state struct {
 	// plainNamesEnd is the entry count up to which entries may hold names outside their texts.
 	plainNamesEnd uint64
 	billCredits   table[billCreditRow]
-	deposits      keyedTable[depositRecord]
-	claims        keyedTable[referenceClaim]
-	funds         keyedTable[funds]
-	lots          keyedTable[lot]
-	expiries      expiryQueue
+	deposits      referenceTable[depositRecord]
+	claims        referenceTable[referenceClaim]
+	spillState
+	funds    keyedTable[funds]
+	lots     keyedTable[lot]
+	expiries expiryQueue
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]

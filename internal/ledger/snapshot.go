@@ -29,8 +29,7 @@ func (s *Shard) Snapshot() *Snapshot {
 
 	snapshot := &Snapshot{state: s.state, release: sync.OnceFunc(func() { s.snapshotCount.Add(-1) })}
 	snapshot.accounts = keyedTable[account]{table: s.accounts.clone()}
-	snapshot.deposits = keyedTable[depositRecord]{table: s.deposits.clone()}
-	snapshot.claims = keyedTable[referenceClaim]{table: s.claims.clone()}
+	snapshot.deposits, snapshot.claims = s.deposits.cloneRows(), s.claims.cloneRows()
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
 	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil

@@ -67,6 +67,7 @@ func (s *state) Code(c *codec.Codec) {
 	}
 	if s.version >= op.Version2 {
 		c.Fields(24).Uint64(&s.nameRevision).Uint64(&s.erasureCount).Uint64(&s.plainNamesEnd).End()
+		s.codeSpills(c)
 		for index := range codec.List(c, "operators", &s.operators, math.MaxInt32) {
 			c.String("operator", &s.operators[index], math.MaxInt32)
 		}
@@ -119,9 +120,9 @@ type section interface {
 }
 
 func (s *state) listSections() []section {
-	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.table, &s.claims.table, &s.sessions}
+	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.current.table, &s.claims.current.table, &s.sessions}
 	if s.version >= op.Version2 {
-		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table)
+		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table, &s.deposits.previous.table, &s.claims.previous.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -345,8 +346,11 @@ func (s *state) checkStructure() error {
 	for index := range s.sessions.rowCount {
 		require(s.sessions.readRow(index).accountIndex)
 	}
-	for index := range s.deposits.rowCount {
-		require(s.deposits.readRow(index).value.accountIndex)
+	if int(s.evictedSpillCount) > len(s.spills) {
+		return fmt.Errorf("%d of %d spills are evicted", s.evictedSpillCount, len(s.spills))
+	}
+	for row := range s.deposits.listRows() {
+		require(row.value.accountIndex)
 	}
 	for counterpartIndex := range s.counterparts {
 		for _, issued := range s.counterparts[counterpartIndex].issued {

@@ -72,6 +72,11 @@ func (f *FeedClient) ReadHistoryFile(ctx context.Context, shard uint16, segment 
 	return f.readResource(ctx, shard, "history?name="+url.QueryEscape(segment.FormatName()))
 }
 
+// ReadSpill returns the file of the spill with name.
+func (f *FeedClient) ReadSpill(ctx context.Context, shard uint16, name string) ([]byte, error) {
+	return f.readResource(ctx, shard, "history?name="+url.QueryEscape(name))
+}
+
 // ReadOpenItems returns the items of the open segment, as a history file.
 func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error) {
 	return f.readResource(ctx, shard, "history")

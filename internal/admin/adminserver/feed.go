@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -25,6 +26,8 @@ type FeedBackend interface {
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
+	// RecallReferences sets op.Request.Recall in those of requests that need it.
+	RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error
 	// ReadUsage is a linearizable read, on whichever broker leads shard.
 	ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error)
 	// ReadAccountHistory is a linearizable read, on whichever broker leads the account's shard.

@@ -1,6 +1,8 @@
 package op
 
 import (
+	"cmp"
+
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -31,6 +33,8 @@ type Request struct {
 	Operator string
 	// Note is empty or an encoded Note.
 	Note []byte
+	// Recall is needed for an operation with a ReferenceKey, once the shard has spills.
+	Recall *Recall
 }
 
 // Type implements protocol.Message.
@@ -40,6 +44,11 @@ func (*Request) Type() protocol.Type { return TypeRequest }
 func (r *Request) Code(c *codec.Codec) {
 	c.String("operator", &r.Operator, MaxOperatorLength)
 	c.Bytes("note", &r.Note, maxNoteSize)
+	hasRecall := r.Recall != nil
+	if c.Bool(&hasRecall); hasRecall {
+		r.Recall = cmp.Or(r.Recall, new(Recall))
+		r.Recall.Code(c)
+	}
 	if !c.Decoding() {
 		Encode(c, r.Operation)
 	} else if definition := DecodeKind(c); definition != nil {

@@ -1,0 +1,145 @@
+package broker
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/references"
+	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// indexInterval follows a round that has left no backlog.
+	indexInterval = time.Second
+	// spillsPerRound keeps a rebuild of one shard's index from delaying the others.
+	spillsPerRound = 4
+	// spillVerifyInterval reads the 5,000 spills of a shard after three years in about four days.
+	spillVerifyInterval = time.Minute
+)
+
+func locateSpills(dataDirectory string, shard uint16) references.Store {
+	return references.Store{Directory: filepath.Join(dataDirectory, "references", formatShardName(shard))}
+}
+
+// maintainIndex keeps the reference index current until ctx ends, and then closes it.
+func (b *broker) maintainIndex(ctx context.Context) {
+	verifiedAt, lastErrors := time.Now(), make([]string, len(b.shards))
+	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
+		verifies := time.Since(verifiedAt) > spillVerifyInterval
+		if delay = indexInterval; verifies {
+			verifiedAt = time.Now()
+		}
+		for _, s := range b.shards {
+			if verifies {
+				s.references.VerifyNextFile()
+			}
+			backlog, err := s.references.UpdateIndex(spillsPerRound)
+			if err == nil && s.isServing() {
+				err = s.references.DiscardLostSpills()
+			}
+			if err == nil && backlog > 0 {
+				delay = 0
+			} else if err != nil && err.Error() != lastErrors[s.id] {
+				lastErrors[s.id] = err.Error()
+				b.logger.Warn("reference index is behind", "shard", s.id, "backlog", backlog, "error", err)
+			}
+		}
+	}
+	if err := b.shards[0].references.Index.Close(); err != nil {
+		b.logger.Warn("reference index cannot be closed", "error", err)
+	}
+}
+
+type spillName struct {
+	Shard uint16
+	Name  string
+}
+
+var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *broker, request spillName) []byte {
+	return append([]byte{}, b.shards[request.Shard].references.ReadNamedFile(request.Name)...)
+})
+
+func (b *broker) repairSpills(ctx context.Context, s *shard) error {
+	return s.references.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
+		return fetchFromMembers(ctx, b, readSpillMethod, spillName{s.id, references.FormatName(index, checksum)})
+	})
+}
+
+type recallQuery struct {
+	Shard uint16
+	Keys  []op.ReferenceKey
+}
+
+// recallMethod needs no leader, because the ledger checks which spills an answer covers.
+var recallMethod = defineControlMethod("Recall", func(_ context.Context, b *broker, query recallQuery) shardAnswer[[]*op.Recall] {
+	return b.recallLocally(query)
+})
+
+func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Recall]) {
+	s := b.shards[query.Shard]
+	if !s.isServing() && s.ledger.Position().EntryCount == 0 {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.id, s.id)
+		return answer
+	}
+	for _, key := range query.Keys {
+		answer.Result = append(answer.Result, &op.Recall{Key: key})
+	}
+	if err := s.references.Recall(answer.Result); err != nil {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.id, err)
+	}
+	return answer
+}
+
+// recallFromAnyReplica asks this broker, then the leader, and then the others.
+func (b *broker) recallFromAnyReplica(ctx context.Context, query recallQuery) ([]*op.Recall, *protocol.Error) {
+	local := b.recallLocally(query)
+	if local.Failure == nil {
+		return local.Result, nil
+	}
+	ids := []uint16{b.getLeader(query.Shard)}
+	for _, node := range b.listMembers() {
+		if node.ID != b.id && node.ID != ids[0] {
+			ids = append(ids, node.ID)
+		}
+	}
+	for _, id := range ids {
+		if answer, failure := recallMethod.callBroker(ctx, b, id, query, protocol.CodeUnavailable); failure == nil && answer.Failure == nil {
+			return answer.Result, nil
+		}
+	}
+	return nil, local.Failure
+}
+
+// RecallReferences implements adminserver.FeedBackend.
+func (b *broker) RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error {
+	queries, targets := make([]recallQuery, len(b.shards)), make([][]*op.Request, len(b.shards))
+	for _, routed := range requests {
+		if request, isRequest := routed.Message.(*op.Request); isRequest {
+			if key, found := op.FindReferenceKey(request.Operation); found {
+				queries[routed.Shard] = recallQuery{routed.Shard, append(queries[routed.Shard].Keys, key)}
+				targets[routed.Shard] = append(targets[routed.Shard], request)
+			}
+		}
+	}
+	failures := make([]*protocol.Error, len(b.shards))
+	var lookups sync.WaitGroup
+	for shard, query := range queries {
+		if len(query.Keys) > 0 {
+			lookups.Go(func() {
+				var recalls []*op.Recall
+				recalls, failures[shard] = b.recallFromAnyReplica(ctx, query)
+				for index, recall := range recalls {
+					targets[shard][index].Recall = recall
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	return cmp.Or(failures...)
+}

@@ -1,0 +1,65 @@
+package process_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// writeMonth returns a deposit file whose accounts all belong to one shard, which therefore spills early.
+func (h *harness) writeMonth(month, rowCount int) string {
+	var rows strings.Builder
+	key := testutil.Must(h.Config.LoadAccountKey())
+	rows.WriteString("account,amount,class,reference\n")
+	for number := 0; rowCount > 0; number++ {
+		if account := fmt.Sprint("viewer-", number); payword.DeriveAccountID(key, account).Shard(h.Config.ShardCount) == 0 {
+			fmt.Fprintf(&rows, "%s,10,cash,month-%d-%d\n", account, month, number)
+			rowCount--
+		}
+	}
+	path := filepath.Join(h.t.TempDir(), "deposits.csv")
+	testutil.RequireNoError(h.t, os.WriteFile(path, []byte(rows.String()), 0o600))
+	return path
+}
+
+func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
+	const rowCount = 35_000
+	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+	h := startReleasedCluster(t, release)
+	months := []string{h.writeMonth(1, rowCount), h.writeMonth(2, rowCount)}
+	testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, "deposit --csv "+months[0]))
+	h.restartInTurn(current, h.ListNodes())
+	h.requireOutput("deposit --csv "+months[1], true, "")
+	requireNoSecondCredit := func() {
+		t.Helper()
+		h.requireOutput("deposit --csv "+months[0], true, "")
+		testutil.RequireEqual(t, "deposited cash", testutil.Must(h.admin.RunAudit(h.ctx)).Totals.Deposited.Cash, 2*rowCount*10)
+	}
+	requireNoSecondCredit()
+	if paths := h.listPaths("data/broker-1/references/shard-0000/*"); len(paths) < 3 {
+		t.Fatalf("the spills are %q, expected those of both months", paths)
+	}
+
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		testutil.RequireNoError(t, h.Kill(broker))
+		testutil.RequireNoError(t, h.WipeDisk(broker))
+		testutil.RequireNoError(t, h.RestartWith(broker, current))
+		testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, broker))
+	}
+	requireNoSecondCredit()
+
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore", true, "Restored")
+	h.applyToBrokers(func(broker config.Identity) error { return h.RestartWith(broker, current) })
+	requireNoSecondCredit()
+	h.requireBalancedAudit()
+}
