@@ -34,6 +34,8 @@ export class PeerCache {
   #retained: [Chunk, Bytes][] = [];
   #retainedBytes = 0;
   #isClosed = false;
+  /** Settles when the session has stored every chunk that was passed to it. */
+  #adding: Promise<unknown> = Promise.resolve();
   #expectsPeers = false;
   #firstSearchEndsAtMs: number | undefined;
   /** The bytes from peers so far, and when they last grew. */
@@ -103,6 +105,8 @@ export class PeerCache {
   }
 
   async #readOnce(chunks: Chunk[], getSlackSeconds: () => number, signal: AbortSignal): Promise<(Bytes | undefined)[]> {
+    // A gap behind the peer's position would make it announce that it holds nothing.
+    await waitWhile(this.#adding, () => this.#mayWait(getSlackSeconds()));
     // A read would move the peer's position back to a segment that the player has abandoned.
     if (!this.#session || signal.aborted) return [];
     const controller = new AbortController();
@@ -117,7 +121,11 @@ export class PeerCache {
 
   /** Caches a verified chunk. The caller must not change `data` or transfer its buffer. */
   add(chunk: Chunk, data: Bytes): void {
-    if (this.#session) this.#session.addChunk(encodeId(chunk), data).catch(() => undefined);
+    if (this.#session)
+      this.#adding = Promise.all([
+        this.#adding,
+        this.#session.addChunk(encodeId(chunk), data).catch(() => undefined),
+      ]).then(() => undefined);
     else if (!this.#isClosed && (this.#retainedBytes += data.length) <= MAX_RETAINED_BYTES)
       this.#retained.push([chunk, data]);
   }

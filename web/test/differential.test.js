@@ -57,7 +57,14 @@ function expectSecondCdn({ cdn, state }) {
 // which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
 // The longest cases come first.
 const CASES = {
-  "60 s offline": { players: ALL_PLAYERS, run: goOffline },
+  "60 s offline": {
+    players: ALL_PLAYERS,
+    // With its default of 3 attempts, plain dash.js never resumes.
+    config: {
+      dashConfig: { streaming: { retryAttempts: { MediaSegment: 100 }, retryIntervals: { MediaSegment: 700 } } },
+    },
+    run: goOffline,
+  },
   "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
   "an origin that is down for 40 s, with the default buffer": {
     config: { bufferSeconds: 0 },

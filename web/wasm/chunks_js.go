@@ -12,8 +12,6 @@ func (s *session) readChunks(arguments []js.Value) (any, error) {
 	ids := convertArray(arguments[0], decodeKey)
 	ctx, release := newSignalContext(arguments[1])
 	defer release()
-	ctx, stopWaiting := context.WithCancel(ctx)
-	defer stopWaiting()
 	// The page has these pages already. Loading them first lets a read that may not wait find a cached chunk.
 	for _, id := range ids {
 		if _, err := s.Title.LoadChunk(context.Background(), id); err != nil {
@@ -21,19 +19,15 @@ func (s *session) readChunks(arguments []js.Value) (any, error) {
 		}
 	}
 	parts := make([]any, len(ids))
-	hasReserved := false
+	isWaiting := true
 	for index, id := range ids {
-		err := s.Peer.WaitForChunk(ctx, id)
-		// The store's arrays never change, so the page may read them.
-		if parts[index] = s.store.chunks.Call("get", encodeKey(id)); err == nil || hasReserved {
-			continue
-		}
-		// The player needs the whole segment, so one request to the origin takes all that is still missing.
-		hasReserved = true
-		stopWaiting()
-		for _, id := range ids[index:] {
+		// The player needs the whole segment, so after the first miss the origin sends all that is missing. The
+		// position stays at that chunk, because the Peer announces the run of cached chunks that ends there.
+		if isWaiting = isWaiting && s.Peer.WaitForChunk(ctx, id) == nil; !isWaiting {
 			s.Peer.ReserveChunk(id)
 		}
+		// The store's arrays never change, so the page may read them.
+		parts[index] = s.store.chunks.Call("get", encodeKey(id))
 	}
 	return parts, nil
 }
