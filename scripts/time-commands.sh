@@ -36,8 +36,6 @@ write_deposits() {
 
 call_api() { curl --silent --show-error --fail --cacert cluster/keys/ca.crt -H "Authorization: Bearer $token" "https://$host:7101$1" "${@:2}"; }
 
-deposit_and_print_statement() { chunkpay deposit "$1" 1000 && chunkpay statement "$1"; }
-
 start_cluster() {
 	"$binary" up >up.log 2>&1 &
 	cluster_pid=$!
@@ -78,15 +76,12 @@ time_command 'GET escrow' 3 call_api /v1/accounts/viewer-$((account_count - 1))/
 time_command 'POST balances, 10,000 items' 3 call_api /v1/balances -d "{\"items\":[$(seq -s, -f '"%g"' 10000)]}"
 time_command 'GET /metrics' 3 call_api /metrics
 time_command 'GET /readyz' 3 call_api /readyz
-time_command 'statement, with no archive' 3 chunkpay statement viewer-@
-time_command 'backup: first, then no backlog' 3 chunkpay backup
 time_command statement 3 chunkpay statement viewer-@
-time_command 'deposit, then statement' 3 deposit_and_print_statement viewer-@
-"$binary" backup --follow >follow.log 2>&1 &
-follower_pid=$!
-until grep -q 'following' follow.log; do kill -0 "$follower_pid" && sleep 0.05; done
-time_command 'statement, with backup --follow' 3 chunkpay statement viewer-@
-stop_process "$follower_pid"
+time_command 'GET statement' 3 call_api /v1/accounts/viewer-@/statement
+time_command 'GET statement, as the viewer' 3 curl --silent --show-error --fail --cacert cluster/keys/ca.crt \
+	-H "Authorization: Bearer $(chunkpay login-token viewer-1)" "https://$host:7200/v1/statement"
+time_command savings 3 chunkpay savings
+time_command 'backup: first, then no backlog' 3 chunkpay backup
 time_command 'audit --offline' 1 chunkpay audit --offline
 time_command rings 1 chunkpay rings
 time_command 'events, one shard' 1 chunkpay events --shard 0

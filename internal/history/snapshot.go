@@ -3,12 +3,16 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"time"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -16,14 +20,15 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// A snapshot is that of the ledger, followed by a trailer: a magic string and one
-// block. Releases without a history ignore the trailer, so replicas of different
+// A snapshot is that of the ledger, followed by a trailer: a magic string, the
+// count and the memory image of the accounts' totals, and a block with the rest. Releases without a history ignore the trailer, so replicas of different
 // releases can exchange snapshots. Without a trailer, the history starts there.
 const (
 	trailerMagic = "chunkpay history state 1\n"
 	// readBufferSize is at least that of ledger.Shard.Restore, which then uses this
 	// buffer instead of its own, and so leaves the trailer in it.
 	readBufferSize = 1 << 20
+	rowSize        = int(unsafe.Sizeof(accountTotals{}))
 )
 
 // Snapshot is an immutable view of a Recorder, until Release.
@@ -66,12 +71,40 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	if err != nil {
 		return size, err
 	}
-	const estimatedRowSize = 32
-	data := append(make([]byte, 0, estimatedRowSize*len(s.trailer.rows)), trailerMagic...)
-	trailerSize, err := output.Write(appendChecksum(codec.Append(data, &s.trailer), len(trailerMagic), 0))
-	return size + int64(trailerSize), err
+	rows := viewRows(s.trailer.rows)
+	header := binary.LittleEndian.AppendUint64([]byte(trailerMagic), uint64(len(s.trailer.rows)))
+	for _, data := range [][]byte{header, rows, appendChecksum(codec.Append(nil, &s.trailer), 0, xxh3.Hash(rows))} {
+		partSize, err := output.Write(data)
+		if size += int64(partSize); err != nil {
+			return size, err
+		}
+	}
+	return size, nil
 }
 
+// viewRows returns the memory of rows, which have no padding. Encoding them field
+// by field took 6% of a broker's CPU time.
+func viewRows(rows []accountTotals) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*rowSize)
+}
+
+func (t *trailer) decode(data []byte) error {
+	data, hasMagic := bytes.CutPrefix(data, []byte(trailerMagic))
+	var rowCount uint64
+	c := codec.NewDecoder(data)
+	if c.Uint64(&rowCount); !hasMagic || rowCount > uint64(len(c.Buffer())/rowSize) {
+		return errors.New("invalid header")
+	}
+	t.rows = make([]accountTotals, rowCount)
+	c.Array(viewRows(t.rows))
+	content, err := verifyChecksum(c.Buffer(), xxh3.Hash(viewRows(t.rows)))
+	if err != nil {
+		return err
+	}
+	return codec.Decode(content, t)
+}
+
+// Code encodes all but the rows.
 func (t *trailer) Code(c *codec.Codec) {
 	catalog := &t.catalog
 	for index := range codec.List(c, "segments", &catalog.Closed, math.MaxInt32) {
@@ -94,10 +127,6 @@ func (t *trailer) Code(c *codec.Codec) {
 	}
 	t.payments.code(c)
 	op.CodeDeliveries(c, &t.deliveries)
-	for index := range codec.List(c, "accounts", &t.rows, math.MaxInt32) {
-		c.Array(t.rows[index].account[:])
-		t.rows[index].code(c)
-	}
 	for index := range codec.List(c, "items", &t.items, math.MaxInt32) {
 		item := &t.items[index]
 		c.Array(item.account[:])
@@ -131,15 +160,7 @@ func (r *Recorder) Restore(input io.Reader) error {
 	defer restored.Release()
 	t := trailer{catalog: Catalog{Open: newEmptySegment(restored.Position(), restored.Time().UnixMilli())}}
 	if len(data) > 0 {
-		block, hasMagic := bytes.CutPrefix(data, []byte(trailerMagic))
-		content, err := verifyChecksum(block, 0)
-		if !hasMagic {
-			err = errors.New("unknown magic string")
-		}
-		if err == nil {
-			err = codec.Decode(content, &t)
-		}
-		if err != nil {
+		if err := t.decode(data); err != nil {
 			return fmt.Errorf("%w: history trailer: %w", ledger.ErrCorruptSnapshot, err)
 		}
 	}

@@ -28,8 +28,9 @@ type accountTotals struct {
 type totalsTable struct {
 	// rows is in order of first addition, which is the same on all replicas.
 	rows []accountTotals
-	// slots is an index with linear probing. Each holds a row index plus 1, or 0.
-	slots []uint32
+	// slots is an index with linear probing. A slot is 0, or has the
+	// account's hash and the row index plus 1, so that a probe reads no other row.
+	slots []uint64
 	// pending holds the additions that are not in rows yet.
 	pending      []accountTotals
 	prefetchList prefetch.List
@@ -45,38 +46,42 @@ func (t *totalsTable) flush() {
 	if 2*(len(t.rows)+len(t.pending)) >= len(t.slots) {
 		t.growIndex()
 	}
-	var homes [batchSize]int
+	var hashes [batchSize]uint32
 	for index := range t.pending {
-		homes[index] = t.findHome(&t.pending[index].account)
-		prefetch.Add(&t.prefetchList, &t.slots[homes[index]])
+		hashes[index] = hashAccount(&t.pending[index].account)
+		prefetch.Add(&t.prefetchList, &t.slots[t.findHome(hashes[index])])
 	}
 	t.prefetchList.Flush()
-	for _, home := range homes[:len(t.pending)] {
-		if slot := t.slots[home]; slot != 0 {
-			prefetch.Add(&t.prefetchList, &t.rows[slot-1])
+	for _, hash := range hashes[:len(t.pending)] {
+		if slot := *t.findSlot(hash, nil); slot != 0 {
+			prefetch.Add(&t.prefetchList, &t.rows[uint32(slot)-1])
 		}
 	}
 	t.prefetchList.Flush()
 	for index := range t.pending {
 		addition := &t.pending[index]
-		if slot := t.findSlot(&addition.account, homes[index]); *slot != 0 {
-			t.rows[*slot-1].add(&addition.ChainTotals)
+		if slot := t.findSlot(hashes[index], &addition.account); *slot != 0 {
+			t.rows[uint32(*slot)-1].add(&addition.ChainTotals)
 		} else {
 			t.rows = append(t.rows, *addition)
-			*slot = uint32(len(t.rows))
+			*slot = uint64(hashes[index])<<32 | uint64(len(t.rows))
 		}
 	}
 	t.pending = t.pending[:0]
 }
 
-func (t *totalsTable) findHome(account *payword.AccountID) int {
-	return int(maphash.Bytes(hashSeed, account[:]) & uint64(len(t.slots)-1))
+func hashAccount(account *payword.AccountID) uint32 {
+	return uint32(maphash.Bytes(hashSeed, account[:]))
 }
 
+func (t *totalsTable) findHome(hash uint32) int { return int(hash) & (len(t.slots) - 1) }
+
 // findSlot returns the slot of account, or the empty slot that it would take.
-func (t *totalsTable) findSlot(account *payword.AccountID, home int) *uint32 {
-	for index := home; ; index = (index + 1) & (len(t.slots) - 1) {
-		if slot := &t.slots[index]; *slot == 0 || t.rows[*slot-1].account == *account {
+// With a nil account, it compares only hash.
+func (t *totalsTable) findSlot(hash uint32, account *payword.AccountID) *uint64 {
+	for index := t.findHome(hash); ; index = (index + 1) & (len(t.slots) - 1) {
+		slot := &t.slots[index]
+		if *slot == 0 || uint32(*slot>>32) == hash && (account == nil || t.rows[uint32(*slot)-1].account == *account) {
 			return slot
 		}
 	}
@@ -87,20 +92,17 @@ func (t *totalsTable) growIndex() {
 	for slotCount <= 2*(len(t.rows)+len(t.pending)) {
 		slotCount *= 2
 	}
-	t.slots = make([]uint32, slotCount)
-	for row := range t.rows {
-		index := t.findHome(&t.rows[row].account)
-		for t.slots[index] != 0 {
-			index = (index + 1) & (slotCount - 1)
-		}
-		t.slots[index] = uint32(row + 1)
+	t.slots = make([]uint64, slotCount)
+	for index := range t.rows {
+		hash := hashAccount(&t.rows[index].account)
+		*t.findSlot(hash, &t.rows[index].account) = uint64(hash)<<32 | uint64(index+1)
 	}
 }
 
 // findRow returns the index in rows of account. The table must be flushed.
 func (t *totalsTable) findRow(account payword.AccountID) (index int, found bool) {
-	slot := *t.findSlot(&account, t.findHome(&account))
-	return int(slot) - 1, slot != 0
+	slot := *t.findSlot(hashAccount(&account), &account)
+	return int(uint32(slot)) - 1, slot != 0
 }
 
 func (t *totalsTable) copyRows() []accountTotals {
