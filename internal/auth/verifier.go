@@ -33,16 +33,21 @@ type Rules struct {
 // is safe for concurrent use.
 type Verifier struct {
 	KeySet
-	rules  Rules
-	parser *jwt.Parser
+	// ReadClock returns the time against which tokens expire. It may be replaced before the first use.
+	ReadClock func() time.Time
+	rules     Rules
+	parser    *jwt.Parser
 }
 
 // NewVerifier returns a Verifier for the tokens that keys have signed.
 func NewVerifier(keys KeySet, rules Rules) *Verifier {
-	return &Verifier{KeySet: keys, rules: rules, parser: jwt.NewParser(
+	v := &Verifier{KeySet: keys, ReadClock: time.Now, rules: rules}
+	v.parser = jwt.NewParser(
 		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
 		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(rules.Audience), jwt.WithLeeway(maxClockSkew),
-	)}
+		jwt.WithTimeFunc(func() time.Time { return v.ReadClock() }),
+	)
+	return v
 }
 
 // VerifyToken returns the claims of token, or a refusal that names the cause. With a
@@ -56,7 +61,7 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	claims := new(Claims)
 	// The parser has reported an invalid expiry in err.
 	claims.ExpiresAt, _ = content.GetExpirationTime()
-	if err == nil && !time.Now().Before(claims.ExpiresAt.Time) {
+	if err == nil && !v.ReadClock().Before(claims.ExpiresAt.Time) {
 		// The leeway is for nbf. A gateway enforces the exact expiry on open connections.
 		err = jwt.ErrTokenExpired
 	} else if err == nil {
@@ -74,7 +79,7 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 		return nil, protocol.Errorf(protocol.CodeLoginExpired, "token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
 	case errors.Is(err, jwt.ErrTokenNotValidYet):
 		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "token's nbf is more than %v after the service's time, %s",
-			maxClockSkew, time.Now().UTC().Format(time.RFC3339))
+			maxClockSkew, v.ReadClock().UTC().Format(time.RFC3339))
 	default:
 		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "%v", err)
 	}

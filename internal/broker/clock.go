@@ -60,3 +60,6 @@ func (c *clusterClock) recordOffsets(offsets []time.Duration, minCount int) (agr
 	}
 	return 0, false
 }
+
+// ReadClock implements adminserver.Backend.
+func (b *broker) ReadClock() time.Time { return b.clock.now() }

@@ -40,7 +40,7 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(time.Now(), query.DayCount)
+	statement := accountHistory.BuildStatement(b.clock.now(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

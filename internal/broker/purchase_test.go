@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -72,10 +73,8 @@ func TestWrongClockOfTheLeaderDoesNotDateAPurchase(t *testing.T) {
 	for shard := range uint16(testShardCount) {
 		buyers = append(buyers, f.createAccount(shard), f.createAccount(shard))
 	}
+	testutil.RequireNoError(t, f.cluster.Terminate(cluster.Broker(1)))
 	for round, offset := range []time.Duration{-2 * time.Hour, 300 * 24 * time.Hour} {
-		if round == 0 {
-			testutil.RequireNoError(t, f.cluster.Terminate(cluster.Broker(1)))
-		}
 		ctx, stop := context.WithCancel(t.Context())
 		stopped := make(chan error)
 		go func() {
@@ -100,6 +99,9 @@ func TestWrongClockOfTheLeaderDoesNotDateAPurchase(t *testing.T) {
 			boughtAt.Before(start.Add(-10*time.Second)) || boughtAt.After(time.Now().Add(10*time.Second)) {
 			t.Errorf("with a clock offset of %v, the spend has code %v and its hour starts at %v, expected %v", offset, code, boughtAt, start)
 		}
+		only := *f.cluster.Config
+		only.Brokers = only.Brokers[:1]
+		require(require(adminclient.New(&only, ""))(f).GetAccount(f.Context(), buyer.subject))(f) // Its token lasts a day.
 		stop()
 		testutil.RequireNoError(t, <-stopped)
 	}

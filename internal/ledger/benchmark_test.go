@@ -165,11 +165,23 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 // settlement included, with 875,000 open chains on each shard.
 func BenchmarkApply(b *testing.B) {
 	g := newLoadGenerator(b, benchmarkAccountCount, benchmarkViewerCount)
+	g.upgradeShards()
 	for round := range 1750 {
 		g.openBatch(uint16(round%2), 1000)
 	}
+	g.runBatchBenchmarks(b, "batch=")
+	for _, viewers := range g.viewers {
+		for _, d := range viewers {
+			d.session, d.sequence = payword.NewClientSession(), 0
+			d.applyOpen(d.buildOpen(d.account, 1))
+		}
+	}
+	g.runBatchBenchmarks(b, "client-sessions/batch=")
+}
+
+func (g *loadGenerator) runBatchBenchmarks(b *testing.B, prefix string) {
 	for _, size := range []int{8, 64, 1024} {
-		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
+		b.Run(fmt.Sprint(prefix, size), func(b *testing.B) {
 			g.t, g.elapsed, g.entryBytes = b, 0, 0
 			operationCount := 0
 			for shard := uint16(0); operationCount < b.N; shard = 1 - shard {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/savings"
@@ -12,7 +11,7 @@ import (
 )
 
 func (s *Server) handleSavings(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	query, err := savings.ParseQuery(request.URL.Query(), time.Now())
+	query, err := savings.ParseQuery(request.URL.Query(), s.options.Backend.ReadClock())
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}

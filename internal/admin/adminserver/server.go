@@ -38,6 +38,8 @@ type Backend interface {
 	FeedBackend
 	// BuildRequest returns the message that carries request to the leader of shard.
 	BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error)
+	// ReadClock returns the time on which the brokers agree.
+	ReadClock() time.Time
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *admin.Status
@@ -118,6 +120,7 @@ func New(options Options) (*Server, error) {
 	if err := errors.Join(verifierErr, keyErr); err != nil {
 		return nil, err
 	}
+	verifier.ReadClock = options.Backend.ReadClock
 	s := &Server{
 		options: options, verifier: verifier, accountKey: accountKey,
 		mux: http.NewServeMux(), slots: make(chan struct{}, maxConcurrentRequests),

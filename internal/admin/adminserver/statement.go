@@ -2,7 +2,6 @@ package adminserver
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/history"
@@ -19,7 +18,7 @@ func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *prot
 	if failure != nil {
 		return nil, failure
 	}
-	return accountHistory.BuildStatement(time.Now(), dayCount), nil
+	return accountHistory.BuildStatement(s.options.Backend.ReadClock(), dayCount), nil
 }
 
 func (s *Server) handleHistory(request *http.Request, _ *writeLog) (any, *protocol.Error) {
