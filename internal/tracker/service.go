@@ -26,6 +26,9 @@ const (
 	// maxSilentSweeps ends the session of a gateway that has lost power, and with it the
 	// introductions to its viewers. Gateways send a packet at least once a second.
 	maxSilentSweeps = 3
+	// maxAccountUploaders keeps an account that connects to many gateways from crowding
+	// the other uploaders out of a swarm.
+	maxAccountUploaders = 16
 	// prefetchDistance is the number of members by which a sweep's memory requests lead.
 	prefetchDistance = 8
 )
@@ -47,6 +50,8 @@ type Service struct {
 	routes map[wire.Route]*Session
 	// offerBuckets holds only the buckets that were not full at the last sweep.
 	offerBuckets map[payword.AccountID]ratelimit.Bucket
+	// uploaderCounts holds the number of admitted members of each account that has any.
+	uploaderCounts map[payword.AccountID]uint8
 	// unflushed holds the sessions whose output waits for flushTimer.
 	unflushed   []*Session
 	pacer       pacing.Pacer
@@ -62,7 +67,7 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s := &Service{
 		startTime: time.Now(), offerLimit: offerLimit, flushDelay: window / 2, pacer: pacing.NewRouterPacer(window),
 		tracker: New(rand.Uint64()), sessions: make(map[*Session]struct{}), routes: make(map[wire.Route]*Session),
-		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket),
+		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket), uploaderCounts: make(map[payword.AccountID]uint8),
 	}
 	s.flushTimer = pacing.NewStoppedTimer(func() {
 		s.mutex.Lock()
@@ -79,6 +84,23 @@ func (s *Service) flushLocked() {
 	}
 	clear(s.unflushed)
 	s.unflushed = s.unflushed[:0]
+}
+
+// admitUploader reports whether member is, or may become, one of its account's uploaders.
+func (s *Service) admitUploader(member *Member) bool {
+	if account := member.Handle.Account; !member.admitted && s.uploaderCounts[account] < maxAccountUploaders {
+		member.admitted = true
+		s.uploaderCounts[account]++
+	}
+	return member.admitted
+}
+
+func (s *Service) releaseUploader(member *Member) {
+	if account := member.Handle.Account; member.admitted {
+		if s.uploaderCounts[account]--; s.uploaderCounts[account] == 0 {
+			delete(s.uploaderCounts, account)
+		}
+	}
 }
 
 // Run keeps the index current until ctx ends.

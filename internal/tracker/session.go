@@ -182,6 +182,7 @@ func (g *Session) findMember(slot int) *Member {
 func (g *Session) removeMember(slot int) {
 	if member := g.findMember(slot); member != nil {
 		g.service.tracker.Remove(member)
+		g.service.releaseUploader(member)
 		g.members[slot] = nil
 		g.service.memberCount--
 	}
@@ -206,7 +207,9 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	member.Handle.Account = state.Account
+	if member.Handle.Account = state.Account; state.Announce.SpareKbps > 0 && !g.service.admitUploader(member) {
+		state.Announce.SpareKbps = 0
+	}
 	g.service.tracker.Announce(member, &state.Announce, now-time.Duration(state.AgeMillis)*time.Millisecond)
 	if state.AgeMillis > 0 {
 		g.service.tracker.Refresh(member, now)

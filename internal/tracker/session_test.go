@@ -68,6 +68,24 @@ func TestNewConnectionOfAGatewayReplacesItsOldOne(t *testing.T) {
 	testutil.RequireEqual(t, "owner of the route", service.routes[1], replacement.Session)
 }
 
+func TestUploadersOfAnAccountAreLimitedAcrossGateways(t *testing.T) {
+	service := newTestService()
+	var gateways []*fakeGateway
+	announce := func(g *fakeGateway) { g.send(1, &wire.Member{Announce: newAnnounce(0, 1000)}, false) }
+	for route := range wire.Route(2 * maxAccountUploaders) {
+		gateways = append(gateways, connectGateway(t, service, route))
+		announce(gateways[route])
+	}
+	testutil.RequireEqual(t, "uploaders", service.tracker.UploaderCount(), maxAccountUploaders)
+	gateways[0].Session.Close()
+	announce(gateways[maxAccountUploaders])
+	testutil.RequireEqual(t, "uploaders after one has replaced another", service.tracker.UploaderCount(), maxAccountUploaders)
+	for _, g := range gateways {
+		g.Session.Close()
+	}
+	testutil.RequireEqual(t, "remaining accounts", len(service.uploaderCounts), 0)
+}
+
 func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newTestService()

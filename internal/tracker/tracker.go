@@ -71,6 +71,8 @@ type Member struct {
 	transports                      uint8
 	// listed is true while the member is in the lists of swarm.
 	listed bool
+	// admitted is true if a Service counts the member among the uploaders of its account.
+	admitted bool
 	// slots holds the member's index in each list that contains it.
 	slots [listKindCount]int32
 }
