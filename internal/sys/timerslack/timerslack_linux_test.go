@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -13,12 +14,15 @@ import (
 
 const childVariable = "TIMERSLACK_TEST_CHILD"
 
+// The main goroutine keeps the main thread, so that Raise runs on another.
+func init() { runtime.LockOSThread() }
+
 func TestRaiseRestartsOnceWithTheNewSlack(t *testing.T) {
 	if os.Getenv(childVariable) != "" {
 		fmt.Println("start", os.Getpid())
 		err := Raise(3 * time.Millisecond)
 		slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-		fmt.Println("slack", slack, err)
+		fmt.Println("slack", slack, err, deathSignal)
 		return
 	}
 	if slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); time.Duration(slack) != defaultSlack {
@@ -26,11 +30,12 @@ func TestRaiseRestartsOnceWithTheNewSlack(t *testing.T) {
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1")
+	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	output, err := child.Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if expected := fmt.Sprintf("start %[1]d\nstart %[1]d\nslack 3000000 <nil>\n", child.Process.Pid); !strings.HasPrefix(string(output), expected) {
+	if expected := fmt.Sprintf("start %[1]d\nstart %[1]d\nslack 3000000 <nil> 9\n", child.Process.Pid); !strings.HasPrefix(string(output), expected) {
 		t.Errorf("output = %q, expected it to start with %q", output, expected)
 	}
 }
