@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +44,9 @@ type eventReader struct {
 	entryEvents []Event
 	// openNotes is the file openNotesName, and closedNotes the history file last read.
 	openNotes, closedNotes noteIndex
+	// cursorBeforeGap and closedBeforeGap describe the replay before the last gap.
+	cursorBeforeGap Cursor
+	closedBeforeGap []history.Segment
 }
 
 // ReplayShard passes to observe the events of shard that come after the cursor
@@ -63,6 +67,7 @@ func (a *Archive) ReplayShard(ctx context.Context, shard uint16, after Cursor, o
 		}
 	}
 	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
+	r.beforeGap = func() { r.cursorBeforeGap, r.closedBeforeGap = r.cursor, slices.Clone(r.recorder.GetCatalog().Closed) }
 	err := r.advance(ctx, nil)
 	if errors.Is(err, errAwaitsNotes) {
 		err = nil
@@ -129,16 +134,47 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		return
 	}
 	r.observe(&Event{Shard: r.archive.id, Cursor: r.cursor, Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}})
-	startCount := max(before.Position().EntryCount, r.after.EntryCount)
 	open, openRecords := r.recorder.ListOpenItems()
 	closed := r.recorder.GetCatalog().Closed
-	for _, segment := range history.Merge(r.archive.getCatalog().listSegments(), append(slices.Clip(closed), open)) {
+	startCount := r.after.EntryCount
+	if !r.after.isAfter(r.cursorBeforeGap) {
+		startCount = min(before.Position().EntryCount, countSharedEntries(r.closedBeforeGap, closed))
+	}
+	// The archive deletes the segments that a later restore has discarded.
+	listed, endCount := r.archive.getCatalog().listSegments(), r.cursor.EntryCount
+	if r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && len(closed) > 0 {
+		// Brokers forget old segments, and the archive does not.
+		recent := slices.DeleteFunc(slices.Clone(listed), func(segment history.Segment) bool { return segment.End.EntryCount <= closed[0].Start.EntryCount })
+		endCount = min(endCount, countSharedEntries(closed, recent))
+	}
+	for _, segment := range history.Merge(listed, append(slices.Clip(closed), open)) {
 		if segment == open {
 			r.emitItems(openRecords, startCount)
-		} else if segment.End.EntryCount > startCount && segment.Start.EntryCount < r.cursor.EntryCount {
+		} else if findLastItemEntry(segment) > startCount && segment.Start.EntryCount < endCount {
 			r.emitItems(r.readRecords(segment), startCount)
 		}
 	}
+}
+
+// countSharedEntries returns the count of entries after which a restore or an
+// override made later differ from earlier, or the maximum if none did.
+func countSharedEntries(earlier, later []history.Segment) uint64 {
+	for _, segment := range later {
+		hasSameEnd := func(other history.Segment) bool { return other.End == segment.End }
+		if segment.End.Generation != segment.Start.Generation && !slices.ContainsFunc(earlier, hasSameEnd) {
+			return findLastItemEntry(segment)
+		}
+	}
+	return math.MaxUint64
+}
+
+// findLastItemEntry returns the count of the last entry of segment that can have
+// items. The entry that starts a generation ends a segment, and has none.
+func findLastItemEntry(segment history.Segment) uint64 {
+	if segment.End.Generation != segment.Start.Generation {
+		return segment.End.EntryCount - 1
+	}
+	return segment.End.EntryCount
 }
 
 // emitItems emits the items of the entries after startCount, up to the cursor.
