@@ -18,7 +18,7 @@ func TestPromisesPageIsCurrent(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	var sources strings.Builder
 	testutil.RequireNoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.Name() == ".git" || entry.Name() == "bin" || entry.Name() == "node_modules") {
+		if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "bin" || entry.Name() == "node_modules") {
 			return filepath.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, "_test.go") {

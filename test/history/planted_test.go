@@ -62,6 +62,14 @@ var plantedBugs = []struct {
 		Original: "s.addCredit(row, record.class, refund)", Replacement: "s.addCredit(row, record.class, 2*refund)",
 	}, []string{"kill"}},
 	{planted.Bug{
+		Name: "invoice takes deposits", File: "ledger/finance.go",
+		Original: ", funds.getHoldings(account, payword.Cash)-funds.cashDeposits)", Replacement: ", funds.getHoldings(account, payword.Cash))",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "correction takes half", File: "ledger/finance.go",
+		Original: "lot{remaining: amount,", Replacement: "lot{remaining: amount / 2,",
+	}, []string{"kill"}},
+	{planted.Bug{
 		Name: "unknown outcome is reported as refused", File: "replica/core/leadership.go",
 		Original: "complete(proposal.Done, ErrUnknownOutcome)", Replacement: "complete(proposal.Done, refusal)",
 	}, []string{"one-way", "split"}},
