@@ -92,7 +92,7 @@ func (b *broker) finishUpgrade(ctx context.Context) error {
 	}
 	if b.canUpgrade.Load() && !b.settings.Load().hasWindows {
 		if b.refreshSettings(ctx); !b.settings.Load().hasWindows {
-			return errors.New("the upgrade of the ledger is not recorded yet")
+			return errors.New("the upgrade of the ledger is not recorded yet; the leader of shard 0 records it once the brokers' clocks agree")
 		}
 	}
 	return nil
