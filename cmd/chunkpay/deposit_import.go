@@ -77,7 +77,7 @@ func (s *importSummary) importFile(ctx context.Context, path string, options dep
 
 func (s *importSummary) printRefusals(output io.Writer) {
 	for _, row := range s.Refused {
-		fmt.Fprintf(output, "line %d: %v\n", row.Line, protocol.NewError(row.Code))
+		fmt.Fprintf(output, "line %d: %v\n", row.Line, admin.Result{Code: row.Code}.Err())
 	}
 }
 

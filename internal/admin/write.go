@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -83,7 +84,15 @@ func (r Result) Err() error {
 	if r.Code == protocol.CodeOK {
 		return nil
 	}
-	return protocol.NewError(r.Code)
+	return &protocol.Error{Reason: r.Code, Message: cmp.Or(refusalMessages[r.Code], r.Code.Description())}
+}
+
+// refusalMessages replaces the descriptions that speak of logins, chains and sessions.
+var refusalMessages = map[protocol.Code]string{
+	protocol.CodeForbidden: "the deposit is not disputable; correct it with an adjustment",
+	protocol.CodeNotFound:  "the ledger has no such account, or the account has no such deposit",
+	protocol.CodeExpired:   "the expiry of the deposit has already passed",
+	protocol.CodeConflict:  "the reference was used with another account or other values, or the period is not the open one",
 }
 
 // ValidateAccount returns an error unless subject can name an account.

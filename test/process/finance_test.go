@@ -61,6 +61,7 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 	h.requireOutput("backup", true, "")
 	testutil.RequireNoError(t, h.Kill(cluster.Broker(2)))
 
+	h.requireOutput("chargeback uploader mistake", false, "correct it with an adjustment")
 	adjust := "adjust uploader --class cash --amount -5000000001 --reference correction --reason typo"
 	h.requireOutput(adjust, true, "by -5000000000.\nShortfall: 1 ")
 	h.requireOutput(adjust, true, "changed nothing")
