@@ -21,7 +21,7 @@ type (
 	Message = protocol.Message
 	// Parameters are the cluster's price, fee, spend window and public keys.
 	Parameters = protocol.Parameters
-	// PeerID addresses one viewer of one gateway.
+	// PeerID addresses the connection of one viewer.
 	PeerID = protocol.PeerID
 	// Purpose is what a spend buys.
 	Purpose = protocol.Purpose

@@ -178,7 +178,8 @@ func (*FindPeers) Type() Type { return TypeFindPeers }
 // Code implements Message.
 func (m *FindPeers) Code(c *codec.Codec) { c.Uint8(&m.Count) }
 
-// PeerID addresses one connection of one gateway process. It is never reused.
+// PeerID addresses one connection of one gateway process. It is not reused for
+// millions of connections.
 type PeerID uint64
 
 // Candidate is an uploader that the tracker introduces.

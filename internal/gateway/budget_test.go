@@ -104,6 +104,20 @@ func TestPeerIDsAreNotSequential(t *testing.T) {
 	})
 }
 
+func TestPeerIDOfASlotDoesNotRepeatSoon(t *testing.T) {
+	var table viewerTable
+	var v viewer
+	// Random serial numbers would collide about a thousand times.
+	seen := make(map[protocol.PeerID]bool)
+	for count := range 100_000 {
+		if table.addViewer(&v); seen[v.peer] {
+			t.Fatalf("peer ID %x repeats after %d connections", v.peer, count)
+		}
+		seen[v.peer] = true
+		table.removeViewer(&v)
+	}
+}
+
 func TestReportsCannotExceedTheElapsedTime(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		honest := f.joinSwarm("alice")

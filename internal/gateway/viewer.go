@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"math/rand/v2"
 	"time"
 
@@ -91,12 +92,28 @@ func (v *viewer) allowsTitle(title string) bool {
 // Each connection needs a slot.
 const _ = uint(wire.MaxSlotCount - config.MaxGatewayConnections)
 
-// viewerTable finds viewers by peer ID without hashing. Part of an ID is random, so a
-// stale ID does not address a later viewer of its slot, and IDs cannot be enumerated.
+// viewerTable finds viewers by peer ID without hashing.
 type viewerTable struct {
 	slots     []*viewer
 	freeSlots []uint32
 	route     wire.Route
+	// addedCount includes the viewers that have left.
+	addedCount uint32
+}
+
+var serialSeed = maphash.MakeSeed()
+
+// takeSerial returns a secret permutation of a counter, by a Feistel network. Peer IDs then
+// cannot be enumerated, and unlike random ones they do not repeat for 4 million
+// connections, so a late reply never reaches the next viewer of a slot.
+func (t *viewerTable) takeSerial() uint64 {
+	const halfBits, halfMask, roundCount = wire.SerialBits / 2, 1<<(wire.SerialBits/2) - 1, 6
+	t.addedCount++
+	left, right := uint64(t.addedCount>>halfBits&halfMask), uint64(t.addedCount&halfMask)
+	for round := range uint64(roundCount) {
+		left, right = right, left^maphash.Comparable(serialSeed, round<<halfBits|right)&halfMask
+	}
+	return left<<halfBits | right
 }
 
 func drawRoute() wire.Route { return rand.N(wire.MaxRoute + 1) }
@@ -110,7 +127,7 @@ func (t *viewerTable) addViewer(v *viewer) {
 	} else {
 		t.slots = append(t.slots, v)
 	}
-	v.peer = wire.BuildPeerID(t.route, slot, rand.Uint64())
+	v.peer = wire.BuildPeerID(t.route, slot, t.takeSerial())
 }
 
 func (t *viewerTable) removeViewer(v *viewer) {

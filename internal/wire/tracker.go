@@ -23,10 +23,12 @@ const (
 	TypeRelay
 )
 
-// A protocol.PeerID consists of the route of its gateway, random bits, and the slot of
+// A protocol.PeerID consists of the route of its gateway, a serial number, and the slot of
 // the connection within that gateway.
 const (
 	routeBits = 22
+	// SerialBits is the size of the serial number.
+	SerialBits = 22
 	// MaxSlotCount is the limit on the connections of one gateway.
 	MaxSlotCount = 1 << 20
 )
@@ -37,9 +39,9 @@ type Route uint32
 // MaxRoute is the highest Route.
 const MaxRoute Route = 1<<routeBits - 1
 
-// BuildPeerID returns the ID of a connection. It uses some of the bits of random.
-func BuildPeerID(route Route, slot uint32, random uint64) protocol.PeerID {
-	return protocol.PeerID(uint64(route)<<(64-routeBits) | random>>routeBits&^(MaxSlotCount-1) | uint64(slot))
+// BuildPeerID returns the ID of a connection. It uses the low SerialBits of serial.
+func BuildPeerID(route Route, slot uint32, serial uint64) protocol.PeerID {
+	return protocol.PeerID(uint64(route)<<(64-routeBits) | serial%(1<<SerialBits)*MaxSlotCount | uint64(slot))
 }
 
 // FindRoute returns the route of the gateway that peer is connected to.
