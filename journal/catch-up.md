@@ -12,7 +12,7 @@ the second in which the broker is killed. No run had a violation.
 
 | Version | Worst second of each run | Worst second after the return from the old disk |
 | --- | --- | --- |
-| Before both changes | 1,425 ms, with 23 seconds above 500 ms | 1,008 ms |
+| Before both changes | 1,425 ms, with 26 seconds above 500 ms | 1,008 ms |
 | The harness copies disks without a long pause | 557, 623 and 299 ms | 557, 623 and under 250 ms |
 | Also, leadership waits for every shard | 303 and 340 ms | under 250, and 270 ms |
 
