@@ -52,7 +52,7 @@ func (c *Client) handleSignal(signal Signal, now time.Time) {
 
 func (c *Client) findMessageDeadline(now time.Time) time.Time {
 	redeemAt := c.redeemer.findDeadline()
-	return findEarliest(c.swarm.findDeadline(now), c.opener.findDeadline(), redeemAt, c.findExchangeDeadline(redeemAt))
+	return findEarliest(c.swarm.findDeadline(now), c.opener.findDeadline(), c.opener.findAbandonDeadline(), redeemAt, c.findExchangeDeadline(redeemAt))
 }
 
 func (c *Client) appendMessages(frame []byte, now time.Time) []byte {

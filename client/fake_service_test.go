@@ -37,6 +37,8 @@ type fakeService struct {
 	frames        []sentFrame
 	dials         []dialRecord
 
+	// candidates, if set, is the reply to FindPeers.
+	candidates []Candidate
 	// dialDelays holds the duration of a dial to each address, and replyDelay that of a request.
 	dialDelays map[string]time.Duration
 	replyDelay time.Duration
@@ -217,7 +219,16 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 	case protocol.TypeAnnounce:
 		c.announce = *decodeMessage[Announce](message)
 	case protocol.TypeFindPeers:
+		if s.candidates != nil {
+			return &protocol.Peers{Candidates: s.candidates}
+		}
 		return &protocol.Peers{Candidates: []Candidate{{Peer: 1}}}
+	case protocol.TypeOpenForPeers:
+		open := decodeMessage[protocol.OpenForPeers](message)
+		if len(open.AssignPayees(s.candidates)) == 0 {
+			return protocol.NewError(protocol.CodeNotFound)
+		}
+		return c.applyMessage(protocol.AppendMessage(nil, 0, &open.Open))
 	case protocol.TypeIssueTicket:
 		now := time.Now()
 		return &protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.id, Ticket: protocol.Ticket{

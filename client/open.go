@@ -45,6 +45,7 @@ type opener struct {
 	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
 	abandonedPayees []payword.AccountID
+	first           firstOpen
 }
 
 // chainOrder is one chain of an Open in flight.
@@ -81,6 +82,8 @@ func (o *opener) hasDeferredChain() bool {
 // startOpen queues an Open if a chain is due or deferred, and reports whether it did. Without
 // a session it requests one.
 func (o *opener) startOpen(now time.Time) bool {
+	o.releaseUnadopted(now)
+	o.startFirstOpen(now)
 	if !o.hasSession() {
 		o.startSession(now)
 		return false

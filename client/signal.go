@@ -30,8 +30,11 @@ func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount i
 	if err := c.queueSignal(candidate.Peer, SignalOffer, payload); err != nil {
 		return nil, err
 	}
-	payer := c.opener.newPayer(candidate, notify)
-	payer.openDueAt = now
+	payer := c.opener.adoptPayer(candidate, notify)
+	if payer == nil {
+		payer = c.opener.newPayer(candidate, notify)
+		payer.openDueAt = now
+	}
 	c.swarm.findPeers(nextCandidateCount, now)
 	c.schedule(now)
 	return payer, nil

@@ -32,9 +32,6 @@ const (
 	// maxIdleViewerCount is the number of viewers above which the loop ticks even without
 	// traffic. To begin a wait for events, the kernel visits every socket of the poller.
 	maxIdleViewerCount = 256
-	// minUrgentDelay is the first wait for the reply to a joiner. Each further wait is as
-	// long as those before it together.
-	minUrgentDelay = time.Millisecond
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
@@ -63,8 +60,6 @@ type loopDriver struct {
 	streams []*loopStream
 	// blocked is true while the loop needs an event to run again.
 	blocked bool
-	// alarmAt is the end of the loop's present or last sleep, by the hub's clock.
-	alarmAt time.Duration
 	scratch webSocketScratch
 	// input fits a partial record and a read.
 	input [tlsrecord.MaxRecordSize + maxReadSize]byte
@@ -98,20 +93,7 @@ func (d *loopDriver) scheduleFlush() {
 	if d.blocked {
 		d.blocked = false
 		d.poller.wake()
-	} else if d.hub.urgentCount > 0 {
-		if delay := d.findUrgentDelay(); d.hub.now+delay < d.alarmAt {
-			d.setAlarm(delay)
-		}
 	}
-}
-
-func (d *loopDriver) findUrgentDelay() time.Duration {
-	return max(d.hub.now-d.hub.urgentAt, minUrgentDelay)
-}
-
-func (d *loopDriver) setAlarm(delay time.Duration) {
-	d.alarmAt = d.hub.now + delay
-	d.sleeper.SetAlarm(delay)
 }
 
 func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
@@ -152,8 +134,10 @@ func (d *loopDriver) runLoop() {
 	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
 	for events := buffer[:0]; ; {
 		d.handleEvents(events)
+		// The router's goroutines first read the replies, since a tracker's can lead to an
+		// Open that must not miss this window. They then write the requests.
+		runtime.Gosched()
 		d.router.Flush()
-		// The router's goroutines now write the requests and read the replies.
 		runtime.Gosched()
 		backlog := d.router.InspectBacklog()
 
@@ -184,13 +168,7 @@ func (d *loopDriver) runLoop() {
 
 // pollOnTick polls at the next multiple of tick, or after maxDelay if that is sooner.
 func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick, maxDelay time.Duration) []unix.EpollEvent {
-	d.hub.lock()
-	delay := min(pacing.FindAlignedDelay(d.hub.wallTime.Add(tickLead), tick), maxDelay)
-	if d.hub.urgentCount > 0 {
-		delay = min(delay, d.findUrgentDelay())
-	}
-	d.setAlarm(delay)
-	d.hub.unlock()
+	d.sleeper.SetAlarm(min(pacing.FindAlignedDelay(time.Now().Add(tickLead), tick), maxDelay))
 	d.sleeper.Wait()
 	return d.poller.pollEvents(buffer)
 }

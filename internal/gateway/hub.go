@@ -62,11 +62,8 @@ type hub struct {
 	trackers     []*trackerLink
 	trackerEpoch uint32
 	// instance tells this process from another that has drawn the same route.
-	instance uint64
-	// urgentCount is the number of unanswered requests of joiners, the last from urgentAt.
-	urgentCount int
-	urgentAt    time.Duration
-	deliveries  savings.Collector
+	instance   uint64
+	deliveries savings.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
 	releasedOpens map[requestKey][]protocol.PeerID
 	// dirtyViewers holds every viewer with output, and may hold others.

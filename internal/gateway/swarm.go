@@ -17,6 +17,8 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleAnnounce(v, message)
 	case protocol.TypeFindPeers:
 		return h.handleFindPeers(v, message)
+	case protocol.TypeOpenForPeers:
+		return h.handleOpenForPeers(v, message)
 	case protocol.TypeIssueTicket:
 		return h.handleIssueTicket(v, message)
 	case protocol.TypeFindSeedRange:

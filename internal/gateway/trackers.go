@@ -33,7 +33,8 @@ type trackerLink struct {
 type trackerRequest struct {
 	peer      protocol.PeerID
 	requestID uint32
-	urgent    bool
+	// open is nil unless an OpenForPeers has followed the request.
+	open *heldOpen
 }
 
 // membership is a viewer's announcement, which the gateway keeps to repeat it to a new tracker.
@@ -89,8 +90,9 @@ func (h *hub) RemoveTracker(tracker router.Tracker) {
 		link.removed = true
 		h.trackers = slices.DeleteFunc(h.trackers, func(other *trackerLink) bool { return other == link })
 		for len(link.requests) > 0 {
-			if v, requestID := h.completeRequest(link); v != nil {
-				h.sendRefusal(v, requestID, newNoTrackerError())
+			if v, request := h.completeRequest(link); v != nil {
+				h.sendRefusal(v, request.requestID, newNoTrackerError())
+				h.submitHeldOpen(v, request.open, nil)
 			}
 		}
 		h.startResync()
@@ -175,23 +177,19 @@ func (h *hub) forwardTrackerRequest(v *viewer, tracker *trackerLink, message pro
 	}
 	h.scratch = append(wire.BeginItem(h.scratch[:0], v.peer), message...)
 	tracker.Send(h.scratch, urgent)
-	tracker.requests = append(tracker.requests, trackerRequest{v.peer, message.RequestID(), urgent})
-	if h.beginRequest(v); urgent {
-		h.urgentCount, h.urgentAt = h.urgentCount+1, h.now
-	}
+	tracker.requests = append(tracker.requests, trackerRequest{peer: v.peer, requestID: message.RequestID()})
+	h.beginRequest(v)
 	return nil
 }
 
 // completeRequest removes the oldest request of link. The viewer is nil if it has left.
-func (h *hub) completeRequest(link *trackerLink) (v *viewer, requestID uint32) {
-	request := link.requests[0]
-	if link.requests = link.requests[1:]; request.urgent {
-		h.urgentCount--
-	}
+func (h *hub) completeRequest(link *trackerLink) (v *viewer, request trackerRequest) {
+	request = link.requests[0]
+	link.requests = link.requests[1:]
 	if v = h.viewers.findViewer(request.peer); v != nil {
 		v.pendingCount--
 	}
-	return v, request.requestID
+	return v, request
 }
 
 // ReceiveItems implements router.TrackerHandler. It takes the mutex.
@@ -224,8 +222,9 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 	case len(link.requests) == 0 || link.requests[0].peer != peer || link.requests[0].requestID != message.RequestID():
 		// The request was refused while the tracker was unavailable.
 	default:
-		if v, _ := h.completeRequest(link); v != nil {
+		if v, request := h.completeRequest(link); v != nil {
 			h.deliverTrackerReply(v, message)
+			h.submitHeldOpen(v, request.open, message)
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func TestEveryRequestIsAnsweredWhenTrackersFail(t *testing.T) {
 			alice.expectRefusal(protocol.CodeUnavailable)
 		}
 		alice.expectSignal(protocol.SignalGone)
-		testutil.RequireEqual(t, "pending requests", int(alice.viewer.pendingCount)+f.urgentCount, 0)
+		testutil.RequireEqual(t, "pending requests", int(alice.viewer.pendingCount), 0)
 		f.fleet.startTracker(1)
 		alice.expectCandidateCount(1)
 	})

@@ -1,6 +1,7 @@
 package pairing
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,7 +53,11 @@ func (l *candidateList) takeBest(p *Planner, isStandby bool, now time.Time) (bes
 	})
 	bestIndex, bestScore := -1, 0.0
 	for index := range l.candidates {
-		if score := p.host.ScoreCandidate(&l.candidates[index], isStandby); score > bestScore {
+		score := p.host.ScoreCandidate(&l.candidates[index], isStandby)
+		if score > 0 && l.candidates[index].isPrefunded {
+			score = math.Inf(1)
+		}
+		if score > bestScore {
 			bestIndex, bestScore = index, score
 		}
 	}
@@ -134,7 +139,9 @@ type trackerSearch struct {
 	// lackedAt is when a slot last lacked a candidate.
 	lackedAt                 time.Time
 	isSearching, isRestarted bool
-	refreshAt                time.Time
+	// chainCount is that of the pending search.
+	chainCount int
+	refreshAt  time.Time
 	// isPairDue is set from a refresh until one of its candidates has had an offer.
 	isPairDue bool
 }
@@ -154,7 +161,8 @@ func (t *trackerSearch) restart() {
 }
 
 // search asks the tracker, at once if the back-off allows and otherwise with the next frame.
-func (t *trackerSearch) search(service Service, now time.Time) {
+// It funds pairs with up to chainCount of the candidates.
+func (t *trackerSearch) search(service Service, chainCount int, now time.Time) {
 	if now.Sub(t.lackedAt) > maxSearchInterval {
 		t.interval = 0
 	}
@@ -165,7 +173,8 @@ func (t *trackerSearch) search(service Service, now time.Time) {
 		service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
 		t.isSearching, t.searchedAt, t.interval = true, now, max(t.interval*3/2, minSearchInterval)
-		service.FindPeers(trackerCandidateCount)
+		t.chainCount = chainCount
+		service.FindAndFundPeers(trackerCandidateCount, chainCount)
 	}
 }
 
@@ -181,9 +190,12 @@ func (t *trackerSearch) refreshIfDue(service Service, now time.Time) {
 func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, now time.Time) {
 	list := candidateList{make([]Candidate, len(candidates)), now}
 	for index, candidate := range candidates {
-		list.candidates[index].Candidate = candidate
+		if list.candidates[index].Candidate = candidate; candidate.HoldsNext && p.tracker.chainCount > 0 {
+			list.candidates[index].isPrefunded = true
+			p.tracker.chainCount--
+		}
 	}
-	p.tracker.candidates, p.tracker.isSearching = list, false
+	p.tracker.candidates, p.tracker.isSearching, p.tracker.chainCount = list, false, 0
 }
 
 // ResetSearch allows a search at once, as after a new connection to a gateway.

@@ -57,7 +57,7 @@ type Host interface {
 
 // Service is the part of a client.Client that a Planner uses.
 type Service interface {
-	FindPeers(count int)
+	FindAndFundPeers(count, chainCount int)
 	FindPeersLater(count int)
 	Offer(candidate client.Candidate, payload []byte, nextCandidateCount int, notify func()) (*client.Payer, error)
 	SendSignal(peer client.PeerID, kind client.SignalKind, payload []byte) error
@@ -83,6 +83,8 @@ type Candidate struct {
 	// Ticket and Relay are nil for the tracker's candidates.
 	Ticket *protocol.Ticket
 	Relay  *Pair
+	// isPrefunded marks a candidate for which the search has opened a chain.
+	isPrefunded bool
 }
 
 // Pair is a downloader's view of one uploader, from the offer on.

@@ -35,6 +35,7 @@ type Planner struct {
 	uselessCount int
 	// directCount is the number of offers for slots through the gateway since the last Restart.
 	directCount int
+	hasOffered  bool
 
 	introductions introductions
 	tracker       trackerSearch
@@ -106,7 +107,7 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 		counts = p.countPairs(now)
 	}
 	if canOpen && p.tracker.isRestarted {
-		p.tracker.search(p.service, now)
+		p.search(now)
 	}
 	reserveSize := 0
 	if canReserve && counts.connected > 0 {
@@ -172,7 +173,7 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 		p.startPair(&Pair{Candidate: candidate, hasSlot: true, isFirst: p.directCount <= firstPairCount && counts.connected == 0}, now)
 		return true
 	}
-	if p.tracker.search(p.service, now); !prefersTracker || p.tracker.isPending(now) {
+	if p.search(now); !prefersTracker || p.tracker.isPending(now) {
 		return false
 	}
 	p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
@@ -181,6 +182,16 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 	}
 	p.requestIntroductions(now)
 	return false
+}
+
+// search asks the tracker. A viewer that has never offered a pair funds its first ones with
+// the search, so it has their commitments one round trip sooner.
+func (p *Planner) search(now time.Time) {
+	chainCount := 0
+	if !p.hasOffered {
+		chainCount = min(p.demand.SlotCount, firstPairCount)
+	}
+	p.tracker.search(p.service, chainCount, now)
 }
 
 // isAwaitingStandby reports whether a standby pair is likely to connect soon.
@@ -216,7 +227,7 @@ func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
 }
 
 func (p *Planner) startPair(pair *Pair, now time.Time) {
-	pair.offeredAt = now
+	pair.offeredAt, p.hasOffered = now, true
 	p.pairs = append(p.pairs, pair)
 	p.host.Connect(pair)
 }

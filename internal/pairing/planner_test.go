@@ -44,7 +44,7 @@ func (f *fixture) Activate(pair *Pair)                     { f.activated = appen
 func (f *fixture) Disconnect(*Pair)                        {}
 func (f *fixture) RequestIntroductions(pair *Pair)         { f.asked = append(f.asked, pair) }
 func (f *fixture) Notify(*Pair) func()                     { return nil }
-func (f *fixture) FindPeers(int)                           { f.searchCount++ }
+func (f *fixture) FindAndFundPeers(int, int)               { f.searchCount++ }
 func (f *fixture) FindPeersLater(int)                      { f.deferredSearchCount++ }
 func (f *fixture) LastFunds() client.Funds                 { return f.funds }
 func (f *fixture) RefreshBalance()                         { f.readCount++ }

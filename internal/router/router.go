@@ -224,7 +224,7 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if state.open == nil {
 		state.open = r.newBatchLocked(shard)
 		r.startSweepingLocked()
-		r.scheduleFlushLocked()
+		r.scheduleFlushLocked(false)
 	}
 	state.open.add(account, message, to)
 	r.addQueuedBytesLocked(shard, size)
@@ -232,8 +232,8 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	return nil
 }
 
-func (r *Router) scheduleFlushLocked() {
-	if r.options.FlushDelay > 0 && !r.flushScheduled && !r.sendScheduled {
+func (r *Router) scheduleFlushLocked(isUrgent bool) {
+	if r.options.FlushDelay > 0 && !r.flushScheduled && (!r.sendScheduled || isUrgent) {
 		r.flushScheduled = true
 		r.flushTimer.Reset(r.options.FlushDelay)
 	}
@@ -254,9 +254,17 @@ func (r *Router) Flush() {
 	}
 	if delay := r.pacer.FindDelay(time.Now()); delay == 0 || r.openBytes >= maxPacedBytes {
 		r.dispatchAllLocked()
+		return
 	} else if !r.sendScheduled {
 		r.sendScheduled = true
 		r.sendTimer.Reset(delay)
+	}
+	// A joiner's search is then answered in time for its Open to join the window. Sending
+	// each search at once costs both processes a wake-up; see journal/first-open.md.
+	for _, l := range r.links {
+		if l.tracker != nil && l.tracker.urgent {
+			l.tracker.dispatchLocked(true)
+		}
 	}
 }
 
@@ -278,7 +286,8 @@ func (r *Router) dispatchAllLocked() {
 	r.hasTrackerItems = false
 	for _, l := range r.links {
 		if l.tracker != nil {
-			l.tracker.dispatchLocked(false)
+			// The tracker's replies share the write of the ledger's, if there are any.
+			l.tracker.dispatchLocked(l.tracker.urgent && len(l.inFlight) == 0)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Tracker interface {
 	// BrokerID returns the same value for a broker in every process.
 	BrokerID() uint16
 	// Send copies complete items, which are lost if the tracker becomes unavailable. They
-	// leave with the next batches, or at once if urgent. It never blocks.
+	// leave with the next batches or, if urgent, at the next Flush. It never blocks.
 	Send(items []byte, urgent bool)
 	// IsCongested reports whether further items would delay ledger requests.
 	IsCongested() bool
@@ -58,6 +58,8 @@ type trackerChannel struct {
 	// items is the payload of the next packet. Router.mutex guards it.
 	items     []byte
 	itemCount int
+	// urgent is true if a joiner waits for the reply to one of the items.
+	urgent bool
 }
 
 // handleTrackerPacket takes and returns the channel of the connection, which starts as nil.
@@ -117,11 +119,11 @@ func (c *trackerChannel) Send(items []byte, urgent bool) {
 	}
 	c.items = append(c.items, items...)
 	c.itemCount++
-	if urgent || len(c.items) >= maxTrackerPacketSize {
-		c.dispatchLocked(urgent)
+	if c.urgent = c.urgent || urgent; len(c.items) >= maxTrackerPacketSize {
+		c.dispatchLocked(c.urgent)
 	} else {
 		r.hasTrackerItems = true
-		r.scheduleFlushLocked()
+		r.scheduleFlushLocked(urgent)
 	}
 }
 
@@ -141,7 +143,7 @@ func (c *trackerChannel) dispatchLocked(urgent bool) {
 	}
 	c.link.output = wire.AppendPacket(c.link.output, kind, c.items)
 	c.link.router.pacer.RecordRequests(time.Now(), c.itemCount)
-	c.items, c.itemCount = c.items[:0], 0
+	c.items, c.itemCount, c.urgent = c.items[:0], 0, false
 	c.link.wakeWriter()
 }
 

@@ -66,20 +66,27 @@ func TestTrackerIsAvailableWhileItsIdleBrokerAnswers(t *testing.T) {
 	})
 }
 
-func TestOnlyUrgentItemsLeaveBeforeAFlush(t *testing.T) {
+func TestOnlyUrgentItemsLeaveBeforeTheWindow(t *testing.T) {
 	handler := new(fakeTrackerHandler)
-	runWithRouter(t, Options{Trackers: handler}, func(f *fixture) {
+	runWithRouter(t, Options{Trackers: handler, Window: time.Hour}, func(f *fixture) {
+		f.router.mutex.Lock()
+		f.router.pacer.RecordRequests(time.Now(), 1000)
+		f.router.mutex.Unlock()
 		trackers, _ := handler.readAfter(0)
 		requireEcho := func(expected string) {
-			_, received := handler.readAfter(time.Second)
+			_, received := handler.readAfter(time.Millisecond)
 			testutil.RequireEqual(f, "echo", received, expected)
 		}
 		trackers[0].Send([]byte("a"), false)
+		f.router.Flush()
 		requireEcho("")
 		trackers[0].Send([]byte("b"), true)
-		trackers[0].Send([]byte("c"), false)
-		requireEcho("ab")
+		requireEcho("")
 		f.router.Flush()
+		trackers[0].Send([]byte("c"), false)
+		f.router.Flush()
+		requireEcho("ab")
+		time.Sleep(time.Hour)
 		requireEcho("abc")
 	})
 }

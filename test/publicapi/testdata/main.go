@@ -135,6 +135,8 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	for payer.call(&protocol.FindPeers{Count: 1}, &peers); len(peers.Candidates) == 0; payer.call(&protocol.FindPeers{Count: 1}, &peers) {
 		time.Sleep(200 * time.Millisecond)
 	}
+	// No search is pending, so this opens no chain.
+	payer.callUntil(protocol.CodeNotFound, new(protocol.OpenForPeers), new(protocol.Opened))
 	return peers.Candidates[0]
 }
 
