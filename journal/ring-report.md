@@ -41,5 +41,9 @@ now also needs the playback rate during the minutes in which its members paid, o
 | `bench`, 1,000 viewers for 600 s in small swarms | 30 | 472 | | 164 | 30 |
 | Ten generated nights: precision and recall | 3,417 | 0.978, 0.749 | 0.978, 0.744 | 0.992, 0.744 | 0.992, 0.744 |
 
+A further run, with a peer share of 90%, listed a ring of 3 with 13 honest peers, who had lowered the plain average. The threshold now uses
+the mean weighted by value. Three runs with new seeds, made after this last change, listed 52, 27 and 15 accounts, all in rings of the
+generated size.
+
 Every ring was found in the first five rows. The thresholds were chosen while looking at those runs. The members were identified from
 their promo deposits and spends, which misses one or two members in three of the runs; each was taken to be the account that completes a cycle.

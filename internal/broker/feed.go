@@ -99,3 +99,18 @@ func (b *broker) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) 
 	}
 	return spool.Read(after)
 }
+
+var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ context.Context, b *broker, _ struct{}) string {
+	self, _ := b.cluster.FindNode(b.network.Identity) // Run has found it
+	return self.AdminAddress
+})
+
+// ListAdminAddresses implements adminserver.FeedBackend.
+func (b *broker) ListAdminAddresses(ctx context.Context) (addresses []string) {
+	for _, answer := range getAdminAddressMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
+		if answer.err == nil {
+			addresses = append(addresses, answer.result)
+		}
+	}
+	return addresses
+}

@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -103,4 +106,15 @@ func TestOverrideStatesItsLoss(t *testing.T) {
 	h.requireOutput("broker override 1 --accept-data-loss", true, "Shard 3 starts generation 1. Writes after 20")
 	h.requireOutput("audit --json", true, `"lost_credit": null`)
 	h.requireOutput("audit --json", true, `"lost_after": "20`)
+}
+
+func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
+	h := startCluster(t)
+	h.createAccount(payword.Cash, 777)
+	outdated := *h.Config
+	outdated.Brokers = outdated.Brokers[:1]
+	source := testutil.Must(adminclient.New(&outdated, "")).NewFeedClient()
+	writer := testutil.Must(archive.OpenWriter(filepath.Join(h.Config.Directory, "archive"), h.Config.ID, h.Config.ShardCount))
+	testutil.RequireNoError(t, errors.Join(writer.Fetch(h.ctx, source), writer.Close()))
+	h.requireOutput("audit --offline", true, "Balanced: 1 accounts")
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// feedReadTimeout covers a whole response.
 	feedReadTimeout     = 20 * time.Second
 	maxFeedResponseSize = 128 << 20
+
+	brokerRefreshInterval = time.Second
 )
 
 // FeedClient reads the feed and the snapshots of shards. It tries each broker
@@ -32,6 +35,14 @@ type FeedClient struct {
 	http   *http.Client
 	// preferred maps a shard to the index of the broker to try first.
 	preferred sync.Map
+	brokers   *brokerList
+}
+
+// brokerList holds the admin addresses of the configuration, and then those of brokers that were added since.
+type brokerList struct {
+	mutex       sync.Mutex
+	addresses   []string
+	refreshedAt time.Time
 }
 
 // NewFeedClient returns a FeedClient with the addresses and the token of c.
@@ -39,7 +50,7 @@ func (c *Client) NewFeedClient() *FeedClient {
 	transport := c.http.Transport.(*http.Transport).Clone()
 	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, ledger.MaxShardCount
 	transport.ResponseHeaderTimeout = feedHeaderTimeout
-	return &FeedClient{client: c, http: &http.Client{Transport: transport}}
+	return &FeedClient{client: c, http: &http.Client{Transport: transport}, brokers: &brokerList{addresses: slices.Clone(c.addresses)}}
 }
 
 // ReadEntries returns encoded feed records that follow after. If the shard's
@@ -89,7 +100,7 @@ func (f *FeedClient) ReadNames(ctx context.Context, shard uint16) ([]byte, error
 
 func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) (data []byte, err error) {
 	// The response has no position, which must not turn the feed away from the leader.
-	independent := &FeedClient{client: f.client, http: f.http}
+	independent := &FeedClient{client: f.client, http: f.http, brokers: f.brokers}
 	err = independent.requestResource(ctx, shard, resource, admin.SnapshotTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
 		data, err = io.ReadAll(body)
 		return err
@@ -99,13 +110,54 @@ func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource st
 
 type consumeBody func(body io.Reader, position *ledger.Position) error
 
+// requestResource looks for new brokers if none of the known ones serves the resource.
 func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource string, timeout time.Duration, consume consumeBody) error {
+	f.brokers.mutex.Lock()
+	addresses := f.brokers.addresses
+	f.brokers.mutex.Unlock()
+	err := f.requestFromAny(ctx, addresses, shard, resource, timeout, consume)
+	if failure, isFailure := errors.AsType[*protocol.Error](err); isFailure && failure.Reason == protocol.CodeUnavailable {
+		if added := f.refreshAddresses(ctx); len(added) > len(addresses) {
+			return f.requestFromAny(ctx, added, shard, resource, timeout, consume)
+		}
+	}
+	return err
+}
+
+// refreshAddresses returns all known addresses.
+func (f *FeedClient) refreshAddresses(ctx context.Context) []string {
+	list := f.brokers
+	list.mutex.Lock()
+	addresses, isDue := list.addresses, time.Since(list.refreshedAt) > brokerRefreshInterval
+	if isDue {
+		list.refreshedAt = time.Now()
+	}
+	list.mutex.Unlock()
+	if !isDue {
+		return addresses
+	}
+	var members []string
+	// A failure leaves the list as it is.
+	_ = (&FeedClient{client: f.client, http: f.http}).requestFromAny(ctx, addresses, 0, "brokers", feedReadTimeout, func(body io.Reader, _ *ledger.Position) error {
+		return json.NewDecoder(io.LimitReader(body, admin.MaxBodySize)).Decode(&members)
+	})
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	for _, address := range members {
+		if !slices.Contains(list.addresses, address) {
+			list.addresses = append(list.addresses, address)
+		}
+	}
+	return list.addresses
+}
+
+func (f *FeedClient) requestFromAny(ctx context.Context, addresses []string, shard uint16, resource string, timeout time.Duration, consume consumeBody) error {
 	stored, _ := f.preferred.LoadOrStore(shard, 0)
 	var failures []error
 	var refusal *protocol.Error
-	for attempt := range f.client.addresses {
-		index := (stored.(int) + attempt) % len(f.client.addresses)
-		target := fmt.Sprintf("https://%s%s%d/%s", f.client.addresses[index], admin.PathShards, shard, resource)
+	for attempt := range addresses {
+		index := (stored.(int) + attempt) % len(addresses)
+		target := fmt.Sprintf("https://%s%s%d/%s", addresses[index], admin.PathShards, shard, resource)
 		err := f.requestFromBroker(ctx, target, timeout, func(body io.Reader, position *ledger.Position) error {
 			if position == nil {
 				// Only the leader can say that the archive is current.

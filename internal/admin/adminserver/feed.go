@@ -28,6 +28,8 @@ type FeedBackend interface {
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
 	// RecallReferences sets op.Request.Recall in those of requests that need it.
 	RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error
+	// ListAdminAddresses returns those of the reachable brokers.
+	ListAdminAddresses(ctx context.Context) []string
 	// ReadUsage is a linearizable read, on whichever broker leads shard.
 	ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error)
 	// ReadAccountHistory is a linearizable read, on whichever broker leads the account's shard.
@@ -38,7 +40,7 @@ type FeedBackend interface {
 
 func (s *Server) addFeed() {
 	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
-		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile, "names": s.serveNames,
+		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile, "brokers": s.serveBrokers, "names": s.serveNames,
 	} {
 		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
@@ -113,4 +115,9 @@ func (s *Server) serveNames(writer http.ResponseWriter, _ *http.Request, shard u
 		_, _ = writer.Write(snapshot.EncodeNames()) // fails only if the client has gone
 	}
 	return failure
+}
+
+func (s *Server) serveBrokers(writer http.ResponseWriter, request *http.Request, _ uint16) *protocol.Error {
+	httpjson.WriteResponse(writer, s.options.Backend.ListAdminAddresses(request.Context()), nil)
+	return nil
 }

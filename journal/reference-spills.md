@@ -1,0 +1,41 @@
+# References in bounded memory
+
+## Problem
+
+A deposit's reference must deduplicate without a time limit. Its two rows, the deposit and the claim, took about 150 bytes of memory on
+every broker and in the backup: 36 GB a year with 20 million monthly allowances.
+
+| Option | Why not |
+| --- | --- |
+| Expiry | A late repeat of an import would be credited again |
+| Smaller rows, or filters in memory | Still linear |
+| An embedded store that `Apply` reads and commits to | A cold read would stall the shard's payments on every replica and in the archive. A snapshot, written for every 90 MB of log, would have to include or pin gigabytes |
+| **Immutable files, and the lookup's answer in the log** | |
+
+At 32,768 rows, the tables become files, the spills, and the state keeps their chained checksums. The broker that received the admin request
+looks the references up, and sends each answer with its operation, with the number of spills that it covers. The ledger refuses an answer that
+does not reach the rows still in memory. So `Apply` stays free of I/O, a follower needs no file to apply, and a missing or damaged file can
+delay deposits but neither payments nor correctness. The previous tables stay in memory for one more spill; otherwise every spill would
+invalidate the answers in flight.
+
+The lookup uses Pebble, but only as a derived index without a write-ahead log, which is deleted on any corruption. That doubles the disk space.
+Keeping only the database would have needed a second way to verify, transfer and archive its content.
+
+## Measured
+
+`scripts/measure-references.sh`, 200,000 accounts, 36 months, one broker, on a host with a load average of 35 to 60 for 32 cores:
+
+| | Month 1 | Months 2 to 12 | Months 25 to 36 |
+| --- | --- | --- | --- |
+| Live heap, of which 172 MB exist at the start | 356 MB | 392 to 676 MB | 500 to 660 MB in the last 8 |
+| Import of the month | 1.2 s | 1.4 to 2.6 s | 4.2 to 6.0 s in the last 8 |
+
+The heap is mostly the Raft log, request buffers and the history's open segment; the reference tables are about 60 MB of it. An import becomes
+slower as the index gains levels: lookups were 55% of the broker's CPU time in month 21. Bloom filters on all but the last two levels gave
+3.5 to 4.8 s in months 29 to 35, against 4.2 to 5.4 s, in one run each under different load. That is within the noise, so they were left out.
+Filters on the last levels would need 1.8 GB at full size.
+
+## Wrong guesses
+
+A restore reclaims the references of recent deposits, which can fill the tables, so its own first entry spills. The first version did not store
+that file; the test that loses every disk found it.
