@@ -51,3 +51,6 @@ arrived. The title's broker used 1.6 cores and 217 MiB, and each other broker 0.
 | A broker stops answering | 1.7 s |
 | A broker returns | no gap at a resolution of 0.1 s |
 | The uploaders' gateway is killed and restarted | 0.3 s |
+
+At first, a joiner's search left at once and the gateway polled for its reply. With a 40 ms round trip, a first commitment then took 225 ms at the median and
+352 ms at the p99 (scale 0.007, load average 41), and the immediate hop cost about 570 µs a join. The first open now travels with the search.
