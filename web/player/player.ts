@@ -94,11 +94,13 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls): void {
   chunkpay.on("balance", (balance) => showBalance((observed.balance = balance)));
   chunkpay.on("entitlement", () => void ledger.run());
   chunkpay.on("error", showError);
-  hls.on(Hls.Events.ERROR, (_, { fatal, error }) => {
+  hls.on(Hls.Events.ERROR, (_, { fatal, type, error }) => {
     if (!fatal) return;
     console.warn(`hls.js: ${error.message}`);
     showNotice("The video could not be loaded. If it does not continue, reload the page.");
     hls.once(Hls.Events.FRAG_BUFFERED, () => showNotice(""));
+    // hls.js stops loading once its retries are used up, as in an outage of a minute.
+    if (type === Hls.ErrorTypes.NETWORK_ERROR) setTimeout(() => hls.startLoad(), PROBE_INTERVAL_MS);
   });
 }
 

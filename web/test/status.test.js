@@ -76,6 +76,27 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
     await poorer.close();
   });
 
+  test("playback continues after an outage that outlasts the retries of hls.js", async () => {
+    const viewer = await Player.open(browser, cluster, "interrupted");
+    await viewer.playFrom(0);
+    await viewer.waitForPlayback();
+    await viewer.page.evaluate(() =>
+      Object.assign(window.hls.config.fragLoadPolicy.default, { maxTimeToFirstByteMs: 300, timeoutRetry: null }),
+    );
+    signalRole("origin", "SIGSTOP");
+    try {
+      await viewer.waitUntil("hls.js gives up", () => window.notice.textContent.includes("could not be loaded"));
+    } finally {
+      signalRole("origin", "SIGCONT");
+    }
+    await viewer.page.evaluate(() => {
+      window.hls.config.fragLoadPolicy.default.maxTimeToFirstByteMs = 10_000;
+      window.stalledAt = window.video.buffered.end(window.video.buffered.length - 1);
+    });
+    await viewer.waitUntil("it plays on", () => window.video.currentTime > window.stalledAt + 1);
+    await viewer.close();
+  });
+
   test("the video and its controls fit a phone in both orientations", async () => {
     for (const [width, height] of [
       [844, 390],
