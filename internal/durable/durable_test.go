@@ -123,6 +123,17 @@ func TestWriteOutputAppendsToFileDescriptor(t *testing.T) {
 	requireContent(t, file.Name(), "printed, new")
 }
 
+func TestLaterStandardOutputDoesNotOverwriteTheOutput(t *testing.T) {
+	file, original := testutil.Must(os.Create(filepath.Join(t.TempDir(), "stdout"))), os.Stdout
+	defer file.Close()
+	os.Stdout = file
+	err := writers["WriteOutput"](fmt.Sprintf("/dev/fd/%d", file.Fd()))
+	os.Stdout = original
+	testutil.RequireNoError(t, err)
+	testutil.Must(file.WriteString(", printed"))
+	requireContent(t, file.Name(), "new, printed")
+}
+
 func TestConcurrentOutputsAreNotMixed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const size = 1 << 20

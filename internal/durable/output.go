@@ -35,7 +35,7 @@ func WriteOutput(path string, data []byte, mode fs.FileMode) error {
 		return errors.Join(err, file.Close())
 	}
 	if !info.Mode().IsRegular() || isDescriptorPath(path) {
-		_, err := file.Write(data)
+		_, err := findSharedStream(file, info).Write(data)
 		return errors.Join(err, file.Close())
 	}
 	if err := file.Close(); err != nil {
@@ -50,6 +50,18 @@ func WriteOutput(path string, data []byte, mode fs.FileMode) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// findSharedStream returns the standard stream that is open on the same file, or
+// else file. Linux gives a reopened /dev/stdout its own offset, so later output
+// to the stream would overwrite what was written to file.
+func findSharedStream(file *os.File, info fs.FileInfo) *os.File {
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
+			return stream
+		}
+	}
+	return file
 }
 
 var errHardLinked = errors.New("file has several hard links")
