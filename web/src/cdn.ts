@@ -42,6 +42,13 @@ export class Cdn {
 
   /** Sends `request` for a file of the title with the loader of `sender`. */
   async send(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
+    const response = await this.#sendSigned(sender, request, isPremium);
+    // A CDN may guard the whole directory of a premium rendition, which also holds its init section.
+    const mayNeedEntitlement = !isPremium && this.entitlement && [401, 403].includes(response.status);
+    return mayNeedEntitlement ? this.#sendSigned(sender, request, true) : response;
+  }
+
+  async #sendSigned(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
     const sendTo = async (url: string) => sender.send(await this.#authorize({ ...request, url }, isPremium));
     const { search, origin } = new URL(request.url);
     const titleQuery = this.titleUrl.search.slice(1);

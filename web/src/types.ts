@@ -6,8 +6,8 @@ export interface Options {
   title: string;
   /**
    * The URL of the directory that holds `chunkpay.manifest`, or of any file in it, such as the top playlist.
-   * Its query, such as a CDN signature, is sent with the manifest's files, and with URLs that have no query if the
-   * CDN refuses them without it.
+   * Its query, such as a CDN signature, is sent with the manifest's files, and with other URLs once the CDN has
+   * refused one without it.
    */
   titleUrl: string | URL;
   /** The publisher's Ed25519 public key in base64, or several keys during a rotation. */

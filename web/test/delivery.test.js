@@ -296,7 +296,7 @@ describe(
         const entitlementIn = ["query", "header", "cookie"][index % 3];
         test(`is locked in player ${config.player} on ${config.format}, until the ${entitlementIn} has an entitlement`, async (t) => {
           const intercept = (request) =>
-            isPremiumSegment(request.path) && listCarriers(request).length === 0 && { status: 403 };
+            request.path.includes("stream2") && listCarriers(request).length === 0 && { status: 403 };
           const viewer = await openViewer(
             t,
             { title: "premium", ...config, ...HIGH_ESTIMATE, options: { entitlementIn } },

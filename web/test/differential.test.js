@@ -29,13 +29,16 @@ function failTemporarily(cdn, durationMs, plan) {
 }
 
 /** Waits until the buffer is full, and the position is at an odd second, which is between two requests for segments. */
-function waitForFullBuffer(viewer) {
+async function waitForFullBuffer(viewer) {
   const isFull = ({ currentTime, bufferedEnd }) =>
     bufferedEnd > Math.min(currentTime + (viewer.config.bufferSeconds || Infinity) - 2, TITLE_SECONDS - 1);
-  return viewer.waitUntil(
-    "its buffer is full",
-    (state) => state.currentTime > 7 && isFull(state) && state.currentTime % 2 > 0.8 && state.currentTime % 2 < 1.3,
-  );
+  await viewer.waitUntil("its buffer is full", (state) => state.currentTime > 5 && isFull(state));
+  // The page's reports are too coarse for this: any difference in phase would add to one side's stall.
+  await viewer.page.evaluate(async () => {
+    const video = document.querySelector("video");
+    const oddSecond = 2 * Math.ceil(video.currentTime / 2) + 1;
+    while (video.currentTime < oddSecond) await new Promise((resolve) => setTimeout(resolve, 10));
+  });
 }
 
 async function goOffline(viewer) {
@@ -43,6 +46,11 @@ async function goOffline(viewer) {
   const { currentTime } = viewer.state;
   await viewer.page.setOfflineMode(true);
   await sleep(60_000);
+  // A player that polls resumes at its next attempt, so both sides return just after one, and that delay is deducted.
+  const startedAt = performance.now();
+  await Promise.race([new Promise((resolve) => viewer.page.once("requestfailed", resolve)), sleep(1500)]);
+  await sleep(100);
+  viewer.deductedStallMs = viewer.config.bufferSeconds ? performance.now() - startedAt : 0;
   await viewer.page.setOfflineMode(false);
   await viewer.waitForPosition(currentTime + 15);
 }
@@ -57,14 +65,8 @@ function expectSecondCdn({ cdn, state }) {
 // which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
 // The longest cases come first.
 const CASES = {
-  "60 s offline": {
-    players: ALL_PLAYERS,
-    // With its default of 3 attempts, plain dash.js never resumes.
-    config: {
-      dashConfig: { streaming: { retryAttempts: { MediaSegment: 100 }, retryIntervals: { MediaSegment: 700 } } },
-    },
-    run: goOffline,
-  },
+  // Plain dash.js gives up after 3 attempts, and never resumes.
+  "60 s offline": { players: ALL_PLAYERS.filter(([player]) => player !== "dash"), run: goOffline },
   "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
   "an origin that is down for 40 s, with the default buffer": {
     config: { bufferSeconds: 0 },
@@ -244,7 +246,7 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
       await viewer.waitForPosition(endSeconds);
       const { cdn, state } = viewer;
       viewer.totals = {
-        stallMs: Math.round(state.stallMs),
+        stallMs: Math.round(state.stallMs - (viewer.deductedStallMs ?? 0)),
         requestCount: cdn.requests.length,
         byteCount: cdn.byteCount,
       };
