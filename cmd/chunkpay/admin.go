@@ -39,7 +39,7 @@ func sendItem[Item admin.Write](ctx context.Context, client *adminclient.Client,
 	if err != nil {
 		return admin.Result{}, err
 	}
-	return results[0], results[0].Err()
+	return results[0], item.Route().CheckResult(results[0])
 }
 
 // writeItem applies one write, and prints the result with the text that describeResult returns.

@@ -122,7 +122,7 @@ func newGrantQualityCommand() *cobra.Command {
 		}
 		grant.Account, grant.Seconds = arguments[0], int64(math.Ceil(duration.Seconds()))
 		return writeItem(command, client, grant, func(result admin.Result) string {
-			return describeReclaim(fmt.Sprintf("Granted %v of premium quality to %s.", duration, grant.Account), result)
+			return describeReclaim(fmt.Sprintf("Granted %v of premium quality to %s.", time.Duration(grant.Seconds)*time.Second, grant.Account), result)
 		})
 	})
 }

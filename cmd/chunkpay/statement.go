@@ -76,6 +76,12 @@ func printMovements(output io.Writer, statement *history.Statement) {
 	}
 	for _, movement := range statement.Movements {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%+d\t", movement.Time.Format(time.RFC3339), movement.Kind, movement.Class, movement.Change)
+		if movement.Shortfall != 0 {
+			fmt.Fprintf(table, "not taken %d ", movement.Shortfall)
+		}
+		if movement.Seconds != 0 {
+			fmt.Fprintf(table, "duration %v ", time.Duration(movement.Seconds)*time.Second)
+		}
 		for _, detail := range [][2]string{{"reference", movement.Reference}, {"reason", movement.Reason}, {"operator", movement.Operator}} {
 			if detail[1] != "" {
 				fmt.Fprintf(table, "%s %q ", detail[0], detail[1])

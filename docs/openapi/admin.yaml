@@ -796,7 +796,8 @@ components:
               kind: {type: string}
               class: {type: string, enum: [allowance, promo, cash]}
               change: {type: integer, format: int64}
-              seconds: {type: integer, format: int64}
+              seconds: {type: integer, format: int64, description: The quality that a grant added.}
+              shortfall: {type: integer, format: int64, description: What a correction could not take.}
               reference: {type: string}
               reference_digest: {type: string}
               reason: {type: string}

@@ -33,6 +33,21 @@ type WriteRoute struct {
 	Role auth.Role
 	// DecodeItems passes the address of an ItemList to decode, and returns the items.
 	DecodeItems func(decode func(list any) *protocol.Error) ([]Write, *protocol.Error)
+	// refusalMessages has the codes whose cause on this route differs from defaultRefusalMessages.
+	refusalMessages map[protocol.Code]string
+}
+
+func (r *WriteRoute) withRefusalMessages(messages map[protocol.Code]string) *WriteRoute {
+	r.refusalMessages = messages
+	return r
+}
+
+// CheckResult is Result.Err, with the message for an item of this route.
+func (r *WriteRoute) CheckResult(result Result) error {
+	if message, found := r.refusalMessages[result.Code]; found {
+		return &protocol.Error{Reason: result.Code, Message: message}
+	}
+	return result.Err()
 }
 
 // WriteRoutes lists the routes that defineWriteRoute has returned.
@@ -84,15 +99,14 @@ func (r Result) Err() error {
 	if r.Code == protocol.CodeOK {
 		return nil
 	}
-	return &protocol.Error{Reason: r.Code, Message: cmp.Or(refusalMessages[r.Code], r.Code.Description())}
+	return &protocol.Error{Reason: r.Code, Message: cmp.Or(defaultRefusalMessages[r.Code], r.Code.Description())}
 }
 
-// refusalMessages replaces the descriptions that speak of logins, chains and sessions.
-var refusalMessages = map[protocol.Code]string{
-	protocol.CodeForbidden: "the deposit is not disputable; correct it with an adjustment",
-	protocol.CodeNotFound:  "the ledger has no such account, or the account has no such deposit",
-	protocol.CodeExpired:   "the expiry of the deposit has already passed",
-	protocol.CodeConflict:  "the reference was used with another account or other values, or the period is not the open one",
+// defaultRefusalMessages replaces the descriptions that speak of logins, chains and sessions.
+var defaultRefusalMessages = map[protocol.Code]string{
+	protocol.CodeNotFound: "the ledger has no such account",
+	protocol.CodeExpired:  "the expiry of the deposit has already passed",
+	protocol.CodeConflict: "the reference was used with another account or other values",
 }
 
 // ValidateAccount returns an error unless subject can name an account.

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/auth"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Deposit credits an account once for each Reference.
@@ -61,7 +62,9 @@ type BillAmount struct {
 	Period uint32 `json:"period,omitempty"`
 }
 
-var billAmountRoute = defineWriteRoute[BillAmount]("/v1/bill-amounts", auth.RoleBilling)
+var billAmountRoute = defineWriteRoute[BillAmount]("/v1/bill-amounts", auth.RoleBilling).withRefusalMessages(map[protocol.Code]string{
+	protocol.CodeConflict: "the period is not the open one",
+})
 
 // Route implements Write.
 func (BillAmount) Route() *WriteRoute { return billAmountRoute }
@@ -85,7 +88,10 @@ type Chargeback struct {
 	Reference string `json:"reference"`
 }
 
-var chargebackRoute = defineWriteRoute[Chargeback]("/v1/chargebacks", auth.RoleBilling)
+var chargebackRoute = defineWriteRoute[Chargeback]("/v1/chargebacks", auth.RoleBilling).withRefusalMessages(map[protocol.Code]string{
+	protocol.CodeNotFound:  "the account has no deposit with this reference",
+	protocol.CodeForbidden: "the deposit is not disputable; correct it with an adjustment",
+})
 
 // Route implements Write.
 func (Chargeback) Route() *WriteRoute { return chargebackRoute }

@@ -139,9 +139,23 @@ type Movement struct {
 	Kind  ledger.EventKind `json:"kind"`
 	Class payword.Class    `json:"class,omitzero"`
 	// Change is the effect on the account's total.
-	Change  int64 `json:"change"`
+	Change int64 `json:"change"`
+	// Seconds is the quality that a grant added.
 	Seconds int64 `json:"seconds,omitempty"`
+	// Shortfall is what a correction could not take.
+	Shortfall int64 `json:"shortfall,omitempty"`
 	Attribution
+}
+
+func newMovement(item *Item) Movement {
+	movement := Movement{
+		Time: convertMillis(item.TimeMillis), Kind: item.Kind, Class: item.Class, Change: item.Change, Seconds: item.Seconds,
+		Attribution: NewAttribution(item.Reference, item.Operator, item.Note),
+	}
+	if item.Kind == ledger.EventShortfall {
+		movement.Shortfall = item.Amount
+	}
+	return movement
 }
 
 // Attribution says who caused a movement, and why.
@@ -181,9 +195,8 @@ func (h *AccountHistory) BuildStatement(now time.Time, dayCount int) *Statement 
 
 	for _, part := range h.Parts {
 		for _, item := range part.Items {
-			if at := convertMillis(item.TimeMillis); !at.Before(since) {
-				attribution := NewAttribution(item.Reference, item.Operator, item.Note)
-				statement.Movements = append(statement.Movements, Movement{at, item.Kind, item.Class, item.Change, item.Seconds, attribution})
+			if !convertMillis(item.TimeMillis).Before(since) {
+				statement.Movements = append(statement.Movements, newMovement(&item))
 			}
 		}
 	}

@@ -65,12 +65,14 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 	adjust := "adjust uploader --class cash --amount -5000000001 --reference correction --reason typo"
 	h.requireOutput(adjust, true, "by -5000000000.\nShortfall: 1 ")
 	h.requireOutput(adjust, true, "changed nothing")
-	h.requireOutput("adjust uploadre --class cash --amount 5 --reference misspelled --reason typo", false, "not_found")
+	h.requireOutput("adjust uploadre --class cash --amount 5 --reference misspelled --reason typo", false, "not_found: the ledger has no such account\n")
+	h.requireOutput("adjust uploader --class cash --amount 5 --reference correction --reason typo", false, "another account or other values\n")
+	h.requireOutput("chargeback uploader misspelled", false, "not_found: the account has no deposit with this reference")
 	h.requireOutput("adjust subscriber --class promo --amount 700 --reference goodwill --reason outage", true, "by +700")
 	h.requireOutput("lower-allowance subscriber 0 --reference cancellation", true, "is in escrow")
 	h.closeRawChain(uploader, pending, 40)
 	h.requireOutput("chargeback "+leaver+" card-of-"+leaver, true, "Charged back 40000")
-	h.requireOutput("grant-quality uploader 24h --reference apology", true, "Granted 24h")
+	h.requireOutput("grant-quality uploader 23h59m59.5s --reference apology", true, "Granted 24h0m0s")
 	invoices := filepath.Join(t.TempDir(), "invoices.csv")
 	testutil.RequireNoError(t, os.WriteFile(invoices, []byte("Account;Amount;Reference\r\nuploader;5000;i1\r\nsubscriber;5000;i2\r\n"), 0o600))
 	for range 2 {
@@ -109,7 +111,9 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "closing liability", report.ClosingLiability, held)
 	h.requireOutput("period export 1", true, fmt.Sprintf("id:%v,1,10000", leaving.Handle().Account))
-	h.requireOutput("statement uploader", true, "typo")
+	h.requireOutput("statement uploader", true, `not taken 1 reference "correction" reason "typo"`)
+	h.requireOutput("statement uploader", true, `duration 24h0m0s reference "apology"`)
+	h.requireOutput("statement subscriber --json", true, fmt.Sprintf(`"shortfall": %d`, 40*price))
 	h.requireBalancedAudit()
 	h.requireOutput("backup", true, "")
 	h.requireOutput("audit --offline", true, "")
