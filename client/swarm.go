@@ -163,8 +163,12 @@ func (s *swarm) startDeferredRequests(now time.Time) {
 }
 
 // appendMessages appends the messages that have no reply. The announcement
-// comes first, because offers and FindPeers depend on it.
+// precedes the others, because offers and FindPeers depend on it.
 func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time) []byte {
+	if s.published.Title != "" && s.published.Title != s.announce.Title {
+		// The gateway attributes a report to the title that is announced when it arrives.
+		frame = s.appendReport(frame)
+	}
 	if s.announceChanged {
 		s.tickets.recordAnnounce(&s.announce.Announce, s.announce.Title != s.published.Title, now)
 		s.published = timedAnnounce{s.announce.Announce, now}
@@ -173,9 +177,13 @@ func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time)
 		s.announceChanged, s.announceDeadline = false, time.Time{}
 		frame = protocol.AppendMessage(frame, 0, &s.published.Announce)
 	}
+	return s.appendSignals(s.appendSignals(s.appendReport(frame), &s.signals), &s.releases)
+}
+
+func (s *swarm) appendReport(frame []byte) []byte {
 	if s.report != (Report{}) {
 		frame = protocol.AppendMessage(frame, 0, &s.report)
 		s.report = Report{}
 	}
-	return s.appendSignals(s.appendSignals(frame, &s.signals), &s.releases)
+	return frame
 }
