@@ -69,6 +69,8 @@ func TestReadNamesTheInvalidRow(t *testing.T) {
 		"1.23457E+11,5,cash,r3":         `line 4: account "1.23457E+11" was rounded`,
 		"#N/A,5,cash,r3":                `line 4: account "#N/A" is a spreadsheet's error value`,
 		"c,5,cash,#REF!":                `line 4: reference "#REF!" is a spreadsheet's error value`,
+		"c,5,cash,r1\x00":               `line 4: reference "r1\x00" has a control character`,
+		"\x1b[1mc\x1b[0m,5,cash,r3":     `line 4: account "\x1b[1mc\x1b[0m" has a control character`,
 		"c,1,000,cash,r3":               "line 4: the row has 5 fields",
 		"c,5,gold,r3":                   `line 4: credit class "gold"`,
 		"c,5,cash,r1":                   `line 4: reference "r1" repeats line 2`,

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -164,6 +165,9 @@ func checkText(text string) error {
 		return errors.New("is empty")
 	case !utf8.ValidString(text):
 		return fmt.Errorf(`%q is not UTF-8; save the file as "CSV UTF-8"`, text)
+	case strings.ContainsFunc(text, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }):
+		// The padding of a fixed-width export would otherwise make it another account or reference.
+		return fmt.Errorf("%q has a control character; remove it", text)
 	case strings.Contains(text, "E+") && roundedNumber.MatchString(text):
 		return fmt.Errorf("%q was rounded by a spreadsheet; format the column as text", text)
 	case (text[0] == '#' || text[0] == 'E') && errorValue.MatchString(text):
