@@ -360,3 +360,25 @@ func TestLockedRepresentationsAreRemovedFromMPD(t *testing.T) {
 	viewer.SetEntitlement(entitlement)
 	testutil.RequireEqual(t, "MPD and segment with an entitlement", requireBody(t, baseURL+"/a.mpd")+requireBody(t, baseURL+"/hd"), mpd+"premium")
 }
+
+func TestQueryThatSignsOnlySomeFilesDoesNotBlockTheOthers(t *testing.T) {
+	for _, signedPrefixes := range [][]string{{"/t/a."}, {"/t/a.", "/t/chunkpay."}} {
+		for _, isOff := range []bool{false, true} {
+			content := startCDN(t)
+			content.addFiles("/t/", signFiles(t, simpleTitle))
+			content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+				isSigned := slices.ContainsFunc(signedPrefixes, func(prefix string) bool { return strings.HasPrefix(request.URL.Path, prefix) })
+				isRefused := isSigned != (request.URL.RawQuery == "s=%2F")
+				if isRefused {
+					writer.WriteHeader(http.StatusForbidden)
+				}
+				return isRefused
+			})
+			fixture := newFixture(t, content.URL+"/t/a.m3u8?s=%2F")
+			fixture.options.Peer.Settings.OriginOnly = isOff
+			entryURL := fixture.startEntry(t)
+			requirePlayback(t, entryURL, "0 1")
+			requirePlayback(t, entryURL, "0 1")
+		}
+	}
+}

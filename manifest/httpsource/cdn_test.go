@@ -1,6 +1,8 @@
 package httpsource_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -121,4 +123,32 @@ func TestShortPartialResponsesAreCompleted(t *testing.T) {
 	})
 	testutil.RequireEqual(t, "range", readText(t, source, 1, 7), content[1:8])
 	testutil.RequireEqual(t, "range past the end", readText(t, source, 4, 20), content[4:])
+}
+
+// An object store serves a file that was uploaded with Content-Encoding as it is, whatever the request accepts.
+func TestFilesStoredWithGzipAreDecoded(t *testing.T) {
+	content := strings.Repeat("0123456789", 100)
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	testutil.Must(io.WriteString(compressor, content))
+	testutil.RequireNoError(t, compressor.Close())
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Encoding", "gzip")
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(compressed.Bytes()))
+	}))
+	defer server.Close()
+	for _, offset := range []int{0, 3, compressed.Len() + 1} {
+		source := testutil.Must(httpsource.New(server.Client(), server.URL, nil))
+		testutil.RequireEqual(t, fmt.Sprint("range at ", offset), readText(t, source, int64(offset), 7), content[offset:offset+7])
+	}
+}
+
+func TestStatus500IsTransientForFilesOfTheManifest(t *testing.T) {
+	for path, expected := range map[string]bool{manifest.RootPath: true, manifest.PageDirectory + "/00": true, "0.ts": false} {
+		source := newSource("http://cdn.invalid/", func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusInternalServerError)
+		})
+		_, err := source.ReadRange(t.Context(), path, 0, make([]byte, 1))
+		testutil.RequireEqual(t, path+" is unavailable", errors.Is(err, manifest.ErrUnavailable), expected)
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -37,11 +38,13 @@ type Source struct {
 	// hosts maps the Host of a URL to its *host.
 	hosts  sync.Map
 	spools spoolSet
+	// omitsQuery is true if the CDN last accepted a URL only without the query of titleURL.
+	omitsQuery atomic.Bool
 }
 
 // New returns the source of the title whose directory is at titleURL. The query
-// of titleURL, such as a CDN signature, is sent with every request. A nil client
-// means http.DefaultClient. If prepare is not nil, it may add credentials to
+// of titleURL, such as a CDN signature, is sent with every request unless the CDN refuses it.
+// A nil client means http.DefaultClient. If prepare is not nil, it may add credentials to
 // each request.
 func New(client *http.Client, titleURL string, prepare func(*http.Request)) (*Source, error) {
 	parsed, err := ParseDirectoryURL(titleURL)
@@ -72,7 +75,7 @@ func (s *Source) Do(request *http.Request) (*http.Response, error) {
 	if s.prepare != nil {
 		s.prepare(request)
 	}
-	response, err := s.client.Do(request)
+	response, err := s.sendWithOptionalQuery(request)
 	if err != nil {
 		if !errors.Is(context.Cause(ctx), context.Canceled) {
 			host.recordFailure(nil)
@@ -155,8 +158,7 @@ func (s *Source) requestRange(ctx context.Context, target *url.URL, path string,
 	}
 	var response *http.Response
 	if err == nil {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1))
-		response, err = s.Do(request)
+		response, err = s.sendRange(request, path, offset, len(buffer))
 	}
 	if err == nil && response.StatusCode/100 == 2 {
 		s.getHost(target).ignoresRange.Store(response.StatusCode == http.StatusOK)
@@ -177,11 +179,28 @@ func (s *Source) requestRange(ctx context.Context, target *url.URL, path string,
 	return readResponse(response, offset, buffer)
 }
 
+// sendRange requests size bytes of the file path. The response may hold the whole file instead.
+func (s *Source) sendRange(request *http.Request, path string, offset int64, size int) (*http.Response, error) {
+	ranged := request.Clone(request.Context())
+	ranged.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(size)-1))
+	response, err := s.Do(ranged)
+	// The ranges of a file that is stored with gzip count compressed bytes. Without Range, net/http decodes it.
+	if err == nil && (response.Header.Get("Content-Encoding") == "gzip" || response.StatusCode == http.StatusRequestedRangeNotSatisfiable) {
+		response.Body.Close()
+		response, err = s.Do(request)
+	}
+	// A player has its own policy for status 500 on its files, but does not know those of the manifest.
+	isManifestFile := path == manifest.RootPath || strings.HasPrefix(path, manifest.PageDirectory+"/")
+	if err == nil && isManifestFile && response.StatusCode == http.StatusInternalServerError {
+		s.getHost(request.URL).recordFailure(response.Header)
+		response.Body.Close()
+		return nil, fmt.Errorf("HTTP status %d: %w", response.StatusCode, manifest.ErrUnavailable)
+	}
+	return response, err
+}
+
 // readResponse fills buffer with the bytes of the file from offset on.
 func readResponse(response *http.Response, offset int64, buffer []byte) (size int, isAtEnd bool, err error) {
-	if response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return 0, true, nil
-	}
 	if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
 		return 0, false, err
 	}
