@@ -10,7 +10,8 @@ import (
 const clientSessionShard = math.MaxUint16
 
 // NewClientSession returns a random session ID. An open with sequence 1 starts
-// that session, which saves the round trip of asking the ledger for one.
+// that session, which saves the round trip of asking the ledger for one. Only
+// opens may use it.
 func NewClientSession() SessionID {
 	var random [8]byte
 	rand.Read(random[:])

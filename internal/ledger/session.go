@@ -48,12 +48,18 @@ func (s *Shard) startSession(start *op.StartSession, result *Result) protocol.Co
 }
 
 // ensureClientSession creates the session of request if its client named it and it does not exist.
+// It replaces no live session: request could then be a delayed copy whose own session was
+// replaced, and would open its chains again.
 func (s *Shard) ensureClientSession(request *op.RequestIdentity) {
-	if s.version >= op.Version2 && request.Session.IsClientSession() {
-		if _, found := s.findSession(request); !found {
-			accountIndex, _ := s.ensureAccount(&request.Account)
-			s.createSession(accountIndex, request.Session.Number)
-		}
+	if s.version < op.Version2 || !request.Session.IsClientSession() {
+		return
+	}
+	if _, found := s.findSession(request); found {
+		return
+	}
+	accountIndex, _ := s.ensureAccount(&request.Account)
+	if index, count := s.findLeastRecentSession(accountIndex); count < MaxSessionsPerAccount || s.isExpired(s.sessions.readRow(index)) {
+		s.createSession(accountIndex, request.Session.Number)
 	}
 }
 

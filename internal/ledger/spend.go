@@ -36,6 +36,10 @@ func (s *Shard) makePurchase(purchase *op.Purchase, result *Result) protocol.Cod
 
 // executeSpend debits the account once, if checkConditions allows it, and records the outcome for retries.
 func (s *Shard) executeSpend(spend *op.Spend, result *Result, checkConditions func(*account) protocol.Code) protocol.Code {
+	// A delayed open can start such a session again after it has ended, and a copy of spend would then be new.
+	if spend.Session.IsClientSession() {
+		return protocol.CodeUnknownSession
+	}
 	session, row, code := s.beginRequest(&spend.RequestIdentity, result)
 	if code != protocol.CodeOK {
 		return code

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -80,4 +81,40 @@ func TestClientNamedSessionStartsWithItsFirstOpen(t *testing.T) {
 		f.startDevice(payer)
 	}
 	expectEqual(t, "code in a replaced session", d.applyOpen(d.buildOpen(payee, 1)).Code, protocol.CodeUnknownSession)
+}
+
+func TestDelayedOpenDoesNotRestartAReplacedSession(t *testing.T) {
+	f := newFixture(t, 1)
+	f.upgradeShards()
+	f.fundAccount(payer, payword.Cash, 1e9)
+	d := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	first := d.buildOpen(payee, 5)
+	d.applyOpen(first)
+	f.serveFor(time.Second)
+	for range MaxSessionsPerAccount {
+		f.startDevice(payer)
+	}
+	expectEqual(t, "code of a delayed copy", d.applyOpen(first).Code, protocol.CodeUnknownSession)
+	expectEqual(t, "escrow", f.getBalance(payer).Escrow, 500)
+
+	f.serveFor(DefaultPolicy().SessionTimeout + time.Second)
+	later := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	expectEqual(t, "code once the account's sessions have expired", later.applyOpen(later.buildOpen(payee, 5)).Code, protocol.CodeOK)
+}
+
+func TestDelayedCopiesInAClientNamedSessionNeverSpendTwice(t *testing.T) {
+	f := newFixture(t, 1)
+	f.upgradeShards()
+	f.fundAccount(payer, payword.Cash, 1e9)
+	session := payword.NewClientSession()
+	for range 2 {
+		d := &device{fixture: f, account: payer, session: session}
+		d.applyOpen(d.buildOpen(payee, 5))
+		expectEqual(t, "code of a spend", d.spendCash(protocol.PurposeQuality, 1000).Code, protocol.CodeUnknownSession)
+		// Another account reuses the row of the expired session.
+		f.serveFor(DefaultPolicy().SessionTimeout + time.Second)
+		f.startDevice(payee)
+	}
+	balance := f.getBalance(payer)
+	expectEqual(t, "cash and escrow", balance.Cash+balance.Escrow, 1e9)
 }
