@@ -2,13 +2,25 @@ package broker
 
 import (
 	"context"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
+
+// WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
+// would otherwise use the earlier form, which cannot carry the recall of a spilled reference.
+func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); !b.canUpgrade.Load() && b.settings.Load() == nil; {
+		if time.Now().After(deadline) || sleep.For(ctx, settingsRetryInterval) != nil {
+			return
+		}
+	}
+}
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version2, it uses the form that earlier releases read, which has no operator or note.

@@ -36,6 +36,8 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
+	// WaitForLedgerVersion delays a request until BuildRequest knows which form to use, or for at most timeout.
+	WaitForLedgerVersion(ctx context.Context, timeout time.Duration)
 	// BuildRequest returns the message that carries request to the leader of shard.
 	BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error)
 	// ReadClock returns the time on which the brokers agree.
