@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/mtls"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/internal/router"
 	"github.com/novellastream/chunkpay/internal/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -24,6 +25,9 @@ const (
 	// statementCost is the number of ledger requests that a statement counts as.
 	statementCost = 20
 )
+
+// statementRetries covers the restart of a broker and a change of leader.
+var statementRetries = retry.Policy{InitialDelay: 50 * time.Millisecond, MaxDelay: 400 * time.Millisecond, Timeout: 3 * time.Second}
 
 // controlClient makes the rare calls to brokers that do not belong in a batch.
 type controlClient struct {
@@ -76,7 +80,9 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 	if refusal != nil {
 		return refusal
 	}
-	statement, refusal := callBroker[json.RawMessage](request.Context(), s, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
+	statement, refusal := retry.DoRequest(request.Context(), statementRetries, func() (json.RawMessage, *protocol.Error) {
+		return callBroker[json.RawMessage](request.Context(), s, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
+	})
 	if refusal == nil {
 		httpjson.WriteResponse(writer, statement, nil)
 	} else if refusal.Reason == protocol.CodeUnknown {
