@@ -114,6 +114,12 @@ func TestNewTitleKeepsTheConnection(t *testing.T) {
 	})
 }
 
+func TestOversizedTitleIsRefused(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		requireCode(t, f.startClient("alice").Announce(Announce{Title: strings.Repeat("x", 129)}), protocol.CodeTooLarge)
+	})
+}
+
 func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		clients := make([]*Client, 200)

@@ -116,6 +116,8 @@ func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 			})
 			f.servers[0].hub.update(func() { queuedBytes = max(stream.countQueuedBytes()-maxSignalBacklog, 0) })
 		}
+		// The login of another viewer shows that the backlog blocks nobody.
+		f.joinSwarm(0, "bob")
 		for requestID := uint32(1); requestID <= requestCount; {
 			for _, message := range slow.readFrame() {
 				testutil.RequireEqual(t, "request ID", message.RequestID(), requestID)

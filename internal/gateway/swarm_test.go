@@ -115,6 +115,10 @@ func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
 			alice.send(invalid)
 			alice.expectRefusal(protocol.CodeNotEntitled)
 		}
+		otherKey := newPremiumAnnounce("alice", time.Minute)
+		otherKey.Entitlement.KeyID++
+		alice.send(otherKey)
+		alice.expectRefusal(protocol.CodeUnknownKey)
 
 		valid := newPremiumAnnounce("alice", 20*time.Second)
 		alice.send(valid)
