@@ -215,3 +215,23 @@ a violation, a pending redemption or an escrow refusal, and generator lag p99 in
 
 "A refusal has no effect" is false in one case: a deposit that is refused, for example with `dispute_limit`, keeps its reference, and
 another account then gets `conflict` for it. No money moves.
+
+## Failures of other systems
+
+This table was moved here from the manual. Each of these was reported against another system. A name such as `flip` is a fault of the history checker.
+
+| Failure | Tests |
+| --- | --- |
+| A crash during apply leaves replicas in different states | `TestSeeds`, `TestPowerLossKeepsEverySyncedBatch`; `kill-repeated` |
+| A paused leader serves an old value | `stale-leader` |
+| A single replica answers before its write ends | `TestAcknowledgedEntriesSurvivePowerLossOfAllNodes`, with 1, 3 and 5 replicas |
+| Simultaneous power loss drops acknowledged writes | The same test, and `TestSeeds` |
+| A flipped bit on a minority erases records | `flip`, `truncate`; `TestDamagedLogNeverLoadsWrongContent`, `TestDamagedNodeIsRebuilt` |
+| An election drops a request that is already marked as seen | `split-kill`, `one-way` |
+| A retry under a new identity doubles a write | `TestLostReplyRetriedAfterARestartHasOneEffect`, `TestSpendHasOneEffectAcrossRestarts`; `kill-gateway` |
+| A lost disk cannot be replaced, and calls never end without a quorum | `wipe`, `kill-majority`; `TestBrokerIsReplacedUnderLoad` |
+| A busy link starves payments | `TestPairs/PaymentsKeepPaceOnASaturatedLink` |
+| Accepted tokens expire before they are redeemed | `pause-all`, `reboot-all`; `TestHandleExpiresByTheWallClock`, `TestRedemptionWindowIsNeverShortened` |
+| Reordered payments are rejected as replays | `TestHighestPaymentCountsInAnyOrder` |
+| One slow peer freezes playback | `TestPairs/TricklingPeerIsPaidAtMostOnce` |
+| A crash leaves a payment pending for good | `TestSeeds`, `TestShardsMatchTheModel`; the final settlement of every history |

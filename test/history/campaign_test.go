@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -22,7 +23,7 @@ var (
 	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
 	slowDiskFlag = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
 	directFlag   = flag.Bool("direct", false, "in TestCampaign, connect services without a proxy, and omit partitions")
-	releaseFlag  = flag.String("other-release", "", "chunkpay `binary` that rolling restarts mix into TestCampaign")
+	releaseFlag  = flag.String("other-release", "", "`binary` of release 0.2, from which TestCampaign upgrades under faults")
 	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
 )
 
@@ -33,18 +34,16 @@ func TestCampaign(t *testing.T) {
 	}
 	options := Options{Seed: *seedFlag, Duration: *durationFlag, DeviceCount: *devicesFlag, Faults: strings.Split(*faultsFlag, ",")}
 	clusterOptions := NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag))
-	if options.OtherRelease = *releaseFlag; *directFlag {
+	if *directFlag {
 		clusterOptions.Partitionable, options.Faults = false, RemovePartitionFaults(options.Faults)
 	}
-	if !*slowDiskFlag {
-		requireValidRun(t, clustertest.Start(t, clusterOptions), options)
-		return
+	if *slowDiskFlag {
+		clusterOptions.Executable = buildModifiedExecutable(t, slowDisk)
 	}
-	clusterOptions.Executable = buildModifiedExecutable(t, slowDisk)
-	running, err := cluster.Start(t.Context(), clusterOptions)
-	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, running.Stop()) }()
-	requireValidRun(t, running, options)
+	if *releaseFlag != "" {
+		options.Upgrade = PrepareUpgrade(&clusterOptions, *releaseFlag, cmp.Or(clusterOptions.Executable, clustertest.BuildExecutable(t)), t.TempDir())
+	}
+	requireValidRun(t, clustertest.Start(t, clusterOptions), options)
 }
 
 // TestPromisesHoldUnderFaults injects a few faults into each of several clusters.
@@ -87,7 +86,7 @@ func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 		t.Errorf("violation of %v", violation)
 	}
 	// A history without these would pass whatever the cluster did.
-	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "redeem unknown"} {
+	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "redeem unknown", "quote ok", "statement ok"} {
 		if counts[outcome] == 0 {
 			t.Errorf("the history has no outcome %q", outcome)
 		}

@@ -45,7 +45,7 @@ func (c *checker) collectChains() {
 			if other := c.chains[id]; other != nil {
 				c.report(RuleUniqueness, "%v and %v both received the chain %v", other.open, o, id)
 			}
-			expiryTime := c.findExpiryTime(o.Attempts[0].Call)
+			expiryTime := c.findExpiryTime(o)
 			c.chains[id] = &chainFacts{terms: commitment.Terms, open: o, expiryTime: expiryTime, closeTime: expiryTime}
 		}
 	}
@@ -90,10 +90,14 @@ func (c *checker) visitRedemptions(visit func(*Operation, *Attempt, *payword.Red
 	}
 }
 
-// findExpiryTime returns when ExpiryWindow has elapsed since openTime. Outages
-// do not count.
-func (h *History) findExpiryTime(openTime time.Duration) time.Duration {
-	expiryTime := openTime + h.ExpiryWindow
+// findExpiryTime returns when the windows under which open was granted have elapsed
+// since its first attempt. Outages do not count.
+func (h *History) findExpiryTime(open *Operation) time.Duration {
+	openTime := open.Attempts[0].Call
+	expiryTime, span := openTime+h.ExpiryWindow, Attempt{Call: openTime, Return: open.findDefiniteAttempt().Return}
+	if slices.ContainsFunc(h.LongWindows, span.isWithin) {
+		expiryTime += windowExtension
+	}
 	for _, outage := range h.Outages {
 		if start := max(outage.Start, openTime); start < min(outage.End, expiryTime) {
 			expiryTime += outage.End - start

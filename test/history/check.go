@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -18,6 +19,9 @@ const (
 	RuleCorrection   Rule = "P1: billing takes only what the operation allows"
 	RuleIdempotence  Rule = "P2: a repeated request gets the same result"
 	RuleUniqueness   Rule = "P2: chain and session IDs are unique"
+	RulePurchase     Rule = "P2: a quote buys once, and is refused only after another purchase"
+	RuleEntitlement  Rule = "P1, P6: an entitlement is signed and current"
+	RuleStatement    Rule = "P1, P6: a statement is current and complete"
 	RuleOverdraft    Rule = "P3: no balance is negative"
 	RuleSettlement   Rule = "P3, P8: escrow pays only for the credited tokens of closed chains, and the rest is refunded once"
 	RuleOutcome      Rule = "P5: every request gets an explicit outcome"
@@ -61,6 +65,10 @@ func Check(history *History) []Violation {
 	c.checkLinearizability()
 	c.checkConservation()
 	c.checkGrants()
+	for account := range c.Accounts {
+		c.checkEntitlements(account)
+		c.checkStatements(account)
+	}
 	return c.violations
 }
 
@@ -75,6 +83,32 @@ var permittedRefusals = map[Kind][]protocol.Code{
 	KindOpen:    {protocol.CodeInsufficientFunds, protocol.CodeEscrowLimit, protocol.CodeInDebt},
 	KindSpend:   {protocol.CodeInsufficientFunds, protocol.CodeInDebt},
 	KindRedeem:  {protocol.CodeAlreadyFinal, protocol.CodeExpired},
+}
+
+// maxSessionCount is the number of live sessions at which an account can name no further one.
+const maxSessionCount = 256
+
+func (c *checker) permitsRefusal(o *Operation, code protocol.Code) bool {
+	switch code {
+	case protocol.CodeAlreadyPurchased:
+		return o.Quote != nil // checkPurchase checks the cause.
+	case protocol.CodeUnknownSession:
+		return o.startsNamedSession() && c.countPossibleSessions(o.Account, o.findDefiniteAttempt().Return) >= maxSessionCount
+	default:
+		return slices.Contains(permittedRefusals[o.Kind], code)
+	}
+}
+
+// countPossibleSessions returns the most sessions that account can have started by now.
+func (c *checker) countPossibleSessions(account int, now time.Duration) (sessionCount int) {
+	for _, o := range c.Operations {
+		for index := 0; o.Account == account && index < len(o.Attempts) && o.Attempts[index].Call <= now; index++ {
+			if o.Kind == KindSession || index == 0 && o.startsNamedSession() && o.isAcknowledged() {
+				sessionCount++
+			}
+		}
+	}
+	return sessionCount
 }
 
 // listCodes returns the code of each item of the reply, or else its only code.
@@ -92,8 +126,7 @@ func (a *Attempt) listCodes() (codes []protocol.Code) {
 }
 
 func (c *checker) checkOutcome(o *Operation) {
-	changesBalance := o.Kind != KindRead && o.Kind != KindSession
-	if changesBalance && o.findUnknownAttempt() != nil && o.findDefiniteAttempt() == nil {
+	if o.changesBalance() && !o.IsProbe && o.findUnknownAttempt() != nil && o.findDefiniteAttempt() == nil {
 		c.report(RuleOutcome, "%v is still unknown after all faults ended", o)
 	}
 	for _, attempt := range o.Attempts {
@@ -110,7 +143,7 @@ func (c *checker) checkOutcome(o *Operation) {
 			switch {
 			case o.Invalid != "" && code == protocol.CodeOK:
 				c.report(RuleInvalid, "%v was acknowledged, but %s", o, o.Invalid)
-			case o.Invalid == "" && code != protocol.CodeOK && !code.Retryable() && !slices.Contains(permittedRefusals[o.Kind], code):
+			case o.Invalid == "" && code != protocol.CodeOK && !code.Retryable() && !c.permitsRefusal(o, code):
 				c.report(RuleRefusal, "%v was refused with %v: %s", o, code, attempt.Message)
 			}
 		}

@@ -21,6 +21,7 @@ type example struct {
 
 	session, otherSession, open, payerRead, interim, refused, payeeRead *Operation
 	forged, final, settledRead, spend, refusedSpend, late               *Operation
+	quote, secondClick, laterQuote, statement                           *Operation
 }
 
 func (e *example) add(o Operation, attempts ...Attempt) *Operation {
@@ -76,9 +77,19 @@ func newExample() *example {
 	e.forged = e.add(redeem(9, false, "its token is forged"), redeemed(protocol.CodeBadToken, 0, 360))
 	e.final = e.add(redeem(6, true, ""), unknown, redeemed(protocol.CodeAlreadyFinal, 0, 540))
 	e.settledRead = e.add(Operation{Kind: KindRead}, Attempt{Balance: &protocol.Balance{Cash: 4400}})
-	e.spend = e.add(Operation{Kind: KindSpend, Spend: &protocol.Spend{Amount: 400}}, unknown, Attempt{Balance: &protocol.Balance{Cash: 4000}})
+	entitled := func() *protocol.EntitlementState {
+		state := &protocol.EntitlementState{ExpiresAt: 50, Entitlement: payword.Entitlement{Account: e.Accounts[payer], ExpiresAt: 50, KeyID: 1}}
+		state.Entitlement.Sign(key)
+		return state
+	}
+	e.quote = e.add(Operation{Kind: KindQuote}, Attempt{Quote: &protocol.EntitlementState{}})
+	purchase := Operation{Kind: KindSpend, Spend: &protocol.Spend{Amount: 400}, Quote: &protocol.EntitlementState{}}
+	e.spend = e.add(purchase, unknown, Attempt{Balance: &protocol.Balance{Cash: 4000}, Quote: entitled()})
 	e.refusedSpend = e.add(Operation{Kind: KindSpend, Spend: &protocol.Spend{Amount: 4001}}, Attempt{Code: protocol.CodeInsufficientFunds})
 	e.late = e.add(redeem(7, false, ""), redeemed(protocol.CodeExpired, 0, 540))
+	e.secondClick = e.add(purchase, Attempt{Code: protocol.CodeAlreadyPurchased})
+	e.laterQuote = e.add(Operation{Kind: KindQuote}, Attempt{Quote: entitled()})
+	e.statement = e.add(Operation{Kind: KindStatement}, Attempt{Statement: &Statement{ClosingTotal: 4000, Days: []StatementDay{{Deposited: 5000, SpentQuality: 400}}}})
 	return e
 }
 
@@ -96,7 +107,8 @@ func TestValidHistoriesPass(t *testing.T) {
 		"an old value from a read that overlaps the write": func(e *example) {
 			e.payeeRead.Attempts[0].Call, e.payeeRead.Attempts[0].Balance = e.interim.Attempts[0].Call, &protocol.Balance{}
 		},
-		"an outage before the open": func(e *example) { e.Outages = []Interval{{End: e.open.Attempts[0].Call}} },
+		"a window that ends with the late redemption": func(e *example) { e.ExpiryWindow += 2 * time.Second },
+		"an outage before the open":                   func(e *example) { e.Outages = []Interval{{End: e.open.Attempts[0].Call}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := newExample()
@@ -145,7 +157,24 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"commitment on another root", RuleCommitment, func(e *example) { e.open.Open.Chains[0].Root[0] ^= 1 }},
 		{"cash is used without consent", RuleCommitment, func(e *example) { e.open.Open.UseCash = false }},
 		{"valid token is refused", RuleRefusal, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeChainLost }},
+		{"named session is refused below the limit", RuleRefusal, func(e *example) {
+			e.add(Operation{Kind: KindOpen, Open: &protocol.Open{Session: payword.NewClientSession(), Sequence: 1}}, Attempt{Code: protocol.CodeUnknownSession})
+		}},
 		{"funded spend is refused", RuleRefusal, func(e *example) { e.refusedSpend.Spend.Amount = 4000 }},
+		{"quote buys twice", RulePurchase, func(e *example) {
+			e.secondClick.Attempts[0].Code, e.secondClick.Attempts[0].Quote = protocol.CodeOK, e.laterQuote.Attempts[0].Quote
+		}},
+		{"current quote is refused", RulePurchase, func(e *example) { e.secondClick.Quote = e.laterQuote.Attempts[0].Quote }},
+		{"stale entitlement", RuleEntitlement, func(e *example) { e.laterQuote.Attempts[0].Quote = &protocol.EntitlementState{} }},
+		{"unsigned entitlement", RuleEntitlement, func(e *example) { e.laterQuote.Attempts[0].Quote.Entitlement.Signature[0] ^= 1 }},
+		{"statement omits a deposit", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Days[0].Deposited = 0 }},
+		{"statement repeats a spend", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Days[0].SpentQuality *= 2 }},
+		{"statement has another total", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.ClosingTotal++ }},
+		{"statement has an unexplained amount", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Days[0].Unitemized++ }},
+		{"statement lacks a day", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Gaps = []StatementGap{{"not_kept"}} }},
+		{"longer window is not kept", RuleExpiry, func(e *example) {
+			e.ExpiryWindow, e.LongWindows = e.ExpiryWindow+2*time.Second, []Interval{{End: e.now}}
+		}},
 		{"early expiry", RuleExpiry, func(e *example) { e.ExpiryWindow += 10 * time.Second }},
 		{"outage counts towards expiry", RuleExpiry, func(e *example) { e.Outages = []Interval{{Start: 20 * time.Second, End: 30 * time.Second}} }},
 	} {

@@ -27,7 +27,7 @@ func (n *injector) truncateFiles(target config.Identity) error {
 // may be preallocated.
 func (n *injector) damageFiles(target config.Identity, damage func(data []byte, offset int) []byte) error {
 	damagedCount := 0
-	patterns := []string{"log/*", "snapshots/*", "feed/*/*"}
+	patterns := []string{"log/*", "snapshots/*", "feed/*/*", "history/*/*", "references/shard-*/*", "references/index/*"}
 	// The log and the snapshots hold the promised state, so one of them comes first.
 	n.random.Shuffle(2, func(i, j int) { patterns[i], patterns[j] = patterns[j], patterns[i] })
 	for _, pattern := range patterns {

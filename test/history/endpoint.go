@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
@@ -41,7 +42,16 @@ func buildExchange(o *Operation) exchange {
 		return exchange{http.MethodPost, "/v1/session", &protocol.StartSession{}, &protocol.SessionStarted{}}
 	case KindOpen:
 		return exchange{http.MethodPost, "/v1/open", o.Open, &protocol.Opened{}}
+	case KindRetire:
+		return exchange{request: o.Retire, reply: &protocol.HandlesRetired{}}
+	case KindQuote:
+		return exchange{http.MethodGet, "/v1/entitlement", &protocol.GetEntitlement{}, &protocol.EntitlementState{}}
 	case KindSpend:
+		if o.Quote != nil {
+			purchase := o.Quote.BuildPurchase(o.Spend.Purpose, o.Spend.Amount)
+			purchase.Session, purchase.Sequence = o.Spend.Session, o.Spend.Sequence
+			return exchange{http.MethodPost, "/v1/purchase", &purchase, &protocol.Purchased{}}
+		}
 		return exchange{http.MethodPost, "/v1/spend", o.Spend, &protocol.Spent{}}
 	case KindRedeem:
 		return exchange{http.MethodPost, "/v1/redeem", o.Redeem, &protocol.Redeemed{}}
@@ -58,8 +68,12 @@ func (e exchange) storeReply(o *Operation, attempt *Attempt) error {
 		attempt.Balance = reply
 	case *protocol.SessionStarted:
 		attempt.Session, attempt.Balance = reply.Session, &reply.Balance
+	case *protocol.EntitlementState:
+		attempt.Quote, attempt.Balance = reply, &reply.Balance
 	case *protocol.Spent:
-		attempt.Balance = &reply.Balance
+		attempt.storeSpent(reply)
+	case *protocol.Purchased:
+		attempt.storeSpent((*protocol.Spent)(reply))
 	case *protocol.Opened:
 		attempt.Opened, attempt.Balance = reply.Results, &reply.Balance
 		resultCount, expectedCount = len(reply.Results), len(o.Open.Chains)
@@ -77,6 +91,10 @@ func (e exchange) storeReply(o *Operation, attempt *Attempt) error {
 	return nil
 }
 
+func (a *Attempt) storeSpent(reply *protocol.Spent) {
+	a.Balance, a.Quote = &reply.Balance, &protocol.EntitlementState{Entitlement: reply.Entitlement, ExpiresAt: reply.Entitlement.ExpiresAt}
+}
+
 // httpEndpoint is the HTTP and JSON API of a gateway.
 type httpEndpoint struct {
 	node   config.Node
@@ -86,9 +104,13 @@ type httpEndpoint struct {
 func (e *httpEndpoint) String() string { return fmt.Sprintf("gateway-%d/http", e.node.ID) }
 
 func (e *httpEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
+	if o.Kind == KindStatement {
+		attempt.Statement = new(Statement)
+		return e.call(ctx, sender, http.MethodGet, "/v1/statement", nil, attempt.Statement)
+	}
 	exchange := buildExchange(o)
 	var body any
-	if o.Kind != KindRead && o.Kind != KindSession {
+	if o.changesBalance() {
 		body = exchange.request
 	}
 	if err := e.call(ctx, sender, exchange.method, exchange.path, body, exchange.reply); err != nil {
@@ -150,6 +172,10 @@ func (e *adminEndpoint) String() string { return fmt.Sprintf("broker-%d/admin", 
 
 func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) (err error) {
 	client := e.client.Load()
+	if o.Kind == KindStatement {
+		attempt.Statement, err = adminclient.Call[Statement](ctx, client, http.MethodGet, admin.PathAccounts+sender.subject+"/statement", nil)
+		return err
+	}
 	if o.Deposit == nil {
 		account, err := client.GetAccount(ctx, sender.subject)
 		if err == nil {

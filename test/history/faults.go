@@ -26,8 +26,8 @@ type injector struct {
 	random  *rand.Rand
 	cluster *cluster.Cluster
 	admin   *adminclient.Client
-	// otherRelease is Options.OtherRelease.
-	otherRelease string
+	// upgrade is Options.Upgrade.
+	upgrade *Upgrade
 	// shuffled holds all brokers, in a new order for each fault.
 	shuffled nodes
 	// err is the first failure. Once it is set, apply does nothing.
@@ -35,23 +35,23 @@ type injector struct {
 }
 
 var faults = map[string]func(*injector){
-	"kill":     func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Kill, n.cluster.Restart) },
-	"stop":     func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Terminate, n.cluster.Restart) },
-	"reboot":   func(n *injector) { n.interrupt(n.drawMinority(), n.powerOff, n.cluster.Restart) },
+	"kill":     func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Kill, n.restart) },
+	"stop":     func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Terminate, n.restart) },
+	"reboot":   func(n *injector) { n.interrupt(n.drawMinority(), n.powerOff, n.restart) },
 	"pause":    func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Pause, n.cluster.Resume) },
 	"isolate":  func(n *injector) { n.interrupt(n.drawMinority(), n.cluster.Isolate, n.cluster.Heal) },
 	"wipe":     func(n *injector) { n.damageDisks(n.drawMinority(), n.cluster.WipeDisk) },
 	"flip":     func(n *injector) { n.damageDisks(n.drawMinority(), n.flipBits) },
 	"truncate": func(n *injector) { n.damageDisks(n.drawMinority(), n.truncateFiles) },
 
-	"kill-gateway":  func(n *injector) { n.interrupt(n.drawGateway(), n.cluster.Kill, n.cluster.Restart) },
+	"kill-gateway":  func(n *injector) { n.interrupt(n.drawGateway(), n.cluster.Kill, n.restart) },
 	"pause-gateway": func(n *injector) { n.interrupt(n.drawGateway(), n.cluster.Pause, n.cluster.Resume) },
 
-	"kill-majority": func(n *injector) { n.interrupt(n.shuffled[n.countTolerated():], n.cluster.Kill, n.cluster.Restart) },
+	"kill-majority": func(n *injector) { n.interrupt(n.shuffled[n.countTolerated():], n.cluster.Kill, n.restart) },
 	"isolate-all":   func(n *injector) { n.interrupt(n.shuffled, n.cluster.Isolate, n.cluster.Heal) },
 
-	"kill-all":   func(n *injector) { n.causeOutage(n.cluster.Kill, n.cluster.Restart) },
-	"reboot-all": func(n *injector) { n.causeOutage(n.powerOff, n.cluster.Restart) },
+	"kill-all":   func(n *injector) { n.causeOutage(n.cluster.Kill, n.restart) },
+	"reboot-all": func(n *injector) { n.causeOutage(n.powerOff, n.restart) },
 	"pause-all":  func(n *injector) { n.causeOutage(n.cluster.Pause, n.cluster.Resume) },
 
 	"one-way":       (*injector).blockRandomLinks,
@@ -61,6 +61,8 @@ var faults = map[string]func(*injector){
 	"kill-repeated": (*injector).killRepeatedly,
 	"snapshot":      (*injector).forceSnapshotTransfer,
 	"rotate-key":    (*injector).rotateKey,
+	"spill":         (*injector).forceSpills,
+	"windows":       (*injector).changeWindows,
 	"rollback":      (*injector).rollBackDisks,
 
 	"rolling-restart":  (*injector).restartAllInTurn,
@@ -186,7 +188,7 @@ func (n *injector) killInPartition() {
 	n.waitForWrites(minority)
 	n.apply(minority, n.cluster.Kill)
 	n.apply(n.cluster.ListNodes(), n.cluster.Heal)
-	n.apply(minority, n.cluster.Restart)
+	n.apply(minority, n.restart)
 }
 
 // resumeStaleLeader pauses brokers until others have replaced them and taken
@@ -212,15 +214,15 @@ func (n *injector) resumeStaleLeader() {
 // killRepeatedly kills brokers while earlier ones are still starting.
 func (n *injector) killRepeatedly() {
 	for range 6 {
-		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
+		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.restart)
 		_ = sleep.For(n.ctx, drawDuration(n.random, 0, 700*time.Millisecond))
 	}
 }
 
 // damageDisks restarts targets with damaged disks, and at once forces an election.
 func (n *injector) damageDisks(targets nodes, damage func(config.Identity) error) {
-	n.apply(targets, n.killOrPowerOff, damage, n.cluster.Restart)
-	n.interrupt(n.shuffled[len(targets):][:1], n.cluster.Kill, n.cluster.Restart)
+	n.apply(targets, n.killOrPowerOff, damage, n.restart)
+	n.interrupt(n.shuffled[len(targets):][:1], n.cluster.Kill, n.restart)
 }
 
 func (n *injector) rollBackDisks() {
@@ -243,8 +245,8 @@ func (n *injector) formOldQuorum(stop func(config.Identity) error) {
 	n.apply(slices.Concat(restored, current), stop)
 	// The restart discards the messages that the partition held back, which
 	// would otherwise deliver the missed writes.
-	n.apply(lagging, n.cluster.Kill, n.cluster.Heal, n.cluster.Restart)
-	n.apply(restored, n.cluster.RestoreDisk, n.cluster.Restart)
+	n.apply(lagging, n.cluster.Kill, n.cluster.Heal, n.restart)
+	n.apply(restored, n.cluster.RestoreDisk, n.restart)
 	_ = sleep.For(n.ctx, 3*time.Second)
-	n.apply(current, n.cluster.Restart)
+	n.apply(current, n.restart)
 }

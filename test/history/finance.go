@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -26,6 +27,9 @@ func (d *device) addBilling(kind Kind, class payword.Class, amount int64) *Opera
 
 // sendBilling sends an operation that suits an account with chains.
 func (d *device) sendBilling(ctx context.Context) {
+	if d.isMixed.Load() {
+		return
+	}
 	kind := drawElement(d.random, []Kind{KindAdjust, KindInvoice, KindInvoice, KindGrant})
 	if drawPercent(d.random, 3) {
 		kind = KindErase
@@ -38,6 +42,8 @@ func (d *device) runCorrections(ctx, load context.Context) {
 	for load.Err() == nil {
 		class, amount := drawElement(d.random, []payword.Class{payword.Allowance, payword.Cash}), 1+d.random.Int64N(50_000)
 		switch percentile := d.random.IntN(100); {
+		case d.isMixed.Load():
+			_ = sleep.For(load, retryInterval)
 		case percentile < 45:
 			d.sendWrite(ctx, d.addBilling(KindAdjust, class, amount))
 		case percentile < 80:
@@ -58,12 +64,19 @@ func (d *device) depositExpiring(ctx context.Context, amount int64) {
 	if d.sendWrite(ctx, deposit); !deposit.isAcknowledged() {
 		return
 	}
+	if d.waitForExpiry(ctx, d.random) {
+		d.addOwnOperation(Operation{Kind: KindExpiry, Deposit: deposit.Deposit, Attempts: []Attempt{{Call: start, Return: d.readClock(), Amount: amount}}})
+	}
+}
+
+// waitForExpiry reports whether correctedAccount had no promo left before ctx ended.
+func (r *recorder) waitForExpiry(ctx context.Context, random *rand.Rand) bool {
 	for sleep.For(ctx, retryInterval) == nil {
-		if balance := d.readBalance(ctx, d.account, drawElement(d.random, d.brokers), replyTimeout).Balance; balance != nil && balance.Promo == 0 {
-			d.addOwnOperation(Operation{Kind: KindExpiry, Deposit: deposit.Deposit, Attempts: []Attempt{{Call: start, Return: d.readClock(), Amount: amount}}})
-			return
+		if balance := r.readBalance(ctx, correctedAccount, drawElement(random, r.brokers), replyTimeout).Balance; balance != nil && balance.Promo == 0 {
+			return true
 		}
 	}
+	return false
 }
 
 func sendBillingWrite(ctx context.Context, client *adminclient.Client, o *Operation) ([]admin.Result, error) {

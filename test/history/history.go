@@ -35,6 +35,9 @@ const (
 	KindInvoice    Kind = "invoice"
 	KindGrant      Kind = "grant"
 	KindErase      Kind = "erase"
+	KindRetire     Kind = "retire"
+	KindQuote      Kind = "quote"
+	KindStatement  Kind = "statement"
 	// KindExpiry is no request: it is the end of an expiring deposit.
 	KindExpiry Kind = "expiry"
 )
@@ -53,6 +56,10 @@ type History struct {
 	Outages []Interval
 	// RollingRestarts lists the intervals in which the only fault was a rolling restart.
 	RollingRestarts []Interval
+	// LongWindows lists the intervals in which the redemption window was longer by windowExtension.
+	LongWindows []Interval
+	// IsUpgraded is true if the cluster started on an earlier release.
+	IsUpgraded bool
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
 	FinalBalances []protocol.Balance
 	Audit         *admin.Audit
@@ -78,10 +85,19 @@ type Operation struct {
 	Invalid string `json:",omitempty"`
 
 	// Deposit has the parameters of an operation of billing.
-	Deposit *admin.Deposit   `json:",omitempty"`
-	Open    *protocol.Open   `json:",omitempty"`
-	Spend   *protocol.Spend  `json:",omitempty"`
-	Redeem  *protocol.Redeem `json:",omitempty"`
+	Deposit *admin.Deposit          `json:",omitempty"`
+	Open    *protocol.Open          `json:",omitempty"`
+	Spend   *protocol.Spend         `json:",omitempty"`
+	Redeem  *protocol.Redeem        `json:",omitempty"`
+	Retire  *protocol.RetireHandles `json:",omitempty"`
+	// Quote makes a spend a purchase from that state.
+	Quote *protocol.EntitlementState `json:",omitempty"`
+	// IsReleased sends an open as a protocol.ReleaseOpen, if the endpoint is a WebSocket.
+	IsReleased bool `json:",omitempty"`
+	// IsProbe marks an invalid request that is sent once, so its outcome may stay unknown.
+	IsProbe bool `json:",omitempty"`
+	// Permission, if set, is the retirement that lets the payer send this final redemption.
+	Permission *protocol.RetireHandles `json:",omitempty"`
 
 	Attempts []Attempt
 }
@@ -106,6 +122,9 @@ type Attempt struct {
 	Session  payword.SessionID       `json:",omitzero"`
 	Opened   []protocol.OpenResult   `json:",omitempty"`
 	Redeemed []protocol.RedeemResult `json:",omitempty"`
+	// Quote is the reply to a KindQuote. Of a spend, it has only the entitlement and its expiry.
+	Quote     *protocol.EntitlementState `json:",omitempty"`
+	Statement *Statement                 `json:",omitempty"`
 }
 
 func (a *Attempt) isWithin(interval Interval) bool {
@@ -150,6 +169,15 @@ func (o *Operation) findUnknownAttempt() *Attempt {
 func (o *Operation) isAcknowledged() bool {
 	attempt := o.findDefiniteAttempt()
 	return attempt != nil && attempt.Code == protocol.CodeOK
+}
+
+func (o *Operation) startsNamedSession() bool {
+	return o.Open != nil && o.Open.Session.IsClientSession() && o.Open.Sequence == 1
+}
+
+// changesBalance reports whether the kind of o can move credit.
+func (o *Operation) changesBalance() bool {
+	return !slices.Contains([]Kind{KindRead, KindSession, KindRetire, KindQuote, KindStatement}, o.Kind)
 }
 
 // listCommitments returns the commitments that an open was granted.

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -31,17 +32,66 @@ func (n *injector) forceSnapshotTransfer() {
 	minority := n.drawMinority()
 	n.apply(minority, n.cluster.Kill)
 	for range fillerSize / (len(filler) * auth.MaxSubjectLength) {
-		n.waitUntil("the filler is written", func(ctx context.Context) error {
-			results, err := n.admin.SetBillAmounts(ctx, filler)
-			for _, result := range results {
-				err = cmp.Or(err, result.Err())
-			}
+		n.writeFiller(func(ctx context.Context) ([]admin.Result, error) { return n.admin.SetBillAmounts(ctx, filler) })
+	}
+	n.apply(minority, n.restart)
+	_ = sleep.For(n.ctx, drawDuration(n.random, 0, 600*time.Millisecond))
+	n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.restart)
+}
+
+func (n *injector) writeFiller(write func(context.Context) ([]admin.Result, error)) {
+	n.waitUntil("the filler is written", func(ctx context.Context) error {
+		results, err := write(ctx)
+		for _, result := range results {
+			err = cmp.Or(err, result.Err())
+		}
+		return err
+	})
+}
+
+// spillDepositCount moves each shard's earlier references from memory to disk, and
+// closes a file of its history.
+const spillDepositCount = shardCount * 70_000
+
+// forceSpills deposits to accounts outside the history, and kills a broker at times.
+func (n *injector) forceSpills() {
+	filler, prefix := make([]admin.Deposit, 5000), n.random.Uint64()
+	for batch := range spillDepositCount / len(filler) {
+		for index := range filler {
+			filler[index] = admin.Deposit{Account: fmt.Sprint("filler-", index), Amount: 1, Class: payword.Cash, Reference: fmt.Sprintf("filler-%x-%d-%d", prefix, batch, index)}
+		}
+		n.writeFiller(func(ctx context.Context) ([]admin.Result, error) { return n.admin.Deposit(ctx, filler) })
+		if drawPercent(n.random, 5) {
+			n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.restart)
+		}
+	}
+	n.hold()
+}
+
+const (
+	windowExtension = 4 * time.Second
+	// settingsDelay is the time within which every shard has applied new settings.
+	settingsDelay = 3 * time.Second
+)
+
+// changeWindows lengthens the redemption window, restarts brokers whose configuration
+// file has the shorter one, and shortens it again under the chains opened meanwhile.
+func (n *injector) changeWindows() {
+	setWindow := func(window time.Duration) {
+		n.waitUntil("the redemption window is changed", func(ctx context.Context) error {
+			_, err := n.admin.UpdateSettings(ctx, func(settings *admin.Settings) { settings.RedemptionWindowSeconds = uint32(window.Seconds()) })
 			return err
 		})
 	}
-	n.apply(minority, n.cluster.Restart)
-	_ = sleep.For(n.ctx, drawDuration(n.random, 0, 600*time.Millisecond))
-	n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
+	original := n.cluster.Config.Payments.RedemptionWindow
+	setWindow(original + windowExtension)
+	_ = sleep.For(n.ctx, settingsDelay)
+	start := n.readClock()
+	n.interrupt(n.shuffled[:1+n.random.IntN(len(n.shuffled))], n.killOrPowerOff, n.restart)
+	n.waitForWrites(nil)
+	n.hold()
+	n.history.LongWindows = append(n.history.LongWindows, Interval{Start: start, End: n.readClock()})
+	setWindow(original)
 }
 
 // rotateKey changes the signing key while older chains are open and opens are
@@ -74,18 +124,11 @@ func (n *injector) restartAllInTurn() {
 	n.apply(targets, n.waitUntilReady)
 	start := n.readClock()
 	for _, target := range targets {
-		n.apply(nodes{target}, n.cluster.Terminate, n.restartEitherRelease, n.waitUntilReady)
+		n.apply(nodes{target}, n.cluster.Terminate, n.restart, n.waitUntilReady)
 	}
-	if n.otherRelease == "" {
+	if !n.isMixed.Load() {
 		n.history.RollingRestarts = append(n.history.RollingRestarts, Interval{Start: start, End: n.readClock()})
 	}
-}
-
-func (n *injector) restartEitherRelease(target config.Identity) error {
-	if n.otherRelease != "" && drawPercent(n.random, 50) {
-		return n.cluster.RestartWith(target, n.otherRelease)
-	}
-	return n.cluster.Restart(target)
 }
 
 // rotateAuthority replaces the certificate authority, and kills a broker after each step.
@@ -101,8 +144,8 @@ func (n *injector) rotateAuthority() {
 		})
 		if step == authority.CertificatesReissued {
 			// A gateway reads the viewers' certificate only once a minute.
-			n.apply(n.cluster.ListRole(config.RoleGateway), n.cluster.Terminate, n.cluster.Restart)
+			n.apply(n.cluster.ListRole(config.RoleGateway), n.cluster.Terminate, n.restart)
 		}
-		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.cluster.Restart)
+		n.apply(nodes{drawElement(n.random, n.shuffled)}, n.killOrPowerOff, n.restart)
 	}
 }

@@ -81,6 +81,30 @@ var plantedBugs = []struct {
 		Name: "stopping server does not drain", File: "httpserver/drain.go",
 		Original: "time.Sleep(drainDelay)", Replacement: "d.server.Close()",
 	}, []string{"rolling-restart"}},
+	{planted.Bug{
+		Name: "payer finalizes a kept chain", File: "broker/request_retire.go",
+		Original: " && !slices.Contains(retirement.Kept, terms.Chain)", Replacement: "",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "first open restarts its session", File: "ledger/session.go",
+		Original: "if _, found := s.findSession(request); found {", Replacement: "if index, found := s.findSession(request); found { s.sessions.editRow(&s.versions, index).sequence = 0",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "purchase ignores its quote", File: "ledger/spend.go",
+		Original: "isQuality && purchase.ExpiresAt != state.QualityExpiresAt,", Replacement: "",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "spilled reference is forgotten", File: "ledger/spill.go",
+		Original: "if len(recall.Row) == 0 {", Replacement: "if true {",
+	}, []string{"spill"}},
+	{planted.Bug{
+		Name: "windows come from the configuration file", File: "broker/windows.go",
+		Original: "return settings.policy", Replacement: "return (&storedSettings{Settings: admin.Settings{Windows: b.readFileWindows()}}).buildPolicy()",
+	}, []string{"windows"}},
+	{planted.Bug{
+		Name: "statement omits the closed files", File: "history/keeper.go",
+		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
+	}, []string{"spill"}},
 }
 
 // TestPlantedBugsAreCaught shows that the workload and the faults expose real

@@ -32,7 +32,12 @@ type recorder struct {
 	startTime         time.Time
 	logins            []*login
 	gateways, brokers []endpoint
-	transport         replaceableTransport
+	// sockets is the part of gateways that are WebSockets, and webServers is every other endpoint.
+	sockets, webServers []endpoint
+	transport           replaceableTransport
+	// isMixed is true until every shard is upgraded, and holdsUpgrade while a
+	// broker of the earlier release prevents that.
+	isMixed, holdsUpgrade atomic.Bool
 
 	// mutex guards history. Until the run ends, the attempts of an operation
 	// belong to the goroutine that sends it.
@@ -50,12 +55,13 @@ func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int
 	}
 	client := &http.Client{Transport: &r.transport}
 	for _, node := range settings.Gateways {
-		r.gateways = append(r.gateways, &httpEndpoint{node, client},
-			&socketEndpoint{node: node, client: client, lifetime: ctx, sockets: map[*login]*socket{}})
+		api, sockets := &httpEndpoint{node, client}, &socketEndpoint{node: node, client: client, lifetime: ctx, sockets: map[*login]*socket{}}
+		r.gateways, r.webServers, r.sockets = append(r.gateways, api, sockets), append(r.webServers, api), append(r.sockets, sockets)
 	}
 	for _, node := range settings.Brokers {
 		r.brokers = append(r.brokers, &adminEndpoint{node: node})
 	}
+	r.webServers = append(r.webServers, r.brokers...)
 	if err := r.loadAuthorities(ctx, settings); err != nil {
 		return nil, err
 	}
@@ -122,11 +128,30 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 		}
 		attempt.Unanswered = timeout == replyTimeout && attemptContext.Err() != nil && ctx.Err() == nil
 	}
+	if r.isTemporaryRefusal(o, &attempt) {
+		attempt = Attempt{Call: attempt.Call, Code: protocol.CodeUnavailable, Message: "refused for now with " + attempt.listCodes()[0].String()}
+		sent.Store(false)
+	}
 	deadline, _ := attemptContext.Deadline()
 	attempt.Delivered = sent.Load() && attemptContext.Err() == nil && time.Now().Before(deadline)
 	attempt.Endpoint, attempt.Return = target.String(), r.readClock()
 	o.Attempts = append(o.Attempts, attempt)
 	return &o.Attempts[len(o.Attempts)-1]
+}
+
+// isTemporaryRefusal reports whether attempt has a final code that does not decide the
+// outcome of o, because another copy of o may still succeed.
+func (r *recorder) isTemporaryRefusal(o *Operation, attempt *Attempt) bool {
+	switch attempt.listCodes()[0] {
+	case protocol.CodeForbidden:
+		// Only one leader knows of a retirement.
+		return o.Permission != nil
+	case protocol.CodeUnknownSession:
+		// A shard starts the sessions that clients name only once it is upgraded.
+		return r.isMixed.Load() && !o.IsProbe && o.startsNamedSession()
+	default:
+		return false
+	}
 }
 
 // traceRequest sets sent once an HTTP request is written, unless its connection
@@ -147,10 +172,18 @@ func traceRequest(ctx context.Context, sent *atomic.Bool) context.Context {
 // probability of that after each such refusal.
 func (r *recorder) sendUntilDefinite(ctx context.Context, random *rand.Rand, o *Operation, abandonPercent int) *Attempt {
 	endpoints := r.gateways
-	if o.Deposit != nil {
+	switch {
+	case o.Deposit != nil:
 		endpoints = r.brokers
+	case o.Kind == KindRetire:
+		endpoints = r.sockets
+	case o.Kind == KindStatement:
+		endpoints = r.webServers
 	}
 	for ctx.Err() == nil {
+		if o.Permission != nil {
+			r.retireHandles(ctx, random, o.Account, o.Permission)
+		}
 		// A very short timeout loses the reply, and lets the retry race the original.
 		timeout := replyTimeout
 		if drawPercent(random, 10) {

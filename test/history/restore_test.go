@@ -90,7 +90,7 @@ func (r *restoreRun) repeatOperation(o Operation) *Attempt {
 
 // repeatRedemptions repeats all valid redemptions, the latest first, since chains
 // expire meanwhile. It returns the least and the most tokens that each account has earned.
-func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [accountCount]struct{ low, high int64 }) {
+func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [accountCount + 1]struct{ low, high int64 }) {
 	// credited is a lower bound on each high-water mark, and revealed an upper bound.
 	credited, revealed := map[payword.ChainID]uint16{}, map[payword.ChainID]uint16{}
 	raiseMark := func(marks map[payword.ChainID]uint16, redemption *payword.Redemption) (rise uint16) {
@@ -130,23 +130,23 @@ func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [account
 	return limits
 }
 
-// repeatDeposits repeats the acknowledged deposits and chargebacks, and returns
-// the sum of those that are acknowledged again.
+// repeatDeposits repeats the acknowledged operations of billing, and returns the sum
+// of those that are acknowledged again. An expiring deposit adds nothing in the end.
 func (r *restoreRun) repeatDeposits(operations []*Operation) (paidIn int64) {
 	for _, o := range operations {
-		if o.Deposit == nil || !o.isAcknowledged() || r.repeatOperation(*o).Code != protocol.CodeOK {
+		if o.Deposit == nil || o.Kind == KindExpiry || !o.isAcknowledged() {
 			continue
 		}
-		if o.Kind == KindDeposit {
-			paidIn += o.Deposit.Amount
-		} else {
-			paidIn -= o.Deposit.Amount
+		repeat := *o
+		if repeat.Attempts = []Attempt{*r.repeatOperation(*o)}; repeat.isAcknowledged() && o.Deposit.ExpiresAt.IsZero() {
+			paidIn += repeat.computeChange()
 		}
 	}
+	r.waitForExpiry(r.ctx, r.random)
 	return paidIn
 }
 
-func (r *restoreRun) checkSums(earnedLimits [accountCount]struct{ low, high int64 }, paidIn, unfundedCredit int64) {
+func (r *restoreRun) checkSums(earnedLimits [accountCount + 1]struct{ low, high int64 }, paidIn, unfundedCredit int64) {
 	price, fee := int64(r.history.Parameters.Price), int64(r.history.Parameters.Fee)
 	held, fees := int64(0), -unfundedCredit
 	for account, balance := range r.history.FinalBalances {

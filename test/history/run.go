@@ -32,9 +32,8 @@ type Options struct {
 	Duration time.Duration
 	// DeviceCount is the number of concurrent writers of each account.
 	DeviceCount int
-	// OtherRelease, if set, is a chunkpay binary with which a rolling restart
-	// starts about half of the processes.
-	OtherRelease string
+	// Upgrade, if set, describes a cluster that starts on an earlier release.
+	Upgrade *Upgrade
 	// Logf receives one line for each fault and phase.
 	Logf func(format string, arguments ...any)
 }
@@ -49,6 +48,7 @@ func NewClusterOptions(replicaCount, brokerCount int) cluster.Options {
 		settings.Broker.AccountRequestRate = 250_000
 		settings.Broker.RebuildDelay = 1500 * time.Millisecond
 		settings.Gateway.LedgerRequests = config.Rate{PerMinute: 60_000, Burst: 1000}
+		settings.Gateway.SwarmMessages = settings.Gateway.LedgerRequests
 	}}
 }
 
@@ -72,6 +72,9 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 		return nil, err
 	}
 	stopLoad := n.startLoad(ctx, options)
+	if options.Upgrade != nil {
+		n.injectMixedFaults(options)
+	}
 	n.injectFaults(options)
 	if n.err != nil {
 		cancel()
@@ -81,9 +84,10 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 	n.waitUntilSettled()
 	options.Logf("%7.3f s: restarting all brokers", n.readClock().Seconds())
 	// The second reading shows that the settled state survives a restart.
-	n.apply(n.shuffled, running.Kill, running.Restart)
+	n.apply(n.shuffled, running.Kill, n.restart)
 	n.waitUntilRepaired()
 	n.waitUntilSettled()
+	n.recordStatements()
 	n.recordAudit()
 	options.Logf("%7.3f s: the history is complete", n.readClock().Seconds())
 	return &n.history, errors.Join(n.err, running.Err())
@@ -94,10 +98,12 @@ func newInjector(ctx context.Context, running *cluster.Cluster, options Options)
 	if err != nil {
 		return nil, err
 	}
+	r.isMixed.Store(options.Upgrade != nil)
+	r.holdsUpgrade.Store(options.Upgrade != nil)
 	client, err := adminclient.New(running.Config, "")
 	return &injector{
 		recorder: r, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		cluster: running, admin: client, otherRelease: options.OtherRelease, shuffled: running.ListRole(config.RoleBroker),
+		cluster: running, admin: client, upgrade: options.Upgrade, shuffled: running.ListRole(config.RoleBroker),
 	}, err
 }
 
@@ -115,6 +121,9 @@ func (r *recorder) startLoad(ctx context.Context, options Options) (stop func())
 			r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Allowance, 200_000, false), 0)
 		}
 		r.sendUntilDefinite(retries, newRandom(), r.addDeposit(account, payword.Cash, 100_000, false), 0)
+	}
+	// All accounts exist by now, so a payer may redeem for any payee.
+	for account := range r.logins {
 		if account == correctedAccount {
 			d := &device{recorder: r, random: newRandom(), account: account}
 			clients.Go(func() { d.runCorrections(retries, load) })
@@ -131,6 +140,8 @@ func (r *recorder) startLoad(ctx context.Context, options Options) (stop func())
 			clients.Go(func() { r.readBalances(load, random, target) })
 		}
 	}
+	statements := newRandom()
+	clients.Go(func() { r.readStatements(load, statements) })
 	return func() {
 		stopLoad()
 		defer time.AfterFunc(recoveryTimeout, stopRetries).Stop()
@@ -141,13 +152,13 @@ func (r *recorder) startLoad(ctx context.Context, options Options) (stop func())
 
 func (n *injector) injectFaults(options Options) {
 	// The schedule has its own generator, so that timing does not change it.
-	schedule := rand.New(rand.NewPCG(options.Seed, 2))
+	schedule, endTime := rand.New(rand.NewPCG(options.Seed, 2)), n.readClock()+options.Duration
 	for round := 0; len(options.Faults) > 0; round++ {
 		for _, index := range schedule.Perm(len(options.Faults)) {
 			n.random = rand.New(rand.NewPCG(schedule.Uint64(), 0))
 			n.random.Shuffle(len(n.shuffled), func(i, j int) { n.shuffled[i], n.shuffled[j] = n.shuffled[j], n.shuffled[i] })
 			_ = sleep.For(n.ctx, drawDuration(n.random, 300*time.Millisecond, time.Second))
-			if n.err != nil || (round > 0 && n.readClock() >= options.Duration) {
+			if n.err != nil || (round > 0 && n.readClock() >= endTime) {
 				return
 			}
 			name, start := options.Faults[index], n.readClock()

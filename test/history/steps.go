@@ -57,7 +57,7 @@ func (c *checker) buildSteps(account int) []step {
 
 // isAppliedOnce reports whether o is an acknowledged write other than a redemption.
 func (o *Operation) isAppliedOnce() bool {
-	return o.Kind != KindRead && o.Kind != KindSession && o.Kind != KindRedeem && o.isAcknowledged()
+	return o.changesBalance() && o.Kind != KindRedeem && o.isAcknowledged()
 }
 
 type transition = func(*accountState) *Violation

@@ -1,6 +1,9 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // CountOutcomes counts the results of all attempts under keys such as
 // "redeem ok". The items of an open or a redemption count one by one.
@@ -9,9 +12,29 @@ func (h *History) CountOutcomes() map[string]int {
 	for _, o := range h.Operations {
 		for _, attempt := range o.Attempts {
 			for _, code := range attempt.listCodes() {
-				counts[fmt.Sprintf("%s %v", o.Kind, code)]++
+				counts[fmt.Sprintf("%s %v", o.describeKind(&attempt), code)]++
 			}
 		}
 	}
 	return counts
+}
+
+// describeKind distinguishes the ways in which a kind of operation is sent.
+func (o *Operation) describeKind(attempt *Attempt) Kind {
+	switch {
+	case o.IsProbe:
+		return "probe"
+	case o.Quote != nil:
+		return "purchase"
+	case o.Permission != nil:
+		return "cancellation"
+	case strings.HasSuffix(attempt.Endpoint, joinSuffix):
+		return "open-for-peers"
+	case o.IsReleased:
+		return "released-open"
+	case o.Kind == KindOpen && o.Open.Session.IsClientSession():
+		return "named-open"
+	default:
+		return o.Kind
+	}
 }

@@ -41,6 +41,9 @@ func (e *socketEndpoint) String() string { return fmt.Sprintf("gateway-%d/websoc
 
 func (e *socketEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
 	s, exchange := e.getSocket(sender), buildExchange(o)
+	if o.IsReleased {
+		exchange.request = &protocol.ReleaseOpen{Open: *o.Open, Peers: make([]protocol.PeerID, len(o.Open.Chains))}
+	}
 	requestID, replies := s.lastRequestID.Add(1), make(chan protocol.RawMessage, 1)
 	s.pending.Store(requestID, replies)
 	defer s.pending.Delete(requestID)
@@ -85,8 +88,7 @@ func (e *socketEndpoint) getSocket(sender *login) *socket {
 
 // serveSocket connects and delivers replies. It always returns an error.
 func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
-	//nolint:bodyclose // websocket.Dial owns the response body.
-	connection, _, err := websocket.Dial(e.lifetime, "wss://"+e.node.Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: e.client})
+	connection, err := e.dialSocket(e.lifetime)
 	if err != nil {
 		return err
 	}
@@ -96,8 +98,24 @@ func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 		return err
 	}
 	close(s.ready)
+	return readMessages(e.lifetime, connection, func(message protocol.RawMessage) bool {
+		if replies, exists := s.pending.LoadAndDelete(message.RequestID()); exists {
+			replies.(chan protocol.RawMessage) <- message
+		}
+		return true
+	})
+}
+
+func (e *socketEndpoint) dialSocket(ctx context.Context) (*websocket.Conn, error) {
+	//nolint:bodyclose // websocket.Dial owns the response body.
+	connection, _, err := websocket.Dial(ctx, "wss://"+e.node.Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: e.client})
+	return connection, err
+}
+
+// readMessages passes each message to handle, until that returns false.
+func readMessages(ctx context.Context, connection *websocket.Conn, handle func(protocol.RawMessage) bool) error {
 	for {
-		_, frame, err := connection.Read(e.lifetime)
+		_, frame, err := connection.Read(ctx)
 		if err != nil {
 			return err
 		}
@@ -106,8 +124,8 @@ func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 			if refusal != nil {
 				return refusal
 			}
-			if replies, exists := s.pending.LoadAndDelete(message.RequestID()); exists {
-				replies.(chan protocol.RawMessage) <- message
+			if !handle(message) {
+				return nil
 			}
 			frame = rest
 		}

@@ -28,6 +28,8 @@ type heldChain struct {
 	terms   payword.Terms
 	anchor  payword.Anchor
 	payee   int
+	// isReleased is true if a gateway may try to finalize the chain for its payer.
+	isReleased bool
 }
 
 func (c *heldChain) buildRedemption(index uint16, final bool) payword.Redemption {
@@ -48,6 +50,13 @@ type device struct {
 	account  int
 	session  payword.SessionID
 	sequence uint32
+	// namedSession is a session that the device has named, and uses only for opens.
+	// firstOpen is the request that started it, and namedSequence its last sequence.
+	namedSession  payword.SessionID
+	namedSequence uint32
+	firstOpen     *protocol.Open
+	// referenced holds acknowledged operations of billing, for late repeats.
+	referenced []*Operation
 	// oldChains holds finalized and abandoned chains.
 	oldChains []*heldChain
 	// disputable holds the deposits that are not yet charged back.
@@ -66,9 +75,13 @@ func (d *device) run(ctx, load context.Context) {
 	}
 	d.session = started.Session
 	for load.Err() == nil {
-		switch percentile := d.random.IntN(100); {
+		switch percentile := d.random.IntN(115); {
+		case percentile >= 110:
+			d.repeatReference(ctx)
+		case percentile >= 100:
+			d.purchaseQuality(ctx)
 		case percentile < 40:
-			d.payChains(ctx, d.openChains(ctx))
+			d.payChains(ctx, d.retireChains(ctx, d.openChains(ctx)))
 		case percentile < 65:
 			d.redeemOldChain(ctx)
 		case percentile < 75:
@@ -96,6 +109,9 @@ func (d *device) sendWrite(ctx context.Context, o *Operation) {
 	if d.sendUntilDefinite(ctx, d.random, o, abandonPercent) != nil && drawPercent(d.random, 15) {
 		d.sendUntilDefinite(ctx, d.random, o, 0)
 	}
+	if o.Deposit != nil && o.Kind != KindErase && o.isAcknowledged() {
+		d.referenced = append(d.referenced, o)
+	}
 }
 
 func (r *recorder) addDeposit(account int, class payword.Class, amount int64, disputable bool) *Operation {
@@ -110,6 +126,21 @@ func (d *device) depositCredit(ctx context.Context, class payword.Class, amount 
 	if d.sendWrite(ctx, o); o.Deposit.Disputable && o.isAcknowledged() {
 		d.disputable = append(d.disputable, o.Deposit)
 	}
+}
+
+// repeatReference repeats an operation of billing of any age, or uses the reference
+// of a deposit for another account.
+func (d *device) repeatReference(ctx context.Context) {
+	if len(d.referenced) == 0 {
+		return
+	}
+	o := drawElement(d.random, d.referenced)
+	if o.Kind == KindDeposit && drawPercent(d.random, 30) {
+		reference := o.Deposit.Reference
+		o = d.addDeposit((d.account+1)%accountCount, o.Deposit.Class, o.Deposit.Amount, false)
+		o.Deposit.Reference, o.Invalid = reference, "its reference belongs to another account"
+	}
+	d.sendUntilDefinite(ctx, d.random, o, 0)
 }
 
 func (d *device) chargeBackDeposit(ctx context.Context) {
@@ -133,26 +164,26 @@ func (d *device) spendCash(ctx context.Context) {
 
 // openChains opens up to three chains to one payee, and returns those granted.
 func (d *device) openChains(ctx context.Context) (chains []*heldChain) {
-	d.sequence++
 	// Lower indexes are drawn more often, so some payees are much busier.
 	payee := min(d.random.IntN(accountCount), d.random.IntN(accountCount))
 	if payee == d.account {
 		payee = (payee + 1) % accountCount
 	}
-	open := &protocol.Open{Session: d.session, Sequence: d.sequence, UseCash: drawPercent(d.random, 80)}
+	open, handle := &protocol.Open{UseCash: drawPercent(d.random, 80)}, payword.NewHandle(d.logins[payee].id)
+	open.Session, open.Sequence = d.drawSequence()
 	var secrets []*payword.Chain
 	for index := range 1 + d.random.IntN(3) {
-		chain := payword.NewChain(payword.DeriveSalt(d.session, d.sequence, uint8(index)), uint16(1+d.random.IntN(40)))
+		chain := payword.NewChain(payword.DeriveSalt(open.Session, open.Sequence, uint8(index)), uint16(1+d.random.IntN(40)))
 		secrets = append(secrets, chain)
-		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payword.NewHandle(d.logins[payee].id), Root: chain.Root(), Length: chain.Length()})
+		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: handle, Root: chain.Root(), Length: chain.Length()})
 	}
-	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open})
-	if d.sendWrite(ctx, o); !o.isAcknowledged() {
+	o := d.sendOpen(ctx, open, payee)
+	if !o.isAcknowledged() {
 		return nil
 	}
 	for index, result := range o.findDefiniteAttempt().Opened {
 		if result.Code == protocol.CodeOK {
-			chains = append(chains, &heldChain{secrets[index], result.Commitment.Terms, result.Commitment.Anchor, payee})
+			chains = append(chains, &heldChain{secrets[index], result.Commitment.Terms, result.Commitment.Anchor, payee, o.IsReleased})
 		}
 	}
 	return chains
