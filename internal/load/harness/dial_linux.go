@@ -18,7 +18,8 @@ func spreadSourceAddress(dialer *net.Dialer, address string) {
 	if destination, err := netip.ParseAddrPort(address); err != nil || !destination.Addr().IsLoopback() || !destination.Addr().Is4() {
 		return
 	}
-	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+rand.N(sourceCount)))}
+	// A gateway takes 127.0.0.1 for a proxy, to which it sends keep-alives that viewers never get.
+	dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+rand.N(sourceCount)))}
 	dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 		var optionError error
 		err := socket.Control(func(descriptor uintptr) {
