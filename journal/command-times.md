@@ -83,3 +83,14 @@ With three brokers, `backup --follow` and `bench ledger` on 4 shared cores and 1
 | `--accounts 1000000 --rate 200000`, 60 s | The archive's lag had a median of 0.7 s and a maximum of 1.6 s. The backup used about 0.3 cores |
 | `--accounts 50000 --rate 20000`, with the last 40% of two shards' archives cut off; 2 runs | The restore reconciled up to 1,963 entries. The online and offline audits were exact afterwards |
 | `--accounts 50000 --rate 20000`, then SIGKILL for the brokers and the backup, and a restore; 20 runs | Every audit was exact. 18 runs had nothing to reconcile. In the other two, during which a compiler shared the cores, `unfunded_credit` was 3.3 and 6.3 million, which is the value of 0.1 s and 0.2 s of redemptions |
+
+## Corrections and erasure
+
+`scripts/time-commands.sh` measured whole commands three times each, on a 32-core virtual AMD EPYC host with a load average of 35 to 60. The small cluster had three
+brokers, and the large one had one.
+
+| Command | 1,000 accounts | 20 million accounts |
+| --- | --- | --- |
+| `adjust`, `deposit --expires`, `lower-allowance`, `grant-quality` | 0.02 to 0.03 s | 0.02 to 0.03 s |
+| `pay-invoices`, a million rows | 4.3 to 5.5 s | 3.7 to 5.0 s |
+| `erase` | 1.3 to 1.9 s | 3.4 to 6.2 s |

@@ -1,0 +1,55 @@
+# The ledger against PostgreSQL and TigerBeetle: every run
+
+These are the runs of release 0.2.0 (commit c3204ff) behind the ranges in [the manual](../docs/ledger-benchmark.md), which gives the method.
+
+## Throughput
+
+On 32 virtual AMD EPYC cores without AVX-512, shared with the generator. Each command ran three times. During the first runs, the
+virtual CPUs spent about a fifth of the time waiting for other tenants of the host. No run had a violation.
+
+| Command | Operations/s | p99 | Per core-second |
+| --- | --- | --- | --- |
+| `chunkpay bench ledger` | 1,657,000, 2,818,000, 2,602,000 | 102, 60, 65 ms | 192,000, 223,000, 217,000 |
+| `chunkpay bench ledger --rate 1200000 --duration 8s` | 1,071,000, 1,200,000, 1,201,000 | 166, 54, 59 ms | 158,000, 219,000, 247,000 |
+| The same with `--hot-fraction 0.1` | 1,166,000, 1,200,000, 1,201,000 | 133, 51, 51 ms | 177,000, 261,000, 243,000 |
+
+Funding the million accounts through the admin API took 2.0 to 3.3 s.
+
+## Against PostgreSQL and TigerBeetle
+
+```sh
+scripts/compare-ledger.sh --postgres /path/to/postgresql-18/bin --tigerbeetle /path/to/tigerbeetle
+```
+
+The script runs the systems in turn, each with 3 replicas, fsync and a million Zipf-distributed accounts, and counts the CPU time of all
+server processes. It fails if a replica of TigerBeetle is idle. Neither of the other two checks a hash or a signature.
+
+| System | Operation |
+| --- | --- |
+| PostgreSQL 18.6 | A redemption, in batches of 1,000 that are routed by account. Replay on the standbys counts. |
+| TigerBeetle 0.17.10, a ReleaseSafe build without extra assertions | A transfer of its own benchmark, in full batches from 4 clients. It keeps a record of each. Its makers' release binary and later versions were not measured. |
+
+Operations per core-second on 12 virtual EPYC cores with AVX-512, of a host that had other load:
+
+| Round | chunkpay | TigerBeetle | Ratio | PostgreSQL | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 193,900 | 45,200 | 4.3 | 26,800 | 7.2 |
+| 2 | 199,700 | 40,700 | 4.9 | 26,600 | 7.5 |
+| 3 | 196,400 | 41,000 | 4.8 | 28,500 | 6.9 |
+
+On the same cores, with `GODEBUG=cpu.avx512f=off`, so that chunkpay hashes with the SHA extensions alone:
+
+| Round | chunkpay | TigerBeetle | Ratio |
+| --- | --- | --- | --- |
+| 1 | 177,600 | 42,100 | 4.2 |
+| 2 | 176,000 | 44,200 | 3.98 |
+| 3 | 181,900 | 42,500 | 4.3 |
+
+The margin over 4 times TigerBeetle is within this host's noise. Across all runs on it, TigerBeetle gave 38,000 to 53,000; the
+highest came from a run of `--seconds 10`, against which the first table's ratio would be 3.7.
+
+## Overload
+
+`scripts/measure-overload.sh ./chunkpay 8` pins three brokers to one core. At three times their capacity of 144,100
+operations a second, they completed 132,200 (92%), and refused the rest with a retry time. At half the capacity afterwards,
+p99 was 84 ms. No run had a violation.
