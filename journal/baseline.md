@@ -1,7 +1,7 @@
 # The baseline
 
 The first version that cleared a finale night end to end is commit
-`d3e0c4a2c982b35db7e1299de0ad5fba2dd18e52`, tagged `baseline`. It has a goroutine for each viewer
+`d3e0c4a2c982b35db7e1299de0ad5fba2dd18e52`. It has a goroutine for each viewer
 connection, the Raft log in Pebble, and one SHA-256 call for each token. Later versions are measured
 against it. Its disk format was never released, and later versions do not read it.
 

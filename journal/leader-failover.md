@@ -58,3 +58,22 @@ At low load the cost is syncs, frames and wake-ups. Three nodes, 16 entries of 1
 The last step is within the noise. Letting heartbeats, reports and commit announcements wait up to 100 ms for another
 frame cut the frames of the simulation's 100 fixed seeds from 1,402,352 to 1,124,382. One shared apply goroutine for small
 batches was considered and not built: scheduling as a whole was 14 to 17% of the profile.
+
+## Fault workloads of release 0.2.0
+
+`chunkpay bench WORKLOAD.json --scale 0.005 --seed N`, with seeds 21, 22 and 23, on part of a shared 32-core virtual machine: six runs of `faults`, four of
+`flash-failover` and three of `reconnect`. None had a violation, a pending redemption, or a viewer refused because of its own escrow.
+
+| event | highest latency, over the runs |
+| --- | --- |
+| leader killed | 0.23 to 0.50 s |
+| leader paused | 0.72 to 0.91 s |
+| leader isolated | 0.75 to 0.98 s |
+| leader restored from an old disk | 0.24 to 0.26 s; once 6.3 s |
+| follower wiped | p99 76 to 168 ms; once 352 ms |
+| all brokers killed for 5 s | 5.6 to 8.8 s |
+| one of two gateways killed | 4.0 to 11.2 s |
+| half the viewers return at once | all logged in within 3.5 to 5.2 s |
+
+Both outliers are from one run that was short of CPU time, with a generator lag p99 of 4.3 s. The last two rows include the generator's
+own handshakes, and a lag p99 of up to 1.6 s.

@@ -14,7 +14,7 @@ profile in the set-up of [gateway-io.md](gateway-io.md).
 | Index | Time | Share | Outcome |
 | --- | --- | --- | --- |
 | Buckets of 32 chunks, searched forward from the asker | 3.5 µs | | Returns only the nearest uploaders, and so leaves the capacity of those far ahead unused |
-| The same buckets, in random order over 4,096 chunks (tag `baseline`) | 9.8 µs | 9.4% | Most probes follow a cold pointer to an uploader that has already evicted the chunk |
+| The same buckets, in random order over 4,096 chunks (commit d3e0c4a) | 9.8 µs | 9.4% | Most probes follow a cold pointer to an uploader that has already evicted the chunk |
 | One unordered array of 8-byte ranges, scanned from a random index | 5.4 µs | 3.6% | Kept |
 
 The array looked too naive at first, since it compares up to 4,096 entries. But they are sequential, eight to a cache line, and
