@@ -109,11 +109,19 @@ func (p *Peer) announceLocked(now time.Time) {
 	d.announced, d.announcedAt = announce, now
 	p.sendAnnounceLocked()
 	p.broadcastStatusLocked(now)
-	// Other changes wait for a frame that leaves anyway. An idle uploader sends
-	// none, and would earn nothing until the tracker learns of its capacity.
-	if drifted || changed && spareKbps > previous && spareKbps >= usefulSpareKbps {
+	// Other changes wait for a frame that leaves anyway.
+	if drifted || changed && spareKbps > previous && p.isSpareUploadUrgentLocked(previous, spareKbps, now) {
 		p.client.FlushAnnounce()
 	}
+}
+
+// isSpareUploadUrgentLocked reports whether a rise of the spare capacity is worth a frame.
+// It is if the tracker takes a mostly idle link for a saturated one, or if upload may be
+// scarce, which a Peer rules out only while other viewers keep its own buffer filled.
+func (p *Peer) isSpareUploadUrgentLocked(previousKbps, spareKbps uint32, now time.Time) bool {
+	isSupplied := p.window.isPlaying(now) && now.Sub(p.origin.fetchedAt) > maxAnnounceInterval
+	hasBecomeIdle := previousKbps < usefulSpareKbps && int64(spareKbps)*1000 >= p.getUploadRateLocked()*3/4
+	return spareKbps >= usefulSpareKbps && (!isSupplied || hasBecomeIdle)
 }
 
 // hasPositionDriftedLocked reports whether the tracker's extrapolation of the last

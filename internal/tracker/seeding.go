@@ -29,8 +29,12 @@ const (
 	// A range is expected to be served minReturn times, and to have demandMargin
 	// times the demand that its seeder can serve.
 	minReturn, demandMargin = 4, 3
-	// A shorter range than minSeedLength ends its pairs too soon.
-	minSeedLength, maxSeedLength = 128, 512
+	// A viewer that lacks supply searches about once a minute, so few find a range shorter
+	// than usualSeedLength. A device that cannot repay that gets at least minSeedLength.
+	minSeedLength, usualSeedLength, maxSeedLength = 128, 256, 512
+	// The origin bytes of a viewer within startupLength chunks of the title's start are
+	// those of its start-up, which no seeder saves.
+	startupLength = 64
 	// shortageInterval is the time between two scans of all swarms.
 	shortageInterval = 2 * time.Second
 	// drawCount is the number of shortages of which a seeder gets the largest.
@@ -78,7 +82,7 @@ func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.D
 	}
 	_, position, _ := member.estimateRange(now)
 	bucket := int(position / bucketLength)
-	if bucket >= maxBucketCount {
+	if position < startupLength || bucket >= maxBucketCount {
 		return
 	}
 	if now-s.demand.decayedAt > shortageInterval {
@@ -146,7 +150,7 @@ func (t *Tracker) AssignSeedRange(offer *protocol.FindSeedRange, now time.Durati
 		return protocol.SeedRange{}
 	}
 	capacity, onlineSeconds := float64(min(offer.SpareKbps, maxSpareKbps))/kbpsPerChunkRate, float64(offer.OnlineSeconds)
-	length := min(max(bucketLength*demandMargin*capacity/unmetRate, minSeedLength), maxSeedLength,
+	length := min(max(bucketLength*demandMargin*capacity/unmetRate, usualSeedLength), maxSeedLength,
 		float64(offer.MaxChunkCount), capacity*onlineSeconds/minReturn)
 	servedRate := min(capacity, unmetRate*length/bucketLength)
 	if length < minSeedLength || unmetRate*onlineSeconds/bucketLength < minReturn {

@@ -67,6 +67,7 @@ func TestNoSeedRangeWithoutReturn(t *testing.T) {
 	}{
 		"small swarm":  {minSeededMembers - 1, keepAnnounce, idleOffer, 0},
 		"premium":      {40, func(a *protocol.Announce) { a.Premium = true }, idleOffer, 0},
+		"start-ups":    {40, func(a *protocol.Announce) { a.Position, a.ChunksPerMinute = 0, 30 }, idleOffer, 0},
 		"nobody plays": {40, func(a *protocol.Announce) { a.ChunksPerMinute = 0 }, idleOffer, 0},
 		"spare capacity": {40, func(a *protocol.Announce) {
 			a.SpareKbps, a.Position, a.ChunksPerMinute, a.HeldBehind = 50_000, demandPosition, 1, 200

@@ -19,11 +19,12 @@ import (
 
 const (
 	// The Seeder asks for a range when the link's spare rate, averaged over
-	// spareTimeConstant, is at least minSpareFraction of its rate.
-	spareTimeConstant = 16 * time.Second
-	minSpareFraction  = 0.35
+	// spareTimeConstant, is at least minSpareFraction of its rate. A player that has just
+	// started or sought is idle only until its cache has grown, so its average is longer.
+	spareTimeConstant, playingSpareTimeConstant = 16 * time.Second, time.Minute
+	minSpareFraction                            = 0.35
 	// The interval between requests doubles while the tracker has no range.
-	minRequestInterval, maxRequestInterval = 20 * time.Second, 5 * time.Minute
+	minRequestInterval, maxRequestInterval = 30 * time.Second, 5 * time.Minute
 	requestTimeout                         = 20 * time.Second
 	// trialPeriod is the time that a range has for finding its downloaders. After
 	// it, one that uses less than replacedFraction of the link may be replaced.

@@ -279,7 +279,11 @@ func (s *Seeder) maintain(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, spareRate := s.config.Uplink.MeasureRate(s.settings.UploadBitsPerSecond)
-	s.spareRate += (float64(spareRate) - s.spareRate) * float64(tickInterval) / float64(spareTimeConstant)
+	timeConstant := spareTimeConstant
+	if s.player != nil {
+		timeConstant = playingSpareTimeConstant
+	}
+	s.spareRate += (float64(spareRate) - s.spareRate) * float64(tickInterval) / float64(timeConstant)
 	for _, h := range s.holdings {
 		if h.isClosing() {
 			continue

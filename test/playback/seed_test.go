@@ -32,7 +32,7 @@ func (f *fixture) startSeeder(t *testing.T, subject string, settings seed.Settin
 
 // startOriginAudience keeps viewers in the test's swarm that fetch everything from the origin.
 func (f *fixture) startOriginAudience(t *testing.T) {
-	announce := client.Announce{Title: formatSwarm(t), ChunksPerMinute: 240, Transports: uint8(peer.TransportTLS)}
+	announce := client.Announce{Title: formatSwarm(t), Position: 100, ChunksPerMinute: 240, Transports: uint8(peer.TransportTLS)}
 	for index := range 60 {
 		member := testutil.Must(client.New(*f.buildClientConfig(t, fmt.Sprint(formatSwarm(t), "-member", index), 0)))
 		t.Cleanup(member.Abort)
