@@ -3,7 +3,7 @@
 ## Problem
 
 In 0.2.0 the Go peer fetched chunks, and the page built each URL from the title's directory. Every difference from the player's own
-loader was a way to play worse than without chunkpay. `web/test/differential.test.js`, run on the package of 0.2.0 with hls.js, failed in
+loader was a way to play worse than without chunkpay. `web/test/differential.js`, run on the package of 0.2.0 with hls.js, failed in
 all 17 cases that it then had:
 
 | case | plain hls.js | 0.2.0 | now |

@@ -7,7 +7,14 @@ import { convertError, OriginError } from "./errors.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, Manifest, verifyChunk } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
-import { type HttpResponse, isSuccess, parseRange, type PlayerRequest, type PlayerResponse } from "./player.js";
+import {
+  type ByteRange,
+  type HttpResponse,
+  isSuccess,
+  parseRange,
+  type PlayerRequest,
+  type PlayerResponse,
+} from "./player.js";
 import { findPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { Timeline } from "./timeline.js";
@@ -50,6 +57,8 @@ export class TitleLoader {
   #isManifestStale = false;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
+  /** The playlists that were loaded while peers were off, and whose locations matter once they are on. */
+  readonly #unverifiedPlaylists: { url: URL; response: HttpResponse; isFirst: boolean }[] = [];
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -120,6 +129,7 @@ export class TitleLoader {
   async #enforce<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result | undefined> {
     if (this.#host.isPlain()) return undefined;
     try {
+      await this.#locateUnverifiedPlaylists();
       return await verify();
     } catch (error) {
       if (navigator.onLine && !signal.aborted) await this.#host.loadRollout();
@@ -143,6 +153,7 @@ export class TitleLoader {
     if (!isSuccess(response)) return response;
     if (!this.#options.rewrittenPlaylists) await this.#enforce(request, () => this.#verifyPlaylist(request, response));
     else await this.#enforce(request, () => this.loadManifest());
+    if (this.#host.isPlain()) this.#unverifiedPlaylists.push({ url, response, isFirst: !this.#hasPlaylist });
     if (!this.#hasPlaylist) await this.#findPremiumBitrate(url, response);
     this.#hasPlaylist = true;
     return response;
@@ -152,15 +163,32 @@ export class TitleLoader {
     const url = new URL(request.url);
     // The page may open the title on any of its CDNs. Later URLs come from signed playlists, so they may be of adverts.
     const paths = [...this.#locations.listPaths(url), ...(this.#hasPlaylist ? [] : listSuffixes(url))];
-    const chunks = await this.#findChunks(paths, request);
+    const chunks = await this.#findChunks(paths, WHOLE_FILE);
     if (!chunks && this.#hasPlaylist) return;
     if (!chunks) throw this.#createUnlistedError(url);
     const data = new Uint8Array(response.data);
     // The last chunk takes the rest, so that appended text is detected.
     const getPart = (index: number) => data.subarray(chunks[index]?.offset, chunks[index + 1]?.offset);
     await this.#watchIntegrity(request, Promise.all(chunks.map((chunk, index) => verifyChunk(chunk, getPart(index)))));
-    for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, chunks[0].path);
-    this.#locations.addNamedHosts(decodeText(data));
+    this.#recordLocations(url, response, chunks[0].path);
+  }
+
+  async #locateUnverifiedPlaylists(): Promise<void> {
+    for (let playlist; (playlist = this.#unverifiedPlaylists[0]);) {
+      const { url, response, isFirst } = playlist;
+      const chunks = await this.#findChunks(
+        [...this.#locations.listPaths(url), ...(isFirst ? listSuffixes(url) : [])],
+        WHOLE_FILE,
+      );
+      if (chunks) this.#recordLocations(url, response, chunks[0].path);
+      // A concurrent request may have removed it.
+      if (this.#unverifiedPlaylists[0] === playlist) this.#unverifiedPlaylists.shift();
+    }
+  }
+
+  #recordLocations(url: URL, response: HttpResponse, path: string): void {
+    for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, path);
+    this.#locations.addNamedHosts(decodeText(response.data));
   }
 
   async #findPremiumBitrate(url: URL, response: HttpResponse): Promise<void> {
@@ -193,7 +221,7 @@ export class TitleLoader {
     const send: SendRequest = (headers) => (!headers && early) || sendNow(headers);
 
     const verified = await this.#enforce(request, async () => {
-      const chunks = await this.#findChunks(paths, request);
+      const chunks = await this.#findChunks(this.#locations.listPaths(url), parseRange(request) ?? WHOLE_FILE);
       if (chunks) return this.#readChunks(request, chunks, send);
       // A signed playlist vouches for the URLs in it, and the page for its advert hosts.
       const { rewrittenPlaylists } = this.#options;
@@ -220,11 +248,11 @@ export class TitleLoader {
     return answers.includes(true);
   }
 
-  /** Returns the chunks of `request` in the first of `paths` that the manifest lists. */
-  async #findChunks(paths: string[], request: PlayerRequest): Promise<Chunks | undefined> {
+  /** Returns the chunks of `range` in the first of `paths` that the manifest lists. */
+  async #findChunks(paths: string[], range: ByteRange): Promise<Chunks | undefined> {
     const manifest = await this.loadManifest();
     for (const path of paths) {
-      const [first, ...rest] = await manifest.findChunks(path, parseRange(request) ?? WHOLE_FILE);
+      const [first, ...rest] = await manifest.findChunks(path, range);
       if (first) return [first, ...rest];
     }
     return undefined;

@@ -1,4 +1,4 @@
-// What chunkpay verifies, shares and sends on real delivery chains. differential.test.js checks that they play.
+// What chunkpay verifies, shares and sends on real delivery chains. differential.js checks that they play.
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
@@ -101,6 +101,31 @@ describe(
         );
       });
     }
+
+    for (const [config, title] of [
+      ...PLAYERS.slice(1).map((config) => [config, "cloned"]),
+      [PLAYERS.at(-1), undefined],
+    ]) {
+      test(`player ${config.player} verifies ${title ? "the next title" : "a source that is set again"}`, async (t) => {
+        const viewer = await openViewer(t, config);
+        await viewer.waitForPosition(1);
+        // Earlier segments may come from the cache.
+        viewer.cdn.intercept = ({ path }) => isVideoSegment(path, 11) && { alter: flipLastBit };
+        viewer.run("loadNext", { url: viewer.config.url.replace("simple", title ?? "simple"), title });
+        await waitForError(viewer, "integrity");
+      });
+    }
+
+    test("verifies a redirected title once the viewer has switched peers on", async (t) => {
+      const intercept = ({ path }) =>
+        path.startsWith("/moved/")
+          ? { path: path.replace("/moved/", "/simple/"), alter: isVideoSegment(path, 10) && flipLastBit }
+          : path.includes("/master") && { status: 302, headers: { Location: path.replace("/simple/", "/moved/") } };
+      const viewer = await openViewer(t, { options: { settings: { originOnly: true } } }, intercept);
+      await viewer.waitForPosition(1);
+      viewer.run("updateSettings", { originOnly: false });
+      await waitForError(viewer, "integrity");
+    });
 
     test("verifies the segments on a host that only the steering manifest names", async (t) => {
       const intercept = ({ path, host }) =>

@@ -1,7 +1,8 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
+import { attachTo } from "./attachment.js";
 import { decodeText } from "../manifest.js";
-import { isSuccess, type PlayerRequest } from "../player.js";
+import { isSuccess, type Player, type PlayerRequest } from "../player.js";
 import { sendXhr, type XhrResponse } from "./xhr.js";
 
 // dash.js publishes no types for its loaders.
@@ -38,17 +39,26 @@ const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
 
 /** Routes the MPD and segments of `player` through `chunkpay`. Call it before `player.initialize`. */
 export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
-  if (!chunkpay.isSupported) return;
+  attachTo(player, chunkpay, (getChunkpay) => installHooks(getChunkpay, player));
+}
+
+function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Player {
   player.extend(
     "XHRLoader",
     function (this: { parent: DashLoader }) {
       // dash.js copies the returned methods into `parent`, so this keeps the original ones.
-      return createLoader(chunkpay, { ...this.parent });
+      return createLoader(getChunkpay, { ...this.parent });
     },
     true,
   );
   let pageLimitKbps: number | undefined;
-  chunkpay.attachPlayer({
+  // dash.js has no event for its destruction.
+  const destroy = player.destroy.bind(player);
+  player.destroy = () => {
+    void getChunkpay().close();
+    destroy();
+  };
+  return {
     getMedia() {
       try {
         return player.getVideoElement();
@@ -65,16 +75,10 @@ export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
       });
       if (lockedBitsPerSecond === undefined) pageLimitKbps = undefined;
     },
-  });
-  // dash.js has no event for its destruction.
-  const destroy = player.destroy.bind(player);
-  player.destroy = () => {
-    void chunkpay.close();
-    destroy();
   };
 }
 
-function createLoader(chunkpay: Chunkpay, parent: DashLoader): DashLoader {
+function createLoader(getChunkpay: () => Chunkpay, parent: DashLoader): DashLoader {
   /** The abort functions of the pending requests. */
   const pending = new Set<() => void>();
   const abortThen = (method: keyof Omit<DashLoader, "load">) => () => {
@@ -108,30 +112,32 @@ function createLoader(chunkpay: Chunkpay, parent: DashLoader): DashLoader {
       return sendXhr(httpRequest, { withCredentials, timeoutMs: request.timeout, signal, handleProgress });
     };
     const startSeconds = Number.isFinite(customData.request.startTime) ? customData.request.startTime : undefined;
-    void chunkpay.load({ kind, url, headers, startSeconds, signal, send }).then((result) => {
-      if (signal.aborted) return;
-      const { byteLength } = result.data;
-      if (isSuccess(result) && reportedBytes === 0) {
-        customData.onprogress?.({
-          lengthComputable: true,
-          loaded: byteLength,
-          total: byteLength,
-          time: result.durationMs,
+    void getChunkpay()
+      .load({ kind, url, headers, startSeconds, signal, send })
+      .then((result) => {
+        if (signal.aborted) return;
+        const { byteLength } = result.data;
+        if (isSuccess(result) && reportedBytes === 0) {
+          customData.onprogress?.({
+            lengthComputable: true,
+            loaded: byteLength,
+            total: byteLength,
+            time: result.durationMs,
+          });
+        }
+        // A rule may abandon the request from inside that event.
+        if (!pending.delete(abort)) return;
+        const { statusText = "", headerText = "" } = (result.original ?? {}) as Partial<XhrResponse>;
+        const data = request.responseType === "arraybuffer" ? result.data : decodeText(result.data);
+        Object.assign(response, {
+          url: result.url,
+          status: result.status,
+          statusText,
+          headers: parseHeaders(headerText),
+          data,
         });
-      }
-      // A rule may abandon the request from inside that event.
-      if (!pending.delete(abort)) return;
-      const { statusText = "", headerText = "" } = (result.original ?? {}) as Partial<XhrResponse>;
-      const data = request.responseType === "arraybuffer" ? result.data : decodeText(result.data);
-      Object.assign(response, {
-        url: result.url,
-        status: result.status,
-        statusText,
-        headers: parseHeaders(headerText),
-        data,
+        customData.onloadend?.();
       });
-      customData.onloadend?.();
-    });
     return true;
   }
 

@@ -1,7 +1,8 @@
 import type shaka from "shaka-player";
 import type { Chunkpay } from "../chunkpay.js";
+import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
-import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "../player.js";
+import { type HttpRequest, type HttpResponse, isSuccess, type Player, type PlayerRequest } from "../player.js";
 
 type Shaka = typeof shaka;
 type Plugin = shaka.extern.SchemePlugin;
@@ -18,7 +19,10 @@ const routes = new WeakMap<ShakaRequest, Route>();
 
 /** Routes the manifests and segments of `player` through `chunkpay`. Call it after `configure` and before `load`. */
 export function attachShaka(chunkpay: Chunkpay, player: shaka.Player, library: Shaka): void {
-  if (!chunkpay.isSupported) return;
+  attachTo(player, chunkpay, (getChunkpay) => installHooks(getChunkpay, player, library));
+}
+
+function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library: Shaka): Player {
   const { NetworkingEngine } = library.net;
   const { RequestType, PluginPriority } = NetworkingEngine;
   for (const scheme of ["http", "https"]) {
@@ -30,7 +34,12 @@ export function attachShaka(chunkpay: Chunkpay, player: shaka.Player, library: S
     if (!isMedia || request.method !== "GET" || routes.has(request)) return;
     const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
     const connectionTimeoutMs = request.retryParameters.connectionTimeout;
-    routes.set(request, { chunkpay, kind, startSeconds: context?.segment?.getStartTime(), connectionTimeoutMs });
+    routes.set(request, {
+      chunkpay: getChunkpay(),
+      kind,
+      startSeconds: context?.segment?.getStartTime(),
+      connectionTimeoutMs,
+    });
     // This timeout must not run during a wait for peers, so the plugin applies it to each request to the origin.
     request.retryParameters.connectionTimeout = 0;
   });
@@ -39,15 +48,15 @@ export function attachShaka(chunkpay: Chunkpay, player: shaka.Player, library: S
   let maxBandwidth = Infinity;
   const { abrFactory } = player.getConfiguration();
   player.configure({ abrFactory: () => limitBandwidth(abrFactory(), () => maxBandwidth) });
-  chunkpay.attachPlayer({
-    getMedia: () => player.getMediaElement(),
-    limitBitrate: (lockedBitsPerSecond = Infinity) => void (maxBandwidth = lockedBitsPerSecond - 1),
-  });
   // Shaka has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
-    void chunkpay.close();
+    void getChunkpay().close();
     return destroy();
+  };
+  return {
+    getMedia: () => player.getMediaElement(),
+    limitBitrate: (lockedBitsPerSecond = Infinity) => void (maxBandwidth = lockedBitsPerSecond - 1),
   };
 }
 

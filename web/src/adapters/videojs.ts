@@ -1,8 +1,9 @@
 import type videojs from "video.js";
 import type { Chunkpay } from "../chunkpay.js";
+import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { decodeText } from "../manifest.js";
-import type { PlayerRequest } from "../player.js";
+import type { Player, PlayerRequest } from "../player.js";
 import { sendXhr, type XhrResponse } from "./xhr.js";
 
 // video.js publishes no types for its streaming engine, VHS.
@@ -29,51 +30,52 @@ const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
 
 /** Routes the playlists and segments of `player` through `chunkpay`. Call it before `player.src`. */
 export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof videojs>): void {
-  if (!chunkpay.isSupported) return;
-  const getVhs = () => (player.tech(true) as { vhs?: Vhs } | undefined)?.vhs;
-  player.one("xhr-hooks-ready", () =>
-    getVhs()?.xhr.onRequest((options) => {
+  attachTo(player, chunkpay, (getChunkpay) => installHooks(getChunkpay, player));
+}
+
+function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof videojs>): Player {
+  let limit = Infinity;
+  /** Applies `limit` to the current source, once it has made its first selection. */
+  let applyLimit: (() => void) | undefined;
+  // Each source has an engine of its own.
+  player.on("xhr-hooks-ready", () => {
+    const { vhs } = player.tech(true) as unknown as { vhs: Vhs };
+    applyLimit = undefined;
+    vhs.xhr.onRequest((options) => {
       const kind = KINDS_BY_TYPE[options.requestType ?? ""];
       // The timeout must not run during a wait for peers, so it applies to each request to the origin.
-      return kind ? { ...options, timeout: 0, xhr: createXhr(chunkpay, kind, options.timeout ?? 0) } : options;
-    }),
-  );
-  player.on("dispose", () => void chunkpay.close());
-
-  let limit: number | undefined;
-  let isSelectionWrapped = false;
-  /** The renditions that this adapter, and not the page, has disabled. */
-  const lockedIds = new Set<string>();
-  const applyLimit = (vhs: Vhs) => {
-    for (const rendition of vhs.representations()) {
-      const { id, bandwidth = 0 } = rendition;
-      if (bandwidth < (limit ?? Infinity)) {
-        if (lockedIds.delete(id)) rendition.enabled(true);
-      } else if (rendition.enabled()) {
-        lockedIds.add(id);
-        rendition.enabled(false);
-      }
-    }
-  };
-  chunkpay.attachPlayer({
-    getMedia: () => player.el().querySelector("video"),
-    limitBitrate(lockedBitsPerSecond) {
-      limit = lockedBitsPerSecond;
-      const vhs = getVhs();
-      if (!vhs) return;
-      if (isSelectionWrapped) {
-        applyLimit(vhs);
-        return;
-      }
-      // No event lies between the parsing of the playlist and the first selection.
-      const { selectPlaylist } = vhs;
+      return kind ? { ...options, timeout: 0, xhr: createXhr(getChunkpay(), kind, options.timeout ?? 0) } : options;
+    });
+    // selectPlaylist is defined just after this event, and no event lies between the playlist and its first call.
+    void Promise.resolve().then(() => {
+      const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
       vhs.selectPlaylist = () => {
-        applyLimit(vhs);
+        (applyLimit = () => lockRenditions(vhs, limit, lockedIds))();
         return selectPlaylist();
       };
-      isSelectionWrapped = true;
-    },
+    });
   });
+  player.on("dispose", () => void getChunkpay().close());
+  return {
+    getMedia: () => player.el().querySelector("video"),
+    limitBitrate(lockedBitsPerSecond = Infinity) {
+      limit = lockedBitsPerSecond;
+      applyLimit?.();
+    },
+  };
+}
+
+/** Disables the renditions from `limit` on. `lockedIds` holds those that this function, and not the page, has disabled. */
+function lockRenditions(vhs: Vhs, limit: number, lockedIds: Set<string>): void {
+  for (const rendition of vhs.representations()) {
+    const { id, bandwidth = 0 } = rendition;
+    if (bandwidth < limit) {
+      if (lockedIds.delete(id)) rendition.enabled(true);
+    } else if (rendition.enabled()) {
+      lockedIds.add(id);
+      rendition.enabled(false);
+    }
+  }
 }
 
 /** Returns the part of an XMLHttpRequest that VHS uses. */

@@ -99,17 +99,20 @@ function createChunkpay({ Chunkpay }, { options, mapping }) {
 /** Adds the time from each `waiting` event to the next `playing` event, other than at the start and after a seek. */
 function measureStalls() {
   let [isPlaying, stalledAt] = [false, undefined];
-  video.addEventListener("waiting", () => (stalledAt ??= isPlaying && !video.seeking ? performance.now() : undefined));
-  // Shaka stops the clock by the playback rate while it buffers.
-  video.addEventListener("ratechange", () => {
-    if (video.playbackRate === 0) stalledAt ??= isPlaying && !video.seeking ? performance.now() : undefined;
-    else endStall();
-  });
+  const beginStall = () => {
+    const { buffered, currentTime } = video;
+    // With data in the buffer, it is the decoder that is late, as on a loaded machine.
+    const isEmpty = buffered.length === 0 || buffered.end(buffered.length - 1) < currentTime + 1;
+    if (isPlaying && isEmpty && !video.seeking) stalledAt ??= performance.now();
+  };
   const endStall = () => {
     if (video.playbackRate === 0 || video.readyState < video.HAVE_FUTURE_DATA) return;
     if (stalledAt) state.stallMs += performance.now() - stalledAt;
     stalledAt = undefined;
   };
+  video.addEventListener("waiting", beginStall);
+  // Shaka stops the clock by the playback rate while it buffers.
+  video.addEventListener("ratechange", () => (video.playbackRate === 0 ? beginStall() : endStall()));
   video.addEventListener("playing", endStall);
   video.addEventListener("timeupdate", () => (isPlaying ||= video.currentTime > 0.1));
 }
@@ -130,6 +133,18 @@ async function start() {
     seek: (seconds) => (video.currentTime = seconds),
     pause: () => video.pause(),
     updateSettings: (settings) => chunkpay.updateSettings(settings),
+    /** Plays `url` in the same player, with a new Chunkpay if `title` is set. */
+    loadNext({ url, title }) {
+      const { player } = window;
+      const attach = { shaka: library.attachShaka, dash: library.attachDash, videojs: library.attachVideojs }[
+        config.player
+      ];
+      if (title)
+        attach(createChunkpay(library, { options: { ...config.options, title, titleUrl: url } }), player, window.shaka);
+      if (config.player === "shaka") player.load(url);
+      if (config.player === "dash") player.attachSource(url);
+      if (config.player === "videojs") player.src({ src: url, type: player.currentType() });
+    },
     async close() {
       destroy();
       await chunkpay?.close();

@@ -1,5 +1,6 @@
 // Plays each case with the plain player and with chunkpay, side by side. Both have the same configuration, and chunkpay
 // has a gateway but no uploader, so all its bytes are the CDN's.
+// It compares stalls, so `npm test` runs it after the other files and not beside them.
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
@@ -194,7 +195,7 @@ const CASES = {
   },
 };
 
-const concurrency = Math.max(6, availableParallelism() >> 1);
+const concurrency = Math.max(6, Math.round(availableParallelism() / 3));
 
 describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), concurrency }, () => {
   let site, browser, adverts;

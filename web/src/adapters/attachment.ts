@@ -1,0 +1,30 @@
+import type { Chunkpay } from "../chunkpay.js";
+import type { Player } from "../player.js";
+
+/** A player's hooks cannot be removed, so they are installed once, and read the title that is current from this. */
+interface Attachment {
+  chunkpay: Chunkpay;
+  hooks?: Player;
+}
+
+const attachments = new WeakMap<object, Attachment>();
+
+/**
+ * Makes `chunkpay` the current one of `player`, and closes the previous one. `installHooks` runs only for the first,
+ * and is given the function that returns the current one.
+ */
+export function attachTo(
+  player: object,
+  chunkpay: Chunkpay,
+  installHooks: (getChunkpay: () => Chunkpay) => Player,
+): void {
+  if (!chunkpay.isSupported) return;
+  const attachment = attachments.get(player) ?? { chunkpay };
+  attachments.set(player, attachment);
+  if (attachment.chunkpay !== chunkpay) {
+    void attachment.chunkpay.close();
+    attachment.hooks?.limitBitrate(undefined);
+    attachment.chunkpay = chunkpay;
+  }
+  chunkpay.attachPlayer((attachment.hooks ??= installHooks(() => attachment.chunkpay)));
+}
