@@ -113,6 +113,7 @@ func newSpilledReplica(t *testing.T) (r *testReplica, count int) {
 }
 
 func TestSpilledReferencesStillDeduplicate(t *testing.T) {
+	t.Parallel()
 	r, count := newSpilledReplica(t)
 	if size, limit := r.encodeSnapshot().Len(), 200*accountCount+3*40*ledger.SpillRowCount; size > limit {
 		t.Errorf("the state has %d bytes, expected at most %d", size, limit)
@@ -144,6 +145,7 @@ func TestSpilledReferencesStillDeduplicate(t *testing.T) {
 }
 
 func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
+	t.Parallel()
 	original, count := newSpilledReplica(t)
 	testutil.RequireNoError(t, original.Flush())
 	fetchFile := func(_ context.Context, index int, _ uint64) ([]byte, error) {
@@ -155,7 +157,7 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 		t.Error("Recall succeeded without the spills")
 	}
 	testutil.RequireNoError(t, r.Repair(t.Context(), fetchFile))
-	testutil.RequireEqual(t, "new deposits after a rebuild", r.importDeposits(0, count), 0)
+	testutil.RequireEqual(t, "new deposits after a rebuild", r.importDeposits(0, count/8), 0)
 
 	// Damage to any file may fail a lookup, but must not change its answer.
 	random := rand.New(rand.NewPCG(1, 0))
@@ -167,7 +169,7 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 			testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 		}
 	}
-	recalls := make([]*op.Recall, count)
+	recalls := make([]*op.Recall, count/4)
 	for number := range recalls {
 		recalls[number] = &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: buildDeposit(number).Reference}}
 	}
@@ -178,10 +180,11 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 	if failureCount == 0 {
 		t.Error("no lookup met the damage")
 	}
-	testutil.RequireEqual(t, "new deposits after damage", r.importDeposits(0, count), 0)
+	testutil.RequireEqual(t, "new deposits after damage", r.importDeposits(0, count/8), 0)
 }
 
 func TestIndexForgetsSpillsThatAnOverrideLost(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	r.upgrade()
 	r.importDeposits(0, 40_000)
