@@ -348,3 +348,12 @@ func TestReadinessFollowsTheSlowestShard(t *testing.T) {
 		})
 	})
 }
+
+func TestOnlyNewArchivesHaveADefaultRetention(t *testing.T) {
+	c, released := newTestCluster(t, 15), t.TempDir()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(released, manifestName), []byte(`{"version":1,"cluster_id":"test","shard_count":3}`), 0o600))
+	for directory, expected := range map[string]time.Duration{t.TempDir(): DefaultRetention, released: 0} {
+		c.backUp(directory)
+		c.updateArchive(directory, func(writer *Writer) { testutil.RequireEqual(t, "retention", writer.Retention, expected) })
+	}
+}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/references"
@@ -17,8 +20,8 @@ import (
 const (
 	// indexInterval follows a round that has left no backlog.
 	indexInterval = time.Second
-	// spillsPerRound keeps a rebuild of one shard's index from delaying the others.
-	spillsPerRound = 4
+	// A rebuild indexes spillsPerRound files of concurrentIndexCount shards at once, in about 1 GB of memory.
+	spillsPerRound, concurrentIndexCount = 96, 4
 	// spillVerifyInterval reads the 5,000 spills of a shard after three years in about four days.
 	spillVerifyInterval = time.Minute
 )
@@ -35,20 +38,29 @@ func (b *broker) maintainIndex(ctx context.Context) {
 		if delay = indexInterval; verifies {
 			verifiedAt = time.Now()
 		}
+		var updates errgroup.Group
+		var hasBacklog atomic.Bool
+		updates.SetLimit(concurrentIndexCount)
 		for _, s := range b.shards {
-			if verifies {
-				s.references.VerifyNextFile()
-			}
-			backlog, err := s.references.UpdateIndex(spillsPerRound)
-			if err == nil && s.isServing() {
-				err = s.references.DiscardLostSpills()
-			}
-			if err == nil && backlog > 0 {
-				delay = 0
-			} else if err != nil && err.Error() != lastErrors[s.id] {
-				lastErrors[s.id] = err.Error()
-				b.logger.Warn("reference index is behind", "shard", s.id, "backlog", backlog, "error", err)
-			}
+			updates.Go(func() error {
+				if verifies {
+					s.references.VerifyNextFile()
+				}
+				backlog, err := s.references.UpdateIndex(spillsPerRound)
+				if err == nil && s.isServing() {
+					err = s.references.DiscardLostSpills()
+				}
+				if err == nil && backlog > 0 {
+					hasBacklog.Store(true)
+				} else if err != nil && err.Error() != lastErrors[s.id] {
+					lastErrors[s.id] = err.Error()
+					b.logger.Warn("reference index is behind", "shard", s.id, "backlog", backlog, "error", err)
+				}
+				return ctx.Err()
+			})
+		}
+		if updates.Wait() == nil && hasBacklog.Load() {
+			delay = 0
 		}
 	}
 	if err := b.shards[0].references.Index.Close(); err != nil {

@@ -2,17 +2,21 @@ package references
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -23,6 +27,9 @@ const (
 	cacheSize    = 32 << 20
 	memTableSize = 8 << 20
 	maxOpenFiles = 256
+
+	// minIngestedSpillCount is the backlog from which spills bypass the memory table and its compactions.
+	minIngestedSpillCount = 6
 )
 
 // Index maps the references of all shards of a broker to their latest spilled rows.
@@ -161,19 +168,45 @@ func (x *Index) readRows(shard uint16, recalls []*op.Recall) (current progress, 
 	return current, err
 }
 
-// addSpill adds the rows of file, which is nil for a lost spill, if the shard's progress is still previous.
-func (x *Index) addSpill(shard uint16, previous progress, spill ledger.Spill, file []byte) error {
-	type row struct {
-		key   op.ReferenceKey
-		value []byte
-	}
-	var rows []row
-	if file != nil {
-		for key, value := range ledger.ListSpilledRows(file) {
-			rows = append(rows, row{key, value})
+type row struct {
+	key   op.ReferenceKey
+	value []byte
+}
+
+// sortRows returns the latest row of each key in files, in which a lost spill is nil.
+func sortRows(files [][]byte) []row {
+	// A counting sort by the table and the first byte keeps each comparison sort within the cache.
+	var partitions [3][256][]row
+	for _, file := range slices.Backward(files) {
+		if file != nil {
+			for key, value := range ledger.ListSpilledRows(file) {
+				partition := &partitions[key.Table][key.Reference[0]]
+				*partition = append(*partition, row{key, value})
+			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b row) int { return compareKeys(a.key, b.key) })
+	var rows []row
+	for table := range partitions {
+		for _, partition := range partitions[table] {
+			slices.SortStableFunc(partition, func(a, b row) int { return compareKeys(a.key, b.key) })
+			rows = append(rows, slices.CompactFunc(partition, func(a, b row) bool { return a.key == b.key })...)
+		}
+	}
+	return rows
+}
+
+// addSpills atomically adds files, which lead from previous to next, if the shard's progress is still previous.
+func (x *Index) addSpills(shard uint16, previous, next progress, files [][]byte) error {
+	rows := sortRows(files)
+	writeRows := func(set func(key, value []byte) error) error {
+		key := buildShardKey(shard)
+		err := set(key, next.encode())
+		for index := 0; index < len(rows) && err == nil; index++ {
+			key = appendRowKey(key[:0], shard, rows[index].key)
+			err = set(key, rows[index].value)
+		}
+		return err
+	}
 	return x.useDatabase(func(database *pebble.DB) error {
 		// The database may have been deleted since the caller read previous.
 		value, closer, err := database.Get(buildShardKey(shard))
@@ -183,16 +216,29 @@ func (x *Index) addSpill(shard uint16, previous progress, spill ledger.Spill, fi
 		if previous.spillCount > 0 && !bytes.Equal(value, previous.encode()) {
 			return errors.Join(err, fmt.Errorf("the index of shard %d no longer ends at spill %d", shard, previous.spillCount))
 		}
+		if len(files) >= minIngestedSpillCount {
+			return x.ingestTable(database, shard, writeRows)
+		}
 		batch := database.NewBatch()
 		defer batch.Close()
-		var key []byte
-		for _, row := range rows {
-			key = appendRowKey(key[:0], shard, row.key)
-			_ = batch.Set(key, row.value, nil) // fails only for an indexed batch
+		if err := writeRows(func(key, value []byte) error { return batch.Set(key, value, nil) }); err != nil {
+			return err
 		}
-		_ = batch.Set(buildShardKey(shard), progress{previous.spillCount + 1, spill.Checksum}.encode(), nil)
 		return batch.Commit(pebble.NoSync)
 	})
+}
+
+func (x *Index) ingestTable(database *pebble.DB, shard uint16, writeRows func(set func(key, value []byte) error) error) error {
+	path := filepath.Join(x.directory, fmt.Sprintf("shard-%04d.ingest", shard))
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat(), Compression: sstable.NoCompression})
+	if err := errors.Join(writeRows(writer.Set), writer.Close()); err != nil {
+		return err
+	}
+	return database.Ingest(context.Background(), []string{path})
 }
 
 func (p progress) encode() []byte {

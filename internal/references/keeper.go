@@ -183,15 +183,20 @@ func (k *Keeper) UpdateIndex(limit int) (backlog int, err error) {
 	if !current.isPrefixOf(spills) {
 		current, err = progress{}, k.Index.deleteShard(k.shard)
 	}
-	for err = errors.Join(err, k.Flush()); err == nil && limit > 0 && int(current.spillCount) < len(spills); limit-- {
+	var files [][]byte
+	next := current
+	for err = errors.Join(err, k.Flush()); err == nil && len(files) < limit && int(next.spillCount) < len(spills); {
 		var file []byte
-		spill := spills[current.spillCount]
-		if file, err = k.readFile(spills, int(current.spillCount)); err == nil {
-			err = k.Index.addSpill(k.shard, current, spill, file)
-			current = progress{current.spillCount + 1, spill.Checksum}
+		if file, err = k.readFile(spills, int(next.spillCount)); err == nil {
+			files, next = append(files, file), progress{next.spillCount + 1, spills[next.spillCount].Checksum}
 		}
 	}
-	return len(spills) - int(current.spillCount), err
+	if len(files) > 0 {
+		if addErr := k.Index.addSpills(k.shard, current, next, files); addErr != nil {
+			return len(spills) - int(current.spillCount), addErr
+		}
+	}
+	return len(spills) - int(next.spillCount), err
 }
 
 // DiscardLostSpills rebuilds the index if it has more spills than the shard, whose
@@ -217,7 +222,7 @@ func (k *Keeper) Recall(recalls []*op.Recall) error {
 	}
 	backlog, err := k.UpdateIndex(0)
 	if err == nil && backlog > maxRecallBacklog {
-		err = fmt.Errorf("the index of shard %d lacks %d spills", k.shard, backlog)
+		err = fmt.Errorf("the index of shard %d is being rebuilt, and %d files remain", k.shard, backlog)
 	}
 	if err == nil && backlog > 0 {
 		_, err = k.UpdateIndex(maxRecallBacklog)

@@ -147,6 +147,10 @@ func TestSpilledReferencesStillDeduplicate(t *testing.T) {
 func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 	t.Parallel()
 	original, count := newSpilledReplica(t)
+	// This leaves two versions of one row in the spills, and none in memory.
+	chargeback := &op.ChargeBack{Account: buildDeposit(1).Account, Reference: buildDeposit(1).Reference}
+	original.applyOperation(chargeback)
+	original.importDeposits(count, count+40_000)
 	testutil.RequireNoError(t, original.Flush())
 	fetchFile := func(_ context.Context, index int, _ uint64) ([]byte, error) {
 		return original.Store.Read(original.state.ListSpills(), index)
@@ -157,6 +161,7 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 		t.Error("Recall succeeded without the spills")
 	}
 	testutil.RequireNoError(t, r.Repair(t.Context(), fetchFile))
+	testutil.RequireEqual(t, "Duplicate of a chargeback after a rebuild", r.applyOperation(chargeback).Duplicate, true)
 	testutil.RequireEqual(t, "new deposits after a rebuild", r.importDeposits(0, count/8), 0)
 
 	// Damage to any file may fail a lookup, but must not change its answer.
