@@ -35,7 +35,14 @@ slower as the index gains levels: lookups were 55% of the broker's CPU time in m
 3.5 to 4.8 s in months 29 to 35, against 4.2 to 5.4 s, in one run each under different load. That is within the noise, so they were left out.
 Filters on the last levels would need 1.8 GB at full size.
 
+With 20 million accounts and one deposit each, the reference tables held 45 MB of a heap of 2.7 GB, and the history's open segments 270 MB.
+A million further deposits took 27 to 31 s at a load average of 70. The release took 6 to 9 s, in a different run.
+
 ## Wrong guesses
+
+Rebuilding the index through the memory table seemed fast enough, but after a restore at 20 million accounts it outlasted the client's 30 s of
+retries. Sorting 96 spills at a time into one table, for four shards at once, takes under 20 s. It grows with the references, so 36 such months
+are projected to need at least 12 minutes, during which payments run and deposits do not.
 
 A restore reclaims the references of recent deposits, which can fill the tables, so its own first entry spills. The first version did not store
 that file; the test that loses every disk found it.
