@@ -17,6 +17,18 @@ Four kinds of file were misread with exit status 0: rows above the header, `5,00
 The ledger already binds each reference to one claimant, so any other spelling conflicts, in either order and through the API too. It needs no
 new operation, and one more claim only for padded references. A padded reference that 0.2.0 stored has no such claim until its file is imported again.
 
+## Other references that a spreadsheet rewrites
+
+A later check credited `4711.10`, `+4912`, `'000778`, numbers of over 15 digits, and dates twice. The second claim now covers every spelling of a number,
+with one claim for each decimal separator that can read it.
+
+| Kind | Option | Verdict |
+| --- | --- | --- |
+| Over 15 digits | Take the rounded number as the canonical form | Sequential IDs share it, so all but one would be refused |
+| | Claim it within the account, as either "rounded" or "exact" | Chosen: exact numbers coexist, and only the rounded one conflicts |
+| Dates, times, formulas, long decimals | Predict the saved form | It depends on the locale and on the current year |
+| | Refuse the file | Chosen. Both typed and saved forms are refused, so a locale that the pattern lacks still fails on one of them |
+
 ## Amounts with a comma
 
 `x,cash,r,5,000` has the right number of fields if the header ends with a note. Refusing every number after a short amount would refuse

@@ -1,20 +1,73 @@
 package admin
 
 import (
+	"math/big"
 	"regexp"
+	"slices"
+	"strings"
 )
 
-var paddedNumber = regexp.MustCompile(`^0*(\d+)(\.0+)?$`)
+// spreadsheetPrecision is the number of significant digits that a spreadsheet keeps.
+const spreadsheetPrecision = 15
 
-// NormalizeReference returns what a spreadsheet saves for a reference that is a
-// whole number, such as "123" for "000123" and "123.0". It returns any other
-// reference unchanged.
-func NormalizeReference(reference string) string {
-	if reference == "" || reference[0] != '0' && reference[len(reference)-1] != '0' {
-		return reference
+var (
+	// numberPatterns match a number with a decimal point, and one with a decimal comma.
+	numberPatterns = []*regexp.Regexp{compileNumberPattern(`\.`, `,`), compileNumberPattern(`,`, `.`)}
+	nonDigit       = regexp.MustCompile(`\D`)
+)
+
+// compileNumberPattern captures the prefix, integer part, fraction, exponent and suffix of a number.
+func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regexp {
+	return regexp.MustCompile(`^([-+(\p{Sc}\p{Zs}]*)(\d*|[1-9]\d{0,2}(?:[` + groupSeparator + `'\p{Zs}]\d{3})+)(?:` + decimalSeparator +
+		`(\d*))?([eE][-+]?\d{1,3})?([)%\p{Sc}\p{Zs}]*)$`)
+}
+
+func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+
+// ListCanonicalForms returns the values that a spreadsheet may read in reference,
+// such as "123" for "000123", "+123" and "'123.0". A number such as "1,000" has one
+// value for each decimal separator. Other text only loses its leading apostrophes.
+func ListCanonicalForms(reference string) (forms []string) {
+	text := strings.TrimLeft(reference, "'")
+	if text == "" {
+		return []string{reference}
 	}
-	if match := paddedNumber.FindStringSubmatch(reference); match != nil {
-		return match[1]
+	if text[0] >= 'A' && text[0] <= 'z' || text[0] != '0' && isDigits(text) {
+		return []string{text}
 	}
-	return reference
+	for _, pattern := range numberPatterns {
+		if match := pattern.FindStringSubmatch(text); match != nil && match[2]+match[3] != "" {
+			forms = append(forms, formatNumber(match[1], nonDigit.ReplaceAllString(match[2], "")+"."+match[3]+match[4], match[5]))
+		}
+	}
+	if forms == nil {
+		return []string{text}
+	}
+	return slices.Compact(forms)
+}
+
+func formatNumber(prefix, magnitude, suffix string) string {
+	value, _ := new(big.Rat).SetString(magnitude) // numberPatterns admit only valid input.
+	if strings.ContainsAny(prefix, "-(") {
+		value.Neg(value)
+	}
+	if strings.Contains(suffix, "%") {
+		value.Quo(value, big.NewRat(100, 1))
+	}
+	fractionLength, _ := value.FloatPrec()
+	return value.FloatString(fractionLength)
+}
+
+// ListRoundedForms returns what spreadsheets keep of a canonical form that is an
+// integer of more than 15 digits: Excel truncates it, and LibreOffice rounds it.
+// It returns nil for any other form.
+func ListRoundedForms(form string) []string {
+	digits := strings.TrimPrefix(form, "-")
+	if len(digits) <= spreadsheetPrecision || !isDigits(digits) {
+		return nil
+	}
+	zeros := strings.Repeat("0", len(digits)-spreadsheetPrecision)
+	kept := form[:len(form)-len(zeros)]
+	rounded, _ := new(big.Rat).SetString(kept + "." + form[len(kept):])
+	return slices.Compact([]string{kept + zeros, rounded.FloatString(0) + zeros})
 }

@@ -128,6 +128,52 @@ func TestReadTheExpiryColumn(t *testing.T) {
 	}
 }
 
+func TestReferenceWithAnUnpredictableRewriteIsRefused(t *testing.T) {
+	readReference := func(reference string) error {
+		_, err := readDeposits(cleanFile+`c,5,cash,"`+reference+`"`, false)
+		return err
+	}
+	for _, reference := range []string{
+		"2027-03", "2027-03-01", "3/1/2027", "01.03.27", "1-3", "12/27", "Mar-27", "1-Mar", "MARCH1", "01. Mrz", "janv.-27", "March 1, 2027",
+		"2027-03-01T10:00:00", "3/1/2027 10:00 AM", "12:30", "=1+2", "+49-12", "20270301.123456", "1.2345678901234568e+18",
+	} {
+		if err := readReference(reference); err == nil || !strings.Contains(err.Error(), "line 4: reference") {
+			t.Errorf("reference %q: Open = %v, expected it to refuse line 4", reference, err)
+		}
+	}
+	for _, reference := range []string{"2027-0001", "2027-13", "20270301", "4711.10", "ref-2027-03-01", "2027-03-01-17", "march-alice", "mar-1234", "12-345", "1234e567"} {
+		if err := readReference(reference); err != nil {
+			t.Errorf("reference %q: Open = %v, expected nil", reference, err)
+		}
+	}
+}
+
+func TestSpellingsOfOneNumberAreARepeat(t *testing.T) {
+	for first, second := range map[string]string{"4711.10": "4711.1", "+5": "5", "1,234": "1234", "1.234": "1234", "$7.00": "7", "5%": ".05", "'x": "x", "0": "-0.0"} {
+		text := fmt.Sprintf("%sc,5,cash,%q\nc,5,cash,%q\n", cleanFile, first, second)
+		if _, err := readDeposits(text, false); err == nil || !strings.Contains(err.Error(), "repeats line 4") {
+			t.Errorf("references %q and %q: Open = %v, expected a repeat", first, second, err)
+		}
+	}
+}
+
+func TestColumnThatResemblesAnOptionalOneIsRefused(t *testing.T) {
+	readColumn := func(name string) error {
+		_, err := readDeposits("account,amount,class,reference,"+name+"\na,5,promo,r,2027-04-01", false)
+		return err
+	}
+	for _, name := range []string{"expiry", "Expiration Date", "expire", "expries", "exp_date", "valid until", "ValidTo", "end_date", "disputeable", "dispute", "chargeback"} {
+		if err := readColumn(name); err == nil || !strings.Contains(err.Error(), "would be ignored") {
+			t.Errorf("column %q: Open = %v, expected a refusal", name, err)
+		}
+	}
+	for _, name := range []string{"note", "exported_at", "expense", "experiment", "date", "display name", "vendor", "settled"} {
+		if err := readColumn(name); err != nil {
+			t.Errorf("column %q: Open = %v, expected nil", name, err)
+		}
+	}
+}
+
 func TestInvoiceAboveTheHeaderIsRefused(t *testing.T) {
 	for _, amount := range []string{"1000", `"1,000"`, "10.00", "$10", "1\u00a0000 €", "1E+06"} {
 		text := "a," + amount + ",r0\naccount,amount,reference\nb,5,r1\n"

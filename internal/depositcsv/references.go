@@ -45,10 +45,12 @@ func newReferenceIndex(textSize int64, createFile func(name string) (*os.File, e
 
 // add records row. Rows must come in the order of their lines.
 func (r *referenceIndex) add(row Row) {
-	digest := xxh3.HashString128(admin.NormalizeReference(row.Reference))
-	writer, encoded := r.writers[digest.Lo%uint64(len(r.writers))], digest.Bytes()
-	// Flush reports a write error.
-	_, _ = writer.Write(binary.LittleEndian.AppendUint64(append(writer.AvailableBuffer(), encoded[:]...), uint64(row.Line)))
+	for _, form := range admin.ListCanonicalForms(row.Reference) {
+		digest := xxh3.HashString128(form)
+		writer, encoded := r.writers[digest.Lo%uint64(len(r.writers))], digest.Bytes()
+		// Flush reports a write error.
+		_, _ = writer.Write(binary.LittleEndian.AppendUint64(append(writer.AvailableBuffer(), encoded[:]...), uint64(row.Line)))
+	}
 }
 
 // findFirstRepeat returns the repeat with the lowest line, or nil.

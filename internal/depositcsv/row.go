@@ -29,9 +29,16 @@ const (
 
 var columnNames = [...]string{"account", "amount", "class", "reference", "disputable", "expires"}
 
+// similarNames matches the synonyms and misspellings of each optional column.
+var similarNames = [len(columnNames)]*regexp.Regexp{
+	disputableColumn: regexp.MustCompile(`d[ie]s?pu?t[aei]|disput|dis(up|pua)|dsiput|charge.?back|reversible|refundable`),
+	expiresColumn: regexp.MustCompile(`e[xs]?pi[re][eyas]|expir|exp(ri|ry|res$|er[ey]s?$)|exipr|epxir|until|deadline|lifetime|validity|valid.?(to|thr|til|for)|` +
+		`(^|[^a-z])(exp|ttl)([^a-z]|date|$)|^ends?.?(date|time|at|on)?$`),
+}
+
 var (
 	// roundedNumber matches what a spreadsheet saves for a number of 12 digits or more.
-	roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+	roundedNumber = regexp.MustCompile(`^-?\d([.,]\d+)?[eE]\+\d+$`)
 	// errorValue matches what a spreadsheet saves for a formula that failed.
 	errorValue = regexp.MustCompile(`^(#N/A|#NAME\?|#(REF|VALUE|NUM|NULL|SPILL|CALC|ERROR|DIV/0)!|#{3,}|Err:\d{3})$`)
 	// formattedNumber matches a number with any sign, separators, exponent and currency symbol.
@@ -76,8 +83,10 @@ func parseHeader(header []string, delimiter rune, options Options) (layout, erro
 			return result, fmt.Errorf("the header has the column %s twice", name)
 		}
 	}
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, "disputable") }); index >= 0 && result.positions[disputableColumn] < 0 {
-		return result, fmt.Errorf("the column %q would be ignored; name it disputable", header[index])
+	for column := requiredColumnCount; column < len(columnNames) && !options.HasInvoices; column++ {
+		if index := slices.IndexFunc(names, similarNames[column].MatchString); index >= 0 && result.positions[column] < 0 {
+			return result, fmt.Errorf("the column %q would be ignored; name it %s, or remove it", header[index], columnNames[column])
+		}
 	}
 	if options.HasInvoices && result.positions[classColumn] >= 0 {
 		return result, errors.New("the header has the column class, so the file holds deposits and not invoices")
@@ -140,6 +149,9 @@ func (l *layout) parseDeposit(fields []string) (deposit admin.Deposit, err error
 		}
 	}
 	deposit.Account, deposit.Reference = l.getField(fields, accountColumn), l.getField(fields, referenceColumn)
+	if err := checkReferenceIsStable(deposit.Reference); err != nil {
+		return deposit, err
+	}
 	if deposit.Amount, err = ParseAmount(l.getField(fields, amountColumn)); err != nil {
 		return deposit, err
 	}
@@ -168,7 +180,7 @@ func checkText(text string) error {
 	case strings.ContainsFunc(text, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }):
 		// The padding of a fixed-width export would otherwise make it another account or reference.
 		return fmt.Errorf("%q has a control character; remove it", text)
-	case strings.Contains(text, "E+") && roundedNumber.MatchString(text):
+	case strings.Contains(text, "+") && roundedNumber.MatchString(text):
 		return fmt.Errorf("%q was rounded by a spreadsheet; format the column as text", text)
 	case (text[0] == '#' || text[0] == 'E') && errorValue.MatchString(text):
 		return fmt.Errorf("%q is a spreadsheet's error value; correct that cell", text)

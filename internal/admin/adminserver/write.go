@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/codec"
@@ -28,6 +29,7 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 		writes := make([]pendingWrite, len(items))
 		for index, item := range items {
 			write := &writes[index]
+			write.subject = item.Subject()
 			write.Operation, write.note = item.BuildOperation(payword.DeriveAccountID(s.accountKey, item.Subject()))
 			if write.Operator = log.actor; write.note != (op.Note{}) {
 				write.Note = codec.Append(nil, &write.note)
@@ -42,7 +44,8 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 // pendingWrite is one item of a bulk write.
 type pendingWrite struct {
 	op.Request
-	note op.Note
+	note    op.Note
+	subject string
 }
 
 // logWrites logs operations, which have account IDs and digests in place of names and free text.
@@ -114,10 +117,20 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 			claims, indexes = append(claims, s.routeRequest(claim)), append(indexes, index)
 		}
 		addClaim(referenced.GetReference(), *referenced.RoutingKey())
-		// A number is also claimed in its normalized form. The claimant is derived from the
-		// spelling, so the ledger refuses every other spelling, whichever comes first.
-		if text := writes[index].note.Reference; admin.NormalizeReference(text) != text {
-			addClaim(op.HashReference(admin.NormalizeReference(text)), payword.AccountID(referenced.GetReference()))
+		text := writes[index].note.Reference
+		for _, form := range admin.ListCanonicalForms(text) {
+			// The claimant is derived from the spelling, so the ledger refuses every other
+			// spelling of a number, whichever comes first.
+			if form != text {
+				addClaim(op.HashReference(form), payword.AccountID(referenced.GetReference()))
+			}
+			// Distinct long numbers share a rounded form, so only that form conflicts with
+			// them, and only within one account, whose name may have been rewritten too.
+			for _, rounded := range admin.ListRoundedForms(form) {
+				account := payword.DeriveAccountID(s.accountKey, admin.ListCanonicalForms(writes[index].subject)[0])
+				claimant := op.HashReference(strconv.FormatBool(rounded == form))
+				addClaim(op.HashReference("\x00"+string(account[:])+rounded), payword.AccountID(claimant))
+			}
 		}
 	}
 	replies, failure := s.executeRequests(ctx, claims)
