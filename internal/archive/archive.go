@@ -53,6 +53,8 @@ type manifest struct {
 	Incomplete bool `json:"incomplete"`
 	// RestoredGeneration is the highest generation that a restore has started.
 	RestoredGeneration uint16 `json:"restored_generation"`
+	// ShardEnds holds a cursor that each shard has reached. It is replaced, never modified.
+	ShardEnds *[]Cursor `json:"shard_ends,omitempty"`
 	// Graphs is replaced, never modified.
 	Graphs *graphCatalog `json:"graphs,omitempty"`
 }
@@ -74,6 +76,7 @@ func Open(directory, clusterID string) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.checkShardEnds()
 	return a, nil
 }
 

@@ -17,8 +17,8 @@ type catalog struct {
 	Segments []catalogSegment `json:"segments"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
-	// HasOpenNotes is true once the file openNotesName exists.
-	HasOpenNotes bool `json:"has_open_notes"`
+	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.
+	FileRevisions map[string]uint64 `json:"file_revisions"`
 	// NameRevision is that of the ledger when the file namesName was fetched, or 0 if there is none.
 	NameRevision uint64 `json:"name_revision"`
 	// NameTimeline is the timeline of that revision. A restore may repeat revisions.

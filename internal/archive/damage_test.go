@@ -224,6 +224,38 @@ func TestFilesOfAnotherShardAreRefused(t *testing.T) {
 	}
 }
 
+func TestFilesOfAnotherCopyOrShardAreReported(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	var older string
+	for round := range 2 {
+		older = copyArchive(t, directory)
+		for id := range byte(testShardCount) {
+			c.writeTexts(payword.AccountID{id}, fmt.Sprint("name ", round))
+		}
+		c.runSteps(100)
+		c.backUp(directory)
+	}
+	const notes, names = "shard-0001/history/" + openNotesName, "shard-0001/history/" + namesName
+	for _, replacement := range [][2]string{
+		{filepath.Join(older, notes), notes}, {filepath.Join(directory, "shard-0002/history", openNotesName), notes},
+		{filepath.Join(older, names), names}, {filepath.Join(directory, "shard-0002/history", namesName), names},
+		{filepath.Join(older, "shard-0001"), "shard-0001"},
+	} {
+		copied := copyArchive(t, directory)
+		path := filepath.Join(copied, replacement[1])
+		replacePath(t, replacement[0], path)
+		_, restoreErr := c.tryRestore(t, copied, RestoreOptions{})
+		for _, err := range []error{tryAudit(t, copied), restoreErr} {
+			if err == nil || !strings.Contains(err.Error(), path) {
+				t.Errorf("the error is %v, expected it to name %s", err, path)
+			}
+		}
+		c.backUp(copied)
+		testutil.RequireNoError(t, tryAudit(t, copied))
+	}
+}
+
 func TestEntriesOfAnotherClusterAreRefused(t *testing.T) {
 	var directories [2]string
 	for index := range directories {

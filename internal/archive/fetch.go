@@ -67,7 +67,7 @@ func (w *Writer) Fetch(ctx context.Context, source Source) error {
 		duration := time.Since(start)
 		converged, previousDuration = duration <= shortRoundDuration || duration > previousDuration/2, duration
 	}
-	return nil
+	return w.storeShardEnds()
 }
 
 // forEachShard calls run concurrently, and returns the first error.

@@ -173,3 +173,28 @@ func (w *Writer) storeInventories() error {
 	w.hasStoredInventories = err == nil
 	return err
 }
+
+// storeShardEnds records outside each shard's directory how far its inventory reaches.
+func (w *Writer) storeShardEnds() error {
+	ends := make([]Cursor, len(w.shards))
+	for id, s := range w.shards {
+		s.inventoryMutex.Lock()
+		ends[id], _ = s.findEnd()
+		s.inventoryMutex.Unlock()
+	}
+	return w.editManifest(func(content *manifest) { content.ShardEnds = &ends })
+}
+
+// checkShardEnds detects a shard directory from an older copy of the archive, which is consistent in itself.
+func (a *Archive) checkShardEnds() {
+	if a.manifest.ShardEnds == nil || len(*a.manifest.ShardEnds) != len(a.shards) {
+		return
+	}
+	for id, expected := range *a.manifest.ShardEnds {
+		s := a.shards[id]
+		if end, _ := s.findEnd(); s.inventoryErr == nil && expected.isAfter(end) {
+			s.inventoryErr = fmt.Errorf("%s is older than the rest of the archive: it ends at entry %d of timeline %d, expected entry %d of timeline %d, so the later writes of shard %d are missing",
+				s.directory, end.EntryCount, end.Timeline, expected.EntryCount, expected.Timeline, s.id)
+		}
+	}
+}

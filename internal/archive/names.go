@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -15,19 +13,19 @@ import (
 // Entries and snapshots cannot be edited, so they omit them.
 const namesName = "names"
 
-func (s *shardArchive) getNamesPath() string { return filepath.Join(s.store.Directory, namesName) }
+func (s *shardArchive) getNamesFile() mutableFile { return mutableFile{s, namesName} }
 
 // readNames returns nil if the shard has no names.
 func (s *shardArchive) readNames() ([]byte, error) {
 	if s.getCatalog().NameRevision == 0 {
 		return nil, nil
 	}
-	data, err := os.ReadFile(s.getNamesPath())
+	data, err := s.getNamesFile().readContent()
 	if err == nil {
 		err = ledger.VerifyNames(data)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged or missing, so exports show account IDs until bill amounts are set again: %w", s.getNamesPath(), err)
+		return nil, fmt.Errorf("%s is damaged or missing, so exports show account IDs until bill amounts are set again: %w", s.getNamesFile().getPath(), err)
 	}
 	return data, nil
 }
@@ -55,14 +53,11 @@ func (i *indexer) fetchNames(ctx context.Context, source Source) error {
 	if err == nil {
 		err = ledger.VerifyNames(data)
 	}
-	if err == nil {
-		err = writeBytes(s.getNamesPath(), data)
-	}
 	if err != nil {
 		return fmt.Errorf("fetch the names of shard %d: %w", s.id, err)
 	}
 	content.NameRevision, content.NameTimeline = revision, i.cursor.Timeline
-	return s.storeCatalog(&content)
+	return s.getNamesFile().writeContent(data, content)
 }
 
 // hasErasedPlainNames reports whether an account has been erased, and files remain

@@ -2,8 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -12,7 +10,7 @@ import (
 
 // Entries and archived snapshots are immutable, so they hold no notes. Those of
 // closed segments are in the history files, and those of the open one in the file
-// openNotesName, which has the same format.
+// openNotesName, whose content has the same format.
 const openNotesName = "open-notes"
 
 type noteKey struct {
@@ -48,28 +46,26 @@ func (n *noteIndex) fillNotes(records []history.Record) {
 	}
 }
 
-func (s *shardArchive) getOpenNotesPath() string {
-	return filepath.Join(s.store.Directory, openNotesName)
-}
+func (s *shardArchive) getOpenNotesFile() mutableFile { return mutableFile{s, openNotesName} }
 
 func (s *shardArchive) readOpenNotes() (noteIndex, error) {
-	if !s.getCatalog().HasOpenNotes {
+	if s.getCatalog().FileRevisions[openNotesName] == 0 {
 		return noteIndex{}, nil
 	}
 	var segment history.Segment
 	var records []history.Record
-	data, err := os.ReadFile(s.getOpenNotesPath())
+	data, err := s.getOpenNotesFile().readContent()
 	if err == nil {
 		segment, records, err = history.DecodeFile(data)
 	}
 	if err != nil {
-		return noteIndex{}, fmt.Errorf("%s is damaged or missing, so the text of the last day's references and reasons is lost: %w", s.getOpenNotesPath(), err)
+		return noteIndex{}, fmt.Errorf("%s is damaged or missing, so the text of the last day's references and reasons is lost: %w", s.getOpenNotesFile().getPath(), err)
 	}
 	return newNoteIndex(segment, records), nil
 }
 
 func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history.Record) error {
-	return writeBytes(s.getOpenNotesPath(), history.EncodeFile(segment, records))
+	return s.getOpenNotesFile().writeContent(history.EncodeFile(segment, records), *s.getCatalog())
 }
 
 // deriveFile writes the file of a segment that a replay has closed, unless it

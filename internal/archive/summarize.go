@@ -121,7 +121,7 @@ func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
 	i := s.indexer
 	err := errors.Join(i.advance(ctx, nil), i.err)
 	if i.mergeSegments(); err == nil {
-		err = i.storeCatalog(s.getCatalog().HasOpenNotes)
+		err = i.storeCatalog()
 	}
 	if err != nil {
 		s.indexer = nil
@@ -180,9 +180,9 @@ func (i *indexer) mergeSegments() {
 	i.segments = slices.DeleteFunc(history.Merge(i.segments, recent), func(segment catalogSegment) bool { return segment.Segment == current.Open })
 }
 
-func (i *indexer) storeCatalog(hasOpenNotes bool) error {
+func (i *indexer) storeCatalog() error {
 	content := *i.archive.getCatalog()
-	content.Segments, content.HasOpenNotes = slices.Clone(i.segments), hasOpenNotes
+	content.Segments = slices.Clone(i.segments)
 	if i.cursor.isAfter(content.Indexed) {
 		content.Indexed = i.cursor
 	}
@@ -213,7 +213,7 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	if fetchErr == nil {
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
-	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(s.getCatalog().HasOpenNotes || i.notesVersion.itemCount >= 0),
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(),
 		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
 }
 
