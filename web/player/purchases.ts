@@ -52,7 +52,8 @@ export class PurchasePanel {
     this.#qualityButton.onclick = () => void this.#buy("quality", this.#quote?.qualityPrice ?? 0);
     getElement("bill-form", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
-      void this.#buy("bill", Math.round(this.#billInput.valueAsNumber * 1e6));
+      // The field has the type text, because a number field drops a decimal comma in some locales.
+      void this.#buy("bill", Math.round(Number(this.#billInput.value.replace(",", ".")) * 1e6));
     };
     chunkpay.on("spend", (status) => this.#showSpend(status));
   }

@@ -104,6 +104,21 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     );
   });
 
+  test("a bill amount may have a decimal comma, but no thousands separator", async () => {
+    const player = await openBuyer("comma");
+    const typeAmount = async (text) => {
+      await player.page.$eval("#bill-amount", (input) => (input.value = ""));
+      await player.page.type("#bill-amount", text);
+      return player.page.$eval("#bill-amount", (input) => input.checkValidity());
+    };
+    for (const text of ["1,000", "1.000", "1,000.50", "0", "0,00", "-1", "1e3", "1 5", "."]) {
+      assert.equal(await typeAmount(text), false, text);
+    }
+    await typeAmount("0,25");
+    await pressButton(player, "#pay-bill", "Your bill is 0.25 lower");
+    assert.equal(await readCash("comma"), CASH - 250_000);
+  });
+
   test("repeated clicks buy once", async () => {
     const player = await openBuyer("clicker");
     for (const [selector, expectedText] of [
