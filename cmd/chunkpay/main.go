@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -13,7 +14,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal starts a clean stop, a second one ends the process.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	root, output := newRootCommand(), &checkedWriter{output: os.Stdout}
+	root.SetOut(output)
+	if err := cmp.Or(root.ExecuteContext(ctx), output.getError()); err != nil {
 		fmt.Fprintln(os.Stderr, "chunkpay:", err)
 		os.Exit(1)
 	}

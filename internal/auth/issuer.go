@@ -4,7 +4,10 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/MicahParks/jwkset"
 	"github.com/golang-jwt/jwt/v5"
@@ -26,6 +29,12 @@ func NewIssuer(key ed25519.PrivateKey, issuer, audience string) *Issuer {
 func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claims) (string, error) {
 	if err := ValidateSubject(subject); err != nil {
 		return "", err
+	}
+	// JSON would replace invalid bytes by U+FFFD, which gives distinct names one token.
+	for _, name := range append([]string{subject}, claims.Titles...) {
+		if strings.ContainsRune(name, utf8.RuneError) {
+			return "", fmt.Errorf("name %q is not valid UTF-8", name)
+		}
 	}
 	claims.RegisteredClaims = jwt.RegisteredClaims{
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,

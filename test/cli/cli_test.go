@@ -150,6 +150,62 @@ func TestReferenceThatASpreadsheetRewroteIsCreditedOnce(t *testing.T) {
 	})
 }
 
+func TestEveryRewrittenNumberConflictsWithItsOriginal(t *testing.T) {
+	var exported, saved strings.Builder
+	pairs := [][2]string{
+		{"4711.10", "4711.1"}, {"+4912", "4912"}, {"'000778", "778"}, {"000779", "'000779"}, {`"4713,50"`, `"4713,5"`},
+		{"1234567890123456789", "1234567890123450000"}, {"2234567890123456789", "2234567890123460000"},
+		{"3234567890123450000", "3234567890123456789"}, {"12e3", "12000"}, {"(55)", "-55"},
+	}
+	for _, pair := range pairs {
+		exported.WriteString("bob,1," + pair[0] + ",cash\n")
+		saved.WriteString("bob,1," + pair[1] + ",cash\n")
+	}
+	// These are distinct deposits, although they agree in 15 digits.
+	exported.WriteString("bob,1,1234567890123456788,cash\ncarol,1,4000000000000010,cash\ndave,1,4000000000000011,cash\n")
+	s := shell{t, t.TempDir()}
+	s.writeFile("exported.csv", "account,amount,reference,class\n"+exported.String())
+	s.writeFile("saved.csv", "account,amount,reference,class\n"+saved.String())
+	s.writeFile("invoices.csv", "account,amount,reference\nbob,1,900.10\n")
+	s.writeFile("saved-invoices.csv", "account,amount,reference\nbob,1,900.1\n")
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit --csv exported.csv", "Applied 13 deposits")
+		s.expectFailure("deposit --csv saved.csv", "refused 10 rows")
+		s.expectSuccess("deposit --csv exported.csv", "13 were deposited before")
+		s.expectBalance("bob", balance{Cash: 11})
+		s.expectSuccess("pay-invoices invoices.csv", "")
+		s.expectFailure("pay-invoices saved-invoices.csv", "line 2: conflict")
+	})
+}
+
+func TestTokenCommandsRefuseNamesThatAreNotUTF8(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.expectSuccess("init", "")
+	for _, line := range []string{"login-token Ren\xe9", "login-token alice --titles caf\xe9", "admin-token Ren\xe9"} {
+		s.expectFailure(line, "is not valid UTF-8")
+	}
+}
+
+func TestCommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	readOnly, err := os.Open(os.DevNull)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer readOnly.Close()
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit alice 5", "")
+		for _, line := range []string{"statement alice", "balance alice", "audit", "login-token alice"} {
+			var message strings.Builder
+			command := s.newCommand(line)
+			command.Stdout, command.Stderr = readOnly, &message
+			if err := command.Run(); err == nil || !strings.Contains(message.String(), "write /dev/stdout") {
+				t.Errorf("chunkpay %s: %v with %q, expected a write error", line, err, message.String())
+			}
+		}
+	})
+}
+
 func TestInitRefusesAnExistingCluster(t *testing.T) {
 	s := shell{t, t.TempDir()}
 	s.expectFailure("init --brokers a,b", "only 2 brokers")
