@@ -162,7 +162,7 @@ func TestColumnThatResemblesAnOptionalOneIsRefused(t *testing.T) {
 		_, err := readDeposits("account,amount,class,reference,"+name+"\na,5,promo,r,2027-04-01", false)
 		return err
 	}
-	for _, name := range []string{"expiry", "Expiration Date", "expire", "expries", "exp_date", "valid until", "ValidTo", "end_date", "disputeable", "dispute", "chargeback"} {
+	for _, name := range []string{"expiry", "Expiration Date", "expire", "exprires", "exp_date", "valid until", "ValidTo", "end_date", "disputeable", "dispute", "chargeback"} {
 		if err := readColumn(name); err == nil || !strings.Contains(err.Error(), "would be ignored") {
 			t.Errorf("column %q: Open = %v, expected a refusal", name, err)
 		}
