@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -36,11 +35,6 @@ type Catalog struct {
 	Payments []DayPayments
 }
 
-type accountItem struct {
-	account payword.AccountID
-	Item
-}
-
 // Recorder is a ledger shard together with its history. Its methods are safe for
 // concurrent use, but all entries and snapshots must pass through it.
 type Recorder struct {
@@ -63,8 +57,7 @@ type Recorder struct {
 // segmentContent is what a Recorder holds of the open segment.
 type segmentContent struct {
 	totals totalsTable
-	// items is shared with snapshots, so it is only appended to or replaced.
-	items []accountItem
+	items  itemLog
 	// payments has no Day.
 	payments   DayPayments
 	deliveries DeliveryTable
@@ -112,7 +105,7 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 		})
 	}
 	// Replicas start their histories at different entries during an upgrade, and agree from its end on.
-	if startsGeneration || r.Ledger.Version() != previousVersion || len(r.items) >= maxSegmentItemCount {
+	if startsGeneration || r.Ledger.Version() != previousVersion || r.items.count >= maxSegmentItemCount {
 		r.closeSegmentLocked()
 	}
 	return nil
@@ -150,28 +143,14 @@ func (r *Recorder) recordItem(event *ledger.Event) {
 	event.ApplyTo(&change)
 	entryCount := r.catalog.Open.End.EntryCount + 1
 	r.totals.add(event.Account, ChainTotals{})
-	r.items = append(r.items, accountItem{event.Account, Item{
+	r.items.add(event.Account, &Item{
 		EntryCount: entryCount, TimeMillis: event.TimeMillis, Kind: event.Kind, Class: event.Class,
-		Amount: event.Amount, Change: SumBalance(change), Seconds: event.Seconds, Reference: event.Reference, Operator: event.Operator, Note: bytes.Clone(event.Note),
-	}})
+		Amount: event.Amount, Change: SumBalance(change), Seconds: event.Seconds, Reference: event.Reference, Operator: event.Operator, Note: event.Note,
+	})
 	if event.Kind == ledger.EventErased {
 		r.catalog.Erasures = append(r.catalog.Erasures, Erasure{event.Account, entryCount})
-		r.items = removeNotes(r.items, func(account payword.AccountID) bool { return account == event.Account })
+		r.items = r.items.removeNotes(func(account payword.AccountID) bool { return account == event.Account })
 	}
-}
-
-// removeNotes copies items if it has to change one.
-func removeNotes(items []accountItem, isSelected func(payword.AccountID) bool) []accountItem {
-	copied := false
-	for index := range items {
-		if len(items[index].Note) > 0 && isSelected(items[index].account) {
-			if !copied {
-				items, copied = slices.Clone(items), true
-			}
-			items[index].Note = nil
-		}
-	}
-	return items
 }
 
 // CloseSegment adds a boundary that other replicas do not have.
@@ -228,10 +207,8 @@ func (r *Recorder) ReadOpenRecord(account payword.AccountID) (Catalog, *Record) 
 	}
 	catalog, items := r.catalog, r.items
 	r.mutex.Unlock()
-	for index := range items {
-		if items[index].account == account {
-			record.Items = append(record.Items, items[index].Item)
-		}
+	for _, item := range items.listItems(func(other payword.AccountID) bool { return other == account }) {
+		record.Items = append(record.Items, item)
 	}
 	return catalog, record
 }
@@ -240,7 +217,7 @@ func (r *Recorder) ReadOpenRecord(account payword.AccountID) (Catalog, *Record) 
 func (r *Recorder) CountOpenItems() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.items)
+	return int(r.items.count)
 }
 
 // ListOpenItems returns the open segment, and one record for each of its items.
@@ -249,8 +226,8 @@ func (r *Recorder) ListOpenItems() (segment Segment, records []Record) {
 	r.mutex.Lock()
 	segment, items := r.catalog.Open, r.items
 	r.mutex.Unlock()
-	for index := range items {
-		records = append(records, Record{Account: items[index].account, Items: []Item{items[index].Item}})
+	for account, item := range items.listItems(selectAll) {
+		records = append(records, Record{Account: account, Items: []Item{item}})
 	}
 	return segment, records
 }
@@ -266,7 +243,12 @@ type ClosedSegment struct {
 
 // HasReferences reports whether an item has a reference, and so may have a note.
 func (s *ClosedSegment) HasReferences() bool {
-	return slices.ContainsFunc(s.items, func(item accountItem) bool { return item.Reference != ledger.Reference{} })
+	for _, item := range s.items.listItems(selectAll) {
+		if item.Reference != (ledger.Reference{}) {
+			return true
+		}
+	}
+	return false
 }
 
 // Release ends the use of the ledger's snapshot.
@@ -290,9 +272,9 @@ func (s *ClosedSegment) BuildRecords() []Record {
 	if index, found := s.totals.findRow(deliveryAccount); found {
 		records[index].Deliveries = s.deliveries.Rows
 	}
-	for _, item := range s.items {
-		index, _ := s.totals.findRow(item.account)
-		records[index].Items = append(records[index].Items, item.Item)
+	for account, item := range s.items.listItems(selectAll) {
+		index, _ := s.totals.findRow(account)
+		records[index].Items = append(records[index].Items, item)
 	}
 	return records
 }

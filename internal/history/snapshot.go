@@ -17,11 +17,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 // A snapshot is that of the ledger, followed by a trailer: a magic string, the
-// count and the memory image of the accounts' totals, and a block with the rest. Releases without a history ignore the trailer, so replicas of different
+// sizes and the memory images of the accounts' totals and the items, and a block with the rest. Releases without a history ignore the trailer, so replicas of different
 // releases can exchange snapshots. Without a trailer, the history starts there.
 const (
 	trailerMagic = "chunkpay history state 1\n"
@@ -40,7 +39,7 @@ type Snapshot struct {
 type trailer struct {
 	catalog    Catalog
 	rows       []accountTotals
-	items      []accountItem
+	items      itemLog
 	payments   DayPayments
 	deliveries []op.Delivery
 }
@@ -62,7 +61,7 @@ func (s *Snapshot) Report() ledger.Report {
 // RemoveTexts removes all names and notes, for a snapshot that no erasure will reach.
 func (s *Snapshot) RemoveTexts() {
 	s.OmitNames()
-	s.trailer.items = removeNotes(s.trailer.items, func(payword.AccountID) bool { return true })
+	s.trailer.items = s.trailer.items.removeNotes(selectAll)
 }
 
 // WriteTo writes the snapshot in the format that [Recorder.Restore] reads.
@@ -71,9 +70,10 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	if err != nil {
 		return size, err
 	}
-	rows := viewRows(s.trailer.rows)
+	rows, items := viewRows(s.trailer.rows), s.trailer.items.data
 	header := binary.LittleEndian.AppendUint64([]byte(trailerMagic), uint64(len(s.trailer.rows)))
-	for _, data := range [][]byte{header, rows, appendChecksum(codec.Append(nil, &s.trailer), 0, xxh3.Hash(rows))} {
+	header = binary.LittleEndian.AppendUint64(header, uint64(len(items)))
+	for _, data := range [][]byte{header, rows, items, appendChecksum(codec.Append(nil, &s.trailer), 0, s.trailer.hashImages())} {
 		partSize, err := output.Write(data)
 		if size += int64(partSize); err != nil {
 			return size, err
@@ -88,23 +88,29 @@ func viewRows(rows []accountTotals) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*rowSize)
 }
 
+func (t *trailer) hashImages() uint64 {
+	return xxh3.HashSeed(t.items.data, xxh3.Hash(viewRows(t.rows)))
+}
+
 func (t *trailer) decode(data []byte) error {
 	data, hasMagic := bytes.CutPrefix(data, []byte(trailerMagic))
-	var rowCount uint64
+	var rowCount, itemsSize uint64
 	c := codec.NewDecoder(data)
-	if c.Uint64(&rowCount); !hasMagic || rowCount > uint64(len(c.Buffer())/rowSize) {
+	c.Uint64(&rowCount)
+	if c.Uint64(&itemsSize); !hasMagic || rowCount > uint64(len(c.Buffer())/rowSize) || itemsSize > uint64(len(c.Buffer())) {
 		return errors.New("invalid header")
 	}
-	t.rows = make([]accountTotals, rowCount)
+	t.rows, t.items.data = make([]accountTotals, rowCount), make([]byte, itemsSize)
 	c.Array(viewRows(t.rows))
-	content, err := verifyChecksum(c.Buffer(), xxh3.Hash(viewRows(t.rows)))
+	c.Array(t.items.data)
+	content, err := verifyChecksum(c.Buffer(), t.hashImages())
 	if err != nil {
 		return err
 	}
 	return codec.Decode(content, t)
 }
 
-// Code encodes all but the rows.
+// Code encodes all but the memory images.
 func (t *trailer) Code(c *codec.Codec) {
 	catalog := &t.catalog
 	for index := range codec.List(c, "segments", &catalog.Closed, math.MaxInt32) {
@@ -127,13 +133,7 @@ func (t *trailer) Code(c *codec.Codec) {
 	}
 	t.payments.code(c)
 	op.CodeDeliveries(c, &t.deliveries)
-	for index := range codec.List(c, "items", &t.items, math.MaxInt32) {
-		item := &t.items[index]
-		c.Array(item.account[:])
-		if item.code(c); c.Decoding() {
-			item.Note = bytes.Clone(item.Note)
-		}
-	}
+	c.Uint32(&t.items.count)
 }
 
 func codeTime(c *codec.Codec, value *time.Time) {
