@@ -17,6 +17,8 @@ export class Cdn {
   #entitlement: Entitlement | undefined;
   /** Whether the CDN has refused a URL as written, and accepted it with the query of `titleUrl`. */
   #needsTitleQuery = false;
+  /** Whether the CDN has refused a file of the manifest with that query, and accepted it without. */
+  #refusesTitleQuery = false;
   /** The last response to a request for the manifest that had Retry-After. */
   #overload = { status: 0, untilMs: 0 };
 
@@ -65,7 +67,21 @@ export class Cdn {
 
   /** Returns a file of the manifest. The plain player would not need it, so a transient failure is retried here. */
   async fetchManifestFile(path: string, isStale: boolean): Promise<Bytes> {
-    const url = new URL(path + this.titleUrl.search, this.titleUrl).href;
+    const fetchWith = (query: string) => this.#fetchWithRetries(new URL(path + query, this.titleUrl).href, isStale);
+    const { search } = this.titleUrl;
+    if (!search || this.#refusesTitleQuery) return fetchWith("");
+    try {
+      return await fetchWith(search);
+    } catch (error) {
+      // A presigned URL's query is valid for its own file only.
+      if (!(error instanceof OriginError && isRefusal(error))) throw error;
+      const data = await fetchWith("").catch(() => Promise.reject(error));
+      this.#refusesTitleQuery = true;
+      return data;
+    }
+  }
+
+  async #fetchWithRetries(url: string, isStale: boolean): Promise<Bytes> {
     for (let attempt = 1, delayMs = 0; ; attempt++) {
       delayMs = Math.max(delayMs, this.#overload.untilMs - Date.now());
       if (delayMs > MAX_RETRY_DELAY_MS) throw new OriginError(url, this.#overload.status);
@@ -124,7 +140,7 @@ export class Cdn {
 }
 
 /** Whether the CDN may have objected to the request itself. An error without CORS headers shows as status 0. */
-export function isRefusal({ status }: HttpResponse): boolean {
+export function isRefusal({ status }: { status: number }): boolean {
   return status === 0 ? navigator.onLine : status >= 400 && status < 500 && status !== TIMEOUT_STATUS && status !== 429;
 }
 

@@ -33,7 +33,14 @@ describe(
         signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
         cloned: { edits: ADD_CLONE },
         "single-file": { form: "single-file" },
-        premium: { form: "ladder", flags: ["--premium", "media_2.m3u8"] },
+        // Shaka Packager may list the best rendition first, which is a player's fallback.
+        premium: {
+          form: "ladder",
+          edits: {
+            "master.m3u8": (text) => text.replace(/(#EXT-X-STREAM-INF[^]*\n)(#EXT-X-STREAM-INF.*\n.*\n)/, "$2$1"),
+          },
+          flags: ["--premium", "media_2.m3u8"],
+        },
         "with-advert": { edits: { "media_0.m3u8": signAdvert("media_0"), "media_1.m3u8": signAdvert("media_1") } },
       };
       await Promise.all(Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, title)));
@@ -237,6 +244,11 @@ describe(
       assert.deepEqual([lenient, strict].map(findSegmentUrl), [writtenUrl, `${writtenUrl}&directory=a%2Fb`]);
     });
 
+    test("plays a title whose query is valid only for its top playlist", async (t) => {
+      const intercept = ({ url, path }) => url.includes("?") !== path.includes("master") && { status: 403 };
+      await (await openViewer(t, {}, intercept, (config) => (config.url += "?signature=master"))).waitForPosition(2);
+    });
+
     test("fills the player's own buffer when it cannot buy", async (t) => {
       await openUploader(t, "unaffordable");
       const config = { title: "unaffordable", bufferSeconds: 0 };
@@ -317,7 +329,11 @@ describe(
           headers.cookie?.includes("chunkpay_entitlement=") && "cookie",
         ].filter(Boolean);
 
-      for (const [index, config] of [...PLAYERS, { player: "shaka", format: "hls" }].entries()) {
+      for (const [index, config] of [
+        ...PLAYERS,
+        { player: "shaka", format: "hls" },
+        { player: "videojs", format: "hls" },
+      ].entries()) {
         const entitlementIn = ["query", "header", "cookie"][index % 3];
         test(`is locked in player ${config.player} on ${config.format}, until the ${entitlementIn} has an entitlement`, async (t) => {
           const intercept = (request) =>

@@ -3,7 +3,7 @@ import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { decodeText } from "../manifest.js";
 import { isSuccess, type Player, type PlayerRequest } from "../player.js";
-import { sendXhr, type XhrResponse } from "./xhr.js";
+import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
 
 // dash.js publishes no types for its loaders.
 
@@ -147,13 +147,4 @@ function createLoader(getChunkpay: () => Chunkpay, parent: DashLoader): DashLoad
     reset: abortThen("reset"),
     resetInitialSettings: abortThen("resetInitialSettings"),
   };
-}
-
-function parseHeaders(headerText: string): Record<string, string> {
-  const headers: Record<string, string> = {};
-  for (const line of headerText.split("\r\n")) {
-    const index = line.indexOf(": ");
-    if (index > 0) headers[line.slice(0, index)] = line.slice(index + 2);
-  }
-  return headers;
 }

@@ -4,7 +4,7 @@ import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { decodeText } from "../manifest.js";
 import type { Player, PlayerRequest } from "../player.js";
-import { sendXhr, type XhrResponse } from "./xhr.js";
+import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
 
 // video.js publishes no types for its streaming engine, VHS.
 
@@ -17,7 +17,7 @@ interface RequestOptions {
 interface Vhs {
   xhr: { onRequest(hook: (options: RequestOptions) => RequestOptions): void };
   selectPlaylist: () => unknown;
-  representations(): { id: string; bandwidth?: number; enabled(isEnabled?: boolean): boolean }[];
+  playlists: { main?: { playlists?: { id: string; attributes?: { BANDWIDTH?: number }; disabled?: boolean }[] } };
 }
 
 const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
@@ -67,13 +67,13 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
 
 /** Disables the renditions from `limit` on. `lockedIds` holds those that this function, and not the page, has disabled. */
 function lockRenditions(vhs: Vhs, limit: number, lockedIds: Set<string>): void {
-  for (const rendition of vhs.representations()) {
-    const { id, bandwidth = 0 } = rendition;
-    if (bandwidth < limit) {
-      if (lockedIds.delete(id)) rendition.enabled(true);
-    } else if (rendition.enabled()) {
-      lockedIds.add(id);
-      rendition.enabled(false);
+  // vhs.representations is defined only after the first selection.
+  for (const playlist of vhs.playlists.main?.playlists ?? []) {
+    if ((playlist.attributes?.BANDWIDTH ?? 0) < limit) {
+      if (lockedIds.delete(playlist.id)) delete playlist.disabled;
+    } else if (!playlist.disabled) {
+      lockedIds.add(playlist.id);
+      playlist.disabled = true;
     }
   }
 }
@@ -117,6 +117,7 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
     open: (_method: string, url: string) => void (request.url = url),
     setRequestHeader: (name: string, value: string) => void (request.headers[name] = value),
     getAllResponseHeaders: () => headerText,
+    getResponseHeader: (name: string) => parseHeaders(headerText)[name.toLowerCase()] ?? null,
     abort(): void {
       controller.abort();
       xhr.onabort();

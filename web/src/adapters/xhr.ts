@@ -38,3 +38,13 @@ export function sendXhr({ url, headers, withCredentials }: HttpRequest, options:
     xhr.send();
   });
 }
+
+/** Parses the result of getAllResponseHeaders, whose names are in lower case. */
+export function parseHeaders(headerText: string): Record<string, string> {
+  const headers: Record<string, string> = {};
+  for (const line of headerText.split("\r\n")) {
+    const index = line.indexOf(": ");
+    if (index > 0) headers[line.slice(0, index)] = line.slice(index + 2);
+  }
+  return headers;
+}

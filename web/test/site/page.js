@@ -57,6 +57,7 @@ const PLAYERS = {
       html5: { vhs: { limitRenditionByPlayerDimensions: false, ...vhsConfig } },
     }));
     if (chunkpay) attachVideojs(chunkpay, player);
+    player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onResponse((xhr) => xhr.getResponseHeader("Age")));
     player.on("error", () => state.fatalErrors.push(player.error().message));
     player.src({ src: url, type: url.includes(".mpd") ? "application/dash+xml" : "application/x-mpegURL" });
     return () => player.dispose();
