@@ -117,7 +117,7 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 	if viewer.source, err = httpsource.New(&http.Client{Transport: transport, Jar: jar}, titleURL.String(), nil); err != nil {
 		return nil, err
 	}
-	viewer.source.Locate, viewer.source.Authorize, viewer.source.SpoolDirectory = viewer.routes.listCandidates, viewer.authorizeRequest, options.CacheDirectory
+	viewer.source.Locate, viewer.source.Authorize = viewer.routes.listCandidates, viewer.authorizeRequest
 	backgroundCtx, cancel := context.WithCancel(context.Background())
 	viewer.stop = func() {
 		cancel()
@@ -174,8 +174,8 @@ func (v *Viewer) applyStitching() (err error) {
 }
 
 func (v *Viewer) startPeer(ctx context.Context, options Options) error {
-	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
-		return fmt.Errorf("open the cache: %w", err)
+	if os.MkdirAll(options.CacheDirectory, 0o700) == nil {
+		v.source.SpoolDirectory = options.CacheDirectory
 	}
 	title, err := v.openTitle(ctx, options)
 	if err != nil {
@@ -191,19 +191,34 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	}
 	config := options.Peer
 	config.Title = title
-	if config.Store, err = diskstore.Open(options.CacheDirectory, title.ID()); err != nil {
-		return fmt.Errorf("open the cache: %w", err)
+	if store, err := diskstore.Open(options.CacheDirectory, title.ID()); err != nil {
+		v.logger.Warn("the cache directory is unusable, so the cache is in memory", "error", err)
+	} else if config.Store = store; options.Seeder != nil {
+		config.Store = options.Seeder.OverlayStore(title, store)
 	}
-	if options.Seeder != nil {
-		config.Store = options.Seeder.OverlayStore(title, config.Store)
-	}
-	if v.Peer, err = peer.New(config); err != nil {
+	if v.Peer, err = v.createPeer(config); err != nil {
 		return err
 	}
 	if entitlement := v.entitlements.getValid(); entitlement != nil {
 		v.Peer.SetEntitlement(*entitlement)
 	}
 	return nil
+}
+
+// createPeer uses a wallet in memory if the stored one cannot be read, and leaves that one unchanged.
+// A locked wallet stays an error, because its holder also uses the cache directory.
+func (v *Viewer) createPeer(config peer.Config) (*peer.Peer, error) {
+	created, walletErr := peer.New(config)
+	if walletErr == nil || config.Client == nil || errors.Is(walletErr, client.ErrWalletLocked) {
+		return created, walletErr
+	}
+	config.Client = new(*config.Client)
+	config.Client.Wallet = nil
+	created, err := peer.New(config)
+	if err == nil {
+		v.logger.Warn("the stored wallet is unusable, so the wallet is in memory", "error", walletErr)
+	}
+	return created, err
 }
 
 // openTitle repeats its request for a few seconds only, since a mistyped URL looks like an outage.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/origin"
 	"github.com/novellastream/chunkpay/internal/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -154,4 +155,29 @@ func TestCacheSurvivesRestart(t *testing.T) {
 			t.Errorf("OriginBytes = %d, expected %d", originBytes, expectedOriginBytes)
 		}
 	}
+}
+
+func TestUnusableWalletOrCacheDoesNotPreventPlayback(t *testing.T) {
+	const damagedWallet = "not a wallet"
+	walletPath := filepath.Join(t.TempDir(), "wallet")
+	testutil.RequireNoError(t, os.WriteFile(walletPath, []byte(damagedWallet), 0o600))
+	clientConfig := testutil.Must(watch.NewClientConfig(strings.Replace(startCDN(t).URL, "http", "https", 1), nil))
+	clientConfig.Login = func(context.Context) (string, error) { return "", nil }
+	clientConfig.Wallet = client.NewFileStore(walletPath)
+	for name, damage := range map[string]func(*watch.Options){
+		"wallet": func(options *watch.Options) { options.Peer.Client = &clientConfig },
+		"cache":  func(options *watch.Options) { options.CacheDirectory = filepath.Join(walletPath, "cache") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := startCDN(t)
+			content.addFiles("/t/", signFiles(t, simpleTitle))
+			content.addFiles("/t/", map[string]string{"1.ts": "X"})
+			fixture := newFixture(t, content.URL+"/t/")
+			damage(&fixture.options)
+			urls := listURLs(t, fixture.startEntry(t))
+			testutil.RequireEqual(t, "intact segment", requireBody(t, urls[0]), "0")
+			requireStatus(t, urls[1], http.StatusBadGateway)
+		})
+	}
+	testutil.RequireEqual(t, "wallet file", string(testutil.Must(os.ReadFile(walletPath))), damagedWallet)
 }
