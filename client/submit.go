@@ -135,7 +135,7 @@ func (r *redeemer) recordLoss(claim *claim, code Code) *Error {
 // reportRedemption passes on an outcome, and loss unless that is nil.
 func (r *redeemer) reportRedemption(event RedeemEvent, loss *Error) {
 	// A cancellation carries no token, and is expected to fail while its payee is present.
-	if event.Source != SourcePayer || !event.Final || event.Code == CodeOK {
+	if event.Source != SourcePayer || !event.Final || event.Acknowledged {
 		queueCallback(r.env, r.env.config.Observer.Redeem, event)
 	}
 	if loss != nil {

@@ -104,6 +104,7 @@ func (s *session) dialGateway(ctx context.Context, networkName, address string) 
 func (s *session) leave(ctx context.Context) {
 	if err := s.viewer.Leave(ctx); err != nil {
 		s.generator.Logger.Debug("viewer did not finish its redemptions", "account", s.account.record.ID(), "error", err)
+		s.account.record.RecordUnknownOutcome()
 	}
 	pendingCount := s.viewer.Client().Stats().PendingRedemptions + s.otherPendingCount
 	s.account.record.RecordExit(pendingCount)

@@ -207,6 +207,9 @@ func (b *Book) RecordRedemption(redemption Redemption) {
 	case redemption.Code == protocol.CodeOK:
 		redeemed.creditedCount += uint32(redemption.CreditedCount)
 		b.acknowledgeLocked(redeemed, redemption.Index, redemption.Final)
+	case redemption.Code == protocol.CodeAlreadyFinal && redeemed.sentIndex == 0:
+		// An earlier copy of a cancellation took effect, and its reply was lost.
+		redeemed.isClosed = true
 	case !redemption.IsValid:
 	case redemption.Code == protocol.CodeAlreadyFinal:
 		// The payee's own final redemption took effect, and its reply was lost. If

@@ -46,6 +46,8 @@ func (a *Account) computeExpectation() (expected expectation) {
 			expected.settled.high += int64(paying.sentIndex) * price
 		case paying.payee != nil && paying.payee.isUncertain, paying.payee == nil && a.book.hasRemoteParties, paying.openedAt < sealableBefore:
 			expected.settled.high += int64(paying.sentIndex) * price
+		case paying.sentIndex == 0 && a.isUncertain:
+			// The payer's own cancellation may have taken effect.
 		default:
 			expected.escrow += int64(paying.length) * price
 		}

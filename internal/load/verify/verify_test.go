@@ -57,6 +57,13 @@ func (f *fixture) closeChain() {
 	f.setLedger(5, true)
 }
 
+// openUnusedChain closes the first chain and records a second, for which the ledger holds no escrow.
+func (f *fixture) openUnusedChain() {
+	f.closeChain()
+	f.terms.Chain.Sequence = 1
+	f.book.RecordOpened(&f.terms)
+}
+
 func (f *fixture) finish() *measure.Measurements {
 	f.book.CheckFinalBalances(map[payword.AccountID]protocol.Balance{f.payer.ID(): f.payerBalance, f.payee.ID(): f.payeeBalance})
 	return f.recorder.CopyMeasurements()
@@ -76,6 +83,11 @@ func TestViolations(t *testing.T) {
 		{"crash before the redemption", func(f *fixture) { f.payee.RecordCrash() }, counts{}},
 		{"crash before the reply", func(f *fixture) { f.payee.RecordCrash(); f.setLedger(5, true) }, counts{}},
 		{"retry of a final redemption", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(5, true) }, counts{}},
+		{"retry of a cancellation", func(f *fixture) {
+			f.openUnusedChain()
+			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Final: true, Code: protocol.CodeAlreadyFinal})
+		}, counts{}},
+		{"crash during a cancellation", func(f *fixture) { f.openUnusedChain(); f.payer.RecordCrash() }, counts{}},
 		{"read that overlaps a redemption", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
@@ -112,6 +124,7 @@ func TestViolations(t *testing.T) {
 		}, counts{measure.Overdrafts: 1, measure.Unbalanced: 1}},
 		{"token leaves the wallet unanswered", func(f *fixture) { f.payee.RecordExit(0) }, counts{measure.Dropped: 1}},
 		{"honest token is refused", func(f *fixture) { f.redeem(false, protocol.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
+		{"unused chain is refunded unasked", (*fixture).openUnusedChain, counts{measure.Unbalanced: 1}},
 		{"refund is doubled", func(f *fixture) { f.closeChain(); f.payerBalance.Allowance += 15 * price }, counts{measure.Unbalanced: 1}},
 		{"closed chain is never settled", func(f *fixture) { f.redeem(true, protocol.CodeOK, 5); f.setLedger(5, false) }, counts{measure.Unbalanced: 1}},
 		{"spend is not debited", func(f *fixture) {
