@@ -81,3 +81,26 @@ the signature is checked would hide it, and was rejected, because a playlist nam
 
 At 8 Mbit/s each way, a profile put 0.30 cores in Chromium's own UDP, DTLS and SCTP threads, and 0.09 in the page's thread, spread evenly over
 the calls between Go and JavaScript for each 16 KiB message. No function of ours had more than 7% of the busy samples, so it was left as it is.
+
+## Cost of each adapter, and the peer share
+
+The figures are from headless Chromium 156 on a shared 32-core AMD EPYC virtual machine with a load average of 20 to 60. Run the commands in `web/`, after
+`npm run build` there and `npm ci` in `web/bench`. The download has 1.8 MB with gzip, and the build fails above 2 MB.
+
+**Cost of each adapter** (`node bench/first-frame.js` and `node bench/resources.js`). Each figure is the difference from the plain player, as the range of
+two runs. A first frame is the median of 9 alternating tabs. CPU and memory are for a title of 8 Mbit/s that the page buys from one peer and uploads to another.
+
+| player | first frame, CDN at 0 ms | first frame, CDN at 30 ms | page's thread, throttled 4x | whole browser, not throttled | memory beyond the cache |
+| --- | --- | --- | --- | --- | --- |
+| hls.js | 22 to 38 ms | 1 to 12 ms | 0.24 to 0.41 cores | 0.36 to 0.38 cores | at most 9 MB |
+| Shaka, DASH | 26 to 55 ms | 24 to 50 ms | 0.38 to 0.40 cores | 0.32 to 0.39 cores | at most 27 MB |
+| dash.js | 17 to 30 ms | 7 to 14 ms | 0.24 to 0.27 cores | 0.38 to 0.39 cores | none measured |
+| video.js, DASH | 23 to 34 ms | 31 to 39 ms | 0.25 cores | 0.41 to 0.48 cores | none measured |
+
+Throttling does not slow WebRTC's own threads, which take most of the whole browser's figure. While throttled, the pages exchanged 6 to 9.5 Mbit/s each way,
+and video.js only 4 to 6. Memory varies by about 40 MB between measurements, which hides the module's 13 MB. On an emulated TV (`--tv`), which verifies
+the signature in JavaScript, the first frame of hls.js is 130 to 270 ms later than plain.
+
+**Peer share** (`node bench/peer-share.js`, 3 runs). Eight hls.js pages that all upload join 5 s apart and play about half of a 2 Mbit/s title. Peers
+deliver 80% of the played bytes, and the CDN sends 54 to 55 MB, or 34 to 35 MB with a buffer of 10 s. p2p-media-loader 5.1 reaches 73 to 75% and 62 to 65 MB.
+If the pages join at once, chunkpay reaches 71 to 77% and 35 to 45 MB, against 60 to 63% and 93 to 105 MB. No run had a stall.
