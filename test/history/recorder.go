@@ -133,7 +133,9 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 		sent.Store(false)
 	}
 	deadline, _ := attemptContext.Deadline()
-	attempt.Delivered = sent.Load() && attemptContext.Err() == nil && time.Now().Before(deadline)
+	// The upgrade request of a join is traced too, but a restart may close any WebSocket.
+	_, isJoin := target.(*joinEndpoint)
+	attempt.Delivered = !isJoin && sent.Load() && attemptContext.Err() == nil && time.Now().Before(deadline)
 	attempt.Endpoint, attempt.Return = target.String(), r.readClock()
 	o.Attempts = append(o.Attempts, attempt)
 	return &o.Attempts[len(o.Attempts)-1]

@@ -1,0 +1,73 @@
+# Checking the promises of 0.3.0
+
+## Problem
+
+Since commit c3204ff the ledger has gained client-named sessions, first opens, retirements, purchases, replicated windows, a version
+gate, corrections, statements and references on disk. The history checker sent only the corrections. A model that had written none of
+this code read it against P1 to P9 of [promises.md](../docs/promises.md), extended the checker, and ran it with new seeds.
+
+## Faults of the system
+
+| Fault | Found by | Change |
+| --- | --- | --- |
+| A delayed first open started its client-named session again after the session had ended. A delayed spend in it was then new, and was debited twice. The `client` package never spent in such a session, but the protocol allowed it | Reading; `TestDelayedCopiesInAClientNamedSessionNeverSpendTwice` failed | Spends and purchases need a session that the ledger issued |
+| Once 256 newer sessions had replaced it, a copy of the first open escrowed its chains again, with the same salt and root | Reading; `TestDelayedOpenDoesNotRestartAReplacedSession` failed | A client-named session never replaces a live one |
+| A broker that had just started sent billing's writes in the form of release 0.2, which cannot recall a spilled reference. They failed for the whole 3 s of retries | Seed 1105, `rolling-restart` after `spill`; `TestFirstDepositAfterARestartRecallsSpilledReferences` failed | The write waits until the broker knows the ledger's version |
+| A viewer's statement failed during a change of leader | Seed 1105, `rolling-restart` | The gateway repeats the read for 3 s |
+
+The first test for the third fault passed without the fix. It expected the deposit to lose its note, but only the claim of the
+reference, which comes first, is sent so early.
+
+**What remains.** The ledger keeps nothing about a session that it has refused or forgotten. Seed 1103 showed a first open that was
+refused with `unknown_session` at version 1 and succeeded 50 ms later, after the upgrade. The same can happen after 30 minutes or a
+restore. The chains are funded, and the payer gets unused ones back at the seal, so the manual lists it as a limit.
+
+| Option | Why not |
+| --- | --- |
+| Answer `unavailable` at version 1 | Brokers of release 0.2 answer `unknown_session` anyway, and clients need that code to fall back |
+| Put a time into the session ID | It would trust the viewer's clock |
+| Keep every ended name | Memory would grow with every page load |
+
+## Retirements
+
+No way was found for a payer to cut off an accepted token. The argument has four parts:
+
+- A nonce belongs to one process, so a second device or a returning wallet retires nothing of another.
+- A process closes its pairs before it lists what it keeps, and a claim leaves that list only when its chain is closed or can never be credited.
+- A page that returns from the back/forward cache accepts no chain under a retired nonce, and creates a new one.
+- A retirement is irrevocable, so a leader that has an old one is right, and a leader that lacks one refuses.
+
+The gateway's own cancellation is sent as the payer, after a check that the commitment names the sender as payer. The checker covers the
+ledger's side. The client's side rests on reading and on the tests of `client`, since the checker does not use that package.
+
+## Faults of the checker
+
+| Symptom | Cause and change |
+| --- | --- |
+| `not_found` for a payer's redemption in the first second (seed 1107). It also made two planted bugs look caught | Clients started before all accounts were funded. They now start afterwards |
+| `already_final` for a chain that nobody had closed (seed 1105) | The gateway had cancelled a released chain that its payee had given up. That is now an unknown attempt in the history |
+| `unknown_session` late in a run (seed 1106) | The new limit of 256 sessions. It is accepted only if the account can have that many |
+| A failed `OpenForPeers` counted as a failed HTTP request (seed 1111) | The upgrade request was traced. A gateway that has just started closes WebSockets until it has the settings |
+| `-other-release` could not work | A new cluster is upgraded at once. The run now starts on the release, and keeps one broker there for a round of faults |
+| The restore test knew neither the ninth account nor the corrections | It now repeats all of billing's operations |
+
+## Changed assertions
+
+Every Go test function and browser test of c3204ff was compared with its successor. Most differences are renames. Three checks had been lost, and are
+restored: an oversized title, an entitlement with an unknown key, and that a slow reader blocks no other viewer.
+
+| Change | Verdict |
+| --- | --- |
+| Title widths, gateway ranking, the archive's summaries and catch-up, the refusal of TLS 1.2 | Removed with their features |
+| Close statuses, the chain that a returning wallet finalizes, `Flush` after a loss, the peer protocol's version | As strict, with the new documented value |
+| Damage and gaps in the archive, title claims, the upgrade, the status page, handshake leases, purchases in a page | Replaced by tests with more cases |
+| The limit on pings and on empty TLS records; the request rate of process tests | They follow new limits of the product |
+| An altered manifest may also be refused for its header or version | Every altered byte is still refused |
+| A slow reader loses no accepted signal | The budget for signals now prevents that backlog. Replies test the same queue |
+
+## Not covered
+
+The checker does not send purchases towards the bill, freezes, period closes, or changes of the price or the spend window. It corrects
+downwards only an account without chains, and checks that an erasure leaves balances alone, not that names leave the disks. A chain
+lives about as long as the gateway waits before its cancellation, so a wrong cancellation would rarely be seen. Days do not change
+during a run. P4 and P9 rest on the tests that the manual names.
