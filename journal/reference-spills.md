@@ -33,6 +33,7 @@ Keeping only the database would have needed a second way to verify, transfer and
 The heap is mostly the Raft log, request buffers and the history's open segment; the reference tables are about 60 MB of it. An import becomes
 slower as the index gains levels: lookups were 55% of the broker's CPU time in month 21. Bloom filters on all but the last two levels gave
 3.5 to 4.8 s in months 29 to 35, against 4.2 to 5.4 s, in one run each under different load. That is within the noise, so they were left out.
+Four alternating imports of 700,000 rows at 23 million references took 64 and 56 s of CPU time without them, and 51 and 63 s with them.
 Filters on the last levels would need 1.8 GB at full size.
 
 With 20 million accounts and one deposit each, the reference tables held 45 MB of a heap of 2.7 GB, and the history's open segments 270 MB.
