@@ -20,8 +20,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/statuspage"
 )
 
-// rateInterval is the time over which one report measures rates.
-const rateInterval = time.Second
+// waitInterval is the pause between the checks of --wait.
+const waitInterval = time.Second
 
 func init() { registerCommand(newStatusCommand) }
 
@@ -43,10 +43,10 @@ func newStatusCommand() *cobra.Command {
 			return serveStatusPage(command, monitor, *pageAddress)
 		}
 		deadline := time.Now().Add(*waitTimeout)
-		report, err := checkCluster(command.Context(), monitor)
+		report, err := monitor.Check(command.Context())
 		for err == nil && report.Level != health.OK && time.Now().Before(deadline) {
-			if err = sleep.For(command.Context(), rateInterval); err == nil {
-				report, err = checkCluster(command.Context(), monitor)
+			if err = sleep.For(command.Context(), waitInterval); err == nil {
+				report, err = monitor.Check(command.Context())
 			}
 		}
 		if err == nil {
@@ -57,19 +57,6 @@ func newStatusCommand() *cobra.Command {
 		}
 		return err
 	})
-}
-
-// checkCluster returns a report with an audit, and with rates if any viewer is connected.
-func checkCluster(ctx context.Context, monitor *health.Monitor) (*health.Report, error) {
-	report, err := monitor.Observe(ctx)
-	if err != nil || !report.Serving {
-		return report, err
-	}
-	_ = monitor.RunAudit(ctx) // The report describes a failure.
-	if viewerCount := report.Rates.ViewerCount; viewerCount != nil && *viewerCount > 0 {
-		_ = sleep.Until(ctx, report.Time.Add(rateInterval)) // Observe also ends with ctx.
-	}
-	return monitor.Observe(ctx)
 }
 
 func printReport(output io.Writer, report *health.Report) {

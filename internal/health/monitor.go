@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// maxRateInterval is the longest interval whose mean still counts as a current rate.
 	maxRateInterval = 15 * time.Second
+	// checkRateInterval is the time over which Check measures rates.
+	checkRateInterval = time.Second
 	// reportWindow covers one report of each player.
 	reportWindow = time.Minute
 )
@@ -80,23 +83,62 @@ func (m *Monitor) RunAudit(ctx context.Context) error {
 // Observe asks every node and judges the answers. Rates need a previous call. It
 // fails only if the cluster directory cannot be read.
 func (m *Monitor) Observe(ctx context.Context) (*Report, error) {
+	current, err := m.collectObservation(ctx, m.hosts)
+	if err != nil {
+		return nil, err
+	}
+	return m.judgeObservation(current), nil
+}
+
+// Check returns a report with an audit, and with rates if any viewer is connected. Rates
+// need two observations. These overlap, so that a paused node costs one timeout and not two.
+func (m *Monitor) Check(ctx context.Context) (*Report, error) {
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	delay, endDelay := context.WithTimeout(ctx, checkRateInterval)
+	defer endDelay()
+	var second *observation
+	var secondErr error
+	knownHosts := m.hosts
+	observer.Go(func() {
+		<-delay.Done()
+		second, secondErr = m.collectObservation(ctx, knownHosts)
+	})
+
+	report, err := m.Observe(ctx)
+	if err != nil || !report.Serving {
+		return report, err
+	}
+	_ = m.RunAudit(ctx) // The report describes a failure.
+	if viewerCount := report.Rates.ViewerCount; viewerCount == nil || *viewerCount == 0 {
+		endDelay()
+	}
+	if observer.Wait(); secondErr != nil {
+		return nil, secondErr
+	}
+	return m.judgeObservation(second), nil
+}
+
+func (m *Monitor) collectObservation(ctx context.Context, knownHosts []registry.Host) (*observation, error) {
 	cluster, client, err := m.connect()
 	if err != nil {
 		return nil, err
 	}
-	startTime := time.Now()
-	current, err := observeCluster(ctx, cluster, client, m.hosts)
-	if err != nil {
-		return nil, err
-	}
+	return observeCluster(ctx, cluster, client, knownHosts)
+}
+
+func (m *Monitor) judgeObservation(current *observation) *Report {
 	// Round(0) selects the wall clock, which unlike the monotonic one counts a suspension.
-	if m.previous == nil || startTime.Round(0).Sub(m.previousTime) > maxRateInterval {
+	startTime := current.startTime.Round(0)
+	if m.previous == nil || startTime.Sub(m.previousTime) > maxRateInterval {
 		m.previous = new(observation)
 	}
-	report := &Report{ClusterID: cluster.ID, Time: startTime, Level: OK, Problems: []Problem{}, Rates: m.computeRates(current, startTime)}
-	m.hosts, m.previous, m.previousTime = current.hosts, current, startTime.Round(0)
+	report := &Report{ClusterID: current.clusterID, Time: current.startTime, Level: OK, Problems: []Problem{}, Rates: m.computeRates(current, startTime)}
+	m.hosts, m.previous, m.previousTime = current.hosts, current, startTime
 	report.judgeCluster(current, m.audit.Load())
-	return report, nil
+	return report
 }
 
 func (m *Monitor) computeRates(current *observation, now time.Time) (result Rates) {

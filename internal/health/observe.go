@@ -24,6 +24,8 @@ const statusTimeout = 6 * time.Second
 
 // observation is what the cluster has answered at one time.
 type observation struct {
+	clusterID string
+	startTime time.Time
 	// status is nil if statusErr is set.
 	status    *admin.Status
 	statusErr error
@@ -41,7 +43,7 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 	if err := errors.Join(adminErr, viewerErr); err != nil {
 		return nil, err
 	}
-	o := &observation{hosts: knownHosts}
+	o := &observation{clusterID: cluster.ID, startTime: time.Now(), hosts: knownHosts}
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	startProbe := func(name, address string, settings *tls.Config, send func(prober) error) *probe {
