@@ -1,9 +1,10 @@
 // Every way in which a page can end leaves the uploader paid and the payer's escrow free.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { findSkipReason, launchBrowser, Player } from "./browser.js";
-import { ALLOWANCE, Cluster, waitUntil } from "./cluster.js";
+import { findSkipReason, launchBrowser, openTab, Player } from "./browser.js";
+import { ALLOWANCE, Cluster, waitUntil, WEB_DIRECTORY } from "./cluster.js";
 
 const SEED = Number(process.env.SETTLEMENT_SEED ?? 1);
 const EARNED_FRACTION = 0.9;
@@ -118,20 +119,59 @@ for (const [browserName, waveCount, pairsPerWave] of [
       await cluster.run("audit");
     });
 
-    test("a page that was offline when it closed settles when it returns", async () => {
-      const { uploaders, payers } = await startPairs("offline", 1);
+    /** Closes a pair whose uploader is offline, so that its tokens stay in its wallet. */
+    async function leaveUnsettledWallet(prefix) {
+      const { uploaders, payers } = await startPairs(prefix, 1);
       const [uploader] = uploaders;
       await uploader.page.evaluate(() => (WebSocket.prototype.send = () => undefined));
       const shownEarnings = new Map([[uploader.account, await readEarned(uploader)]]);
       await closeTab(uploader);
       await closeTab(payers[0]);
       assert.notEqual((await cluster.run("balance", payers[0].account)).escrow, 0);
-      const returned = await Player.open(browser, cluster, uploader.account);
+      return { account: uploader.account, payers, shownEarnings };
+    }
+
+    test("a page that was offline when it closed settles when it returns", async () => {
+      const { account, payers, shownEarnings } = await leaveUnsettledWallet("offline");
+      const returned = await Player.open(browser, cluster, account);
       await checkLedger(payers, shownEarnings);
       await returned.close();
     });
 
     if (browserName !== "chrome") return;
+
+    test("a classic script with wasmUrl settles a wallet that it does not adopt", async () => {
+      const { account, payers, shownEarnings } = await leaveUnsettledWallet("leftover");
+      const { token } = await cluster.run("login-token", account);
+      const page = await openTab(browser);
+      await page.setBypassCSP(true);
+      // No module is beside this page, which shares the storage of the player page.
+      await page.goto(`${cluster.originUrl}/healthz`);
+      await page.addScriptTag({ path: join(WEB_DIRECTORY, "dist", "chunkpay.min.js") });
+      await page.evaluate(
+        async (account, token, publisherKey) => {
+          // The session adopts the wallet with the lowest key, which is this empty one.
+          const request = indexedDB.open("chunkpay");
+          await new Promise((resolve) => (request.onsuccess = resolve));
+          const transaction = request.result.transaction("wallets", "readwrite");
+          transaction.objectStore("wallets").put(undefined, [account, ""]);
+          await new Promise((resolve) => (transaction.oncomplete = resolve));
+          const formatSocketUrl = () => `ws://${location.host}/player/v1/connect`;
+          window.library = new window.chunkpayLibrary.Chunkpay({
+            title: "sample",
+            titleUrl: "/titles/sample/",
+            publisherKey,
+            wasmUrl: "/player/chunkpay.wasm",
+            swarm: { account, gatewayUrl: "/player", login: () => token, formatSocketUrl },
+          });
+        },
+        account,
+        token,
+        cluster.publisherKey,
+      );
+      await checkLedger(payers, shownEarnings);
+      await page.close();
+    });
 
     test("a page settles when it is frozen or cached, and continues when it returns", async () => {
       const { uploaders, payers } = await startPairs("frozen", 1);
