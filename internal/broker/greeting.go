@@ -50,7 +50,7 @@ func (b *broker) isSettled() bool {
 func (b *broker) greetMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	members, start := b.node.Status().Members, b.clock.readLocal().Round(0)
+	status, start := b.node.Status(), b.clock.readLocal().Round(0)
 	var offsets []time.Duration
 	upgradedIDs, minClockCount := []uint16{b.id}, min(2, b.cluster.ReplicaCount)
 	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
@@ -64,14 +64,27 @@ func (b *broker) greetMembers(ctx context.Context) {
 			minClockCount = 1 // A broker of an earlier release cannot confirm the time.
 		}
 	}
+	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
+	if _, isAgreed := b.clock.read(); !isAgreed && b.isOnlyVoter(&status) {
+		minClockCount = 1
+	}
 	// Offsets from a time before a pause or a jump of the local clock would be wrong.
 	if elapsed := b.clock.readLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
 		b.recordClockOffsets(offsets, minClockCount)
 	}
 	lacksSupport := func(member replica.Member) bool { return !slices.Contains(upgradedIDs, uint16(member.ID)) }
-	if len(members) > 0 && !slices.ContainsFunc(members, lacksSupport) {
+	if len(status.Members) > 0 && !slices.ContainsFunc(status.Members, lacksSupport) {
 		b.canUpgrade.Store(true)
 	}
+}
+
+func (b *broker) isOnlyVoter(status *replica.Status) bool {
+	for _, group := range status.Groups {
+		if group.Serving && len(group.Voters) == 1 && uint16(group.Voters[0]) == b.id {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {

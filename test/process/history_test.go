@@ -108,6 +108,21 @@ func TestOverrideStatesItsLoss(t *testing.T) {
 	h.requireOutput("audit --json", true, `"lost_after": "20`)
 }
 
+func TestOverriddenBrokerAcceptsDepositsAloneAfterARestart(t *testing.T) {
+	h := startCluster(t)
+	subject := h.createAccount(payword.Cash, 777)
+	h.requireBalancedAudit()
+	h.applyToBrokers(h.Kill)
+	testutil.RequireNoError(t, h.Restart(h.ListRole(config.RoleBroker)[0]))
+	h.waitUntil("the broker answers", func() bool {
+		_, err := h.admin.GetStatus(h.ctx)
+		return err == nil
+	})
+	h.requireOutput("broker override 1 --accept-data-loss", true, "serves 4 overridden shards")
+	h.requireOutput("deposit "+subject+" 1000", true, "Credited")
+	h.requireOutput("period close 1", true, "")
+}
+
 func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
 	h := startCluster(t)
 	h.createAccount(payword.Cash, 777)
