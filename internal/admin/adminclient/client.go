@@ -3,6 +3,7 @@ package adminclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -242,16 +243,20 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 		}
 	}
 	policy := retry.Policy{InitialDelay: retryDelay, MaxDelay: 2 * retryDelay, Timeout: c.RetryTimeout}
-	var failure *protocol.Error
+	// lastRefusal is from a broker that answered, and says more than another's connection error.
+	var failure, lastRefusal *protocol.Error
 	outcomeUnknown := false
 	// One attempt of the policy asks each broker once.
 	response, err := retry.Do(ctx, policy, func() (*Response, error) {
 		first := int(c.preferred.Load())
 		for offset := range c.addresses {
 			index, response := (first+offset)%len(c.addresses), new(Response)
-			if failure = c.send(ctx, method, "https://"+c.addresses[index]+path, body, response); failure == nil {
+			var isAnswered bool
+			if isAnswered, failure = c.send(ctx, method, "https://"+c.addresses[index]+path, body, response); failure == nil {
 				c.preferred.Store(int64(index))
 				return response, nil
+			} else if isAnswered {
+				lastRefusal = failure
 			}
 			// A refused token ends the attempts, but says nothing about the earlier ones.
 			tokenRefused := failure.Reason == protocol.CodeLoginExpired || failure.Reason == protocol.CodeUnauthenticated
@@ -260,6 +265,7 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 				return nil, retry.Permanent(failure)
 			}
 		}
+		failure = cmp.Or(lastRefusal, failure)
 		return nil, failure
 	})
 	if err != nil && outcomeUnknown {
@@ -268,27 +274,26 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 	return response, err
 }
 
-func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) *protocol.Error {
+func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) (isAnswered bool, failure *protocol.Error) {
 	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
-		return protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+		return false, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := c.http.Do(request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
-		return protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+		return false, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}
 	if err != nil {
-		return protocol.Errorf(protocol.CodeUnknown, "%v", err)
+		return false, protocol.Errorf(protocol.CodeUnknown, "%v", err)
 	}
 	defer response.Body.Close()
-	var failure *protocol.Error
 	if response.StatusCode != http.StatusOK {
 		failure = new(protocol.Error)
 		output = failure
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, admin.MaxBodySize)).Decode(output); err != nil {
-		return protocol.Errorf(protocol.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
+		return false, protocol.Errorf(protocol.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
 	}
-	return failure
+	return true, failure
 }

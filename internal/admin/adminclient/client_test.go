@@ -45,3 +45,20 @@ func TestCallReportsAnUnknownOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestCallPrefersARefusalToAConnectionError(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		httpjson.WriteResponse(writer, nil, protocol.Errorf(protocol.CodeUnavailable, "the cause"))
+	}))
+	defer server.Close()
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	client := &Client{
+		RetryTimeout: time.Millisecond, addresses: []string{server.Listener.Addr().String(), stopped.Listener.Addr().String()}, http: server.Client(),
+		getToken: func() (string, error) { return "token", nil },
+	}
+	_, err := Call[struct{}](t.Context(), client, http.MethodPost, admin.PathAudit, nil)
+	if failure, isFailure := errors.AsType[*protocol.Error](err); !isFailure || failure.Message != "the cause" {
+		t.Errorf("Call returned %v, expected the refusal of the first broker", err)
+	}
+}
