@@ -94,6 +94,8 @@ func (s *server) serveFile(writer http.ResponseWriter, request *http.Request) {
 	embedded, _ := fs.Sub(embeddedFiles, "built") // The path is valid.
 	for _, files := range []fs.FS{os.DirFS(s.directory), embedded} {
 		if _, err := fs.Stat(files, "index.html"); err == nil {
+			// The files keep their names in an upgrade, and the script must match the module.
+			writer.Header().Set("Cache-Control", "no-cache")
 			http.FileServerFS(files).ServeHTTP(writer, request)
 			return
 		}

@@ -90,5 +90,8 @@ func TestPageIsServedOrExplained(t *testing.T) {
 		if mux.ServeHTTP(response, request); !strings.Contains(response.Body.String(), expected) {
 			t.Errorf("with directory %s, the page is %q, expected it to contain %q", directory, response.Body, expected)
 		}
+		if caching := response.Header().Get("Cache-Control"); response.Code == http.StatusOK && caching != "no-cache" {
+			t.Errorf("Cache-Control is %q, expected no-cache", caching)
+		}
 	}
 }
