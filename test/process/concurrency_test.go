@@ -58,6 +58,9 @@ func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
 	senders := []device{payer, payee, h.connectDevice(payer.subject, 1), h.connectDevice(payee.subject, 1)}
 	routers := h.connectEachBroker()
 	chain := h.openChain(payer, payee, 100)
+	// Only the payee's own redemption creates its account. A payer's that precedes it is refused.
+	testutil.RequireEqual(t, "code without an account", sendRedeem(h.ctx, payer, chain.buildRedeem(1, false)).Code, protocol.CodeNotFound)
+	testutil.RequireEqual(t, "code of index 0", sendRedeem(h.ctx, payee, chain.buildRedeem(0, false)).Code, protocol.CodeOK)
 
 	var creditedCount atomic.Int64
 	for round := range uint16(roundCount) {
