@@ -55,6 +55,20 @@ whose timers are not throttled. That also keeps the peer's 250 ms tick. It start
 A test took "one piece" for "one chunk", and failed: a downloader that disconnected before the last piece was not counted as unpaid. That had
 always been so below 21 Mbit/s. A chunk now counts from its first piece.
 
+## Two faults that a loaded machine exposed
+
+With three copies of `test/playback` on 6 cores under the race detector, 15 tests got no chunk within 60 s. The first guess was the new
+pairing, but the pairs formed within 2 s. Scheduling delay looked like a queue, as a call on the same link would, and the rate fell from 2 to
+about 1 Mbit/s within the first chunk. The downloader ended the pair 3 s after the request's deadline, with over 80% of the chunk received
+and unpaid, and avoided its only uploader for 2 minutes. The 3 s after `Goodbye` could cut a chunk off in the same way. Both timeouts now count
+from the last piece; `IdleTimeout` and 11.4 s bound a peer that trickles.
+
+The second fault follows from the code, and was not the cause of those failures. Below about 500 kbit/s a chunk takes longer than the
+timeouts that downloaders ask for, so every request is refused, no probe is sent, and the rate can never rise. An idle link now returns
+to 1 Mbit/s, with a back-off, since each attempt adds delay to a link that is still full.
+
+Ignoring delays on paths below 1 ms would have hidden both faults from the tests and fixed neither. It was not built.
+
 ## `FixedRate`
 
 `sim` has no queue to measure: a class's rate is what its link has to spare. It sets `Uplink.FixedRate`, so its figures leave out the

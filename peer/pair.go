@@ -10,13 +10,16 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
-	// drainTimeout bounds the time from Goodbye to the end of the connection.
+	// drainTimeout bounds the time from Goodbye, or from a later piece, to the end of the
+	// connection. maxDrainTime bounds the total, and allows for one chunk at minRate.
 	drainTimeout = 3 * time.Second
+	maxDrainTime = drainTimeout + 8*manifest.ChunkSize*time.Second/minRate
 	// maxOutboxSize limits the unsent messages to a peer that does not read.
 	maxOutboxSize = 64 << 10
 )
@@ -47,6 +50,9 @@ type pair struct {
 	state pairState
 	// stateSince is the time at which state was entered.
 	stateSince time.Time
+	// pieceAt is the time of the last piece. An uploader may cut its rate within a chunk,
+	// so a late chunk is a fault only if its pieces stop.
+	pieceAt time.Time
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
 	neighbour
@@ -109,8 +115,8 @@ func (r *pair) checkTimeoutLocked(now time.Time) {
 	switch elapsed := now.Sub(r.stateSince); {
 	case r.state == pairConnecting && elapsed > pairing.ConnectTimeout:
 		r.cancel(fmt.Errorf("no connection after %v", pairing.ConnectTimeout))
-	case r.state == pairDraining && elapsed > drainTimeout:
-		r.cancel(fmt.Errorf("connection is still open %v after Goodbye", drainTimeout))
+	case r.state == pairDraining && (min(elapsed, now.Sub(r.pieceAt)) > drainTimeout || elapsed > maxDrainTime):
+		r.cancel(fmt.Errorf("connection is still open %v after Goodbye", elapsed))
 	}
 }
 

@@ -25,6 +25,13 @@ const (
 	detectionDelay = 400 * time.Millisecond
 	// filterLength is the number of samples of which the lowest counts, so that jitter does not.
 	filterLength = 3
+	// At a rate far below retryRate, every request would miss its deadline, so no chunk is
+	// sent and no sample raises the rate. An idle link therefore returns to retryRate, after
+	// minRetryDelay. That delay doubles, at most maxRetryDoublings times, until the link
+	// has carried more.
+	retryRate         = 1e6
+	minRetryDelay     = 4 * time.Second
+	maxRetryDoublings = 6
 )
 
 // rateController finds the rate that a link has to spare from its queueing delay.
@@ -42,6 +49,8 @@ type rateController struct {
 	// The effect of a cut is judged at judgeAt, against the earlier judgedDelay.
 	judgeAt     time.Time
 	judgedDelay time.Duration
+	// retryCount is the number of returns to retryRate since the rate was well above it.
+	retryCount int
 }
 
 type delaySample struct {
@@ -60,6 +69,14 @@ func (c *rateController) getGrowth() float64 {
 	return min(slowGrowth*math.Exp2(max(c.growthTime-slowGrowthPeriod, 0).Seconds()), fastGrowth)
 }
 
+// recordIdleTime reports that nothing has been sent for idleTime.
+func (c *rateController) recordIdleTime(idleTime time.Duration) {
+	if c.getRate() < retryRate && idleTime > minRetryDelay<<min(c.retryCount, maxRetryDoublings) {
+		c.rate, c.delays, c.judgedDelay = retryRate, [filterLength]time.Duration{}, 0
+		c.retryCount++
+	}
+}
+
 // addSample updates the rate, which stays at most limit.
 func (c *rateController) addSample(sample delaySample, limit float64, now time.Time) {
 	elapsed := min(now.Sub(c.sampledAt), 2*probeInterval)
@@ -72,6 +89,9 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 		if sample.isSaturated && sample.queueDelay <= 2*targetDelay {
 			c.rate *= math.Exp(c.getGrowth() * elapsed.Seconds())
 			c.growthTime += elapsed
+			if c.rate >= initialRate {
+				c.retryCount = 0
+			}
 		}
 	case now.Before(c.judgeAt):
 	default:

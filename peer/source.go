@@ -25,7 +25,8 @@ const (
 	slowDelay = 400 * time.Millisecond
 	// maxBusyBackoff limits the pause in requests after Busy.
 	maxBusyBackoff = time.Second
-	// responseTimeout is how long past its deadline a request may stay unanswered.
+	// responseTimeout is how long past its deadline a request may stay unanswered, and
+	// how long after the last piece. Policy.IdleTimeout bounds a chunk that keeps arriving.
 	responseTimeout = 3 * time.Second
 )
 
@@ -260,7 +261,7 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 		s.delay -= s.delay / 20
 	}
 	for _, outstanding := range s.requests {
-		if now.Sub(outstanding.deadline) > responseTimeout {
+		if min(now.Sub(outstanding.deadline), now.Sub(s.pieceAt)) > responseTimeout {
 			s.cancel(fmt.Errorf("request for chunk %d is unanswered after %v", outstanding.chunk.ID.Index, now.Sub(outstanding.sentAt)))
 		}
 	}

@@ -136,6 +136,7 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 			peerwire.ErrViolation, *piece, len(remaining), current.receivedSize, chunk.ID.Index)
 	}
 	size, err := io.ReadFull(conn, remaining[:piece.Size])
+	s.recordPiece()
 	if current.receivedSize += size; err != nil || current.receivedSize < chunk.Size {
 		return err
 	}
@@ -146,6 +147,12 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 	current.buffer.release()
 	*current = assembly{}
 	return err
+}
+
+func (s *source) recordPiece() {
+	s.peer.mutex.Lock()
+	defer s.peer.mutex.Unlock()
+	s.pieceAt = time.Now()
 }
 
 func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {

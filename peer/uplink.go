@@ -74,6 +74,7 @@ func (u *Uplink) getRateLocked(limit int64) int64 {
 func (u *Uplink) getState(limit int64, now time.Time) (rate, usage int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.controller.recordIdleTime(now.Sub(u.freeAt))
 	return u.getRateLocked(limit), int64(u.usedBits.add(0, usageTimeConstant, now))
 }
 

@@ -101,3 +101,18 @@ func TestUnsaturatedUplinkKeepsItsRate(t *testing.T) {
 		t.Errorf("rate is %d, expected %v: the link has never carried more", rate, initialRate)
 	}
 }
+
+func TestIdleUplinkLeavesItsMinimumRate(t *testing.T) {
+	const limit = 1e9
+	link := newSimulatedLink(minRate, 40*time.Millisecond)
+	for _, retryDelay := range []time.Duration{minRetryDelay, 2 * minRetryDelay, 4 * minRetryDelay} {
+		link.run(time.Minute, limit, 0)
+		if rate, _ := link.uplink.getState(limit, link.now.Add(retryDelay-time.Second)); rate > 2*minRate {
+			t.Fatalf("rate is %d before an idle time of %v, expected about %v", rate, retryDelay, minRate)
+		}
+		link.now = link.now.Add(retryDelay + time.Second)
+		if rate, _ := link.uplink.getState(limit, link.now); rate != retryRate {
+			t.Fatalf("rate is %d after an idle time of %v, expected %v", rate, retryDelay, retryRate)
+		}
+	}
+}

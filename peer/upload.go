@@ -300,7 +300,7 @@ func (s *sink) reservePiece(current *transfer) (size int, endAt time.Time) {
 	now := time.Now()
 	current.limit = cmp.Or(p.settings.UploadBitsPerSecond, current.limit)
 	size, endAt = p.uplink.link.reservePiece(current.size-current.reservedSize, current.limit, current.readyAt, now)
-	current.reservedSize, current.reservedUntil = current.reservedSize+size, endAt
+	current.reservedSize, current.reservedUntil, s.pieceAt = current.reservedSize+size, endAt, now
 	p.uplink.usedBits.add(float64(8*size), usageTimeConstant, now)
 	p.sendProbeLocked(now)
 	return size, endAt

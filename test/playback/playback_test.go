@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ func TestPairs(t *testing.T) {
 		"OtherTracksAreNotServed":            testOtherTracksAreNotServed,
 		"SpendingLimit":                      testSpendingLimit,
 		"UploadOffSwitch":                    testUploadOffSwitch,
+		"SlowChunkIsCompletedAndPaid":        testSlowChunkIsCompletedAndPaid,
 		"UnfundedViewerPlaysFromTheOrigin":   testUnfundedViewerPlaysFromTheOrigin,
 		"VanishedUploaderIsPaid":             testVanishedUploaderIsPaid,
 		"CorruptChunkIsNeverPlayed":          testCorruptChunkIsNeverPlayed,
@@ -99,6 +101,45 @@ func testUploadOffSwitch(t *testing.T, f *fixture) {
 		t.Errorf("%d bytes were uploaded, expected at most %d", uploaded, limit)
 	}
 	f.expectSettlement(t, downloader, uploader, countChunks(uploaded))
+}
+
+// The uploader's rate falls within its first chunk, which then takes over 6 s: longer than
+// its deadline allows, and longer than the wait for a silent peer after Goodbye.
+func testSlowChunkIsCompletedAndPaid(t *testing.T, f *fixture) {
+	const slowBitsPerSecond = 320_000
+	for name, isLeaving := range map[string]bool{"staying": false, "leaving": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			begun, resume := make(chan struct{}), make(chan struct{})
+			release := sync.OnceFunc(func() { close(resume) })
+			defer release()
+			holdFirstPiece := sync.OnceFunc(func() { close(begun); <-resume })
+			uploader := f.startUploader(t, "uploader", 2_000_000, viewerOptions{
+				uplink: &peer.Uplink{FixedRate: true},
+				interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+					if _, isPiece := decodePiece(data); isPiece {
+						holdFirstPiece()
+					}
+					return conn.Write(data)
+				},
+			})
+			downloader := f.startViewer(t, "downloader", viewerOptions{})
+			downloader.play(0, 1)
+			select {
+			case <-begun:
+			case <-time.After(waitTimeout):
+				t.Fatalf("no piece was sent within %v", waitTimeout)
+			}
+			uploader.updateSettings(peer.Settings{UploadBitsPerSecond: slowBitsPerSecond})
+			release()
+			if isLeaving {
+				uploader.close()
+			}
+			downloader.waitForPeerChunks(0, 1)
+			downloader.close()
+			f.expectSettlement(t, downloader, uploader, countChunks(downloader.Statistics().PeerBytes))
+		})
+	}
 }
 
 func testUnfundedViewerPlaysFromTheOrigin(t *testing.T, f *fixture) {
