@@ -58,7 +58,7 @@ func newAcceptedConn(socket net.Conn, listener *limitListener, source netip.Addr
 func (c *acceptedConn) endAnonymity() {
 	if !c.loggedIn.Swap(true) {
 		c.pool.Load().release(c)
-		c.listener.addAnonymousCount(c.source, -1)
+		c.listener.sources.removeConnection(c.source)
 	}
 }
 
@@ -109,6 +109,7 @@ func (c *acceptedConn) Write(data []byte) (int, error) {
 
 func (c *acceptedConn) evict() {
 	c.listener.metrics.refusedConnections.Inc()
+	c.listener.sources.recordEviction(c.source)
 	c.Close()
 }
 

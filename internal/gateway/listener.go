@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,16 +24,11 @@ const (
 
 	// leaseCount is the capacity of a pool for each thread, at about 50 KB a lease. It
 	// keeps a core busy while a login takes up to a quarter of a second.
-	leaseCount = 256
+	leaseCount = 208
 	// minLoginTime is the least time that a connection has for its handshake and login.
 	minLoginTime = 2 * time.Second
 	// minHelloTime is the least time that a busy source has for the rest of a ClientHello.
 	minHelloTime = 500 * time.Millisecond
-	// maxQuietSourceCount is the number of connections without a login above which a
-	// source is busy.
-	maxQuietSourceCount = 16
-	// ipv6SourceBits is the prefix that one subscriber usually controls.
-	ipv6SourceBits = 56
 )
 
 // FindConnectionLimit returns the number of viewer connections that this process accepts.
@@ -65,10 +59,7 @@ type limitListener struct {
 	quietPool, busyPool, helloPool *leasePool
 
 	workers workerPool
-
-	sourceMutex sync.Mutex
-	// anonymousCounts holds the number of connections without a login, by source.
-	anonymousCounts map[netip.Addr]int
+	sources sourceTable
 }
 
 // newLimitListener returns a listener that calls serve concurrently for each connection.
@@ -76,7 +67,7 @@ func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, se
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
 		TCPListener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
-		handshakePermits: make(chan struct{}, threadCount), anonymousCounts: make(map[netip.Addr]int),
+		handshakePermits: make(chan struct{}, threadCount),
 	}
 	// A handshake starts once those before it have released their permits.
 	startHandshake := func(c *acceptedConn) {
@@ -128,7 +119,7 @@ func (l *limitListener) admitConnection(connection *net.TCPConn) {
 		c.source = findSource(viewer)
 	}
 	switch {
-	case l.addAnonymousCount(c.source, 1) <= maxQuietSourceCount:
+	case l.sources.addConnection(c.source):
 		l.quietPool.enqueue(c)
 	case waitForClientHello(connection, false):
 		l.busyPool.enqueue(c)
@@ -143,26 +134,6 @@ func (l *limitListener) awaitHello(c *acceptedConn) {
 	} else {
 		c.Close()
 	}
-}
-
-// findSource returns the address under which the connections from address are counted.
-func findSource(address net.Addr) netip.Addr {
-	source := address.(*net.TCPAddr).AddrPort().Addr().Unmap()
-	if source.Is6() {
-		return netip.PrefixFrom(source, ipv6SourceBits).Masked().Addr()
-	}
-	return source
-}
-
-// addAnonymousCount returns the new count of source.
-func (l *limitListener) addAnonymousCount(source netip.Addr, difference int) int {
-	l.sourceMutex.Lock()
-	defer l.sourceMutex.Unlock()
-	count := l.anonymousCounts[source] + difference
-	if l.anonymousCounts[source] = count; count == 0 {
-		delete(l.anonymousCounts, source)
-	}
-	return count
 }
 
 func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }

@@ -26,9 +26,9 @@ func (p *leasePool) countConnections() int {
 // countAnonymousState returns 0 if the listener keeps nothing for connections without a login.
 func (l *limitListener) countAnonymousState() int {
 	count := l.quietPool.countConnections() + l.busyPool.countConnections() + l.helloPool.countConnections()
-	l.sourceMutex.Lock()
-	defer l.sourceMutex.Unlock()
-	return count + len(l.anonymousCounts)
+	l.sources.mutex.Lock()
+	defer l.sources.mutex.Unlock()
+	return count + len(l.sources.anonymousCounts)
 }
 
 func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
@@ -57,6 +57,23 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 				t.Errorf("connection %d has closed = %t and %d more were served, expected %t and 0", index, closed, len(served), expected)
 			}
 		}
+	})
+}
+
+func TestEvictionMakesOnlyItsSourceBusyForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := newLimitListener(nil, 1, newMetrics(prometheus.NewRegistry()), nil)
+		stalled, other := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+		socket, _ := net.Pipe()
+		connection := newAcceptedConn(socket, listener, stalled)
+		connection.pool.Store(listener.quietPool)
+		testutil.RequireEqual(t, "quiet at first", listener.sources.addConnection(stalled), true)
+		connection.evict()
+		time.Sleep(evictionPeriod)
+		testutil.RequireEqual(t, "quiet after an eviction", listener.sources.addConnection(stalled), false)
+		testutil.RequireEqual(t, "another source is quiet", listener.sources.addConnection(other), true)
+		time.Sleep(evictionPeriod)
+		testutil.RequireEqual(t, "quiet after two periods", listener.sources.addConnection(stalled), true)
 	})
 }
 
@@ -92,6 +109,9 @@ func TestConnectionWithoutALoginYieldsItsLeaseAtAnyStage(t *testing.T) {
 			listener.quietPool.capacity, listener.quietPool.minLeaseTime = 1, duration
 		}
 		for name, stall := range stalledClients {
+			listener.sources.mutex.Lock()
+			listener.sources.periodStart = time.Time{} // Forget the previous eviction.
+			listener.sources.mutex.Unlock()
 			stalled := stall(f)
 			testutil.WaitUntil(t, testTimeout, name+" has the lease", func() bool { return listener.quietPool.countConnections() == 1 })
 			setMinLeaseTime(100 * time.Millisecond)

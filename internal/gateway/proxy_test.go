@@ -123,9 +123,9 @@ func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 			proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
 			testutil.Must(proxy.Write(header[:earlySize]))
 			listener.admitConnection(testutil.Must(accepting.AcceptTCP()))
-			listener.sourceMutex.Lock()
-			count := listener.anonymousCounts[viewer]
-			listener.sourceMutex.Unlock()
+			listener.sources.mutex.Lock()
+			count := listener.sources.anonymousCounts[viewer]
+			listener.sources.mutex.Unlock()
 			testutil.RequireEqual(t, "the viewer is the source", count == 1, earlySize > 0)
 
 			testutil.Must(proxy.Write(slices.Concat(header[earlySize:], []byte("HEAD "+protocol.DirectoryPath+" HTTP/1.0\r\n\r\n"))))

@@ -38,7 +38,7 @@ const (
 	// requestInterval is the time between the balance requests of each viewer.
 	requestInterval = 2 * time.Second
 	joinInterval    = 50 * time.Millisecond
-	phaseDuration   = 16 * time.Second
+	phaseDuration   = 24 * time.Second
 	// requestTimeout is the latency that a failed request counts as.
 	requestTimeout = 8 * time.Second
 )
@@ -162,7 +162,8 @@ func (l *latencies) computeP99Millis() float64 {
 
 // measurePhase has viewers read their balances and others join, and reports the results.
 func (g *target) measurePhase(b *testing.B, viewers []net.Conn, phase string) (peakMiB float64) {
-	var requests, joins latencies
+	var requests latencies
+	var joinsByHalf [2]latencies
 	var group sync.WaitGroup
 	start := time.Now()
 	for _, viewer := range viewers {
@@ -176,6 +177,7 @@ func (g *target) measurePhase(b *testing.B, viewers []net.Conn, phase string) (p
 	}
 	for ; time.Since(start) < phaseDuration; time.Sleep(joinInterval) {
 		peakMiB = max(peakMiB, float64(testutil.Must(g.process.MemoryInfo()).RSS)/(1<<20))
+		joins := &joinsByHalf[min(2*time.Since(start)/phaseDuration, 1)]
 		group.Go(func() {
 			ctx, cancel := context.WithCancel(b.Context())
 			defer cancel()
@@ -184,7 +186,8 @@ func (g *target) measurePhase(b *testing.B, viewers []net.Conn, phase string) (p
 	}
 	group.Wait()
 	b.ReportMetric(requests.computeP99Millis(), phase+"-request-p99-ms")
-	b.ReportMetric(joins.computeP99Millis(), phase+"-join-p99-ms")
+	b.ReportMetric(joinsByHalf[0].computeP99Millis(), phase+"-early-join-p99-ms")
+	b.ReportMetric(joinsByHalf[1].computeP99Millis(), phase+"-late-join-p99-ms")
 	b.ReportMetric(peakMiB, phase+"-MiB")
 	return peakMiB
 }
