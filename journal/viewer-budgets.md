@@ -47,10 +47,21 @@ All of them reconnect when they are closed. Without the flood, the p99 of a requ
 
 The second figures are from an earlier run, at a load average of 48, and two of them miss the goal of 250 ms. A gateway under a flood is always
 runnable, so on an oversubscribed host it loses the preference that the kernel gives a process that has slept; that is a guess at the cause.
-Partial ClientHellos alone took release 0.2 to 576 MiB. With 384 leases in a pool, the ratio reached 1.96, so a pool now has 256.
+Partial ClientHellos alone took release 0.2 to 576 MiB. With 384 leases in a pool, the ratio reached 1.96, so these runs had 256.
 
-**What remains.** A flood from thousands of addresses looks like a finale, and competes with real joiners for the same leases. Connected viewers are
-not affected, but most logins fail. Only a filter upstream can tell the two apart.
+**Thousands of addresses.** Such a flood looks like a finale, and competed with real joiners for the same leases, so most logins failed. We first thought
+that only a filter upstream could tell the two apart. But a flood's connections are evicted and return, so an eviction now makes its address busy for 10 to 20 s.
+A pool has 208 leases, since 256 gave a ratio of 2.01 on an idle host. One run each on that host, with a flood of 24 s:
+
+| The 10,000 connections | p99 of a request | p99 of a join, in the first and second 12 s | Peak memory, and its ratio |
+| --- | --- | --- | --- |
+| Send part of a ClientHello | 136 ms | 278 and 150 ms | 74 MiB, 1.44 |
+| Stop after their ClientHello | 88 ms | 327 and 196 ms | 89 MiB, 1.79 |
+| Do five such things, from 4 addresses | 112 ms | 371 and 190 ms | 97 MiB, 1.88 |
+| The same, from 5,000 addresses | 100 ms | failed, and 214 ms | 109 MiB, 2.12 |
+
+The last flood now fills two pools for a few seconds, which takes a gateway of only 1,000 viewers past twice its memory. Smaller pools would meet that goal,
+but would slow a real reconnection over slow paths. Joins fail until the first evictions.
 
 **A wrong result.** The release first seemed to fail even without a flood. The benchmark had connected its viewers one at a time, which took that
 gateway 100 s, and then mistook the resulting `Ping` for a failed reply.
