@@ -50,8 +50,8 @@ func (g *generator) runCheaters(ctx context.Context, start time.Time) {
 
 func (g *generator) newCheaterAccount(a *account) cheat.Account {
 	return cheat.Account{Record: a.record, Connect: func(device int) (*client.Client, error) {
-		configuration, gateways := g.newClientConfig(a), g.Cluster.Gateways
-		configuration.Directory = client.StaticGateways(gateways[(int(a.Index)+device)%len(gateways)].Address)
+		configuration, gateways := g.newClientConfig(a), g.Cluster.ListPublicAddresses()
+		configuration.Directory = client.StaticGateways(gateways[(int(a.Index)+device)%len(gateways)])
 		return client.New(configuration)
 	}}
 }

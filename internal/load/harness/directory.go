@@ -11,11 +11,7 @@ func (g *generator) getSwarmName(title int32) string {
 	return fmt.Sprintf("title-%d-%d-%s", title, g.job.PartIndex, g.job.RunID)
 }
 
-// buildDirectory lists the cluster's gateways.
+// buildDirectory lists the cluster's pool and gateways.
 func (g *generator) buildDirectory() client.DirectorySource {
-	directory := &protocol.Directory{Version: protocol.Version}
-	for _, gateway := range g.Cluster.Gateways {
-		directory.Gateways = append(directory.Gateways, gateway.Address)
-	}
-	return client.StaticDirectory(directory)
+	return client.StaticDirectory(&protocol.Directory{Version: protocol.Version, Gateways: g.Cluster.ListPublicAddresses()})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,16 +34,17 @@ func sampleGateways(ctx context.Context, recorder *measure.Recorder, settings *c
 	if err != nil {
 		return err
 	}
-	scraper := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-	defer scraper.CloseIdleConnections()
 	var gateways sync.WaitGroup
-	for _, identity := range processes {
-		for _, node := range settings.Gateways {
-			if identity.Role == config.RoleGateway && identity.ID == node.ID {
-				gateways.Go(func() {
-					sampleGateway(ctx, recorder, scraper, identity.String(), node.AdminAddress, start, secondCount)
-				})
-			}
+	for _, identity := range listDistinctNodes(processes) {
+		if node, err := settings.FindNode(identity); err == nil && identity.Role == config.RoleGateway {
+			gateways.Go(func() {
+				// The pool's certificate has only its internal name.
+				nodeTLS := tlsConfig.Clone()
+				nodeTLS.ServerName = identity.FormatServerName()
+				scraper := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: nodeTLS}}
+				defer scraper.CloseIdleConnections()
+				sampleGateway(ctx, recorder, scraper, getNodeName(identity), node.AdminAddress, start, secondCount)
+			})
 		}
 	}
 	gateways.Wait()
@@ -89,19 +91,19 @@ func scrapeGateway(ctx context.Context, scraper *http.Client, address string) (g
 	if err != nil {
 		return gatewaySample{}, err
 	}
-	frames, viewers := findSeries(families["chunkpay_gateway_frames_total"], "received"), findSeries(families["chunkpay_gateway_viewers"], "")
+	frames, viewers := families["chunkpay_gateway_frames_total"], families["chunkpay_gateway_viewers"]
 	if frames == nil || viewers == nil {
 		return gatewaySample{}, fmt.Errorf("the gateway at %s exports no count of frames or viewers", address)
 	}
-	return gatewaySample{int64(frames.GetCounter().GetValue()), int64(viewers.GetGauge().GetValue())}, nil
-}
-
-// findSeries returns the series of family that has no label or labelValue as its first, or nil.
-func findSeries(family *dto.MetricFamily, labelValue string) *dto.Metric {
-	for _, series := range family.GetMetric() {
-		if labels := series.GetLabel(); len(labels) == 0 || labels[0].GetValue() == labelValue {
-			return series
+	// A gateway with several processes has a series for each.
+	var sample gatewaySample
+	for _, series := range frames.GetMetric() {
+		if slices.ContainsFunc(series.GetLabel(), func(label *dto.LabelPair) bool { return label.GetValue() == "received" }) {
+			sample.receivedFrameCount += int64(series.GetCounter().GetValue())
 		}
 	}
-	return nil
+	for _, series := range viewers.GetMetric() {
+		sample.connectionCount += int64(series.GetGauge().GetValue())
+	}
+	return sample, nil
 }

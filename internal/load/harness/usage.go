@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -87,7 +88,7 @@ func findServiceProcesses(directory string) map[int]config.Identity {
 }
 
 // parseServiceCommand recognizes "PROGRAM ROLE --dir DIRECTORY --id ID", with the
-// flags in any order. The role's position excludes wrappers such as nohup.
+// flags in any order, and no ID for the gateway pool. The role's position excludes wrappers such as nohup.
 func parseServiceCommand(arguments []string) (identity config.Identity, directory string, isService bool) {
 	if len(arguments) < 2 {
 		return identity, "", false
@@ -102,19 +103,38 @@ func parseServiceCommand(arguments []string) (identity config.Identity, director
 	flags.StringVar(&directory, "dir", "", "")
 	flags.Uint16Var(&identity.ID, "id", 0, "")
 	err := flags.Parse(arguments[2:])
-	return identity, directory, err == nil && directory != "" && identity.ID != 0
+	return identity, directory, err == nil && directory != "" && flags.NArg() == 0 && (identity.ID != 0 || identity == config.PoolIdentity)
 }
 
 // describeService returns the part of a report.Run that names the sampled nodes.
 func describeService(settings *config.Cluster, sampled map[int]config.Identity) report.Run {
 	run := report.Run{NodeCount: len(settings.Brokers) + len(settings.Gateways)}
-	for _, identity := range sampled {
+	for _, identity := range listDistinctNodes(sampled) {
 		if usageCounters[identity.Role] != nil {
-			run.ServiceNodes = append(run.ServiceNodes, identity.String())
+			run.ServiceNodes = append(run.ServiceNodes, getNodeName(identity))
 		}
 	}
 	slices.Sort(run.ServiceNodes)
 	return run
+}
+
+// listDistinctNodes returns each identity once, since a gateway can have several processes.
+func listDistinctNodes(processes map[int]config.Identity) (identities []config.Identity) {
+	for _, identity := range processes {
+		if !slices.Contains(identities, identity) {
+			identities = append(identities, identity)
+		}
+	}
+	return identities
+}
+
+// getNodeName returns a name that is unique in the cluster, although the hosts of the pool share one identity.
+func getNodeName(identity config.Identity) string {
+	if identity != config.PoolIdentity {
+		return identity.String()
+	}
+	hostName, _ := os.Hostname() // Merge refuses a repeated name.
+	return identity.String() + "@" + hostName
 }
 
 // SampleService measures the brokers and gateways of a cluster that run on this
@@ -123,7 +143,7 @@ func SampleService(ctx context.Context, settings *config.Cluster, start time.Tim
 	listProcesses := func() map[int]config.Identity { return findServiceProcesses(settings.Directory) }
 	run := describeService(settings, listProcesses())
 	if run.StartedAt = start; len(run.ServiceNodes) == 0 {
-		return nil, fmt.Errorf("no process on this host runs `broker` or `gateway` with --id and --dir %s", settings.Directory)
+		return nil, fmt.Errorf("no process on this host runs `broker` or `gateway` with --dir %s, and with --id unless it is in the pool", settings.Directory)
 	}
 	if err := checkStartTime(start); err != nil {
 		return nil, err
