@@ -57,6 +57,8 @@ export class TitleLoader {
   #isManifestStale = false;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
+  /** The text of the player's current top playlist, if that is the title's and has content steering. */
+  #steeredPlaylist: string | undefined;
   /** The playlists that were loaded while peers were off, and whose locations matter once they are on. */
   readonly #unverifiedPlaylists: { url: URL; response: HttpResponse; isFirst: boolean }[] = [];
 
@@ -149,6 +151,7 @@ export class TitleLoader {
     const [path] = this.#locations.listPaths(url);
     // The player asks for a segment next, so this saves it a round trip.
     if (path !== undefined && !this.#host.isPlain()) this.#manifest?.prefetchTrack(path);
+    if (request.isRendition === false) this.#steeredPlaylist = undefined;
     const response = await this.#send(request);
     if (!isSuccess(response)) return response;
     if (!this.#options.rewrittenPlaylists) await this.#enforce(request, () => this.#verifyPlaylist(request, response));
@@ -162,9 +165,12 @@ export class TitleLoader {
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
     const url = new URL(request.url);
     // The page may open the title on any of its CDNs. Later URLs come from signed playlists, so they may be of adverts.
-    const paths = [...this.#locations.listPaths(url), ...(this.#hasPlaylist ? [] : listSuffixes(url))];
+    // The exception is a rendition's URL from a steering manifest, which nobody has signed.
+    const isSteered = request.isRendition && this.#steeredPlaylist?.includes(`//${url.host}${url.pathname}`) === false;
+    const mustBeListed = isSteered || !this.#hasPlaylist;
+    const paths = [...this.#locations.listPaths(url), ...(mustBeListed ? listSuffixes(url) : [])];
     const chunks = await this.#findChunks(paths, WHOLE_FILE);
-    if (!chunks && this.#hasPlaylist) return;
+    if (!chunks && !mustBeListed) return;
     if (!chunks) throw this.#createUnlistedError(url);
     const data = new Uint8Array(response.data);
     // The last chunk takes the rest, so that appended text is detected.
@@ -188,7 +194,9 @@ export class TitleLoader {
 
   #recordLocations(url: URL, response: HttpResponse, path: string): void {
     for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, path);
-    this.#locations.addNamedHosts(decodeText(response.data));
+    const text = decodeText(response.data);
+    this.#locations.addNamedHosts(text);
+    if (text.includes("#EXT-X-CONTENT-STEERING:")) this.#steeredPlaylist = text;
   }
 
   async #findPremiumBitrate(url: URL, response: HttpResponse): Promise<void> {

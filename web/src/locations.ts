@@ -42,7 +42,9 @@ export class TitleLocations {
 
   /** Records the hosts in a signed playlist. One that is not a base serves something else, such as adverts. */
   addNamedHosts(playlistText: string): void {
-    for (const match of playlistText.match(/\/\/[\w.:-]+/g) ?? []) this.#namedHosts.add(match.slice(2).toLowerCase());
+    // A steering server may clone the title to its own host.
+    const text = playlistText.replace(/#EXT-X-CONTENT-STEERING:.*|ContentSteering[^>]*>[^<]*/g, "");
+    for (const match of text.match(/\/\/[\w.:-]+/g) ?? []) this.#namedHosts.add(match.slice(2).toLowerCase());
   }
 
   /** Returns the paths that `url` may have in the manifest, the most specific first. */

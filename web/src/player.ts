@@ -22,6 +22,8 @@ export interface HttpRequest {
 /** A request of the player for a playlist, an MPD or a segment. Keys, licences and steering bypass the core. */
 export interface PlayerRequest extends HttpRequest {
   kind: "playlist" | "segment";
+  /** Whether a playlist is a rendition of the current source. A player that lets steering replace its whole URI tells. */
+  isRendition?: boolean;
   /** The start of a media segment on the player's timeline, if the player tells. */
   startSeconds?: number;
   /** Aborts when the player abandons the request. */

@@ -4,7 +4,14 @@ import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { CHUNK_BYTES, waitUntil } from "./cluster.js";
-import { ADD_CLONE, insertAdvert, rewriteUris, signUris, startAdvertServer } from "./site/chains.js";
+import {
+  ADD_CLONE,
+  formatCloneManifest,
+  insertAdvert,
+  rewriteUris,
+  signUris,
+  startAdvertServer,
+} from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
 import { HEIGHTS, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
 
@@ -140,6 +147,24 @@ describe(
         (host.startsWith("localhost") ? { alter: flipLastBit } : { status: 404 });
       await expectRefusal(await openViewer(t, { title: "cloned" }, intercept));
     });
+
+    for (const [name, code] of [
+      ["media_0.m3u8", "integrity"],
+      ["forged.m3u8", "not_listed"],
+    ]) {
+      test(`reports ${code} when a steering manifest replaces a rendition's URI with ${name}`, async (t) => {
+        const intercept = ({ path, host }) => {
+          const uris = { video: `http://${host}/other/${name}` };
+          if (path.endsWith("steering.json")) return { body: formatCloneManifest({ "PER-VARIANT-URIS": uris }) };
+          if (!path.startsWith("/other/")) return isVideoSegment(path, ALTERED_SEGMENT) && { status: 404 };
+          return {
+            path: path.replace("/other/", "/cloned/").replace("forged", "media_0"),
+            alter: isVideoSegment(path, ALTERED_SEGMENT) && flipLastBit,
+          };
+        };
+        await waitForError(await openViewer(t, { title: "cloned" }, intercept), code);
+      });
+    }
 
     test("verifies the segments of a playlist that the CDN has redirected", async (t) => {
       const intercept = ({ path }) =>

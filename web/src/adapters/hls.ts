@@ -6,6 +6,7 @@ import type {
   LoaderCallbacks,
   LoaderConfiguration,
   LoaderContext,
+  PlaylistLoaderContext,
 } from "hls.js";
 import type { Chunkpay } from "../chunkpay.js";
 import { TIMEOUT_STATUS } from "../errors.js";
@@ -82,6 +83,7 @@ function createLoaderClass(chunkpay: Chunkpay, kind: PlayerRequest["kind"]): Loa
         kind,
         url: context.url,
         headers,
+        isRendition: String((context as Partial<PlaylistLoaderContext>).type) !== "manifest",
         startSeconds: frag?.start,
         signal: this.#controller.signal,
         send: (request) => this.#send(request, context, config),

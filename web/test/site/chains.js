@@ -20,17 +20,22 @@ export function signUris(text) {
 function addSteering(master) {
   return master
     .replace("#EXT-X-MEDIA", '#EXT-X-CONTENT-STEERING:SERVER-URI="steering.json",PATHWAY-ID="A"\n$&')
-    .replace(/#EXT-X-STREAM-INF.*/g, '$&,PATHWAY-ID="A"');
+    .replace(/#EXT-X-STREAM-INF.*/g, '$&,PATHWAY-ID="A",STABLE-VARIANT-ID="video"');
 }
 
 const STEERING_MANIFEST = { VERSION: 1, TTL: 300, "PATHWAY-PRIORITY": ["B", "A"] };
-const CLONE = { "BASE-ID": "A", ID: "B", "URI-REPLACEMENT": { HOST: "localhost" } };
+const CLONE = { "BASE-ID": "A", ID: "B" };
 
 /** The edits of a title that steer players to the host "localhost", which no playlist names. */
 export const ADD_CLONE = {
   "master.m3u8": addSteering,
-  "steering.json": () => JSON.stringify({ ...STEERING_MANIFEST, "PATHWAY-CLONES": [CLONE] }),
+  "steering.json": () => formatCloneManifest({ HOST: "localhost" }),
 };
+
+/** Returns a steering manifest that clones the pathway with `replacement` as its URI-REPLACEMENT. */
+export function formatCloneManifest(replacement) {
+  return JSON.stringify({ ...STEERING_MANIFEST, "PATHWAY-CLONES": [{ ...CLONE, "URI-REPLACEMENT": replacement }] });
+}
 
 /** Returns the edits of a title that steer players from `firstUrl` to its copy at `baseUrl`. */
 export function addSecondCdn(firstUrl, baseUrl) {
