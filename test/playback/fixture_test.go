@@ -76,7 +76,8 @@ type viewerOptions struct {
 	policy   peer.Policy
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
-	// uplink defaults to one that follows the link.
+	// uplink defaults to a fixed rate. One that follows the link takes the scheduling delay
+	// of a loaded machine for a full link, and may become too slow to keep its pair.
 	uplink *peer.Uplink
 }
 
@@ -122,6 +123,9 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	}
 	if options.title == nil {
 		options.title = f.openTitle(t)
+	}
+	if options.uplink == nil {
+		options.uplink = &peer.Uplink{FixedRate: true}
 	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),

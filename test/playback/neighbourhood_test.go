@@ -47,7 +47,7 @@ type neighbourhood struct{ seller, buyer *viewer }
 
 func (f *fixture) startNeighbourhood(t *testing.T, options viewerOptions, isPremium bool) neighbourhood {
 	start := func(name string, playedCount uint32) *viewer {
-		options.settings.OriginOnly, options.policy, options.uplink = true, singleSource, &peer.Uplink{FixedRate: true}
+		options.settings.OriginOnly, options.policy = true, singleSource
 		v := f.startViewer(t, name, options)
 		if isPremium {
 			v.SetEntitlement(f.buyEntitlement(t, v.Client(), v.subject))

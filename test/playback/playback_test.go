@@ -87,7 +87,7 @@ func testSpendingLimit(t *testing.T, f *fixture) {
 }
 
 func testUploadOffSwitch(t *testing.T, f *fixture) {
-	uploader := f.startUploader(t, "uploader", 16_000_000, viewerOptions{})
+	uploader := f.startUploader(t, "uploader", 16_000_000, viewerOptions{uplink: new(peer.Uplink)})
 	downloader := f.startViewer(t, "downloader", viewerOptions{})
 	downloader.waitForPeerChunks(0, 2)
 	uploader.updateSettings(peer.Settings{})
@@ -115,7 +115,6 @@ func testSlowChunkIsCompletedAndPaid(t *testing.T, f *fixture) {
 			defer release()
 			holdFirstPiece := sync.OnceFunc(func() { close(begun); <-resume })
 			uploader := f.startUploader(t, "uploader", 2_000_000, viewerOptions{
-				uplink: &peer.Uplink{FixedRate: true},
 				interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
 					if _, isPiece := decodePiece(data); isPiece {
 						holdFirstPiece()

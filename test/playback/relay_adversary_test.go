@@ -102,7 +102,7 @@ func testReplayedAndFloodedOffersAreAnsweredOnce(t *testing.T, f *fixture) {
 
 func testStandbyPairsTakeNoUploadSlot(t *testing.T, f *fixture) {
 	const bitsPerSecond, slotCount = 4_000_000, 5
-	uploader := f.startUploader(t, "uploader", bitsPerSecond, viewerOptions{uplink: &peer.Uplink{FixedRate: true}})
+	uploader := f.startUploader(t, "uploader", bitsPerSecond, viewerOptions{})
 	for index := range 2 * slotCount {
 		f.startRawDownloader(t, fmt.Sprint("account", index)).connectStandby(uploader)
 	}
