@@ -54,10 +54,8 @@ func (b *broker) describeBrokers(ctx context.Context) []controlAnswer[descriptio
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
 func (b *broker) CheckReadiness() error {
-	for _, group := range b.describeReplicas().Groups {
-		if group.WaitReason != "" {
-			return fmt.Errorf("replica of shard %d waits: %s", group.Group, group.WaitReason)
-		}
+	if err := checkReplicas(b.describeReplicas(), b.cluster.ReplicaCount); err != nil {
+		return err
 	}
 	if served := b.router.CountServedShards(); served < len(b.shards) {
 		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.shards))
@@ -66,6 +64,23 @@ func (b *broker) CheckReadiness() error {
 		return errors.New("settings have not been read yet")
 	}
 	return b.finishUpgrade(context.Background())
+}
+
+// checkReplicas returns an error while a replica of the broker waits, or is yet to be assigned.
+func checkReplicas(status replica.Status, replicaCount int) error {
+	isExempt := slices.ContainsFunc(status.Members, func(member replica.Member) bool {
+		return member.ID == status.Node && (member.Spare || member.Draining)
+	})
+	for _, group := range status.Groups {
+		if group.WaitReason != "" {
+			return fmt.Errorf("replica of shard %d waits: %s", group.Group, group.WaitReason)
+		}
+		// A leader rebuilds a replica by removing it and then adding it again. In between, the broker hosts nothing.
+		if count := len(group.Voters) + len(group.Learners); count < replicaCount && !isExempt && !slices.Contains(group.Voters, status.Node) {
+			return fmt.Errorf("shard %d has %d of %d replicas; waiting for a leader to add one", group.Group, count, replicaCount)
+		}
+	}
+	return nil
 }
 
 // GetStatus implements adminserver.Backend.
