@@ -10,10 +10,11 @@ import (
 
 // Ports are reserved in blocks below the ephemeral range, so that neither an
 // outgoing connection nor another launcher takes the port of a stopped node.
+// That range starts at 16384 on some hosts, and browsers refuse port 10080.
 const (
-	firstPort      = 16384
+	firstPort      = 10240
 	portBlockSize  = 32
-	portBlockCount = 256
+	portBlockCount = 192
 )
 
 // ReserveAddresses returns count loopback addresses that stay free until Stop.
