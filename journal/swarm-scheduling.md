@@ -76,3 +76,61 @@ Announcements ride on other frames to save the gateway work, but an idle uploade
 unknown for up to a minute. That one change forces a frame. The tracker also slides a viewer's held range along with its position, which
 would hide the title's first chunks from joiners while a cache is still filling; such a viewer announces its unfilled cache as held before
 chunk 0.
+
+## Runs of commit c3204ff
+
+`chunkpay sim` runs one peer per viewer, with real sockets and hashing, a 50 Mbit/s downlink and a 40 ms round trip. It needs about one
+core for every 150 viewers; a shortage of CPU shows as rebuffering. [Benchmarks](../docs/benchmarks.md) defines the figures.
+
+On an otherwise idle 32-core AMD EPYC virtual machine, with `chunkpay sim WORKLOAD --scale 0.001 --seed N` for seeds 1, 2 and 3
+(about 2,000 viewers). No run had a violation.
+
+| | `finale.json` | `thin-upload.json` |
+| --- | --- | --- |
+| Peer share | 94.3%, 94.7%, 94.0% | 49.2%, 48.9%, 49.1% |
+| Share of the upload bound | the same | 97.8%, 97.7%, 97.6% |
+| Start-up p95 | 0.29 s | 0.29 to 0.30 s |
+| Rebuffering | 0.00% | 0.00% |
+| Waste | 4.7% | 0.7 to 0.8% |
+| Uploads paid for | 99.94 to 99.95% | 99.97 to 99.99% |
+| Uploaders per viewer | 3.0 | 3.3 |
+| Mean pair lifetime | 106 to 109 s | 58 to 63 s |
+
+The `thin-upload.json` runs predate the rule that adds an uploader only when the buffer has stopped growing; on a smaller thin swarm that
+rule changed the share by 0.3 points. Both columns predate the 2.5 s limit for asking an uploader, which moved smaller swarms by 0.2 points.
+With it, `finale.json --seed 4` gave a peer share of 94.0%, start-up p95 of 0.30 s, 0.01% rebuffering and 4.5% waste. On 24 cores of
+the same machine, beside another benchmark, rebuffering was 0.27%.
+On `finale.json`, a viewer that plays and on average uploads about the stream's rate costs 0.46% of
+a core, the simulated origin and player included.
+
+**Outages.** On 4 cores of a shared machine of the same type, which carry about 500 viewers. Each run has a control with the same
+seed and no events, in brackets. The lowest share is that of any second from the first event on, until 15 s after the reconnect or to the end
+of `faults.json`. No run had a violation.
+
+| Arguments of `chunkpay sim` | Lowest peer share | Rebuffering | Generator lag p99 |
+| --- | --- | --- | --- |
+| `reconnect.json --scale 0.0002` | 90% (89%) | 0.000% (0.008%) | 12 ms (34 ms) |
+| `reconnect.json --scale 0.00025 --seed 1` | 88% (88%) | 0.037% (0.004%) | 33 ms (18 ms) |
+| `faults.json --scale 0.0002` | 88% (89%) | 0.000% (0.000%) | 5 ms (24 ms) |
+| `faults.json --scale 0.00025 --seed 1` | 80% (67%) | 0.002% (0.071%) | 19 ms (51 ms) |
+
+In the second row, 93% of the stall time precedes the outage, while the initial viewers fill their buffers and the generator is short of CPU.
+
+**Other workloads.** Single runs of about 400 viewers on that shared machine, also without violations:
+
+| Arguments of `chunkpay sim` | Result |
+| --- | --- |
+| `flash-failover.json --scale 0.0002` | peer share 96.1% and no rebuffering, with a broker and a gateway killed |
+| `cheaters.json --scale 0.0002` | peer share 92.6%; 99.44% of honest uploads paid for; no unearned credit, ring gain or honest ban |
+| `experiments/swarm/sparse-finale.json --unreachable-pairs 0.2 --connect-delay 700ms` | 92.6%, against 92.8% when every pair connects |
+| `experiments/swarm/sparse-thin.json` with the same flags | 47.8%, against 47.7%; the bound is 48.9% |
+| `experiments/swarm/premiere.json` (105 viewers) | 95.9% when 100 viewers start a new title within 2 s |
+
+One run of `finale.json --scale 0.005` on 208 virtual machines of 2 or 4 cores, with 10,400 viewers who exchange chunks between hosts, gave
+a peer share of 94.0%, start-up p95 of 0.30 s, no rebuffering, 4.7% waste, 99.94% of uploads paid for, and no violation.
+
+Without matching by position, the share on `sparse-finale.json` falls from 93% to 86%, and viewers form 7 times as many pairs.
+[The journal](swarm-scheduling.md) has the effect of each other policy.
+
+With several workers, `--peer-ip` makes swarms span hosts. Each worker then sees one end of most chains, so its bounds on each account's
+earnings and spending are wider, and bans of honest peers are not measured.

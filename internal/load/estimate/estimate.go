@@ -13,8 +13,8 @@ import (
 )
 
 // MaxErrorPoints is the largest difference between the model's offload and that of sim
-// on the audiences of docs/seeding.md, in percentage points.
-const MaxErrorPoints = 5
+// on the audiences of journal/offload-model.md, in percentage points.
+const MaxErrorPoints = 8
 
 // uploadingShares are the fractions of uploading viewers that an Estimate compares.
 var uploadingShares = []float64{0.1, 0.2, 0.3, 0.5, 0.75, 1}

@@ -20,12 +20,12 @@ const (
 	streamMiBPerSecond = workload.ChunksPerSecond * payword.ChunkSize / (1 << 20)
 	// startTime is the play time that comes from the origin after a start or a seek.
 	startTime = 5
-	// efficiency is the part of an ideal flow that pairs carry. It is fitted to sim;
+	// efficiency is the part of an ideal flow that pairs carry. It is assumed, and checked against sim;
 	// see journal/offload-model.md.
 	efficiency = 0.95
 	// These follow package seed and the tracker. A swarm is seeded while its unmet
 	// demand exceeds minShortage per second of the title, by uploaders with
-	// minSpareFraction of their link idle. seedReturn is as sim measures it.
+	// minSpareFraction of their link idle. seedReturn is assumed for a long run.
 	minShortage      = 1.5 / 64
 	minSpareFraction = 0.35
 	seedReturn       = 10
