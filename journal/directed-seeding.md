@@ -31,7 +31,8 @@ run charges all of a range's bytes against a part of its return, which grew from
 seeds 1 to 3 gave 56.3%, 55.1% and 58.5%, with no downward drift. The workload's full 1,200 s was not run.
 
 Seed 3 ended with one `unbalanced` account, as did three in an overloaded run of `short-restless.json`: the ledger had refunded a chain that the
-driver's record still held open. Payouts were exact. The cause was not found in those runs.
+driver's record still held open. Payouts were exact. Those runs predate commit 42d87e4, which lets the record
+account for a cancellation whose reply was lost; they were not repeated with it.
 
 ## Audiences that were not tuned on
 
