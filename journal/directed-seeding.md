@@ -63,3 +63,9 @@ In `experiments/swarm/realistic-premiere.json`, 400 waiting devices start a titl
 620 Mbit/s. `--place-premieres 1m` cut the origin's peak from 3,803 to 1,962 Mbit/s: by 48%, or 58% of the premiere's own part. What remains
 is mostly the first 3 s of the 69% that hold nothing. At first every device fetched as soon as it read the list, which made a peak of 4,469
 Mbit/s, higher than the release's. Fetches now start at random times.
+
+## Which tracker to ask
+
+A gateway first asked one random tracker, and each knows only its own titles. With one title in demand and three brokers, two requests in three
+found nothing, and the seeder backed off. `TestSeederServesARangeInDemand` therefore got no range within 3 minutes in 4 of 15 runs. A gateway now
+asks up to three trackers in turn, and stops at the first range. Asking all at once would count the seeder as supply at each of them.

@@ -2,11 +2,23 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// handleFindSeedRange asks a tracker for a range to seed.
+// maxSeedTrackers limits the trackers that one FindSeedRange reaches.
+const maxSeedTrackers = 3
+
+// seedSearch is a FindSeedRange that goes to one tracker after another until one
+// assigns a range, since each knows only the demand of its own titles.
+type seedSearch struct {
+	request protocol.RawMessage
+	// trackers have not been asked yet.
+	trackers []*trackerLink
+}
+
+// handleFindSeedRange asks the trackers, in random order, for a range to seed.
 func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var offer protocol.FindSeedRange
 	if refusal := message.Decode(&offer); refusal != nil {
@@ -15,12 +27,34 @@ func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *proto
 	if !v.peersEnabled {
 		return protocol.NewError(protocol.CodeDisabled)
 	}
-	// Each tracker knows the demand of its own titles.
-	var tracker *trackerLink
-	if len(h.trackers) > 0 {
-		tracker = h.trackers[rand.N(len(h.trackers))]
+	trackers := slices.Clone(h.trackers)
+	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
+	return h.askNextSeedTracker(v, &seedSearch{slices.Clone(message), trackers[:min(len(trackers), maxSeedTrackers)]})
+}
+
+func (h *hub) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
+	index := slices.IndexFunc(search.trackers, func(link *trackerLink) bool { return !link.removed })
+	if index < 0 {
+		return newNoTrackerError()
 	}
-	return h.forwardTrackerRequest(v, tracker, message, false)
+	tracker := search.trackers[index]
+	search.trackers = search.trackers[index+1:]
+	refusal := h.forwardTrackerRequest(v, tracker, search.request, false)
+	if refusal == nil {
+		tracker.requests[len(tracker.requests)-1].seed = search
+	}
+	return refusal
+}
+
+// continueSeedSearch asks another tracker if search is not nil and reply assigns no
+// range, and reports whether it did.
+func (h *hub) continueSeedSearch(v *viewer, search *seedSearch, reply protocol.RawMessage) bool {
+	if search == nil {
+		return false
+	}
+	var assigned protocol.SeedRange
+	isAssigned := reply.Decode(&assigned) == nil && assigned.Title != ""
+	return !isAssigned && h.askNextSeedTracker(v, search) == nil
 }
 
 // filterSeedRange returns reply, or an empty range if the login of v does not list its title.

@@ -35,6 +35,8 @@ type trackerRequest struct {
 	requestID uint32
 	// open is nil unless an OpenForPeers has followed the request.
 	open *heldOpen
+	// seed is nil unless the request is a FindSeedRange.
+	seed *seedSearch
 }
 
 // membership is a viewer's announcement, which the gateway keeps to repeat it to a new tracker.
@@ -222,7 +224,7 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 	case len(link.requests) == 0 || link.requests[0].peer != peer || link.requests[0].requestID != message.RequestID():
 		// The request was refused while the tracker was unavailable.
 	default:
-		if v, request := h.completeRequest(link); v != nil {
+		if v, request := h.completeRequest(link); v != nil && !h.continueSeedSearch(v, request.seed, message) {
 			h.deliverTrackerReply(v, message)
 			h.submitHeldOpen(v, request.open, message)
 		}

@@ -61,7 +61,16 @@ func TestSeederServesARangeInDemand(t *testing.T) {
 		}
 	}
 	unrestricted, restricted := askTracker(auth.Claims{}), askTracker(auth.Claims{Titles: []string{"other"}})
-	testutil.WaitUntil(t, waitTimeout, "the tracker knows the demand", func() bool { time.Sleep(time.Second / 2); return unrestricted().Title != "" })
+	// Only one of the three trackers knows the title.
+	testutil.WaitUntil(t, waitTimeout, "10 requests in a row find the demand", func() bool {
+		time.Sleep(time.Second / 2)
+		for range 10 {
+			if unrestricted().Title == "" {
+				return false
+			}
+		}
+		return true
+	})
 	for range 10 {
 		if assigned := restricted(); assigned.Title != "" {
 			t.Fatalf("a login for another title was assigned %+v", assigned)
