@@ -25,6 +25,9 @@ import (
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )
 
+// maxUploadMbit exceeds any link, and keeps the rate in bit/s far from an overflow of int64.
+const maxUploadMbit = 1_000_000
+
 type watchFlags struct {
 	account, loginToken, loginTokenPath, listen string
 	gatewayURL, authorityPath, publisherKeys    string
@@ -75,6 +78,10 @@ func (f *watchFlags) addPeerFlags(command *cobra.Command) {
 }
 
 func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options watch.Options, err error) {
+	// Both comparisons are false for NaN.
+	if isInRange := f.uploadMbit >= 0 && f.uploadMbit <= maxUploadMbit; !isInRange {
+		return options, fmt.Errorf("--upload-mbit is %v, expected a number from 0 to %d", f.uploadMbit, maxUploadMbit)
+	}
 	accountDirectory, err := watch.CreateAccountDirectory(getDirectory(command), f.account)
 	if err != nil {
 		return options, err
