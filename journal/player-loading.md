@@ -32,6 +32,21 @@ noble's Ed25519 where WebCrypto has none, so Chromium 69, which cannot run the m
 
 With peers on, a missing manifest stops playback. Playing would let a CDN avoid verification by deleting one file.
 
+## An outage of the manifest alone
+
+The manifest had 4 attempts in 1.75 s, after which the player got the status. hls.js retries a first playlist once and video.js never, so a failure of
+2.5 s ended playback that the plain player would have started. Now the player's request waits for up to 2 minutes. The loop is in `loader.ts`, around the
+4 attempts. More attempts in `cdn.ts` were not tried: they would delay the fallback from a presigned query, whose refusal without CORS headers looks
+like a network error, and would see neither an abort nor peers being switched off. The session's one background start failed in the same outage, which
+left the viewer without peers, so it is repeated once the manifest has loaded.
+
+## Requests of the native peer
+
+`watch` sent 44 requests where the plain player sent 22, for segments of 400 KB. The goal of 1.5 times is missed, and merging was not built.
+`manifest.Source` returns only whole ranges, so a merged request would delay the first chunk until the last, and timeouts, cancellation and the
+prefetch limit are all for one chunk. The scheduler also asks the origin for a chunk before it knows whether a peer will deliver the next. Merging needs a
+streaming `Source` and a new measurement of the peer share.
+
 ## The buffer
 
 0.2.0 capped the buffer of hls.js at 10 s. Then 60 s offline stalls for 50 s, where plain hls.js, which buffers 60 MB, does not stall at

@@ -1,12 +1,12 @@
 import type { Bytes } from "./crypto.js";
-import { OriginError, TIMEOUT_STATUS } from "./errors.js";
+import { ManifestUnavailableError, OriginError, TIMEOUT_STATUS } from "./errors.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "./player.js";
 import type { Entitlement, Options } from "./types.js";
 
 const MANIFEST_ATTEMPT_COUNT = 4;
 const MANIFEST_TIMEOUT_MS = 10_000;
 const FIRST_RETRY_DELAY_MS = 250;
-/** A longer Retry-After fails the player's request, and the requests until then fail without being sent. */
+/** Until a longer Retry-After is this close, requests for the manifest fail without being sent. */
 const MAX_RETRY_DELAY_MS = 5000;
 const MAX_RETRY_AFTER_MS = 60_000;
 
@@ -65,7 +65,7 @@ export class Cdn {
     return signedResponse;
   }
 
-  /** Returns a file of the manifest. The plain player would not need it, so a transient failure is retried here. */
+  /** Returns a file of the manifest. After a few transient failures, it rejects with a ManifestUnavailableError. */
   async fetchManifestFile(path: string, isStale: boolean): Promise<Bytes> {
     const fetchWith = (query: string) => this.#fetchWithRetries(new URL(path + query, this.titleUrl).href, isStale);
     const { search } = this.titleUrl;
@@ -75,7 +75,9 @@ export class Cdn {
     } catch (error) {
       // A presigned URL's query is valid for its own file only.
       if (!(error instanceof OriginError && isRefusal(error))) throw error;
-      const data = await fetchWith("").catch(() => Promise.reject(error));
+      const data = await fetchWith("").catch((secondError: unknown) => {
+        throw secondError instanceof ManifestUnavailableError ? secondError : error;
+      });
       this.#refusesTitleQuery = true;
       return data;
     }
@@ -84,13 +86,12 @@ export class Cdn {
   async #fetchWithRetries(url: string, isStale: boolean): Promise<Bytes> {
     for (let attempt = 1, delayMs = 0; ; attempt++) {
       delayMs = Math.max(delayMs, this.#overload.untilMs - Date.now());
-      if (delayMs > MAX_RETRY_DELAY_MS) throw new OriginError(url, this.#overload.status);
+      if (delayMs > MAX_RETRY_DELAY_MS) throw new ManifestUnavailableError(url, this.#overload.status);
       if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
       const response = await this.#fetchOnce(url, isStale);
       if (isSuccess(response)) return new Uint8Array(response.data);
-      // Players wait for the connection by themselves after status 0.
-      const isTransient = response.status === 0 ? navigator.onLine : !isRefusal(response);
-      if (!isTransient || attempt === MANIFEST_ATTEMPT_COUNT) throw new OriginError(url, response.status);
+      if (response.status !== 0 && isRefusal(response)) throw new OriginError(url, response.status);
+      if (attempt === MANIFEST_ATTEMPT_COUNT) throw new ManifestUnavailableError(url, response.status);
       delayMs = FIRST_RETRY_DELAY_MS * 2 ** (attempt - 1);
     }
   }

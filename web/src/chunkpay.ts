@@ -7,7 +7,7 @@ import { PeerCache } from "./cache.js";
 import { addListener, createAbortController, isSupported } from "./compat.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
-import { convertError } from "./errors.js";
+import { convertError, ManifestUnavailableError } from "./errors.js";
 import { type LoaderHost, TitleLoader } from "./loader.js";
 import type { Order, Quote } from "./money.js";
 import { PlaybackMonitor } from "./monitor.js";
@@ -52,6 +52,8 @@ export class Chunkpay {
   #settings: Settings;
   /** The one start of the session that no caller needs. It never rejects. */
   #backgroundStart: Promise<unknown> | undefined;
+  /** Whether `#backgroundStart` failed in an outage of the manifest, and is repeated once that has loaded. */
+  #isStartDeferred = false;
   /** Undefined after a failed start, so that the next caller tries again. */
   #sessionStarting: Promise<CoreSession> | undefined;
   /** Set from the start of the session until `close` is called. */
@@ -213,7 +215,12 @@ export class Chunkpay {
 
   /** Starting the module occupies the page's thread, so it follows the first frame (journal/browser-startup.md). */
   #startInBackground(): Promise<unknown> {
-    return (this.#backgroundStart ??= this.#getSession().catch((error: unknown) => this.#reportError(error)));
+    if (this.#isStartDeferred && this.#loader.hasManifest)
+      [this.#backgroundStart, this.#isStartDeferred] = [undefined, false];
+    return (this.#backgroundStart ??= this.#getSession().catch((error: unknown) => {
+      this.#isStartDeferred = error instanceof ManifestUnavailableError;
+      this.#reportError(error);
+    }));
   }
 
   /** Starts the module unless its download could take the bandwidth that the buffer needs. */

@@ -32,3 +32,6 @@ export class OriginError extends ChunkpayError {
     super(CODES_BY_STATUS[status] ?? "failed", `${url.replace(/\?.*/, "")} failed with ${cause}`);
   }
 }
+
+/** A transient failure of a request for the manifest's root or one of its pages. */
+export class ManifestUnavailableError extends OriginError {}

@@ -3,7 +3,7 @@
 import type { PeerCache } from "./cache.js";
 import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
-import { convertError, OriginError } from "./errors.js";
+import { convertError, ManifestUnavailableError, OriginError } from "./errors.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, Manifest, verifyChunk } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -23,6 +23,9 @@ import { ChunkpayError, type Options } from "./types.js";
 const WHOLE_FILE = { start: 0, end: Infinity };
 /** The longest that the first playlist waits for the manifest while peers are switched off. */
 const OPTIONAL_MANIFEST_TIMEOUT_MS = 200;
+/** The longest that a player's request waits for an unavailable file of the manifest. It exceeds any Retry-After that is obeyed. */
+const MANIFEST_OUTAGE_TIMEOUT_MS = 120_000;
+const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
 const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 
@@ -70,6 +73,10 @@ export class TitleLoader {
     const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
     this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
     this.#assembler = new SegmentAssembler(host.cache);
+  }
+
+  get hasManifest(): boolean {
+    return this.#manifest !== undefined;
   }
 
   loadManifest(): Promise<Manifest> {
@@ -127,17 +134,28 @@ export class TitleLoader {
     return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
   }
 
-  /** Runs `verify`, unless peers are switched off. The operator's switch is known only from a gateway, so it is asked last. */
+  /**
+   * Runs `verify`, unless peers are switched off. The operator's switch is known only from a gateway, so it is asked last.
+   * The plain player does not need the manifest, so an outage of its files must not use up the player's retries.
+   */
   async #enforce<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result | undefined> {
-    if (this.#host.isPlain()) return undefined;
-    try {
-      await this.#locateUnverifiedPlaylists();
-      return await verify();
-    } catch (error) {
-      if (navigator.onLine && !signal.aborted) await this.#host.loadRollout();
-      if (this.#host.isPlain()) return undefined;
-      throw error;
+    const deadlineMs = performance.now() + MANIFEST_OUTAGE_TIMEOUT_MS;
+    while (!this.#host.isPlain()) {
+      try {
+        await this.#locateUnverifiedPlaylists();
+        return await verify();
+      } catch (error) {
+        const rolloutLoading = navigator.onLine && !signal.aborted ? this.#host.loadRollout() : undefined;
+        if (error instanceof ManifestUnavailableError && !signal.aborted && performance.now() < deadlineMs) {
+          this.#host.reportError(error);
+          await new Promise((resolve) => setTimeout(resolve, MANIFEST_OUTAGE_RETRY_DELAY_MS));
+        } else {
+          await rolloutLoading;
+          if (!this.#host.isPlain()) throw error;
+        }
+      }
     }
+    return undefined;
   }
 
   #send(request: PlayerRequest, isPremium = false, headers = request.headers): Promise<HttpResponse> {

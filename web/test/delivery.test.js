@@ -17,6 +17,10 @@ import { HEIGHTS, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS
 
 /** This segment starts at 4 s. */
 const ALTERED_SEGMENT = 3;
+/** This segment starts at 14 s, so a player with a buffer of 10 s requests it after playback has started. */
+const LATE_SEGMENT = 8;
+/** Longer than the retries of any player with its default configuration for a first playlist. */
+const OUTAGE_MS = 8000;
 const PLAYERS = Object.entries(FORMATS).map(([player, formats]) => ({ player, format: formats.at(-1) }));
 
 const isVideoSegment = (path, number) => path.includes("chunk-stream0") && parseSegmentNumber(path) === number;
@@ -237,6 +241,54 @@ describe(
       const viewer = await openViewer(t, {}, intercept);
       await viewer.waitForPosition(1);
       assert.deepEqual([times.length, times[1] - times[0] >= 1990, viewer.state.errors], [2, true, []]);
+    });
+
+    /** Returns an `intercept` that answers with `plan` for `OUTAGE_MS` from the first request that `isAffected`. */
+    function failTemporarily(isAffected, plan) {
+      let endsAt;
+      return (request) => isAffected(request) && Date.now() < (endsAt ??= Date.now() + OUTAGE_MS) && plan;
+    }
+
+    for (const [player, file, plan] of [
+      ["hls", "chunkpay.manifest", { status: 503 }],
+      ["hls", "chunkpay.manifest", { status: 429, headers: { "Retry-After": "8" } }],
+      ["videojs", "chunkpay.manifest", { isReset: true }],
+      ["dash", "chunkpay.manifest", { status: 500 }],
+      ["shaka", "chunkpay.pages", { status: 503 }],
+    ]) {
+      test(`${player} plays, verifies and connects after an outage of ${file} with ${JSON.stringify(plan)}`, async (t) => {
+        const failFile = failTemporarily(({ path }) => path.includes(file), plan);
+        const intercept = (request) =>
+          failFile(request) || (isVideoSegment(request.path, LATE_SEGMENT) && { alter: flipLastBit });
+        const viewer = await openViewer(t, { player }, intercept);
+        await viewer.waitUntil(
+          "it plays or fails",
+          ({ currentTime, fatalErrors }) => currentTime > 1 || fatalErrors.length > 0,
+        );
+        assert.deepEqual(viewer.state.fatalErrors, []);
+        await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+        await waitForError(viewer, "integrity");
+      });
+    }
+
+    test("plays after an outage of the manifest on a CDN that refuses the query of titleUrl for it", async (t) => {
+      const isManifestFile = ({ path }) => path.includes("/chunkpay.");
+      const failFile = failTemporarily(isManifestFile, { status: 503 });
+      const intercept = (request) =>
+        isManifestFile(request) && request.url.includes("?") ? { status: 403 } : failFile(request);
+      const viewer = await openViewer(t, {}, intercept, (config) => (config.url += "?signature=1"));
+      await viewer.waitUntil(
+        "it plays or fails",
+        ({ currentTime, fatalErrors }) => currentTime > 1 || fatalErrors.length > 0,
+      );
+      assert.deepEqual(viewer.state.fatalErrors, []);
+    });
+
+    test("plays during an outage of the manifest once the viewer has switched peers off", async (t) => {
+      const viewer = await openViewer(t, {}, ({ path }) => path.includes("/chunkpay.") && { status: 503 });
+      await waitForError(viewer, "failed");
+      viewer.run("updateSettings", { originOnly: true });
+      await viewer.waitForPosition(1);
     });
 
     test("completes short ranges, and does not report them as tampering", async (t) => {
