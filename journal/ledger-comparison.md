@@ -53,3 +53,20 @@ highest came from a run of `--seconds 10`, against which the first table's ratio
 `scripts/measure-overload.sh ./chunkpay 8` pins three brokers to one core. At three times their capacity of 144,100
 operations a second, they completed 132,200 (92%), and refused the rest with a retry time. At half the capacity afterwards,
 p99 was 84 ms. No run had a violation.
+
+## With account history
+
+Release 0.3.0 against c3204ff, alternately, in operations for each core-second. PostgreSQL and TigerBeetle were not run again.
+
+| Version | c3204ff | 0.3.0 |
+| --- | --- | --- |
+| History items as Go values, encoded for each snapshot | 313,000, 308,000, 330,000 | 281,000, 263,000, 291,000 |
+| History items in one byte slice | 330,000, 342,000, 301,000 | 284,000, 299,000, 268,000 |
+
+The second row removed the collector's scanning, which had been 2.4% of a profile, but the ratio stayed at 0.87. At 800,000 operations a second, the
+daily totals and their prefetches are 3.5% of a broker, building the events that feed them 2.6%, and the first touch of a larger heap 5%. The typed
+operations' encoding costs about what the old one did. Keeping the totals in the account's own row would save their two cache misses, at 32 bytes for
+every account; it was not tried.
+
+At c3204ff, 32 cores without AVX-512 gave 1.66 to 2.82 million operations a second, and 1.17 to 1.20 million with
+`--rate 1200000 --duration 8s --hot-fraction 0.1`.
