@@ -32,12 +32,40 @@ Keeping only the database would have needed a second way to verify, transfer and
 
 The heap is mostly the Raft log, request buffers and the history's open segment; the reference tables are about 60 MB of it. An import becomes
 slower as the index gains levels: lookups were 55% of the broker's CPU time in month 21. Bloom filters on all but the last two levels gave
-3.5 to 4.8 s in months 29 to 35, against 4.2 to 5.4 s, in one run each under different load. That is within the noise, so they were left out.
+3.5 to 4.8 s in months 29 to 35, against 4.2 to 5.4 s, in one run each under different load. That is within the noise, so they were left out at first.
 Four alternating imports of 700,000 rows at 23 million references took 64 and 56 s of CPU time without them, and 51 and 63 s with them.
 Filters on the last levels would need 1.8 GB at full size.
 
 With 20 million accounts and one deposit each, the reference tables held 45 MB of a heap of 2.7 GB, and the history's open segments 270 MB.
 A million further deposits took 27 to 31 s at a load average of 70. The release took 6 to 9 s, in a different run.
+
+## Filters after all
+
+A side-by-side run confirmed the slowdown. Lookups were 60% of the broker's CPU time, mostly to load one block from each level for a reference
+that is in none of them. History files were 7%. Each run imported files of a million new accounts into one broker, with `GOMAXPROCS=4` and
+a load average of 20 to 130. The table has the fourth file; ranges are three rounds, and single values are one run.
+
+| Build | Wall time, s | Broker CPU, s | Command's user CPU, s |
+| --- | --- | --- | --- |
+| 0.2.0 | 3.6 to 4.4 | 6.0 to 6.2 | 2.6 to 2.9 |
+| No filters, cache of 32 MiB | 14.7 to 21.0 | 42 to 52 | 5.2 to 5.8 |
+| Filters except on the last level, 32 MiB | 15.4 | 44 | 6.1 |
+| Filters on all levels, 32 MiB | 10.3 | 31 | 5.8 |
+| No filters, 128 MiB, and the shortcut below | 12.3 | 38 | 3.7 |
+| **Filters on all levels, 128 MiB, and the shortcut** | 6.6 to 8.2 | 21 to 25 | 3.7 to 4.4 |
+
+Two things hid the gain before. Pebble ignores the filters of the last level, which holds most rows, unless the iterator sets `UseL6Filters`.
+It also subtracts its memory tables from the cache, so 32 MiB did not even keep 10 MB of filters. The shortcut is in the command: half of its
+validation was matching each reference against the patterns of dates, which a word that is no month cannot match.
+
+The eighth file went from 18.6 to 8.4 s, and from 55 to 27 s of broker CPU time. A repeated file gains less, since its rows must be read:
+from 14.8 to 15.4 s to 9.1 to 12.4 s, against 3.6 to 3.8 s for 0.2.0. Without cgo, as releases are built, the fourth file went from 18.3 to 9.6 s.
+The broker's peak resident memory rose by 80 to 190 MB. The runs of 20 million accounts and of 36 months were not repeated.
+
+Filters do not all have to be in memory. Beyond about 40 million deposits they exceed the cache, and each batch reads them again. So a lookup
+uses those of the last level only if it has at least as many keys as the shard has spills. That threshold is calculated, not measured.
+
+What remains is spread out: lookups 17%, the index's compactions and additions 24%, HTTP handlers 23%, history files 10% and `Apply` 9%.
 
 ## Wrong guesses
 

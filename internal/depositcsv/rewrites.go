@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 const (
@@ -20,6 +22,8 @@ var (
 	dateOrTime = regexp.MustCompile(`(?i)^((` + strings.NewReplacer("D", dayPattern, "M", `(0?[1-9]|1[0-2])`, "Y", yearPattern, "N", monthNamePattern).Replace(
 		`(D[-/.]M|M[-/.]D)[-/.](Y|\d)|Y[-/.]M[-/.]D|D[-/]M|M[-/](D|Y)|Y[-/]M|D\.?[-/ ]?N([-/ ]?Y)?|N[-/ ]?(D(,? Y)?|Y)|Y[-/ ]N([-/ ]D)?`) +
 		`)([ T]` + timePattern + `)?|` + timePattern + `)$`)
+	// monthPrefix matches the start of every dateOrTime that starts with a letter.
+	monthPrefix = regexp.MustCompile(`(?i)^` + monthNamePattern)
 	// formula matches what a spreadsheet evaluates.
 	formula = regexp.MustCompile(`^(=|[-+][\d.,() ]+[-+*/^][-+*/^\d.,() ]+$)`)
 	// decimalNumber captures the significant digits before and after a decimal separator.
@@ -32,6 +36,10 @@ const maxDecimalDigitCount = 10
 // checkReferenceIsStable refuses a reference whose rewritten form admin.ListCanonicalForms
 // cannot predict, since the ledger would take that form for a new reference.
 func checkReferenceIsStable(reference string) error {
+	// Most references start with a word, and this match takes a fraction of the time of the others.
+	if first, _ := utf8.DecodeRuneInString(reference); unicode.IsLetter(first) && !monthPrefix.MatchString(reference) {
+		return nil
+	}
 	var kind string
 	switch number := decimalNumber.FindStringSubmatch(reference); {
 	case dateOrTime.MatchString(reference):

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,10 +24,14 @@ import (
 )
 
 const (
-	// With these sizes, an index takes about 50 MB of memory, whatever it holds.
-	cacheSize    = 32 << 20
+	// An index takes little more memory than cacheSize, whatever it holds. Pebble subtracts the
+	// memory tables from it, and the rest holds the filters of about 40 million deposits.
+	cacheSize    = 128 << 20
 	memTableSize = 8 << 20
 	maxOpenFiles = 256
+
+	// filterPolicy spares 99% of the lookups of a new reference a block read in each level.
+	filterPolicy = bloom.FilterPolicy(10)
 
 	// minIngestedSpillCount is the backlog from which spills bypass the memory table and its compactions.
 	minIngestedSpillCount = 6
@@ -87,6 +92,7 @@ func (x *Index) open() (err error) {
 	}
 	// Most of a row is a random digest.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[0].FilterPolicy = filterPolicy
 	x.database, err = pebble.Open(x.directory, options)
 	x.isDamaged.Store(err != nil)
 	return err
@@ -138,19 +144,25 @@ func compareKeys(a, b op.ReferenceKey) int {
 
 // seekValue returns the value of key, valid until the next seek, or nil.
 func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, error) {
-	if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+	if !iterator.SeekPrefixGE(key) || !bytes.Equal(iterator.Key(), key) {
 		return nil, iterator.Error()
 	}
 	return iterator.ValueAndErr()
 }
 
 // readRows sets the fields of recalls from their keys, all from one view of the
-// database, and returns the progress of shard.
-func (x *Index) readRows(shard uint16, recalls []*op.Recall) (current progress, err error) {
+// database, and returns the progress of shard. spillCount is the size of the shard,
+// and affects only the speed.
+func (x *Index) readRows(shard uint16, spillCount int, recalls []*op.Recall) (current progress, err error) {
 	recalls = slices.SortedFunc(slices.Values(recalls), func(a, b *op.Recall) int { return compareKeys(a.Key, b.Key) })
 	err = x.useDatabase(func(database *pebble.DB) error {
 		key := buildShardKey(shard)
-		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: buildShardKey(shard), UpperBound: buildShardKey(shard + 1)})
+		iterator, err := database.NewIter(&pebble.IterOptions{
+			LowerBound: buildShardKey(shard), UpperBound: buildShardKey(shard + 1),
+			// The last level's filters are read whole, about 10 KB for each spill, and may exceed
+			// the cache. That costs about as much as the block read that they spare one recall.
+			UseL6Filters: len(recalls) >= spillCount,
+		})
 		if err != nil {
 			return err
 		}
@@ -234,7 +246,7 @@ func (x *Index) ingestTable(database *pebble.DB, shard uint16, writeRows func(se
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat(), Compression: sstable.NoCompression})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat(), Compression: sstable.NoCompression, FilterPolicy: filterPolicy})
 	if err := errors.Join(writeRows(writer.Set), writer.Close()); err != nil {
 		return err
 	}

@@ -175,7 +175,7 @@ func (k *Keeper) UpdateIndex(limit int) (backlog int, err error) {
 	}
 	k.indexMutex.Lock()
 	defer k.indexMutex.Unlock()
-	current, err := k.Index.readRows(k.shard, nil)
+	current, err := k.Index.readRows(k.shard, len(spills), nil)
 	if err != nil || int(current.spillCount) > len(spills) {
 		// After a restart, the replica applies those entries again. For an override, see DiscardLostSpills.
 		return 0, err
@@ -208,7 +208,7 @@ func (k *Keeper) DiscardLostSpills() error {
 	if len(spills) == 0 {
 		return nil
 	}
-	current, err := k.Index.readRows(k.shard, nil)
+	current, err := k.Index.readRows(k.shard, len(spills), nil)
 	if err == nil && int(current.spillCount) > len(spills) {
 		err = k.Index.deleteShard(k.shard)
 	}
@@ -217,7 +217,8 @@ func (k *Keeper) DiscardLostSpills() error {
 
 // Recall completes recalls, which have their keys. Without a spill, it leaves them unchanged.
 func (k *Keeper) Recall(recalls []*op.Recall) error {
-	if len(k.ledger.ListSpills()) == 0 {
+	spillCount := len(k.ledger.ListSpills())
+	if spillCount == 0 {
 		return nil
 	}
 	backlog, err := k.UpdateIndex(0)
@@ -230,7 +231,7 @@ func (k *Keeper) Recall(recalls []*op.Recall) error {
 	if err != nil {
 		return err
 	}
-	current, err := k.Index.readRows(k.shard, recalls)
+	current, err := k.Index.readRows(k.shard, spillCount, recalls)
 	if err == nil && !current.isPrefixOf(k.ledger.ListSpills()) {
 		err = fmt.Errorf("the index of shard %d is ahead of its replica", k.shard)
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/testutil"
@@ -201,4 +203,42 @@ func TestIndexForgetsSpillsThatAnOverrideLost(t *testing.T) {
 	}
 	testutil.RequireNoError(t, r.DiscardLostSpills())
 	testutil.RequireEqual(t, "new deposits", r.importDeposits(0, 65_000), 25_000)
+}
+
+// A filter that wrongly excluded a reference would let its deposit be credited again.
+func TestDamagedFilterHidesNoReference(t *testing.T) {
+	t.Parallel()
+	r, count := newSpilledReplica(t)
+	// These references are in the spills, and as many others were never deposited.
+	const spilledCount = 10_000
+	var recalls []*op.Recall
+	for number := range spilledCount {
+		for _, deposit := range []*op.Deposit{buildDeposit(number), buildDeposit(count + number)} {
+			recalls = append(recalls, &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}})
+		}
+	}
+	verifyRecalls := func() {
+		t.Helper()
+		for index, recall := range recalls {
+			testutil.RequireEqual(t, "presence of the row", len(recall.Row) > 0, index%2 == 0)
+		}
+	}
+	testutil.RequireNoError(t, r.Recall(recalls))
+	verifyRecalls()
+
+	testutil.RequireNoError(t, r.Index.Close())
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(r.Index.directory, "*.sst"))) {
+		data := testutil.Must(os.ReadFile(path))
+		reader := testutil.Must(sstable.NewMemReader(data, sstable.ReaderOptions{}))
+		filters := testutil.Must(reader.Layout()).Filter
+		testutil.RequireNoError(t, reader.Close())
+		testutil.RequireEqual(t, "filters in "+path, len(filters), 1)
+		clear(data[filters[0].Offset:][:filters[0].Length/2])
+		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	}
+	// The first call fails, unless a compaction has replaced the damaged tables.
+	if r.Recall(recalls) != nil {
+		testutil.RequireNoError(t, r.Recall(recalls))
+	}
+	verifyRecalls()
 }
