@@ -45,19 +45,24 @@ var singleSource = peer.Policy{MinSources: 1, MaxSources: 1, IdleTimeout: waitTi
 // viewer at chunk 0 reads ahead, and each can introduce the other.
 type neighbourhood struct{ seller, buyer *viewer }
 
-func (f *fixture) startNeighbourhood(t *testing.T, options viewerOptions, isPremium bool) neighbourhood {
-	start := func(name string, playedCount uint32) *viewer {
-		options.settings.OriginOnly, options.policy = true, singleSource
-		v := f.startViewer(t, name, options)
-		if isPremium {
-			v.SetEntitlement(f.buyEntitlement(t, v.Client(), v.subject))
-		}
-		v.play(0, playedCount)
-		v.updateSettings(peer.Settings{UploadBitsPerSecond: fastUpload})
-		return v
+func (f *fixture) startNeighbour(t *testing.T, name string, playedCount uint32, options viewerOptions, isPremium bool) *viewer {
+	options.settings.OriginOnly, options.policy = true, singleSource
+	v := f.startViewer(t, name, options)
+	if isPremium {
+		v.SetEntitlement(f.buyEntitlement(t, v.Client(), v.subject))
 	}
+	v.play(0, playedCount)
+	v.updateSettings(peer.Settings{UploadBitsPerSecond: fastUpload})
+	return v
+}
+
+func (f *fixture) startNeighbourhood(t *testing.T, options viewerOptions, isPremium bool) neighbourhood {
+	return f.addBuyer(t, f.startNeighbour(t, "seller", chunkCount, options, isPremium), options, isPremium)
+}
+
+func (f *fixture) addBuyer(t *testing.T, seller *viewer, options viewerOptions, isPremium bool) neighbourhood {
 	const buyerPosition = 4
-	n := neighbourhood{seller: start("seller", chunkCount), buyer: start("buyer", buyerPosition+1)}
+	n := neighbourhood{seller: seller, buyer: f.startNeighbour(t, "buyer", buyerPosition+1, options, isPremium)}
 	n.buyer.waitFor(buyerPosition, "the buyer has paid", func(peer.Statistics) bool { return n.seller.Statistics().TokensReceived > 0 })
 
 	var player sync.WaitGroup
@@ -111,8 +116,11 @@ func rewriteMessages(messageType protocol.Type, rewrite func(protocol.RawMessage
 }
 
 func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture) {
-	n := f.startNeighbourhood(t, viewerOptions{}, false)
+	seller := f.startNeighbour(t, "seller", chunkCount, viewerOptions{}, false)
 	downloader := f.startViewer(t, "downloader", viewerOptions{policy: singleSource, settings: peer.Settings{ReadAhead: 6 * time.Second}})
+	// The buyer joins later, or it would get an offer through the gateway if the first took over 2 s to connect.
+	downloader.waitForPeerChunks(0, 1)
+	f.addBuyer(t, seller, viewerOptions{}, false)
 	downloader.waitFor(0, "a standby pair is funded", func(s peer.Statistics) bool {
 		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= 2*256
 	})
@@ -120,7 +128,7 @@ func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture
 		t.Errorf("the downloader sent %d signals through the gateway, expected only its first offer", signalCount)
 	}
 	downloader.Client().Disconnect(time.Hour)
-	n.findFirstSource().close()
+	seller.close()
 	downloader.waitFor(0, "the standby pair takes the slot", func(s peer.Statistics) bool { return s.RelayedPairCount == 1 })
 	receivedCount := countChunks(downloader.Statistics().PeerBytes)
 	downloader.updateSettings(peer.Settings{})
