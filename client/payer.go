@@ -27,9 +27,9 @@ type Payment struct {
 	Token payword.Token
 }
 
-// Code implements the binary encoding.
-func (p *Payment) Code(c *codec.Codec) {
-	p.Chain.Code(c)
+// Transcode implements the binary encoding.
+func (p *Payment) Transcode(c *codec.Codec) {
+	p.Chain.Transcode(c)
 	c.Uint16(&p.Index)
 	c.Array(p.Token[:])
 }

@@ -50,20 +50,20 @@ type storedClaim struct {
 	sent bool
 }
 
-// Code implements the binary encoding.
-func (w *walletContents) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (w *walletContents) Transcode(c *codec.Codec) {
 	c.Array(w.account[:])
 	hasSpend := w.pendingSpend != nil
 	if c.Bool(&hasSpend); hasSpend {
 		if c.Decoding() {
 			w.pendingSpend = new(spendRequest)
 		}
-		w.codePendingSpend(c)
+		w.transcodePendingSpend(c)
 	}
 	for index := range codec.List(c, "claims", &w.claims, maxClaims) {
 		redemption := &w.claims[index].redemption
-		redemption.Terms.Code(c)
-		redemption.Anchor.Code(c)
+		redemption.Terms.Transcode(c)
+		redemption.Anchor.Transcode(c)
 		c.Uint16(&redemption.Index)
 		c.Array(redemption.Token[:])
 		if w.version >= 2 {
@@ -76,9 +76,9 @@ func (w *walletContents) Code(c *codec.Codec) {
 	}
 }
 
-func (w *walletContents) codePendingSpend(c *codec.Codec) {
+func (w *walletContents) transcodePendingSpend(c *codec.Codec) {
 	purchase := &w.pendingSpend.purchase
-	purchase.Session.Code(c)
+	purchase.Session.Transcode(c)
 	c.Uint32(&purchase.Sequence)
 	c.Uint8((*uint8)(&purchase.Purpose))
 	c.Int64(&purchase.Amount)

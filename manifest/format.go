@@ -50,28 +50,28 @@ type pageRecord struct {
 
 func (p *pageRecord) getPath() string { return PageDirectory + "/" + hex.EncodeToString(p.hash[:16]) }
 
-func (r *root) Code(c *codec.Codec) {
+func (r *root) Transcode(c *codec.Codec) {
 	c.String("title name", &r.name, MaxNameLength)
 	c.String("entry path", &r.entry, MaxPathLength)
 	for index := range codec.List(c, "tracks", &r.tracks, MaxTracks) {
-		r.tracks[index].Code(c)
+		r.tracks[index].Transcode(c)
 	}
 }
 
-func (t *trackRecord) Code(c *codec.Codec) {
+func (t *trackRecord) Transcode(c *codec.Codec) {
 	c.String("track name", &t.Name, MaxPathLength)
 	c.Uint8((*uint8)(&t.Kind))
 	c.Bool(&t.Premium)
 	c.Uint32(&t.ChunkCount)
 	c.Int64(&t.ByteCount)
-	codeMilliseconds(c, &t.Duration)
+	transcodeMilliseconds(c, &t.Duration)
 	for index := range codec.List(c, "pages", &t.pages, MaxTrackPages) {
 		page := &t.pages[index]
 		c.Array(page.hash[:])
 		c.Uint32(&page.size)
-		codeMilliseconds(c, &page.start)
-		page.lowest.Code(c)
-		page.highest.Code(c)
+		transcodeMilliseconds(c, &page.start)
+		page.lowest.Transcode(c)
+		page.highest.Transcode(c)
 		c.Bytes("inline page", &page.inlineData, maxInlinePageSize)
 		if page.size > maxPageSize {
 			c.Fail(fmt.Errorf("%w: page has %d bytes, maximum %d", codec.ErrLimit, page.size, maxPageSize))
@@ -85,7 +85,7 @@ func (t *trackRecord) Code(c *codec.Codec) {
 // page is the content of a page file. A chunk's ID is implied by its index.
 type page []Chunk
 
-func (p *page) Code(c *codec.Codec) {
+func (p *page) Transcode(c *codec.Codec) {
 	var previous Chunk
 	for index := range codec.List(c, "chunks", (*[]Chunk)(p), PageLength) {
 		chunk := &(*p)[index]
@@ -101,8 +101,8 @@ func (p *page) Code(c *codec.Codec) {
 		c.Uint32(&size)
 		chunk.Size = int(size)
 		c.Int64(&chunk.Offset)
-		codeMilliseconds(c, &chunk.Start)
-		codeMilliseconds(c, &chunk.Duration)
+		transcodeMilliseconds(c, &chunk.Start)
+		transcodeMilliseconds(c, &chunk.Duration)
 		c.Array(chunk.Hash[:])
 		if err := chunk.validate(); err != nil {
 			c.Fail(fmt.Errorf("%w: %w", codec.ErrInvalid, err))
@@ -111,7 +111,7 @@ func (p *page) Code(c *codec.Codec) {
 	}
 }
 
-func codeMilliseconds(c *codec.Codec, value *time.Duration) {
+func transcodeMilliseconds(c *codec.Codec, value *time.Duration) {
 	milliseconds := uint32(value.Milliseconds())
 	c.Uint32(&milliseconds)
 	*value = time.Duration(milliseconds) * time.Millisecond

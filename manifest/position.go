@@ -13,7 +13,7 @@ type position struct {
 	offset int64
 }
 
-func (p *position) Code(c *codec.Codec) {
+func (p *position) Transcode(c *codec.Codec) {
 	c.String("path", &p.path, MaxPathLength)
 	c.Int64(&p.offset)
 }

@@ -93,7 +93,7 @@ var tagInputSize = len(appendTagInput(nil, new(Terms), 0, new(Token)))
 // appendTagInput appends what the tag of an anchor authenticates.
 func appendTagInput(output []byte, terms *Terms, index uint16, token *Token) []byte {
 	c := codec.NewEncoder(output)
-	terms.Code(&c)
+	terms.Transcode(&c)
 	c.Fields(34).Uint16(&index).Array32((*[32]byte)(token)).End()
 	return c.Buffer()
 }

@@ -51,10 +51,10 @@ type Commitment struct {
 	Signature Signature `json:"signature"`
 }
 
-// Code implements the binary encoding.
-func (m *Commitment) Code(c *codec.Codec) {
-	m.Terms.Code(c)
-	m.Anchor.Code(c)
+// Transcode implements the binary encoding.
+func (m *Commitment) Transcode(c *codec.Codec) {
+	m.Terms.Transcode(c)
+	m.Anchor.Transcode(c)
 	c.Uint8(&m.LeafIndex)
 	if c.Decoding() && m.Proof == nil {
 		m.Proof = []Digest{} // In JSON, an empty proof is a list and not null.
@@ -141,8 +141,8 @@ var leafSize = len(new(Commitment).appendLeaf(nil))
 // appendLeaf appends the input of the commitment's leaf hash.
 func (m *Commitment) appendLeaf(output []byte) []byte {
 	c := codec.NewEncoder(append(output, leafPrefix))
-	m.Terms.Code(&c)
-	m.Anchor.Code(&c)
+	m.Terms.Transcode(&c)
+	m.Anchor.Transcode(&c)
 	return c.Buffer()
 }
 

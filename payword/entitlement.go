@@ -25,8 +25,8 @@ type Entitlement struct {
 	Signature Signature
 }
 
-// Code implements the binary encoding, which ends with Signature.
-func (e *Entitlement) Code(c *codec.Codec) {
+// Transcode implements the binary encoding, which ends with Signature.
+func (e *Entitlement) Transcode(c *codec.Codec) {
 	c.Array(e.Account[:])
 	c.Int64(&e.ExpiresAt)
 	c.Uint16(&e.KeyID)

@@ -60,12 +60,12 @@ func NewHandle(account AccountID) Handle {
 	return handle
 }
 
-// Code implements the binary encoding.
-func (h *Handle) Code(c *codec.Codec) { h.codeFields(c.Fields(handleSize)).End() }
+// Transcode implements the binary encoding.
+func (h *Handle) Transcode(c *codec.Codec) { h.transcodeFields(c.Fields(handleSize)).End() }
 
 const handleSize = len(AccountID{}) + len(Nonce{})
 
-func (h *Handle) codeFields(f codec.Fields) codec.Fields {
+func (h *Handle) transcodeFields(f codec.Fields) codec.Fields {
 	return f.Array16((*[16]byte)(&h.Account)).Array8((*[8]byte)(&h.Nonce))
 }
 
@@ -83,12 +83,12 @@ func (id ChainID) String() string {
 	return fmt.Sprintf("%d.%d-%d-%d", id.PayerShard, id.Generation, id.PayeeShard, id.Sequence)
 }
 
-// Code implements the binary encoding.
-func (id *ChainID) Code(c *codec.Codec) { id.codeFields(c.Fields(chainIDSize)).End() }
+// Transcode implements the binary encoding.
+func (id *ChainID) Transcode(c *codec.Codec) { id.transcodeFields(c.Fields(chainIDSize)).End() }
 
 const chainIDSize = 14
 
-func (id *ChainID) codeFields(f codec.Fields) codec.Fields {
+func (id *ChainID) transcodeFields(f codec.Fields) codec.Fields {
 	return f.Uint16(&id.PayerShard).Uint16(&id.Generation).Uint16(&id.PayeeShard).Uint64(&id.Sequence)
 }
 
@@ -100,8 +100,8 @@ type SessionID struct {
 	Number     uint64 `json:"number"`
 }
 
-// Code implements the binary encoding.
-func (id *SessionID) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (id *SessionID) Transcode(c *codec.Codec) {
 	c.Fields(12).Uint16(&id.Shard).Uint16(&id.Generation).Uint64(&id.Number).End()
 }
 

@@ -41,11 +41,11 @@ type Terms struct {
 // termsSize is the size of the encoding: Chain, the 45 bytes of the plain fields, and Payee.
 const termsSize = chainIDSize + 45 + handleSize
 
-// Code implements the binary encoding, which begins with Chain.
-func (t *Terms) Code(c *codec.Codec) {
-	f := t.Chain.codeFields(c.Fields(termsSize))
+// Transcode implements the binary encoding, which begins with Chain.
+func (t *Terms) Transcode(c *codec.Codec) {
+	f := t.Chain.transcodeFields(c.Fields(termsSize))
 	f = f.Array16((*[16]byte)(&t.Salt)).Uint16(&t.Length).Uint32(&t.Price).Uint32(&t.Fee).Uint8((*uint8)(&t.Class))
-	t.Payee.codeFields(f.Array16((*[16]byte)(&t.Payer))).Uint16(&t.KeyID).End()
+	t.Payee.transcodeFields(f.Array16((*[16]byte)(&t.Payer))).Uint16(&t.KeyID).End()
 }
 
 // Tag is a truncated HMAC-SHA-256 that only brokers can compute.
@@ -66,8 +66,8 @@ type Anchor struct {
 	Tag   Tag    `json:"tag"`
 }
 
-// Code implements the binary encoding.
-func (a *Anchor) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (a *Anchor) Transcode(c *codec.Codec) {
 	c.Fields(50).Uint16(&a.Index).Array32((*[32]byte)(&a.Token)).Array16((*[16]byte)(&a.Tag)).End()
 }
 
@@ -81,10 +81,10 @@ type Redemption struct {
 	Final bool `json:"final"`
 }
 
-// Code implements the binary encoding, which begins with Terms.
-func (r *Redemption) Code(c *codec.Codec) {
-	r.Terms.Code(c)
-	r.Anchor.Code(c)
+// Transcode implements the binary encoding, which begins with Terms.
+func (r *Redemption) Transcode(c *codec.Codec) {
+	r.Terms.Transcode(c)
+	r.Anchor.Transcode(c)
 	c.Fields(34).Uint16(&r.Index).Array32((*[32]byte)(&r.Token)).End()
 	c.Bool(&r.Final)
 }

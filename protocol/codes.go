@@ -156,8 +156,8 @@ func (e *Error) RetryAfter() time.Duration {
 // Type implements Message.
 func (*Error) Type() Type { return TypeError }
 
-// Code implements Message.
-func (e *Error) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (e *Error) Transcode(c *codec.Codec) {
 	c.Uint8((*uint8)(&e.Reason))
 	c.Uint32(&e.RetryAfterMillis)
 	c.String("message", &e.Message, MaxErrorLength)

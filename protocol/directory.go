@@ -12,7 +12,7 @@ const (
 	ConnectPath = "/v1/connect"
 	// DirectoryPath serves the Directory as JSON.
 	DirectoryPath = "/v1/directory"
-	// BinaryDirectoryPath serves the Directory in the encoding of its Code method,
+	// BinaryDirectoryPath serves the Directory in the encoding of its Transcode method,
 	// for clients that link no JSON decoder.
 	BinaryDirectoryPath = DirectoryPath + "?format=binary"
 )
@@ -43,8 +43,8 @@ func (NoWidths) MarshalJSON() ([]byte, error) { return []byte("[]"), nil }
 // UnmarshalJSON implements json.Unmarshaler.
 func (*NoWidths) UnmarshalJSON([]byte) error { return nil }
 
-// Code implements the binary encoding.
-func (NoWidths) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (NoWidths) Transcode(c *codec.Codec) {
 	const maxCount = 4096
 	for range c.Length("widths", 0, maxCount) {
 		c.String("title", new(string), MaxTitleLength)
@@ -52,8 +52,8 @@ func (NoWidths) Code(c *codec.Codec) {
 	}
 }
 
-// Code implements the binary encoding.
-func (d *Directory) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (d *Directory) Transcode(c *codec.Codec) {
 	c.Uint16(&d.Version)
 	if d.Version != Version {
 		c.Fail(fmt.Errorf("%w: directory has version %d, expected %d", codec.ErrInvalid, d.Version, Version))
@@ -61,5 +61,5 @@ func (d *Directory) Code(c *codec.Codec) {
 	for index := range codec.List(c, "gateways", &d.Gateways, MaxDirectoryGateways) {
 		c.String("gateway address", &d.Gateways[index], MaxAddressLength)
 	}
-	d.Widths.Code(c)
+	d.Widths.Transcode(c)
 }

@@ -37,8 +37,8 @@ type StartSession struct{}
 // Type implements Message.
 func (*StartSession) Type() Type { return TypeStartSession }
 
-// Code implements Message.
-func (*StartSession) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*StartSession) Transcode(*codec.Codec) {}
 
 // SessionStarted answers StartSession. The first sequence of a session is 1.
 type SessionStarted struct {
@@ -49,10 +49,10 @@ type SessionStarted struct {
 // Type implements Message.
 func (*SessionStarted) Type() Type { return TypeSessionStarted }
 
-// Code implements Message.
-func (m *SessionStarted) Code(c *codec.Codec) {
-	m.Session.Code(c)
-	m.Balance.Code(c)
+// Transcode implements Message.
+func (m *SessionStarted) Transcode(c *codec.Codec) {
+	m.Session.Transcode(c)
+	m.Balance.Transcode(c)
 }
 
 // Open asks for commitments on chains. A session has one Open or Spend in
@@ -79,15 +79,15 @@ type ChainRequest struct {
 // Type implements Message.
 func (*Open) Type() Type { return TypeOpen }
 
-// Code implements Message.
-func (m *Open) Code(c *codec.Codec) {
-	m.Session.Code(c)
+// Transcode implements Message.
+func (m *Open) Transcode(c *codec.Codec) {
+	m.Session.Transcode(c)
 	c.Uint32(&m.Sequence)
 	c.Bool(&m.UseCash)
 	c.Bool(&m.Urgent)
 	for index := range codec.List(c, "chains", &m.Chains, MaxChainsPerOpen) {
 		chain := &m.Chains[index]
-		chain.Payee.Code(c)
+		chain.Payee.Transcode(c)
 		c.Fields(34).Array32((*[32]byte)(&chain.Root)).Uint16(&chain.Length).End()
 	}
 }
@@ -107,16 +107,16 @@ type OpenResult struct {
 // Type implements Message.
 func (*Opened) Type() Type { return TypeOpened }
 
-// Code implements Message.
-func (m *Opened) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Opened) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "results", &m.Results, MaxChainsPerOpen) {
 		result := &m.Results[index]
 		c.Uint8((*uint8)(&result.Code))
 		if result.Code == CodeOK {
-			result.Commitment.Code(c)
+			result.Commitment.Transcode(c)
 		}
 	}
-	m.Balance.Code(c)
+	m.Balance.Transcode(c)
 }
 
 // Redeem submits redemptions that all have the same payee account. The sender
@@ -131,11 +131,11 @@ type Redeem struct {
 // Type implements Message.
 func (*Redeem) Type() Type { return TypeRedeem }
 
-// Code implements Message.
-func (m *Redeem) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Redeem) Transcode(c *codec.Codec) {
 	c.Uint16(&m.Shard)
 	for index := range codec.List(c, "redemptions", &m.Redemptions, MaxRedemptionsPerRedeem) {
-		m.Redemptions[index].Code(c)
+		m.Redemptions[index].Transcode(c)
 	}
 }
 
@@ -160,15 +160,15 @@ type RedeemResult struct {
 // Type implements Message.
 func (*Redeemed) Type() Type { return TypeRedeemed }
 
-// Code implements Message.
-func (m *Redeemed) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Redeemed) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "results", &m.Results, MaxRedemptionsPerRedeem) {
 		result := &m.Results[index]
 		c.Fields(19).Uint8((*uint8)(&result.Code)).Uint16(&result.CreditedCount).Array16((*[16]byte)(&result.ReceiptTag)).End()
 	}
 	c.Bool(&m.HasBalance)
 	if m.HasBalance {
-		m.Balance.Code(c)
+		m.Balance.Transcode(c)
 	}
 }
 
@@ -178,8 +178,8 @@ type GetBalance struct{}
 // Type implements Message.
 func (*GetBalance) Type() Type { return TypeGetBalance }
 
-// Code implements Message.
-func (*GetBalance) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*GetBalance) Transcode(*codec.Codec) {}
 
 // Balance is the state of an account, in micro-credits. It answers GetBalance
 // and is part of the other replies.
@@ -197,8 +197,8 @@ type Balance struct {
 // Type implements Message.
 func (*Balance) Type() Type { return TypeBalance }
 
-// Code implements Message.
-func (m *Balance) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Balance) Transcode(c *codec.Codec) {
 	c.Fields(48).Int64(&m.Cash).Int64(&m.Allowance).Int64(&m.Promo).Int64(&m.Escrow).Int64(&m.Debt).Int64(&m.Earned).End()
 }
 
@@ -246,9 +246,9 @@ type Spend struct {
 // Type implements Message.
 func (*Spend) Type() Type { return TypeSpend }
 
-// Code implements Message.
-func (m *Spend) Code(c *codec.Codec) {
-	m.Session.Code(c)
+// Transcode implements Message.
+func (m *Spend) Transcode(c *codec.Codec) {
+	m.Session.Transcode(c)
 	c.Uint32(&m.Sequence)
 	c.Uint8((*uint8)(&m.Purpose))
 	c.Int64(&m.Amount)
@@ -263,8 +263,8 @@ type Spent struct {
 // Type implements Message.
 func (*Spent) Type() Type { return TypeSpent }
 
-// Code implements Message.
-func (m *Spent) Code(c *codec.Codec) {
-	m.Entitlement.Code(c)
-	m.Balance.Code(c)
+// Transcode implements Message.
+func (m *Spent) Transcode(c *codec.Codec) {
+	m.Entitlement.Transcode(c)
+	m.Balance.Transcode(c)
 }

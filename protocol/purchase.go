@@ -11,8 +11,8 @@ type GetEntitlement struct{}
 // Type implements Message.
 func (*GetEntitlement) Type() Type { return TypeGetEntitlement }
 
-// Code implements Message.
-func (*GetEntitlement) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*GetEntitlement) Transcode(*codec.Codec) {}
 
 // EntitlementState answers GetEntitlement. Amounts are in micro-credits.
 type EntitlementState struct {
@@ -32,11 +32,11 @@ type EntitlementState struct {
 // Type implements Message.
 func (*EntitlementState) Type() Type { return TypeEntitlementState }
 
-// Code implements Message.
-func (m *EntitlementState) Code(c *codec.Codec) {
-	m.Entitlement.Code(c)
+// Transcode implements Message.
+func (m *EntitlementState) Transcode(c *codec.Codec) {
+	m.Entitlement.Transcode(c)
 	c.Fields(28).Int64(&m.ExpiresAt).Uint32(&m.QualityPrice).Int64(&m.BillAmount).Int64(&m.BillSpent).End()
-	m.Balance.Code(c)
+	m.Balance.Transcode(c)
 }
 
 // BuildPurchase returns a Purchase that succeeds only while m still describes
@@ -63,9 +63,9 @@ type Purchase struct {
 // Type implements Message.
 func (*Purchase) Type() Type { return TypePurchase }
 
-// Code implements Message.
-func (m *Purchase) Code(c *codec.Codec) {
-	m.Session.Code(c)
+// Transcode implements Message.
+func (m *Purchase) Transcode(c *codec.Codec) {
+	m.Session.Transcode(c)
 	c.Fields(33).Uint32(&m.Sequence).Uint8((*uint8)(&m.Purpose)).Int64(&m.Amount).
 		Uint32(&m.QualityPrice).Int64(&m.ExpiresAt).Int64(&m.BillSpent).End()
 }
@@ -76,5 +76,5 @@ type Purchased Spent
 // Type implements Message.
 func (*Purchased) Type() Type { return TypePurchased }
 
-// Code implements Message.
-func (m *Purchased) Code(c *codec.Codec) { (*Spent)(m).Code(c) }
+// Transcode implements Message.
+func (m *Purchased) Transcode(c *codec.Codec) { (*Spent)(m).Transcode(c) }

@@ -30,13 +30,13 @@ type RetireHandles struct {
 // Type implements Message.
 func (*RetireHandles) Type() Type { return TypeRetireHandles }
 
-// Code implements Message.
-func (m *RetireHandles) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *RetireHandles) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "nonces", &m.Nonces, MaxRetiredNonces) {
 		c.Array(m.Nonces[index][:])
 	}
 	for index := range codec.List(c, "kept", &m.Kept, MaxKeptChains) {
-		m.Kept[index].Code(c)
+		m.Kept[index].Transcode(c)
 	}
 }
 
@@ -46,8 +46,8 @@ type HandlesRetired struct{}
 // Type implements Message.
 func (*HandlesRetired) Type() Type { return TypeHandlesRetired }
 
-// Code implements Message.
-func (*HandlesRetired) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*HandlesRetired) Transcode(*codec.Codec) {}
 
 // TypeReleaseOpen is the type of ReleaseOpen, which a gateway handles itself.
 const TypeReleaseOpen Type = 28
@@ -63,9 +63,9 @@ type ReleaseOpen struct {
 // Type implements Message.
 func (*ReleaseOpen) Type() Type { return TypeReleaseOpen }
 
-// Code implements Message.
-func (m *ReleaseOpen) Code(c *codec.Codec) {
-	m.Open.Code(c)
+// Transcode implements Message.
+func (m *ReleaseOpen) Transcode(c *codec.Codec) {
+	m.Open.Transcode(c)
 	for index := range codec.List(c, "peers", &m.Peers, MaxChainsPerOpen) {
 		c.Uint64((*uint64)(&m.Peers[index]))
 	}

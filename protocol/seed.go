@@ -20,8 +20,8 @@ type FindSeedRange struct {
 // Type implements Message.
 func (*FindSeedRange) Type() Type { return TypeFindSeedRange }
 
-// Code implements Message.
-func (m *FindSeedRange) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *FindSeedRange) Transcode(c *codec.Codec) {
 	c.Uint32(&m.SpareKbps)
 	c.Uint16(&m.OnlineSeconds)
 	c.Uint16(&m.MaxChunkCount)
@@ -38,8 +38,8 @@ type SeedRange struct {
 // Type implements Message.
 func (*SeedRange) Type() Type { return TypeSeedRange }
 
-// Code implements Message.
-func (m *SeedRange) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *SeedRange) Transcode(c *codec.Codec) {
 	c.String("title", &m.Title, MaxTitleLength)
 	c.Uint16(&m.Rendition)
 	c.Uint32(&m.FirstChunk)

@@ -54,8 +54,8 @@ type Hello struct {
 // Type implements Message.
 func (*Hello) Type() Type { return TypeHello }
 
-// Code implements Message.
-func (m *Hello) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Hello) Transcode(c *codec.Codec) {
 	c.Uint16(&m.Version)
 	c.String("login token", &m.LoginToken, MaxLoginTokenSize)
 }
@@ -72,11 +72,11 @@ type Welcome struct {
 // Type implements Message.
 func (*Welcome) Type() Type { return TypeWelcome }
 
-// Code implements Message.
-func (m *Welcome) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Welcome) Transcode(c *codec.Codec) {
 	c.Array(m.Account[:])
 	c.Bool(&m.PeersEnabled)
-	m.Parameters.Code(c)
+	m.Parameters.Transcode(c)
 }
 
 // Parameters are the cluster settings with which a payee checks a commitment.
@@ -106,8 +106,8 @@ func (p *Parameters) FindPublicKey(id uint16) ed25519.PublicKey {
 	return nil
 }
 
-// Code implements the binary encoding.
-func (p *Parameters) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (p *Parameters) Transcode(c *codec.Codec) {
 	c.Uint16(&p.ShardCount)
 	c.Uint32(&p.Price)
 	c.Uint32(&p.Fee)
@@ -151,8 +151,8 @@ type Announce struct {
 // Type implements Message.
 func (*Announce) Type() Type { return TypeAnnounce }
 
-// Code implements Message.
-func (m *Announce) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Announce) Transcode(c *codec.Codec) {
 	c.String("title", &m.Title, MaxTitleLength)
 	c.Uint16(&m.Rendition)
 	c.Uint32(&m.Position)
@@ -165,7 +165,7 @@ func (m *Announce) Code(c *codec.Codec) {
 	c.Array(m.Nonce[:])
 	c.Bool(&m.Premium)
 	if m.Premium {
-		m.Entitlement.Code(c)
+		m.Entitlement.Transcode(c)
 	}
 }
 
@@ -175,8 +175,8 @@ type FindPeers struct{ Count uint8 }
 // Type implements Message.
 func (*FindPeers) Type() Type { return TypeFindPeers }
 
-// Code implements Message.
-func (m *FindPeers) Code(c *codec.Codec) { c.Uint8(&m.Count) }
+// Transcode implements Message.
+func (m *FindPeers) Transcode(c *codec.Codec) { c.Uint8(&m.Count) }
 
 // PeerID addresses one connection of one gateway process. It is not reused for
 // millions of connections.
@@ -200,12 +200,12 @@ type Peers struct{ Candidates []Candidate }
 // Type implements Message.
 func (*Peers) Type() Type { return TypePeers }
 
-// Code implements Message.
-func (m *Peers) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Peers) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "candidates", &m.Candidates, MaxPeersPerReply) {
 		candidate := &m.Candidates[index]
 		c.Uint64((*uint64)(&candidate.Peer))
-		candidate.Handle.Code(c)
+		candidate.Handle.Transcode(c)
 		c.Uint32(&candidate.Position)
 		c.Uint32(&candidate.SpareKbps)
 		c.Uint8(&candidate.Transports)
@@ -241,8 +241,8 @@ type Signal struct {
 // Type implements Message.
 func (*Signal) Type() Type { return TypeSignal }
 
-// Code implements Message.
-func (m *Signal) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Signal) Transcode(c *codec.Codec) {
 	c.Uint64((*uint64)(&m.Peer))
 	c.Array(m.Account[:])
 	c.Uint8((*uint8)(&m.Kind))
@@ -256,8 +256,8 @@ type Ping struct{}
 // Type implements Message.
 func (*Ping) Type() Type { return TypePing }
 
-// Code implements Message.
-func (*Ping) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*Ping) Transcode(*codec.Codec) {}
 
 // Pong answers Ping. It has no reply.
 type Pong struct{}
@@ -265,8 +265,8 @@ type Pong struct{}
 // Type implements Message.
 func (*Pong) Type() Type { return TypePong }
 
-// Code implements Message.
-func (*Pong) Code(*codec.Codec) {}
+// Transcode implements Message.
+func (*Pong) Transcode(*codec.Codec) {}
 
 // Report carries a player's statistics since its previous Report. It has no
 // reply. The values feed metrics only, since nothing can verify them.
@@ -280,8 +280,8 @@ type Report struct {
 // Type implements Message.
 func (*Report) Type() Type { return TypeReport }
 
-// Code implements Message.
-func (m *Report) Code(c *codec.Codec) {
+// Transcode implements Message.
+func (m *Report) Transcode(c *codec.Codec) {
 	c.Uint32(&m.PeerKiB)
 	c.Uint32(&m.OriginKiB)
 	c.Uint32(&m.PlayMillis)

@@ -59,8 +59,8 @@ type Ticket struct {
 	Signature payword.Signature
 }
 
-// Code implements the binary encoding, which ends with Signature.
-func (t *Ticket) Code(c *codec.Codec) {
+// Transcode implements the binary encoding, which ends with Signature.
+func (t *Ticket) Transcode(c *codec.Codec) {
 	c.Array(t.Account[:])
 	c.Array(t.Key[:])
 	c.Array(t.Title[:])
@@ -102,8 +102,8 @@ type IssueTicket struct{ Key PeerKey }
 // Type implements Message.
 func (*IssueTicket) Type() Type { return TypeIssueTicket }
 
-// Code implements Message.
-func (m *IssueTicket) Code(c *codec.Codec) { c.Array(m.Key[:]) }
+// Transcode implements Message.
+func (m *IssueTicket) Transcode(c *codec.Codec) { c.Array(m.Key[:]) }
 
 // TicketIssued answers IssueTicket.
 type TicketIssued struct {
@@ -120,9 +120,9 @@ type TicketIssued struct {
 // Type implements Message.
 func (*TicketIssued) Type() Type { return TypeTicketIssued }
 
-// Code implements Message.
-func (m *TicketIssued) Code(c *codec.Codec) {
-	m.Ticket.Code(c)
+// Transcode implements Message.
+func (m *TicketIssued) Transcode(c *codec.Codec) {
+	m.Ticket.Transcode(c)
 	c.Int64(&m.IssuedAt)
 	c.Uint64((*uint64)(&m.Peer))
 	for index := range codec.List(c, "ticket keys", &m.Keys, MaxTicketKeys) {

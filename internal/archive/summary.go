@@ -41,7 +41,7 @@ type summaryRecord struct {
 // summaryHeader holds the cursor of the last entry that the file includes.
 type summaryHeader struct{ cursor Cursor }
 
-func (h *summaryHeader) Code(c *codec.Codec) {
+func (h *summaryHeader) Transcode(c *codec.Codec) {
 	magic := []byte(summaryMagic)
 	if c.Array(magic); string(magic) != summaryMagic {
 		c.Fail(fmt.Errorf("%w: magic is %q, expected %q", codec.ErrInvalid, magic, summaryMagic))
@@ -56,7 +56,7 @@ type summaryRow struct {
 	checksum uint32
 }
 
-func (r *summaryRow) Code(c *codec.Codec) {
+func (r *summaryRow) Transcode(c *codec.Codec) {
 	c.Array(r.account[:])
 	t := &r.totals
 	for _, amount := range []*int64{&t.Deposited, &t.Paid, &t.Refunded, &t.Earned, &t.Fees, &t.SpentQuality, &t.SpentBill, &t.ChargedBack, &t.Unitemized} {

@@ -24,7 +24,7 @@ func proposeStartSession(p *proposal, r *request) {
 }
 
 func encodeSessionStarted(_ *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
-	(&protocol.SessionStarted{Session: result.Session, Balance: result.Balance}).Code(c)
+	(&protocol.SessionStarted{Session: result.Session, Balance: result.Balance}).Transcode(c)
 	return nil
 }
 
@@ -34,7 +34,7 @@ func decodeAccountRead(p *proposal, r *request, c *codec.Codec) (demand, *protoc
 }
 
 func encodeBalance(_ *worker, p *proposal, r *request, _ *ledger.Result, c *codec.Codec) *protocol.Error {
-	p.reads[r.first].state.Balance.Code(c)
+	p.reads[r.first].state.Balance.Transcode(c)
 	return nil
 }
 
@@ -48,20 +48,20 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 	if now, isAgreed := w.broker.clock.read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
 		state.Entitlement, failure = w.signEntitlement(r.account, state.ExpiresAt, p.tariff.KeyID)
 	}
-	state.Code(c)
+	state.Transcode(c)
 	return failure
 }
 
 func decodeSpend(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var spend protocol.Spend
-	spend.Code(c)
+	spend.Transcode(c)
 	p.addOperation(r, op.Request{Operation: ledger.NewSpend(r.account, &spend)})
 	return normalDemand, p.finishDecoding(r, c, &r.account)
 }
 
 func decodePurchase(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var purchase protocol.Purchase
-	purchase.Code(c)
+	purchase.Transcode(c)
 	p.addOperation(r, op.Request{Operation: ledger.NewPurchase(r.account, &purchase)})
 	return normalDemand, p.finishDecoding(r, c, &r.account)
 }
@@ -72,7 +72,7 @@ func encodeSpent(w *worker, _ *proposal, r *request, result *ledger.Result, c *c
 	if result.ExpiresAt != 0 {
 		spent.Entitlement, failure = w.signEntitlement(r.account, result.ExpiresAt, result.Tariff.KeyID)
 	}
-	spent.Code(c)
+	spent.Transcode(c)
 	return failure
 }
 

@@ -15,7 +15,7 @@ func decodeOpen(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Erro
 	// The list is decoded directly into the spare capacity of p.chains.
 	p.chains = slices.Grow(p.chains, protocol.MaxChainsPerOpen)
 	open := protocol.Open{Chains: p.chains[len(p.chains):]}
-	open.Code(c)
+	open.Transcode(c)
 	if failure := p.finishDecoding(r, c, &r.account); failure != nil {
 		return demand{}, failure
 	}
@@ -49,6 +49,6 @@ func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *
 		}
 		w.counts.chains[opened.Code]++
 	}
-	w.opened.Code(c)
+	w.opened.Transcode(c)
 	return nil
 }

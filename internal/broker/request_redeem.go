@@ -19,7 +19,7 @@ var redeemDefinition = new(op.Redeem).Definition()
 func decodeRedeem(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	p.redemptions = slices.Grow(p.redemptions, protocol.MaxRedemptionsPerRedeem)
 	redeem := protocol.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
-	redeem.Code(c)
+	redeem.Transcode(c)
 	var payee *payword.AccountID
 	if len(redeem.Redemptions) > 0 {
 		payee = &redeem.Redemptions[0].Terms.Payee.Account
@@ -112,6 +112,6 @@ func encodeRedeemed(w *worker, p *proposal, r *request, result *ledger.Result, c
 	if result != nil && r.fromPayee {
 		redeemed.HasBalance, redeemed.Balance = true, result.Balance
 	}
-	redeemed.Code(c)
+	redeemed.Transcode(c)
 	return nil
 }

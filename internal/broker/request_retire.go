@@ -70,7 +70,7 @@ func (t *retirementTable) permitsPayerFinal(terms *payword.Terms) bool {
 // redemptions of the same proposal. It is answered as a read.
 func decodeRetireHandles(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var retirement protocol.RetireHandles
-	retirement.Code(c)
+	retirement.Transcode(c)
 	if failure := p.finishDecoding(r, c, &r.account); failure != nil {
 		return demand{}, failure
 	}

@@ -46,7 +46,7 @@ func (b *broker) callShard(ctx context.Context, shard uint16, operation op.Opera
 
 func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var request op.Request
-	request.Code(c)
+	request.Transcode(c)
 	if c.Err() == nil {
 		// Its sender has seen every member support op.Version2.
 		p.pipeline.broker.canUpgrade.Store(true)
@@ -56,7 +56,7 @@ func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *pro
 
 func decodeCommand(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var command op.Command
-	command.Code(c)
+	command.Transcode(c)
 	return p.acceptServiceRequest(r, c, op.Request{Operation: command.BuildOperation(r.account)})
 }
 
@@ -97,6 +97,6 @@ func encodeOutcome(_ *worker, p *proposal, r *request, result *ledger.Result, c 
 		}
 	}
 	outcome := result.BuildOutcome()
-	outcome.Code(c)
+	outcome.Transcode(c)
 	return nil
 }

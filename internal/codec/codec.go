@@ -1,8 +1,8 @@
 // Package codec implements the little-endian binary encoding that all chunkpay
-// formats share. A type lists its fields once, in a Code method, and the same
+// formats share. A type lists its fields once, in a Transcode method, and the same
 // method both encodes and decodes, so the two directions cannot disagree.
 //
-// Hot paths keep a Codec on the stack and call Code directly, which allocates
+// Hot paths keep a Codec on the stack and call Transcode directly, which allocates
 // nothing; Append and Decode are the shorter form for other callers.
 package codec
 
@@ -22,8 +22,8 @@ var (
 
 // Value is a type with a binary encoding.
 type Value interface {
-	// Code passes each field to c, in encoding order.
-	Code(c *Codec)
+	// Transcode passes each field to c, in encoding order.
+	Transcode(c *Codec)
 }
 
 // Codec is an encoder or a decoder. After the first error, a decoder leaves
@@ -47,14 +47,14 @@ func NewDecoder(input []byte) Codec { return Codec{buffer: input, decoding: true
 // Append appends the encoding of value to output.
 func Append(output []byte, value Value) []byte {
 	c := NewEncoder(output)
-	value.Code(&c)
+	value.Transcode(&c)
 	return c.buffer
 }
 
 // Decode decodes all of input into value.
 func Decode(input []byte, value Value) error {
 	c := NewDecoder(input)
-	value.Code(&c)
+	value.Transcode(&c)
 	return c.Finish()
 }
 

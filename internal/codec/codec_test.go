@@ -19,7 +19,7 @@ type record struct {
 	list    []uint16
 }
 
-func (r *record) Code(c *codec.Codec) {
+func (r *record) Transcode(c *codec.Codec) {
 	c.Bool(&r.flag)
 	c.Int64(&r.signed)
 	c.Uint32(&r.count)

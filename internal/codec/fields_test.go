@@ -21,7 +21,7 @@ type fixedRecord struct {
 
 const fixedRecordSize = 79
 
-func (r *fixedRecord) Code(c *codec.Codec) {
+func (r *fixedRecord) Transcode(c *codec.Codec) {
 	c.Fields(fixedRecordSize).Uint8(&r.uint8).Uint16(&r.uint16).Uint32(&r.uint32).Uint64(&r.uint64).Int64(&r.int64).
 		Array8(&r.array8).Array16(&r.array16).Array32(&r.array32).End()
 }

@@ -26,8 +26,8 @@ type Record struct {
 	Entry        []byte
 }
 
-// Code implements the binary encoding.
-func (r *Record) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (r *Record) Transcode(c *codec.Codec) {
 	c.Uint16(&r.Position.Generation)
 	c.Uint64(&r.Position.EntryCount)
 	c.Uint64(&r.Position.Hash)
@@ -44,7 +44,7 @@ func (r *Record) Follows(position ledger.Position) bool {
 // after it. The record's entry aliases data.
 func ParseRecord(data []byte) (record Record, rest []byte, err error) {
 	c := codec.NewDecoder(data)
-	if record.Code(&c); c.Err() != nil {
+	if record.Transcode(&c); c.Err() != nil {
 		return Record{}, nil, fmt.Errorf("feed record: %w", c.Err())
 	}
 	if ledger.HashEntry(record.PreviousHash, record.Entry) != record.Position.Hash {

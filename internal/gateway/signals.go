@@ -17,7 +17,7 @@ const maxSignalBacklog = 2 * protocol.MaxFrameSize
 func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var relay wire.Relay
 	signal, decoder := &relay.Signal, codec.NewDecoder(message.Body())
-	signal.Code(&decoder)
+	signal.Transcode(&decoder)
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeSignal, decoder.Finish()); refusal != nil {
 		return refusal
 	}
@@ -102,6 +102,6 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
 	h.metrics.signals[min(signal.Kind, protocol.SignalGone)].Inc()
 	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypeSignal, 0))
-	signal.Code(&encoder)
+	signal.Transcode(&encoder)
 	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
 }

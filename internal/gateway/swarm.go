@@ -37,7 +37,7 @@ func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.E
 	m := &v.membership
 	announce := protocol.Announce{Title: m.announce.Title}
 	decoder := codec.NewDecoder(message.Body())
-	announce.Code(&decoder)
+	announce.Transcode(&decoder)
 	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
 	if refusal == nil && announce.Title != "" {
 		refusal = h.checkAccess(v, &announce)
@@ -106,7 +106,7 @@ func (v *viewer) checkMembership() *protocol.Error {
 func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.FindPeers
 	decoder := codec.NewDecoder(message.Body())
-	request.Code(&decoder)
+	request.Transcode(&decoder)
 	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
 		return refusal
 	}
@@ -119,7 +119,7 @@ func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.
 func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var report protocol.Report
 	decoder := codec.NewDecoder(message.Body())
-	report.Code(&decoder)
+	report.Transcode(&decoder)
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
 		return refusal
 	}

@@ -150,7 +150,7 @@ func (h *hub) syncMember(v *viewer) {
 	}
 	item := wire.BeginItem(h.scratch[:0], v.peer)
 	encoder := codec.NewEncoder(protocol.BeginMessage(item, wire.TypeMember, 0))
-	state.Code(&encoder)
+	state.Transcode(&encoder)
 	h.scratch = protocol.FinishMessage(encoder.Buffer(), len(item))
 	m.tracker.Send(h.scratch, false)
 }

@@ -51,7 +51,7 @@ type DayPayments struct {
 	Earned, Fees int64
 }
 
-func (p *DayPayments) code(c *codec.Codec) {
+func (p *DayPayments) transcode(c *codec.Codec) {
 	c.Varint(&p.Day)
 	c.Varint(&p.TokenCount)
 	c.Varint(&p.Earned)

@@ -46,12 +46,12 @@ type fileHeader struct {
 	bucketCount uint64
 }
 
-func (h *fileHeader) Code(c *codec.Codec) {
+func (h *fileHeader) Transcode(c *codec.Codec) {
 	magic := []byte(fileMagic)
 	if c.Array(magic); string(magic) != fileMagic {
 		c.Fail(fmt.Errorf("%w: magic is %q, expected %q", codec.ErrInvalid, magic, fileMagic))
 	}
-	h.segment.Code(c)
+	h.segment.Transcode(c)
 	if c.Uint64(&h.bucketCount); c.Decoding() && h.bucketCount == 0 {
 		c.Fail(fmt.Errorf("%w: bucket count is 0", codec.ErrInvalid))
 	}
@@ -75,7 +75,7 @@ func EncodeFile(segment Segment, records []Record) []byte {
 		setOffset(index)
 		start, c := len(data), codec.NewEncoder(data)
 		for _, record := range bucket {
-			record.Code(&c)
+			record.Transcode(&c)
 		}
 		data = appendChecksum(c.Buffer(), start, uint64(index))
 	}
@@ -133,7 +133,7 @@ func (f *fileReader) appendBucket(records []Record, bucket uint64) ([]Record, er
 	}
 	for c := codec.NewDecoder(data); err == nil && len(c.Buffer()) > 0; err = c.Err() {
 		records = append(records, Record{})
-		records[len(records)-1].Code(&c)
+		records[len(records)-1].Transcode(&c)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("bucket %d: %w", bucket, err)

@@ -20,7 +20,7 @@ type itemLog struct {
 func (l *itemLog) add(account payword.AccountID, item *Item) {
 	var buffer [256]byte
 	encoder := codec.NewEncoder(buffer[:0])
-	item.code(&encoder)
+	item.transcode(&encoder)
 	encoded, c := encoder.Buffer(), codec.NewEncoder(append(l.data, account[:]...))
 	c.Bytes("item", &encoded, math.MaxInt32)
 	l.data, l.count = c.Buffer(), l.count+1
@@ -38,7 +38,7 @@ func (l itemLog) listItems(isSelected func(payword.AccountID) bool) iter.Seq2[pa
 			if c.Bytes("item", &encoded, math.MaxInt32); isSelected(account) {
 				var item Item
 				decoder := codec.NewDecoder(encoded)
-				if item.code(&decoder); !yield(account, item) {
+				if item.transcode(&decoder); !yield(account, item) {
 					return
 				}
 			}

@@ -36,7 +36,7 @@ func (t *ChainTotals) add(other *ChainTotals) {
 	t.Fees += other.Fees
 }
 
-func (t *ChainTotals) code(c *codec.Codec) {
+func (t *ChainTotals) transcode(c *codec.Codec) {
 	c.Varint(&t.Paid)
 	c.Varint(&t.Refunded)
 	c.Varint(&t.Earned)
@@ -65,7 +65,7 @@ func (i *Item) BuildEvent(account payword.AccountID) ledger.Event {
 	return ledger.Event{Kind: i.Kind, TimeMillis: i.TimeMillis, Account: account, Class: i.Class, Amount: i.Amount, Seconds: i.Seconds, Reference: i.Reference, Operator: i.Operator}
 }
 
-func (i *Item) code(c *codec.Codec) {
+func (i *Item) transcode(c *codec.Codec) {
 	c.Uint64(&i.EntryCount)
 	c.Int64(&i.TimeMillis)
 	c.String("kind", (*string)(&i.Kind), math.MaxUint8)
@@ -91,15 +91,15 @@ type Record struct {
 	Deliveries []op.Delivery
 }
 
-// Code implements the binary encoding.
-func (r *Record) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (r *Record) Transcode(c *codec.Codec) {
 	c.Array(r.Account[:])
 	c.Varint(&r.ClosingTotal)
-	r.Chains.code(c)
+	r.Chains.transcode(c)
 	for index := range codec.List(c, "items", &r.Items, math.MaxInt32) {
-		r.Items[index].code(c)
+		r.Items[index].transcode(c)
 	}
-	op.CodeDeliveries(c, &r.Deliveries)
+	op.TranscodeDeliveries(c, &r.Deliveries)
 }
 
 // SumBalance returns an account's total: all classes plus escrow, less debt.

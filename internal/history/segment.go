@@ -25,10 +25,10 @@ type Segment struct {
 	EndMillis   int64 `json:"end_ms"`
 }
 
-// Code implements the binary encoding.
-func (s *Segment) Code(c *codec.Codec) {
-	s.Start.Code(c)
-	s.End.Code(c)
+// Transcode implements the binary encoding.
+func (s *Segment) Transcode(c *codec.Codec) {
+	s.Start.Transcode(c)
+	s.End.Transcode(c)
 	c.Int64(&s.StartMillis)
 	c.Int64(&s.EndMillis)
 }

@@ -110,13 +110,13 @@ func (t *trailer) decode(data []byte) error {
 	return codec.Decode(content, t)
 }
 
-// Code encodes all but the memory images.
-func (t *trailer) Code(c *codec.Codec) {
+// Transcode encodes all but the memory images.
+func (t *trailer) Transcode(c *codec.Codec) {
 	catalog := &t.catalog
 	for index := range codec.List(c, "segments", &catalog.Closed, math.MaxInt32) {
-		catalog.Closed[index].Code(c)
+		catalog.Closed[index].Transcode(c)
 	}
-	catalog.Open.Code(c)
+	catalog.Open.Transcode(c)
 	for index := range codec.List(c, "erasures", &catalog.Erasures, math.MaxInt32) {
 		c.Array(catalog.Erasures[index].Account[:])
 		c.Uint64(&catalog.Erasures[index].EntryCount)
@@ -125,18 +125,18 @@ func (t *trailer) Code(c *codec.Codec) {
 		loss := &catalog.Losses[index]
 		c.Uint16(&loss.Shard)
 		c.Uint16(&loss.Generation)
-		codeTime(c, &loss.LostAfter)
-		codeTime(c, &loss.ResumedAt)
+		transcodeTime(c, &loss.LostAfter)
+		transcodeTime(c, &loss.ResumedAt)
 	}
 	for index := range codec.List(c, "days", &catalog.Payments, math.MaxInt32) {
-		catalog.Payments[index].code(c)
+		catalog.Payments[index].transcode(c)
 	}
-	t.payments.code(c)
-	op.CodeDeliveries(c, &t.deliveries)
+	t.payments.transcode(c)
+	op.TranscodeDeliveries(c, &t.deliveries)
 	c.Uint32(&t.items.count)
 }
 
-func codeTime(c *codec.Codec, value *time.Time) {
+func transcodeTime(c *codec.Codec, value *time.Time) {
 	millis := value.UnixMilli()
 	if c.Int64(&millis); c.Decoding() {
 		*value = convertMillis(millis)

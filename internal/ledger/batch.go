@@ -69,7 +69,7 @@ func (b *Batch) Finish(now time.Time, tariff Tariff) []byte {
 	entry := b.encoder.Buffer()
 	header := entryHeader{version: entryVersion, wallMillis: now.UnixMilli(), tariff: tariff}
 	c := codec.NewEncoder(entry[:0])
-	header.code(&c)
+	header.transcode(&c)
 	b.digestInputs.Reset(len(b.pendingDigests), singleOpenRequestSize)
 	for index := range b.pendingDigests {
 		copy(b.digestInputs.Message(index), b.pendingDigests[index].request[:])
@@ -110,7 +110,7 @@ func (b *Batch) AppendRequest(request *op.Request) {
 	}
 	if len(text.text) > 0 {
 		c := codec.NewEncoder(b.texts)
-		text.code(&c)
+		text.transcode(&c)
 		b.texts = c.Buffer()
 	}
 	b.Append(operation)
@@ -136,7 +136,7 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 	c.Bool(&request.UseCash)
 	for index := range request.Chains {
 		chain := &request.Chains[index]
-		chain.Payee.Code(&c)
+		chain.Payee.Transcode(&c)
 		c.Array(chain.Root[:])
 		c.Uint16(&chain.Length)
 		open.Chains = append(open.Chains, op.Chain{

@@ -29,13 +29,13 @@ type entryHeader struct {
 	tariff     Tariff
 }
 
-func (h *entryHeader) code(c *codec.Codec) {
+func (h *entryHeader) transcode(c *codec.Codec) {
 	c.Uint8(&h.version)
 	if h.version != entryVersion {
 		c.Fail(fmt.Errorf("%w: entry version %d, expected %d", ErrUnsupportedVersion, h.version, entryVersion))
 	}
 	c.Int64(&h.wallMillis)
-	h.tariff.Code(c)
+	h.tariff.Transcode(c)
 }
 
 // entryText is the name or the note of one operation of an entry.
@@ -44,7 +44,7 @@ type entryText struct {
 	text           []byte
 }
 
-func (t *entryText) code(c *codec.Codec) {
+func (t *entryText) transcode(c *codec.Codec) {
 	c.Uint32(&t.operationIndex)
 	c.Bytes("text", &t.text, math.MaxInt32)
 }
@@ -111,11 +111,11 @@ func (e *decodedEntry) decode(data []byte) error {
 	texts, rest := splitTexts(data)
 	c := &e.decoder
 	for *c = codec.NewDecoder(texts); len(c.Buffer()) > 0; {
-		extendArena(&e.texts, 1)[0].code(c)
+		extendArena(&e.texts, 1)[0].transcode(c)
 	}
 	if c.Err() == nil {
 		*c = codec.NewDecoder(rest)
-		e.code(c)
+		e.transcode(c)
 	}
 	for len(c.Buffer()) > 0 {
 		if definition := op.DecodeKind(c); definition != nil {
@@ -123,7 +123,7 @@ func (e *decodedEntry) decode(data []byte) error {
 				extendArena(&e.pools, missingCount)
 			}
 			operation := e.pools[definition.Kind].takeOperation(definition)
-			operation.Code(c)
+			operation.Transcode(c)
 			e.operations = append(e.operations, operation)
 		}
 	}

@@ -19,8 +19,8 @@ type Position struct {
 	Hash uint64 `json:"hash,string"`
 }
 
-// Code implements the binary encoding.
-func (p *Position) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (p *Position) Transcode(c *codec.Codec) {
 	c.Fields(18).Uint16(&p.Generation).Uint64(&p.EntryCount).Uint64(&p.Hash).End()
 }
 
@@ -28,7 +28,7 @@ func (p *Position) Code(c *codec.Codec) {
 func ReadEntryTime(entry []byte) (int64, error) {
 	var header entryHeader
 	c := codec.NewDecoder(StripTexts(entry))
-	header.code(&c)
+	header.transcode(&c)
 	return header.wallMillis, c.Err()
 }
 
@@ -106,7 +106,7 @@ func (s *Shard) lacksDependency(operation op.Operation, frontiers []Frontier) bo
 			frontiers[o.Destination].counterparts[s.id].inboxCursor.isBefore(Cursor{o.Generation, o.Offset})
 	case *op.Deliver:
 		message, c := &s.message, codec.NewDecoder(o.Message)
-		if message.code(&c); c.Finish() != nil || message.source >= s.shardCount {
+		if message.transcode(&c); c.Finish() != nil || message.source >= s.shardCount {
 			return false
 		}
 		source := &frontiers[message.source]

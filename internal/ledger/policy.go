@@ -58,8 +58,8 @@ func (t *Tariff) Validate() error {
 	return nil
 }
 
-// Code implements the binary encoding.
-func (t *Tariff) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (t *Tariff) Transcode(c *codec.Codec) {
 	c.Uint32(&t.Price)
 	c.Uint32(&t.Fee)
 	c.Uint32(&t.QualityPrice)
@@ -126,8 +126,8 @@ func (p *Policy) Validate() error {
 	return nil
 }
 
-// Code implements the binary encoding.
-func (p *Policy) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (p *Policy) Transcode(c *codec.Codec) {
 	c.Int64((*int64)(&p.SpendWindow))
 	c.Int64((*int64)(&p.RedemptionWindow))
 	c.Int64((*int64)(&p.EpochDuration))

@@ -46,7 +46,7 @@ type settlementItem struct {
 	kind       itemKind
 }
 
-func codeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int) {
+func transcodeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int) {
 	for index := range codec.List(c, "settlement items", items, limit) {
 		item := &(*items)[index]
 		c.Fields(itemSize).Uint8((*uint8)(&item.kind)).Uint16(&item.generation).Uint64(&item.sequence).Uint32(&item.value).End()
@@ -67,7 +67,7 @@ type settlementMessage struct {
 	items        []settlementItem
 }
 
-func (m *settlementMessage) code(c *codec.Codec) {
+func (m *settlementMessage) transcode(c *codec.Codec) {
 	version := uint8(settlementVersion)
 	c.Uint8(&version)
 	if version != settlementVersion {
@@ -75,13 +75,13 @@ func (m *settlementMessage) code(c *codec.Codec) {
 	}
 	c.Uint16(&m.source)
 	c.Uint16(&m.destination)
-	m.start.Code(c)
+	m.start.Transcode(c)
 	c.Uint64(&m.oldestOffset)
-	codeSettlementItems(c, &m.items, maxItemsPerMessage)
+	transcodeSettlementItems(c, &m.items, maxItemsPerMessage)
 }
 
-// Code implements the binary encoding.
-func (m *Cursor) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (m *Cursor) Transcode(c *codec.Codec) {
 	c.Uint16(&m.Generation)
 	c.Uint64(&m.Offset)
 }
@@ -104,7 +104,7 @@ func (s *Shard) AppendSettlement(output []byte, destination uint16, from Cursor)
 		start: Cursor{Generation: s.generation, Offset: counterpart.outboxOffset + uint64(skipCount)},
 	}
 	c := codec.NewEncoder(output)
-	outgoing.code(&c)
+	outgoing.transcode(&c)
 	return c.Buffer(), len(items)
 }
 
@@ -152,7 +152,7 @@ func (s *Shard) sendItem(destination uint16, item settlementItem) {
 func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Code {
 	message := &s.message
 	c := codec.NewDecoder(delivery.Message)
-	message.code(&c)
+	message.transcode(&c)
 	if c.Finish() != nil || message.destination != s.id || message.source == s.id || message.source >= s.shardCount {
 		return protocol.CodeMalformed
 	}

@@ -41,8 +41,8 @@ func viewBytes[Row any](rows []Row) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*int(unsafe.Sizeof(row)))
 }
 
-// Code implements the encoding of the snapshot's header.
-func (s *state) Code(c *codec.Codec) {
+// Transcode implements the encoding of the snapshot's header.
+func (s *state) Transcode(c *codec.Codec) {
 	c.Uint16(&s.id)
 	c.Uint16(&s.shardCount)
 	c.Uint16(&s.generation)
@@ -50,37 +50,37 @@ func (s *state) Code(c *codec.Codec) {
 	c.Uint64(&s.entryCount)
 	c.Uint64(&s.historyHash)
 	c.Int64(&s.wallMillis)
-	s.policy.Code(c)
+	s.policy.Transcode(c)
 	c.Int64((*int64)(&s.servingTime))
 	c.Int64((*int64)(&s.epochStart))
 	c.Int64((*int64)(&s.epochSealDelay))
-	s.totals.code(c, s.version)
+	s.totals.transcode(c, s.version)
 	for index := range codec.List(c, "closed periods", &s.closedPeriods, math.MaxInt32) {
 		c.Int64(&s.closedPeriods[index].ClosedAtMillis)
-		s.closedPeriods[index].Totals.code(c, s.version)
+		s.closedPeriods[index].Totals.transcode(c, s.version)
 	}
 	c.Uint64(&s.metadataVersion)
 	c.Bytes("metadata", &s.metadata, MaxMetadataSize)
 	c.Uint32(&s.sessionCursor)
 	for index := range codec.List(c, "counterparts", &s.counterparts, MaxShardCount) {
-		s.counterparts[index].code(c)
+		s.counterparts[index].transcode(c)
 	}
 	if s.version >= op.Version2 {
 		c.Fields(24).Uint64(&s.nameRevision).Uint64(&s.erasureCount).Uint64(&s.plainNamesEnd).End()
-		s.codeSpills(c)
+		s.transcodeSpills(c)
 		for index := range codec.List(c, "operators", &s.operators, math.MaxInt32) {
 			c.String("operator", &s.operators[index], math.MaxInt32)
 		}
 	}
 }
 
-func (p *counterpart) code(c *codec.Codec) {
+func (p *counterpart) transcode(c *codec.Codec) {
 	for index := range codec.List(c, "issued generations", &p.issued, math.MaxUint16+1) {
 		issued := &p.issued[index]
 		if c.Decoding() {
 			*issued = newIssuedChains(0)
 		}
-		issued.code(c)
+		issued.transcode(c)
 		c.Uint64(&issued.ended)
 		c.Uint64(&issued.next)
 	}
@@ -89,7 +89,7 @@ func (p *counterpart) code(c *codec.Codec) {
 		if c.Decoding() {
 			*received = newReceivedChains(0)
 		}
-		received.code(c)
+		received.transcode(c)
 		c.Uint16(&received.successor)
 		c.Uint64(&received.survivorCount)
 	}
@@ -99,12 +99,12 @@ func (p *counterpart) code(c *codec.Codec) {
 	} {
 		c.Int64(counter)
 	}
-	codeSettlementItems(c, &p.outbox, math.MaxInt32)
+	transcodeSettlementItems(c, &p.outbox, math.MaxInt32)
 	c.Uint64(&p.outboxOffset)
-	p.inboxCursor.Code(c)
+	p.inboxCursor.Transcode(c)
 }
 
-func (p *sealProgress) code(c *codec.Codec) {
+func (p *sealProgress) transcode(c *codec.Codec) {
 	c.Uint16(&p.generation)
 	c.Uint64(&p.sealed)
 	for index := range codec.List(c, "epochs", &p.epochs, math.MaxInt32) {

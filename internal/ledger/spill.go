@@ -48,7 +48,7 @@ type spillState struct {
 	evictedSpillCount uint32
 }
 
-func (s *spillState) codeSpills(c *codec.Codec) {
+func (s *spillState) transcodeSpills(c *codec.Codec) {
 	for index := range codec.List(c, "spills", &s.spills, math.MaxInt32) {
 		spill := &s.spills[index]
 		c.Uint64(&spill.Checksum)

@@ -82,7 +82,7 @@ func (t *Totals) listCounters(version uint16) []*int64 {
 	return counters
 }
 
-func (t *Totals) code(c *codec.Codec, version uint16) {
+func (t *Totals) transcode(c *codec.Codec, version uint16) {
 	for _, counter := range t.listCounters(version) {
 		c.Int64(counter)
 	}

@@ -14,8 +14,8 @@ type Echo struct{ RequestID uint32 }
 // Type implements protocol.Message.
 func (*Echo) Type() protocol.Type { return TypeEcho }
 
-// Code implements protocol.Message.
-func (m *Echo) Code(c *codec.Codec) { c.Uint32(&m.RequestID) }
+// Transcode implements protocol.Message.
+func (m *Echo) Transcode(c *codec.Codec) { c.Uint32(&m.RequestID) }
 
 // RequestID returns the request ID of the last message.
 func (r *Reader) RequestID() uint32 { return protocol.RawMessage(r.buffer[:]).RequestID() }

@@ -23,8 +23,8 @@ type Envelope struct {
 	Box   []byte
 }
 
-// Code implements the binary encoding.
-func (e *Envelope) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (e *Envelope) Transcode(c *codec.Codec) {
 	c.Array(e.Nonce[:])
 	c.Bytes("box", &e.Box, maxBoxSize)
 }

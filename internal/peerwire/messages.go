@@ -51,8 +51,8 @@ type Interest struct {
 // Type implements protocol.Message.
 func (*Interest) Type() protocol.Type { return TypeInterest }
 
-// Code implements protocol.Message.
-func (m *Interest) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Interest) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Start)
 	c.Uint16(&m.Count)
 }
@@ -68,8 +68,8 @@ type Have struct {
 // Type implements protocol.Message.
 func (*Have) Type() protocol.Type { return TypeHave }
 
-// Code implements protocol.Message.
-func (m *Have) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Have) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Start)
 	c.Bytes("have bitmap", &m.Bitmap, MaxWindowLength/8)
 }
@@ -101,8 +101,8 @@ type Request struct {
 // Type implements protocol.Message.
 func (*Request) Type() protocol.Type { return TypeRequest }
 
-// Code implements protocol.Message.
-func (m *Request) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Request) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint16(&m.TimeoutMillis)
 	c.Uint8(&m.RelayMbps)
@@ -115,8 +115,8 @@ type Piece struct{ Index, Offset, Size uint32 }
 // Type implements protocol.Message.
 func (*Piece) Type() protocol.Type { return TypePiece }
 
-// Code implements protocol.Message.
-func (m *Piece) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Piece) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint32(&m.Offset)
 	c.Uint32(&m.Size)
@@ -128,8 +128,8 @@ type NotHeld struct{ Index uint32 }
 // Type implements protocol.Message.
 func (*NotHeld) Type() protocol.Type { return TypeNotHeld }
 
-// Code implements protocol.Message.
-func (m *NotHeld) Code(c *codec.Codec) { c.Uint32(&m.Index) }
+// Transcode implements protocol.Message.
+func (m *NotHeld) Transcode(c *codec.Codec) { c.Uint32(&m.Index) }
 
 // Busy refuses a request that the uploader cannot complete in time.
 type Busy struct {
@@ -141,8 +141,8 @@ type Busy struct {
 // Type implements protocol.Message.
 func (*Busy) Type() protocol.Type { return TypeBusy }
 
-// Code implements protocol.Message.
-func (m *Busy) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Busy) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint16(&m.DelayMillis)
 }
@@ -165,8 +165,8 @@ type Handle struct{ Nonce payword.Nonce }
 // Type implements protocol.Message.
 func (*Handle) Type() protocol.Type { return TypeHandle }
 
-// Code implements protocol.Message.
-func (m *Handle) Code(c *codec.Codec) { c.Array(m.Nonce[:]) }
+// Transcode implements protocol.Message.
+func (m *Handle) Transcode(c *codec.Codec) { c.Array(m.Nonce[:]) }
 
 // Goodbye from the downloader withdraws the requests that have not started.
 // From the uploader it is the last message: the downloader sends the tokens that
@@ -176,8 +176,8 @@ type Goodbye struct{}
 // Type implements protocol.Message.
 func (*Goodbye) Type() protocol.Type { return TypeGoodbye }
 
-// Code implements protocol.Message.
-func (*Goodbye) Code(*codec.Codec) {}
+// Transcode implements protocol.Message.
+func (*Goodbye) Transcode(*codec.Codec) {}
 
 // Settled is the downloader's last message. The uploader then closes the
 // connection, so that no transport discards a token that is still in transit.
@@ -186,5 +186,5 @@ type Settled struct{}
 // Type implements protocol.Message.
 func (*Settled) Type() protocol.Type { return TypeSettled }
 
-// Code implements protocol.Message.
-func (*Settled) Code(*codec.Codec) {}
+// Transcode implements protocol.Message.
+func (*Settled) Transcode(*codec.Codec) {}

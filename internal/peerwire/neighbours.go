@@ -43,9 +43,9 @@ type Status struct {
 // Type implements protocol.Message.
 func (*Status) Type() protocol.Type { return TypeStatus }
 
-// Code implements protocol.Message.
-func (m *Status) Code(c *codec.Codec) {
-	m.Ticket.Code(c)
+// Transcode implements protocol.Message.
+func (m *Status) Transcode(c *codec.Codec) {
+	m.Ticket.Transcode(c)
 	c.Uint64((*uint64)(&m.Peer))
 	c.Uint16(&m.Track)
 	c.Uint32(&m.Position)
@@ -77,8 +77,8 @@ type FindNeighbours struct{ Position, NextChunk uint32 }
 // Type implements protocol.Message.
 func (*FindNeighbours) Type() protocol.Type { return TypeFindNeighbours }
 
-// Code implements protocol.Message.
-func (m *FindNeighbours) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *FindNeighbours) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Position)
 	c.Uint32(&m.NextChunk)
 }
@@ -89,10 +89,10 @@ type Neighbours struct{ Statuses []Status }
 // Type implements protocol.Message.
 func (*Neighbours) Type() protocol.Type { return TypeNeighbours }
 
-// Code implements protocol.Message.
-func (m *Neighbours) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Neighbours) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "neighbours", &m.Statuses, pairing.MaxIntroductions) {
-		m.Statuses[index].Code(c)
+		m.Statuses[index].Transcode(c)
 	}
 }
 
@@ -106,11 +106,11 @@ type SealedOffer struct {
 // Type implements protocol.Message.
 func (*SealedOffer) Type() protocol.Type { return TypeSealedOffer }
 
-// Code implements protocol.Message.
-func (m *SealedOffer) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *SealedOffer) Transcode(c *codec.Codec) {
 	c.Array(m.Sender[:])
 	c.Array(m.Receiver[:])
-	m.Envelope.Code(c)
+	m.Envelope.Transcode(c)
 }
 
 // SealedAnswer returns along the path of the offer OfferID. With an empty Box, it is the
@@ -123,8 +123,8 @@ type SealedAnswer struct {
 // Type implements protocol.Message.
 func (*SealedAnswer) Type() protocol.Type { return TypeSealedAnswer }
 
-// Code implements protocol.Message.
-func (m *SealedAnswer) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *SealedAnswer) Transcode(c *codec.Codec) {
 	c.Array(m.OfferID[:])
-	m.Envelope.Code(c)
+	m.Envelope.Transcode(c)
 }

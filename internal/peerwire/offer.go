@@ -30,15 +30,15 @@ type Offer struct {
 	Payload   []byte
 }
 
-// Code implements the binary encoding.
-func (o *Offer) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (o *Offer) Transcode(c *codec.Codec) {
 	version := uint8(Version)
 	if c.Uint8(&version); version != Version {
 		c.Fail(fmt.Errorf("%w: peer protocol version %d, expected %d", codec.ErrInvalid, version, Version))
 	}
 	c.Array(o.TitleID[:])
 	c.Uint16(&o.Track)
-	o.Ticket.Code(c)
+	o.Ticket.Transcode(c)
 	c.Int64(&o.SentAt)
 	c.Bool(&o.Standby)
 	c.Uint8(&o.Transport)
@@ -54,8 +54,8 @@ type Answer struct {
 	Payload  []byte
 }
 
-// Code implements the binary encoding.
-func (a *Answer) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (a *Answer) Transcode(c *codec.Codec) {
 	c.Array(a.OfferID[:])
 	c.Bool(&a.Accepted)
 	c.Bytes("transport payload", &a.Payload, protocol.MaxSignalSize)

@@ -34,7 +34,7 @@ type hello struct {
 	snapshot bool
 }
 
-func (h *hello) Code(c *codec.Codec) {
+func (h *hello) Transcode(c *codec.Codec) {
 	if c.Uint16(&h.version); c.Err() == nil && h.version != protocolVersion {
 		c.Fail(fmt.Errorf("replication protocol version %d, this build speaks version %d", h.version, protocolVersion))
 	}

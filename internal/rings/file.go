@@ -11,16 +11,16 @@ import (
 // encoded. That drops most edges of honest viewers, whose uploaders keep changing.
 const minStoredShare = 0.02
 
-// Code implements the binary encoding. A decoder adds to the graph, so that
+// Transcode implements the binary encoding. A decoder adds to the graph, so that
 // decoding the graphs of consecutive times merges them.
-func (g *Graph) Code(c *codec.Codec) {
+func (g *Graph) Transcode(c *codec.Codec) {
 	if c.Decoding() {
 		g.decode(c)
 		return
 	}
 	c.Length("accounts", len(g.accounts), math.MaxInt32)
 	for index := range g.accounts {
-		g.accounts[index].code(c)
+		g.accounts[index].transcode(c)
 	}
 	var stored []payment
 	for _, payer := range g.accounts {
@@ -30,7 +30,7 @@ func (g *Graph) Code(c *codec.Codec) {
 				stored = append(stored, payment)
 			}
 		}
-		codePayments(c, &stored)
+		transcodePayments(c, &stored)
 	}
 }
 
@@ -38,7 +38,7 @@ func (g *Graph) decode(c *codec.Codec) {
 	indexes := make([]int32, c.Length("accounts", 0, math.MaxInt32))
 	for index := range indexes {
 		var stored account
-		stored.code(c)
+		stored.transcode(c)
 		indexes[index] = g.ensureAccount(stored.id)
 		merged := &g.accounts[indexes[index]]
 		merged.paid, merged.received = merged.paid+stored.paid, merged.received+stored.received
@@ -46,7 +46,7 @@ func (g *Graph) decode(c *codec.Codec) {
 	}
 	var payments []payment
 	for _, payer := range indexes {
-		codePayments(c, &payments)
+		transcodePayments(c, &payments)
 		for _, payment := range payments {
 			if payment.payee < 0 || int(payment.payee) >= len(indexes) {
 				c.Fail(codec.ErrInvalid)
@@ -57,7 +57,7 @@ func (g *Graph) decode(c *codec.Codec) {
 	}
 }
 
-func (a *account) code(c *codec.Codec) {
+func (a *account) transcode(c *codec.Codec) {
 	c.Array(a.id[:])
 	c.Varint(&a.paid)
 	c.Varint(&a.received)
@@ -65,7 +65,7 @@ func (a *account) code(c *codec.Codec) {
 	c.Varint(&a.minuteCount)
 }
 
-func codePayments(c *codec.Codec, payments *[]payment) {
+func transcodePayments(c *codec.Codec, payments *[]payment) {
 	for index := range codec.List(c, "payees", payments, maxPayees) {
 		payment := &(*payments)[index]
 		payee := int64(payment.payee)

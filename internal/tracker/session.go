@@ -203,7 +203,7 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 	// The decoder allocates no string for a title that is unchanged.
 	state := wire.Member{Announce: protocol.Announce{Title: member.Title()}}
 	decoder := codec.NewDecoder(message.Body())
-	state.Code(&decoder)
+	state.Transcode(&decoder)
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
@@ -221,7 +221,7 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
 	var request protocol.FindPeers
 	decoder := codec.NewDecoder(message.Body())
-	request.Code(&decoder)
+	request.Transcode(&decoder)
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMess
 	}
 	reply := protocol.Peers{Candidates: s.candidates}
 	encoder := codec.NewEncoder(protocol.BeginMessage(s.scratch[:0], protocol.TypePeers, message.RequestID()))
-	reply.Code(&encoder)
+	reply.Transcode(&encoder)
 	s.scratch = protocol.FinishMessage(encoder.Buffer(), 0)
 	g.queueReply(peer, s.scratch)
 	return nil

@@ -29,12 +29,12 @@ type BrokerAddress struct {
 	Address string `json:"address"`
 }
 
-// Code implements the binary encoding.
-func (m *Metadata) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (m *Metadata) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Revision)
-	m.Parameters.Code(c)
+	m.Parameters.Transcode(c)
 	c.Uint8(&m.RolloutPercent)
-	m.Directory.Code(c)
+	m.Directory.Transcode(c)
 	for index := range codec.List(c, "brokers", &m.Brokers, MaxBrokers) {
 		c.Uint16(&m.Brokers[index].ID)
 		c.String("broker address", &m.Brokers[index].Address, protocol.MaxAddressLength)

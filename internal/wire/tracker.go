@@ -81,8 +81,8 @@ type Register struct {
 // Type implements protocol.Message.
 func (*Register) Type() protocol.Type { return TypeRegister }
 
-// Code implements protocol.Message.
-func (m *Register) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Register) Transcode(c *codec.Codec) {
 	c.Uint32((*uint32)(&m.Route))
 	c.Uint64(&m.Instance)
 }
@@ -102,11 +102,11 @@ type Member struct {
 // Type implements protocol.Message.
 func (*Member) Type() protocol.Type { return TypeMember }
 
-// Code implements protocol.Message.
-func (m *Member) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Member) Transcode(c *codec.Codec) {
 	premium := m.Announce.Premium
 	m.Announce.Premium = false
-	m.Announce.Code(c)
+	m.Announce.Transcode(c)
 	c.Bool(&premium)
 	m.Announce.Premium = premium
 	c.Fields(24).Array16((*[16]byte)(&m.Account)).Uint32(&m.AgeMillis).Uint32(&m.OriginKiB).End()
@@ -124,9 +124,9 @@ type Relay struct {
 // Type implements protocol.Message.
 func (*Relay) Type() protocol.Type { return TypeRelay }
 
-// Code implements protocol.Message.
-func (m *Relay) Code(c *codec.Codec) {
-	m.Signal.Code(c)
+// Transcode implements protocol.Message.
+func (m *Relay) Transcode(c *codec.Codec) {
+	m.Signal.Transcode(c)
 	c.Bytes("title", &m.Title, protocol.MaxTitleLength)
 	c.Bool(&m.Premium)
 }
@@ -134,14 +134,14 @@ func (m *Relay) Code(c *codec.Codec) {
 // AppendRelay is protocol.AppendMessage without its allocations.
 func AppendRelay(output []byte, relay *Relay) []byte {
 	encoder := codec.NewEncoder(protocol.BeginMessage(output, TypeRelay, 0))
-	relay.Code(&encoder)
+	relay.Transcode(&encoder)
 	return protocol.FinishMessage(encoder.Buffer(), len(output))
 }
 
 // DecodeRelay returns the body of message, whose bytes it aliases.
 func DecodeRelay(message protocol.RawMessage) (relay Relay, err error) {
 	decoder := codec.NewDecoder(message.Body())
-	relay.Code(&decoder)
+	relay.Transcode(&decoder)
 	return relay, decoder.Finish()
 }
 

@@ -13,7 +13,7 @@ type ticket [16]byte
 // offer is the downloader's signalling payload.
 type offer struct{ fingerprint fingerprint }
 
-func (o *offer) Code(c *codec.Codec) { c.Array(o.fingerprint[:]) }
+func (o *offer) Transcode(c *codec.Codec) { c.Array(o.fingerprint[:]) }
 
 // answer is the uploader's signalling payload.
 type answer struct {
@@ -22,7 +22,7 @@ type answer struct {
 	address     netip.AddrPort
 }
 
-func (a *answer) Code(c *codec.Codec) {
+func (a *answer) Transcode(c *codec.Codec) {
 	ip, port := a.address.Addr().As16(), a.address.Port()
 	c.Array(a.fingerprint[:])
 	c.Array(a.ticket[:])

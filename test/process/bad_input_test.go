@@ -24,8 +24,8 @@ type encodedMessage struct {
 	body        []byte
 }
 
-func (m encodedMessage) Type() protocol.Type { return m.messageType }
-func (m encodedMessage) Code(c *codec.Codec) { c.Array(m.body) }
+func (m encodedMessage) Type() protocol.Type      { return m.messageType }
+func (m encodedMessage) Transcode(c *codec.Codec) { c.Array(m.body) }
 
 // TestBadInputIsRefusedAndHasNoEffect also fails if any process of the cluster exits.
 func TestBadInputIsRefusedAndHasNoEffect(t *testing.T) {

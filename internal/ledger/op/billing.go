@@ -22,8 +22,8 @@ func (*ClaimReference) Definition() *Definition { return claimReferenceDefinitio
 // RoutingKey implements Operation.
 func (o *ClaimReference) RoutingKey() *payword.AccountID { return (*payword.AccountID)(&o.Reference) }
 
-// Code implements Operation.
-func (o *ClaimReference) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *ClaimReference) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 }
@@ -52,8 +52,8 @@ func (o *Deposit) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *Deposit) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *Deposit) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Deposit) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Amount)
@@ -76,8 +76,8 @@ func (*ChargeBack) Definition() *Definition { return chargeBackDefinition }
 // RoutingKey implements Operation.
 func (o *ChargeBack) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *ChargeBack) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *ChargeBack) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 }
@@ -101,8 +101,8 @@ func (*SetBillAmount) Definition() *Definition { return setBillAmountDefinition 
 // RoutingKey implements Operation.
 func (o *SetBillAmount) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *SetBillAmount) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *SetBillAmount) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Uint32(&o.Period)
 	c.Int64(&o.Amount)
@@ -124,8 +124,8 @@ func (*SetFrozen) Definition() *Definition { return setFrozenDefinition }
 // RoutingKey implements Operation.
 func (o *SetFrozen) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *SetFrozen) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *SetFrozen) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Bool(&o.Frozen)
 }
@@ -142,5 +142,5 @@ var closePeriodDefinition = define[ClosePeriod](Definition{Kind: 10, Name: "clos
 // Definition implements Operation.
 func (*ClosePeriod) Definition() *Definition { return closePeriodDefinition }
 
-// Code implements Operation.
-func (o *ClosePeriod) Code(c *codec.Codec) { c.Uint32(&o.Period) }
+// Transcode implements Operation.
+func (o *ClosePeriod) Transcode(c *codec.Codec) { c.Uint32(&o.Period) }

@@ -36,8 +36,8 @@ const (
 // Type implements protocol.Message.
 func (*Command) Type() protocol.Type { return TypeCommand }
 
-// Code implements protocol.Message.
-func (m *Command) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (m *Command) Transcode(c *codec.Codec) {
 	c.Uint8((*uint8)(&m.kind))
 	c.Uint8((*uint8)(&m.class))
 	c.Bool(&m.flag)

@@ -12,8 +12,8 @@ type Delivery struct {
 	PeerKiB, OriginKiB uint64
 }
 
-// CodeDeliveries implements the binary encoding of a list.
-func CodeDeliveries(c *codec.Codec, deliveries *[]Delivery) {
+// TranscodeDeliveries implements the binary encoding of a list.
+func TranscodeDeliveries(c *codec.Codec, deliveries *[]Delivery) {
 	for index := range codec.List(c, "deliveries", deliveries, math.MaxInt32) {
 		delivery := &(*deliveries)[index]
 		c.String("title", &delivery.Title, math.MaxInt32)
@@ -33,5 +33,5 @@ var reportDeliveriesDefinition = define[ReportDeliveries](Definition{Kind: 40, N
 // Definition implements Operation.
 func (*ReportDeliveries) Definition() *Definition { return reportDeliveriesDefinition }
 
-// Code implements Operation.
-func (o *ReportDeliveries) Code(c *codec.Codec) { CodeDeliveries(c, &o.Deliveries) }
+// Transcode implements Operation.
+func (o *ReportDeliveries) Transcode(c *codec.Codec) { TranscodeDeliveries(c, &o.Deliveries) }

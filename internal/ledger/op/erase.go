@@ -21,5 +21,5 @@ func (*Erase) Definition() *Definition { return eraseDefinition }
 // RoutingKey implements Operation.
 func (o *Erase) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *Erase) Code(c *codec.Codec) { c.Array(o.Account[:]) }
+// Transcode implements Operation.
+func (o *Erase) Transcode(c *codec.Codec) { c.Array(o.Account[:]) }

@@ -31,8 +31,8 @@ func (o *Adjust) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *Adjust) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *Adjust) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Adjust) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Amount)
@@ -47,8 +47,8 @@ type Reclaim struct {
 	Shortfall int64 `json:"shortfall,omitempty"`
 }
 
-// Code implements the binary encoding.
-func (r *Reclaim) Code(c *codec.Codec) { c.Fields(16).Int64(&r.Pending).Int64(&r.Shortfall).End() }
+// Transcode implements the binary encoding.
+func (r *Reclaim) Transcode(c *codec.Codec) { c.Fields(16).Int64(&r.Pending).Int64(&r.Shortfall).End() }
 
 // DepositExpiring deposits promo, of which the unused rest is taken back at ExpiresAt.
 // Its result has the credited Amount.
@@ -73,8 +73,8 @@ func (o *DepositExpiring) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *DepositExpiring) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *DepositExpiring) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *DepositExpiring) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Amount)
@@ -93,8 +93,8 @@ var expirePromoDefinition = define[ExpirePromo](Definition{
 // Definition implements Operation.
 func (*ExpirePromo) Definition() *Definition { return expirePromoDefinition }
 
-// Code implements Operation.
-func (*ExpirePromo) Code(*codec.Codec) {}
+// Transcode implements Operation.
+func (*ExpirePromo) Transcode(*codec.Codec) {}
 
 // LowerAllowance lowers the allowance of Account, including its part in escrow, to
 // Level. Its result has what it took so far as Amount, and a Reclaim as Record.
@@ -117,8 +117,8 @@ func (o *LowerAllowance) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *LowerAllowance) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *LowerAllowance) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *LowerAllowance) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Level)
@@ -145,8 +145,8 @@ func (o *PayInvoice) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *PayInvoice) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *PayInvoice) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *PayInvoice) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Amount)

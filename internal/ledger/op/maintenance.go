@@ -21,8 +21,8 @@ var tickDefinition = define[Tick](Definition{Kind: 11, Name: "tick", Sender: Sen
 // Definition implements Operation.
 func (*Tick) Definition() *Definition { return tickDefinition }
 
-// Code implements Operation.
-func (o *Tick) Code(c *codec.Codec) { c.Int64((*int64)(&o.Elapsed)) }
+// Transcode implements Operation.
+func (o *Tick) Transcode(c *codec.Codec) { c.Int64((*int64)(&o.Elapsed)) }
 
 // Deliver applies a settlement message from another shard. Its result has the
 // Cursor to return to that shard. Messages may be lost, repeated and reordered.
@@ -36,8 +36,8 @@ var deliverDefinition = define[Deliver](Definition{Kind: 12, Name: "deliver", Se
 // Definition implements Operation.
 func (*Deliver) Definition() *Definition { return deliverDefinition }
 
-// Code implements Operation.
-func (o *Deliver) Code(c *codec.Codec) { c.Bytes("message", &o.Message, math.MaxInt32) }
+// Transcode implements Operation.
+func (o *Deliver) Transcode(c *codec.Codec) { c.Bytes("message", &o.Message, math.MaxInt32) }
 
 // Acknowledge drops the outbox items that the shard Destination has applied.
 type Acknowledge struct {
@@ -53,8 +53,8 @@ var acknowledgeDefinition = define[Acknowledge](Definition{Kind: 13, Name: "ackn
 // Definition implements Operation.
 func (*Acknowledge) Definition() *Definition { return acknowledgeDefinition }
 
-// Code implements Operation.
-func (o *Acknowledge) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Acknowledge) Transcode(c *codec.Codec) {
 	c.Fields(12).Uint16(&o.Destination).Uint16(&o.Generation).Uint64(&o.Offset).End()
 }
 
@@ -70,8 +70,8 @@ var setPolicyDefinition = define[SetPolicy](Definition{Kind: 14, Name: "set_poli
 // Definition implements Operation.
 func (*SetPolicy) Definition() *Definition { return setPolicyDefinition }
 
-// Code implements Operation.
-func (o *SetPolicy) Code(c *codec.Codec) { c.Bytes("policy", &o.Policy, math.MaxInt32) }
+// Transcode implements Operation.
+func (o *SetPolicy) Transcode(c *codec.Codec) { c.Bytes("policy", &o.Policy, math.MaxInt32) }
 
 // SetMetadata replaces the opaque metadata record if its version is
 // ExpectedVersion, and otherwise yields protocol.CodeConflict. Version 0 is the
@@ -87,8 +87,8 @@ var setMetadataDefinition = define[SetMetadata](Definition{Kind: 15, Name: "set_
 // Definition implements Operation.
 func (*SetMetadata) Definition() *Definition { return setMetadataDefinition }
 
-// Code implements Operation.
-func (o *SetMetadata) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *SetMetadata) Transcode(c *codec.Codec) {
 	c.Uint64(&o.ExpectedVersion)
 	c.Bytes("metadata", &o.Record, math.MaxInt32)
 }
@@ -110,8 +110,8 @@ var startGenerationDefinition = define[StartGeneration](Definition{Kind: 16, Nam
 // Definition implements Operation.
 func (*StartGeneration) Definition() *Definition { return startGenerationDefinition }
 
-// Code implements Operation.
-func (o *StartGeneration) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *StartGeneration) Transcode(c *codec.Codec) {
 	c.Uint16(&o.Generation)
 	c.Bool(&o.IsConsistent)
 }
@@ -128,8 +128,8 @@ var upgradeDefinition = define[Upgrade](Definition{Kind: 17, Name: "upgrade", Se
 // Definition implements Operation.
 func (*Upgrade) Definition() *Definition { return upgradeDefinition }
 
-// Code implements Operation.
-func (o *Upgrade) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Upgrade) Transcode(c *codec.Codec) {
 	c.Uint16(&o.Version)
 	if o.Version > LatestVersion {
 		c.Fail(fmt.Errorf("%w: shard version %d, maximum %d", ErrUnsupportedVersion, o.Version, LatestVersion))
@@ -147,5 +147,5 @@ var setOperatorDefinition = define[SetOperator](Definition{Kind: 18, Name: "set_
 // Definition implements Operation.
 func (*SetOperator) Definition() *Definition { return setOperatorDefinition }
 
-// Code implements Operation.
-func (o *SetOperator) Code(c *codec.Codec) { c.String("operator", &o.Operator, math.MaxInt32) }
+// Transcode implements Operation.
+func (o *SetOperator) Transcode(c *codec.Codec) { c.String("operator", &o.Operator, math.MaxInt32) }

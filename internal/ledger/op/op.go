@@ -27,7 +27,7 @@ var ErrUnsupportedVersion = errors.New("unsupported version")
 
 // Operation is a request to one shard.
 type Operation interface {
-	// Code encodes the fields, without the kind. It checks no limit but the size of
+	// Transcode encodes the fields, without the kind. It checks no limit but the size of
 	// the input, because a decoding error in a log entry stops a replica.
 	codec.Value
 	Definition() *Definition
@@ -97,7 +97,7 @@ func ListDefinitions() iter.Seq[*Definition] {
 // Encode writes the kind and the fields of operation to the encoder c.
 func Encode(c *codec.Codec, operation Operation) {
 	c.Uint8((*uint8)(&operation.Definition().Kind))
-	operation.Code(c)
+	operation.Transcode(c)
 }
 
 // DecodeKind reads a kind and returns its definition. If there is none, it fails c and returns nil.

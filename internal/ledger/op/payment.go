@@ -21,8 +21,8 @@ func (*StartSession) Definition() *Definition { return startSessionDefinition }
 // RoutingKey implements Operation.
 func (o *StartSession) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *StartSession) Code(c *codec.Codec) { c.Array(o.Account[:]) }
+// Transcode implements Operation.
+func (o *StartSession) Transcode(c *codec.Codec) { c.Array(o.Account[:]) }
 
 // RequestIdentity deduplicates the opens, spends and purchases of a session.
 type RequestIdentity struct {
@@ -37,9 +37,9 @@ type RequestIdentity struct {
 // DigestOffset is the offset of RequestIdentity.Digest in an encoded operation.
 const DigestOffset = 33
 
-func (i *RequestIdentity) code(c *codec.Codec) {
+func (i *RequestIdentity) transcode(c *codec.Codec) {
 	c.Fields(16).Array16((*[16]byte)(&i.Account)).End()
-	i.Session.Code(c)
+	i.Session.Transcode(c)
 	c.Fields(20).Uint32(&i.Sequence).Array16(&i.Digest).End()
 }
 
@@ -65,9 +65,9 @@ func (*Open) Definition() *Definition { return openDefinition }
 // RoutingKey implements Operation.
 func (o *Open) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *Open) Code(c *codec.Codec) {
-	o.code(c)
+// Transcode implements Operation.
+func (o *Open) Transcode(c *codec.Codec) {
+	o.transcode(c)
 	c.Bool(&o.UseCash)
 	for index := range codec.List(c, "chains", &o.Chains, math.MaxInt32) {
 		chain := &o.Chains[index]
@@ -99,8 +99,8 @@ func (*Redeem) Definition() *Definition { return redeemDefinition }
 // RoutingKey implements Operation.
 func (o *Redeem) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *Redeem) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Redeem) Transcode(c *codec.Codec) {
 	c.Fields(16).Array16((*[16]byte)(&o.Account)).End()
 	for index := range codec.List(c, "claims", &o.Claims, math.MaxInt32) {
 		claim := &o.Claims[index]
@@ -126,9 +126,9 @@ func (*Spend) Definition() *Definition { return spendDefinition }
 // RoutingKey implements Operation.
 func (o *Spend) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *Spend) Code(c *codec.Codec) {
-	o.code(c)
+// Transcode implements Operation.
+func (o *Spend) Transcode(c *codec.Codec) {
+	o.transcode(c)
 	c.Uint8((*uint8)(&o.Purpose))
 	c.Int64(&o.Amount)
 }
@@ -148,8 +148,8 @@ func (*Purchase) Definition() *Definition { return purchaseDefinition }
 // RoutingKey implements Operation.
 func (o *Purchase) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *Purchase) Code(c *codec.Codec) {
-	o.Spend.Code(c)
+// Transcode implements Operation.
+func (o *Purchase) Transcode(c *codec.Codec) {
+	o.Spend.Transcode(c)
 	c.Fields(20).Uint32(&o.QualityPrice).Int64(&o.ExpiresAt).Int64(&o.BillSpent).End()
 }

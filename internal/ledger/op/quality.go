@@ -26,8 +26,8 @@ func (o *GrantQuality) RoutingKey() *payword.AccountID { return &o.Account }
 // GetReference implements Referenced.
 func (o *GrantQuality) GetReference() Reference { return o.Reference }
 
-// Code implements Operation.
-func (o *GrantQuality) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *GrantQuality) Transcode(c *codec.Codec) {
 	c.Array(o.Account[:])
 	c.Array(o.Reference[:])
 	c.Int64(&o.Seconds)

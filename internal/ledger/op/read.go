@@ -19,8 +19,8 @@ func (*GetAccount) Definition() *Definition { return getAccountDefinition }
 // RoutingKey implements Operation.
 func (o *GetAccount) RoutingKey() *payword.AccountID { return &o.Account }
 
-// Code implements Operation.
-func (o *GetAccount) Code(c *codec.Codec) { c.Array(o.Account[:]) }
+// Transcode implements Operation.
+func (o *GetAccount) Transcode(c *codec.Codec) { c.Array(o.Account[:]) }
 
 // AccountState is all that the ledger shows of an account.
 type AccountState struct {
@@ -36,10 +36,10 @@ type AccountState struct {
 	QualityExpiresAt int64 `json:"quality_expires_at"`
 }
 
-// Code implements the binary encoding.
-func (s *AccountState) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (s *AccountState) Transcode(c *codec.Codec) {
 	c.Bool(&s.Exists)
-	s.Balance.Code(c)
+	s.Balance.Transcode(c)
 	c.Bool(&s.Frozen)
 	c.Fields(24).Int64(&s.BillAmount).Int64(&s.BillSpent).Int64(&s.QualityExpiresAt).End()
 }
@@ -56,5 +56,5 @@ var getMetadataDefinition = define[GetMetadata](Definition{Kind: 21, Name: "get_
 // Definition implements Operation.
 func (*GetMetadata) Definition() *Definition { return getMetadataDefinition }
 
-// Code implements Operation.
-func (o *GetMetadata) Code(c *codec.Codec) { c.Uint64(&o.KnownStamp) }
+// Transcode implements Operation.
+func (o *GetMetadata) Transcode(c *codec.Codec) { c.Uint64(&o.KnownStamp) }

@@ -50,8 +50,8 @@ var recallDefinition = define[Recall](Definition{Kind: 41, Name: "recall", Sende
 // Definition implements Operation.
 func (*Recall) Definition() *Definition { return recallDefinition }
 
-// Code implements Operation.
-func (o *Recall) Code(c *codec.Codec) {
+// Transcode implements Operation.
+func (o *Recall) Transcode(c *codec.Codec) {
 	c.Fields(29).Uint8((*uint8)(&o.Key.Table)).Array16((*[16]byte)(&o.Key.Reference)).Uint32(&o.SpillCount).Uint64(&o.Checksum).End()
 	c.Bytes("row", &o.Row, maxRecalledRowSize)
 }

@@ -40,20 +40,20 @@ type Request struct {
 // Type implements protocol.Message.
 func (*Request) Type() protocol.Type { return TypeRequest }
 
-// Code implements protocol.Message.
-func (r *Request) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (r *Request) Transcode(c *codec.Codec) {
 	c.String("operator", &r.Operator, MaxOperatorLength)
 	c.Bytes("note", &r.Note, maxNoteSize)
 	hasRecall := r.Recall != nil
 	if c.Bool(&hasRecall); hasRecall {
 		r.Recall = cmp.Or(r.Recall, new(Recall))
-		r.Recall.Code(c)
+		r.Recall.Transcode(c)
 	}
 	if !c.Decoding() {
 		Encode(c, r.Operation)
 	} else if definition := DecodeKind(c); definition != nil {
 		r.Operation = definition.New()
-		r.Operation.Code(c)
+		r.Operation.Transcode(c)
 	}
 }
 
@@ -63,8 +63,8 @@ type Note struct {
 	Reference, Reason string
 }
 
-// Code implements the binary encoding.
-func (n *Note) Code(c *codec.Codec) {
+// Transcode implements the binary encoding.
+func (n *Note) Transcode(c *codec.Codec) {
 	c.String("reference", &n.Reference, MaxReferenceLength)
 	c.String("reason", &n.Reason, MaxReasonLength)
 }
@@ -84,8 +84,8 @@ type Outcome struct {
 // Type implements protocol.Message.
 func (*Outcome) Type() protocol.Type { return TypeOutcome }
 
-// Code implements protocol.Message.
-func (o *Outcome) Code(c *codec.Codec) {
+// Transcode implements protocol.Message.
+func (o *Outcome) Transcode(c *codec.Codec) {
 	c.Bool(&o.Duplicate)
 	c.Fields(18).Uint16(&o.Generation).Int64(&o.Amount).Uint64(&o.Number).End()
 	c.Bytes("outcome record", &o.Record, MaxPayloadSize)

@@ -199,10 +199,10 @@ func (w *worker) submitLocked(index int32, now time.Duration) {
 	}
 	c := codec.NewEncoder(protocol.BeginMessage(w.message[:0], kind, p.sequence))
 	if p.opened {
-		(&protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{p.redemption}}).Code(&c)
+		(&protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{p.redemption}}).Transcode(&c)
 	} else {
 		chain := protocol.ChainRequest{Payee: terms.Payee, Root: p.redemption.Anchor.Token, Length: tokensPerChain}
-		(&protocol.Open{Session: p.session, Sequence: p.sequence, Chains: []protocol.ChainRequest{chain}}).Code(&c)
+		(&protocol.Open{Session: p.session, Sequence: p.sequence, Chains: []protocol.ChainRequest{chain}}).Transcode(&c)
 	}
 	w.message = protocol.FinishMessage(c.Buffer(), 0)
 	if failure := w.router.Submit(sender.Shard(w.benchmark.cluster.ShardCount), sender, w.message, uint64(index)); failure != nil {

@@ -52,8 +52,8 @@ type Membership struct {
 	Members []Member
 }
 
-// Code implements codec.Value.
-func (m *Membership) Code(c *codec.Codec) {
+// Transcode implements codec.Value.
+func (m *Membership) Transcode(c *codec.Codec) {
 	c.Uint64(&m.Epoch)
 	c.Uint64(&m.Version)
 	for index := range codec.List(c, "replicas", &m.Replicas, maxReplicaCount) {

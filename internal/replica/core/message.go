@@ -55,7 +55,7 @@ func DecodeMessages(input []byte) ([]Message, error) {
 			return nil, fmt.Errorf("%w: replication message kind %d", codec.ErrInvalid, input[0])
 		}
 		decoder := codec.NewDecoder(input[1:])
-		message.Code(&decoder)
+		message.Transcode(&decoder)
 		if err := decoder.Err(); err != nil {
 			return nil, fmt.Errorf("replication message of kind %d: %w", input[0], err)
 		}
@@ -110,7 +110,7 @@ func (m *raftMessage) toProto() *pb.Message {
 
 func (*raftMessage) kind() messageKind { return kindRaft }
 
-func (m *raftMessage) Code(c *codec.Codec) {
+func (m *raftMessage) Transcode(c *codec.Codec) {
 	c.Uint16((*uint16)(&m.group))
 	messageType := uint8(m.messageType)
 	c.Uint8(&messageType)
@@ -120,7 +120,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	c.Bool(&m.reject)
 	c.Bytes("context", &m.context, maxRaftContextSize)
 	for offset := range codec.List(c, "entries", &m.entries, maxEntriesPerMessage) {
-		if codeEntry(c, &m.entries[offset], m.index+1+uint64(offset)); c.Err() != nil {
+		if transcodeEntry(c, &m.entries[offset], m.index+1+uint64(offset)); c.Err() != nil {
 			return
 		}
 	}
@@ -136,9 +136,9 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	}
 }
 
-// codeEntry codes the log entry at index. A decoded entry does not alias the
+// transcodeEntry codes the log entry at index. A decoded entry does not alias the
 // input, so a small entry never keeps a large buffer alive.
-func codeEntry(c *codec.Codec, entry **pb.Entry, index uint64) {
+func transcodeEntry(c *codec.Codec, entry **pb.Entry, index uint64) {
 	term, isChange, data := (*entry).GetTerm(), (*entry).GetType() == pb.EntryConfChangeV2, (*entry).GetData()
 	c.Uint64(&term)
 	c.Bool(&isChange)
@@ -176,7 +176,7 @@ type groupReport struct {
 
 func (*report) kind() messageKind { return kindReport }
 
-func (r *report) Code(c *codec.Codec) {
+func (r *report) Transcode(c *codec.Codec) {
 	c.Uint64(&r.bootNonce)
 	c.Uint8((*uint8)(&r.health))
 	c.Uint64(&r.tick)
@@ -186,7 +186,7 @@ func (r *report) Code(c *codec.Codec) {
 	}
 	for index := range codec.List(c, "groups", &r.groups, MaxGroupCount) {
 		group := &r.groups[index]
-		group.membership.Code(c)
+		group.membership.Transcode(c)
 		c.Uint64((*uint64)(&group.replica))
 		c.Bool(&group.current)
 		c.Uint64(&group.servingTerm)
@@ -201,7 +201,7 @@ type recoveryRequest struct {
 
 func (*recoveryRequest) kind() messageKind { return kindRecoveryRequest }
 
-func (r *recoveryRequest) Code(c *codec.Codec) {
+func (r *recoveryRequest) Transcode(c *codec.Codec) {
 	c.Uint16((*uint16)(&r.group))
 	c.Uint64(&r.nonce)
 }
@@ -221,12 +221,12 @@ type recoveryReply struct {
 
 func (*recoveryReply) kind() messageKind { return kindRecoveryReply }
 
-func (r *recoveryReply) Code(c *codec.Codec) {
-	r.recoveryRequest.Code(c)
-	r.membership.Code(c)
+func (r *recoveryReply) Transcode(c *codec.Codec) {
+	r.recoveryRequest.Transcode(c)
+	r.membership.Transcode(c)
 	c.Uint64((*uint64)(&r.replica))
 	c.Uint64(&r.term)
-	r.last.Code(c)
+	r.last.Transcode(c)
 	c.Bool(&r.leading)
 	c.Bool(&r.committed)
 }
@@ -240,12 +240,12 @@ type SnapshotOffer struct {
 	Snapshot   Snapshot
 }
 
-// Code implements codec.Value.
-func (o *SnapshotOffer) Code(c *codec.Codec) {
+// Transcode implements codec.Value.
+func (o *SnapshotOffer) Transcode(c *codec.Codec) {
 	c.Uint16((*uint16)(&o.Group))
-	o.Membership.Code(c)
+	o.Membership.Transcode(c)
 	c.Uint64((*uint64)(&o.From))
 	c.Uint64((*uint64)(&o.To))
 	c.Uint64(&o.Term)
-	o.Snapshot.Code(c)
+	o.Snapshot.Transcode(c)
 }

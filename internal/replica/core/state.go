@@ -12,8 +12,8 @@ import (
 // Position identifies a log entry.
 type Position struct{ Term, Index uint64 }
 
-// Code implements codec.Value.
-func (p *Position) Code(c *codec.Codec) {
+// Transcode implements codec.Value.
+func (p *Position) Transcode(c *codec.Codec) {
 	c.Uint64(&p.Term)
 	c.Uint64(&p.Index)
 }
@@ -37,9 +37,9 @@ type Snapshot struct {
 	File SnapshotFile
 }
 
-// Code implements codec.Value.
-func (s *Snapshot) Code(c *codec.Codec) {
-	s.Position.Code(c)
+// Transcode implements codec.Value.
+func (s *Snapshot) Transcode(c *codec.Codec) {
+	s.Position.Transcode(c)
 	c.Uint64(&s.File.ID)
 	c.Uint64(&s.File.Size)
 	c.Uint64(&s.File.Checksum)
@@ -68,17 +68,17 @@ type GroupState struct {
 	Replica    ReplicaState
 }
 
-// Code implements codec.Value.
-func (s *GroupState) Code(c *codec.Codec) {
-	s.Membership.Code(c)
+// Transcode implements codec.Value.
+func (s *GroupState) Transcode(c *codec.Codec) {
+	s.Membership.Transcode(c)
 	c.Uint64((*uint64)(&s.Replica.ID))
 	c.Uint64(&s.Replica.Term)
 	c.Uint64(&s.Replica.Vote)
-	s.Replica.Snapshot.Code(c)
+	s.Replica.Snapshot.Transcode(c)
 	c.Uint64(&s.Replica.CommitIndex)
 	c.Uint64(&s.Replica.LastIndex)
 	c.Bool(&s.Replica.Recovering)
-	s.Replica.Floor.Code(c)
+	s.Replica.Floor.Transcode(c)
 }
 
 // Write replaces the state of Group, and stores Entries at their indexes.
@@ -89,12 +89,12 @@ type Write struct {
 	Entries []*pb.Entry
 }
 
-// Code implements codec.Value.
-func (w *Write) Code(c *codec.Codec) {
+// Transcode implements codec.Value.
+func (w *Write) Transcode(c *codec.Codec) {
 	c.Uint16((*uint16)(&w.Group))
-	w.State.Code(c)
+	w.State.Transcode(c)
 	for offset := range codec.List(c, "entries", &w.Entries, math.MaxInt32) {
-		codeEntry(c, &w.Entries[offset], w.getKeptIndex()+1+uint64(offset))
+		transcodeEntry(c, &w.Entries[offset], w.getKeptIndex()+1+uint64(offset))
 	}
 }
 
@@ -114,8 +114,8 @@ type Stamp struct {
 	Sequence uint64
 }
 
-// Code implements codec.Value.
-func (s *Stamp) Code(c *codec.Codec) {
+// Transcode implements codec.Value.
+func (s *Stamp) Transcode(c *codec.Codec) {
 	c.Uint64(&s.Lineage)
 	c.Uint64(&s.Sequence)
 }

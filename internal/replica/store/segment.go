@@ -40,7 +40,7 @@ type segmentHeader struct {
 	firstNumber uint64
 }
 
-func (h *segmentHeader) Code(c *codec.Codec) {
+func (h *segmentHeader) Transcode(c *codec.Codec) {
 	if c.Uint16(&h.version); c.Err() == nil && h.version != formatVersion {
 		c.Fail(fmt.Errorf("%w: log format version %d, this build reads version %d", ErrMismatch, h.version, formatVersion))
 	}
@@ -57,10 +57,10 @@ type batch struct {
 	writes []core.Write
 }
 
-func (b *batch) Code(c *codec.Codec) {
-	b.stamp.Code(c)
+func (b *batch) Transcode(c *codec.Codec) {
+	b.stamp.Transcode(c)
 	for index := range codec.List(c, "writes", &b.writes, math.MaxInt32) {
-		b.writes[index].Code(c)
+		b.writes[index].Transcode(c)
 	}
 }
 

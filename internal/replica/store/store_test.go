@@ -38,9 +38,9 @@ func loadDisk(t *testing.T, options Options) core.Disk {
 
 func encodeDisk(disk core.Disk) []byte {
 	c := codec.NewEncoder(nil)
-	disk.Stamp.Code(&c)
+	disk.Stamp.Transcode(&c)
 	for _, group := range disk.Groups {
-		group.Code(&c)
+		group.Transcode(&c)
 		for _, entry := range group.Entries {
 			c.Uint64(entry.Index)
 		}
@@ -140,7 +140,7 @@ func FuzzParseSegment(f *testing.F) {
 
 type rawPayload []byte
 
-func (p rawPayload) Code(c *codec.Codec) { c.Array(p) }
+func (p rawPayload) Transcode(c *codec.Codec) { c.Array(p) }
 
 func writeFile(t *testing.T, files vfs.FS, path string, content []byte) {
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
