@@ -120,7 +120,10 @@ func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture
 	downloader := f.startViewer(t, "downloader", viewerOptions{policy: singleSource, settings: peer.Settings{ReadAhead: 6 * time.Second}})
 	// The buyer joins later, or it would get an offer through the gateway if the first took over 2 s to connect.
 	downloader.waitForPeerChunks(0, 1)
-	f.addBuyer(t, seller, viewerOptions{}, false)
+	n := f.addBuyer(t, seller, viewerOptions{}, false)
+	downloader.waitFor(0, "the buyer holds chunks beyond the downloader's read-ahead", func(peer.Statistics) bool {
+		return countChunks(n.buyer.Statistics().PeerBytes) >= 24
+	})
 	downloader.waitFor(0, "a standby pair is funded", func(s peer.Statistics) bool {
 		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= 2*256
 	})
