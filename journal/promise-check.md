@@ -50,6 +50,22 @@ ledger's side. The client's side rests on reading and on the tests of `client`, 
 | A failed `OpenForPeers` counted as a failed HTTP request (seed 1111) | The upgrade request was traced. A gateway that has just started closes WebSockets until it has the settings |
 | `-other-release` could not work | A new cluster is upgraded at once. The run now starts on the release, and keeps one broker there for a round of faults |
 | The restore test knew neither the ninth account nor the corrections | It now repeats all of billing's operations |
+| `restore` refused the uneven archive as damaged (seed 1210) | It now detects shards that are older than the manifest. The test takes the first backup's manifest, as an interrupted backup leaves it, and keeps its assertions |
+
+## Results
+
+At commit cd859b3, on a shared 32-core host with a load average of about 70:
+
+| Run | Seeds | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| 3 replicas | 1201 | 103,070 | 45 | 0 |
+| 5 replicas, slow disk | 1202 | 68,116 | 33 | 0 |
+| Upgrade from c3204ff | 1203 | 139,082 | 57 | 0 |
+| Restores, with the corrected archive | 1210 to 1213 | | | 0 |
+| Simulation | 3,000 from 7,200,000 | | | 0 |
+
+Between the four fixes and that commit, nine campaigns passed (908,000 operations, 325 faults), as did 8 restores and 9,000 simulation
+seeds. One more failed, with seed 1111 above. The checker caught all 18 planted bugs, and the simulation all 11.
 
 ## Changed assertions
 

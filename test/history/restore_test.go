@@ -66,19 +66,22 @@ func (r *restoreRun) runCommand(arguments ...string) []byte {
 }
 
 // buildUnevenArchive takes one backup for each shard under load, in random order,
-// and returns an archive that has each shard from its own backup.
+// and returns an archive that has each shard from its own backup. Its manifest is that of
+// the first, as after an interrupted backup; a later one would mark the earlier shards as damaged.
 func (r *restoreRun) buildUnevenArchive(options Options) string {
 	defer r.startLoad(r.ctx, options)()
 	complete, uneven := r.t.TempDir(), r.t.TempDir()
-	for _, shard := range r.random.Perm(shardCount) {
+	for index, shard := range r.random.Perm(shardCount) {
 		r.hold()
 		r.backupTimes[shard] = r.readClock()
 		r.runCommand("backup", "--archive", complete)
 		name := fmt.Sprintf("shard-%04d", shard)
 		testutil.RequireNoError(r.t, os.CopyFS(filepath.Join(uneven, name), os.DirFS(filepath.Join(complete, name))))
+		if index == 0 {
+			manifest := testutil.Must(os.ReadFile(filepath.Join(complete, "archive.json")))
+			testutil.RequireNoError(r.t, os.WriteFile(filepath.Join(uneven, "archive.json"), manifest, 0o600))
+		}
 	}
-	manifest := testutil.Must(os.ReadFile(filepath.Join(complete, "archive.json")))
-	testutil.RequireNoError(r.t, os.WriteFile(filepath.Join(uneven, "archive.json"), manifest, 0o600))
 	return uneven
 }
 
