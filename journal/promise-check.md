@@ -64,6 +64,8 @@ At commit cd859b3, on a shared 32-core host with a load average of about 70:
 | Restores, with the corrected archive | 1210 to 1213 | | | 0 |
 | Simulation | 3,000 from 7,200,000 | | | 0 |
 
+After a rename, commit 9531a72 passed seed 1301 (68,883 operations, 29 faults) and 2,000 simulation seeds from 7,300,000.
+
 Between the four fixes and that commit, nine campaigns passed (908,000 operations, 325 faults), as did 8 restores and 9,000 simulation
 seeds. One more failed, with seed 1111 above. The checker caught all 18 planted bugs, and the simulation all 11.
 
