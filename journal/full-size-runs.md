@@ -65,3 +65,55 @@ In the one-hour soak, open chains rose from 250,000 at the first seal to 390,000
 with a late deadline blocked the seals behind it. The accounts showed otherwise: of 35,000 chains sampled, none was overdue. Nine accounts
 among 4,000 held about 3,000 chains each, which is the cap of 1,024 for each of the three spend windows before a seal, and all others
 held at most 17. The generator's cheaters abandon chains on purpose and never leave, so their number grows with the length of a run.
+
+## With neighbour pairing and a gateway pool
+
+These runs are of e702d59, with `--viewer-rtt 40ms`, one run each. Three brokers had 8 cores each, the pool's hosts 4, and the generator hosts 8, with
+three processes. The generators had each pool host's address in place of a load balancer. Other tenants took up to 43% of a gateway host's CPU time.
+
+| | `finale.json`, scale 0.1 | `finale.json`, scale 1 | `redemption-burst.json`, scale 1 |
+| --- | --- | --- | --- |
+| Gateway hosts, their processes, generator hosts | 4, 16, 8 | 24, 144, 72 | 24, 144, 72 |
+| Provisioned service cores | 40 | 120 | 120 |
+| Power losses | A broker at second 85 | A broker at 85, a gateway host at 165 | None |
+| Peak viewers; accounts | 232,311; 2 million | 2,323,021; 22.6 million | 2,300,598; 25 million |
+| Cores per million viewers: gateways, brokers | 6.5: 4.0, 2.5 | 5.8: 3.9, 1.8 | 10.6: 5.9, 4.7 |
+| Frames per viewer-second | 0.042 | 0.041 | 0.102 |
+| First commitment, p50 and p99 | 209 ms, 311 ms | 209 ms, 512 ms | 223 ms, 541 ms |
+| Open | 97 ms, 145 ms | 103 ms, 213 ms | 120 ms, 541 ms |
+| Redemption | 96 ms, 150 ms | 103 ms, 221 ms | 122 ms, 520 ms |
+| Seconds with a p99 above 250 ms; without first commitments | 179; 15 of 180 | 180; 24 of 180 | 61; 24 of 75 |
+| Age of unredeemed tokens, p99 | 54.5 s | 54.5 s | 54.0 s |
+| Generator lag, p99 | 5.4 ms | 8.8 ms | 37 ms |
+| Memory of all gateways; of the largest broker | 2.4 GiB; 1.3 GiB | 22.1 GiB; 7.2 GiB | 22.0 GiB; 8.6 GiB |
+| Busiest second of the gateway hosts and of the broker hosts, with tunnel and kernel | 3.9 and 4.3 cores | 39 and 12 cores | 50 and 16 cores |
+| Violations; pending redemptions | 0; 0 | 0; 0 | 0; 0 |
+
+Each failed host restarted after 10 s. `bench sample` ends with its host, so the finales' cores come from a separate reading of `/proc` in each second, and
+the full-size frame count lacks one host in 24. At full size, only a broker's log was on the disk that drops unsynced writes.
+
+**First commitments miss 250 ms.** Without second 0 and the seconds of the faults (84 to 99, and from 164), the full-size finale's p99 values are 389, 188 and 195 ms.
+The brokers were not the cause in a sample of 10 s during set-up, in which every entry took under 250 ms and 99% under 50 ms. At about that time, one
+gateway host, short of CPU time, retransmitted 10% of its segments. Both finales also begin with slow first commitments, 1.9 and 3.2 s in second 0, whose cause was not found.
+
+**The burst no longer collapses.** It acknowledged up to 2.2 million redemptions a second, and 2,300 in the second after the last departures had been answered. Two seconds had a
+p99 above 1 s, at most 1.7 s. Two generator hosts lagged by 7 and 11 s at p99, although the p99 of all is valid.
+
+**A broker's loss** moved its shards within about a second. At full size, the slowest open took 1.2 s and the slowest first commitment 3.3 s. `stall_ms`
+was 11.8 s, and 13.5 s at scale 0.1, where five of the eight generator hosts saw at most 0.9 s. That tail comes almost wholly in multiples of 64 redemptions, the size of a full request,
+and shorter ones occur without a fault. The likely cause, not confirmed, is the rate limit on accounts with hundreds of chains.
+
+Two faults remain:
+
+- While the restarted broker loaded its state, two seconds had a first-commitment p99 of 1.7 to 1.8 s. Its tracker is the suspect, since gateways may use it before the broker has CPU time to spare.
+- A gateway host that loses power sends no reset, so an idle viewer notices only at its next request, which can be a minute later. The p99 of opens and redemptions
+  was 1.4 s in that second, and 0.6 to 0.74 s until the run ended 14 s later. The lost viewers therefore do not return within 15 s. The report cannot separate them from the others.
+
+What went wrong in the method:
+
+- `bench` could not drive a cluster that has only a pool, and its sampler miscounted a gateway with several processes. Both were fixed first.
+- **The first burst was invalid,** with a generator lag of 67 s. Set-up had 2 minutes, from the 95 s that it took at scale 0.1, and needed over 3. Most of the audience then left within
+  seconds, with a redemption p99 of 14 s, no violation and nothing pending. The other two set-ups took up to 238 s, so allow 5 minutes.
+- Funding 17.7 million idle accounts from one host took another 211 s. A broker then needed 10 to 12 GiB of disk.
+
+Not run: 64 provisioned cores, the burst with capped links, `flash-failover.json`, `reconnect.json`, and `faults.json` in three sites.
