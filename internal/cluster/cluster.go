@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -55,7 +56,7 @@ type Cluster struct {
 	options   Options
 	temporary bool
 	// locks reserve the directory and the ports until Stop.
-	locks   []*flock.Flock
+	locks   []io.Closer
 	network *partitionNetwork
 
 	mutex sync.Mutex
@@ -154,11 +155,15 @@ func (c *Cluster) tryLock(path string) (bool, error) {
 	lock := flock.New(path)
 	locked, err := lock.TryLock()
 	if locked {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.locks = append(c.locks, lock)
+		c.holdUntilStop(lock)
 	}
 	return locked, err
+}
+
+func (c *Cluster) holdUntilStop(lock io.Closer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.locks = append(c.locks, lock)
 }
 
 // ListNodes returns the brokers, then the gateways, then the origin.

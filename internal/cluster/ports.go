@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 )
 
 // Ports are reserved in blocks below the ephemeral range, so that neither an
@@ -21,22 +19,31 @@ const (
 func (c *Cluster) ReserveAddresses(count int) ([]string, error) {
 	var addresses []string
 	for _, block := range rand.Perm(portBlockCount) {
-		// An error means that the lock file belongs to another user.
-		if locked, _ := c.tryLock(filepath.Join(os.TempDir(), fmt.Sprintf("chunkpay-ports-%d.lock", block))); !locked {
+		// A listener on its first port locks the block. Unlike a lock file, it also
+		// excludes the launchers of other users and of other temporary directories.
+		lock, err := net.Listen("tcp", formatBlockAddress(block, 0))
+		if err != nil {
 			continue
 		}
-		for offset := range portBlockSize {
-			address := fmt.Sprintf("127.0.0.1:%d", firstPort+block*portBlockSize+offset)
-			listener, err := net.Listen("tcp", address)
-			if err != nil {
-				continue
+		c.holdUntilStop(lock)
+		for offset := 1; offset < portBlockSize; offset++ {
+			if address := formatBlockAddress(block, offset); canListen(address) {
+				addresses = append(addresses, address)
 			}
-			listener.Close()
-			if addresses = append(addresses, address); len(addresses) == count {
+			if len(addresses) == count {
 				return addresses, nil
 			}
 		}
 	}
 	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d",
 		len(addresses), firstPort, firstPort+portBlockCount*portBlockSize-1, count)
+}
+
+func formatBlockAddress(block, offset int) string {
+	return fmt.Sprintf("127.0.0.1:%d", firstPort+block*portBlockSize+offset)
+}
+
+func canListen(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }
