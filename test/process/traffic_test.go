@@ -40,9 +40,17 @@ func (c *httpCaller) call(method, path string, request, response any) (err error
 	c.callCount++
 	for attempt := range c.addresses {
 		var sent atomic.Bool
-		ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }})
+		var connection httptrace.GotConnInfo
+		start := time.Now()
+		ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
+			GotConn: func(info httptrace.GotConnInfo) { connection = info }, WroteHeaders: func() { sent.Store(true) },
+		})
 		target := "https://" + c.addresses[(c.callCount+attempt)%len(c.addresses)] + path
-		if err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))), response); sent.Load() {
+		if err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))), response); err == nil {
+			break
+		}
+		err = fmt.Errorf("%w (at %s, after %v, on a connection that was idle for %v)", err, time.Now().Format(time.StampMilli), time.Since(start), connection.IdleTime)
+		if sent.Load() {
 			break
 		}
 	}
