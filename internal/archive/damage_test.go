@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
@@ -161,6 +163,32 @@ func TestDamageIsNeverSilent(t *testing.T) {
 			t.Errorf("outcomes are %v, expected both exact and refused restores", outcomes)
 		}
 	}
+}
+
+// No checksum covers the generation, which is the first field of a record.
+func TestDamagedGenerationsChangeNoRestoredContent(t *testing.T) {
+	c, directory := buildVariedArchive(t, 1)
+	intact := copyArchive(t, directory)
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(directory, "shard-*/*/*.entries"))) {
+		data := testutil.Must(os.ReadFile(path))
+		for _, records, _ := bytes.Cut(data, []byte("\n")); len(records) > 0; {
+			records[0], records[1] = ^records[0], ^records[1]
+			_, rest, err := feed.ParseRecord(records)
+			testutil.RequireNoError(t, err)
+			records = rest
+		}
+		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	}
+	if err := tryAudit(t, directory); err == nil || !strings.Contains(err.Error(), "nothing is lost") {
+		t.Errorf("audit returned %v, expected it to report damage without loss", err)
+	}
+	if !reflect.DeepEqual(testutil.Must(c.tryRestore(t, directory, RestoreOptions{})), testutil.Must(c.tryRestore(t, intact, RestoreOptions{}))) {
+		t.Error("the restore differs from that of the intact archive")
+	}
+	readGeneration := func(directory string) uint16 {
+		return testutil.Must(Open(directory, testClusterID)).manifest.RestoredGeneration
+	}
+	testutil.RequireEqual(t, "restored generation", readGeneration(directory), readGeneration(intact))
 }
 
 func TestBackupRecoversFromDamage(t *testing.T) {

@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/feed"
 	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -70,24 +72,52 @@ func TestStatementSurvivesAnOverrunAndTheLossOfEveryDisk(t *testing.T) {
 	requireStatement()
 }
 
-func TestCommandsReportADamagedArchive(t *testing.T) {
-	h := startCluster(t)
+// damageArchive leaves a cluster with only its archive, and passes the record in the
+// middle of one entries file to damageRecord.
+func damageArchive(t *testing.T, damageRecord func(record []byte)) (h *harness, path string, subjects []string) {
+	h = startCluster(t)
 	for range 60 {
-		h.createAccount(payword.Cash, 777)
+		subjects = append(subjects, h.createAccount(payword.Cash, 777))
 	}
 	h.requireOutput("backup", true, "Archived")
 	h.applyToBrokers(h.Kill)
 	h.applyToBrokers(h.WipeDisk)
-	path := h.listPaths("archive/shard-0001/*/*.entries")[0]
+	path = h.listPaths("archive/shard-0001/*/*.entries")[0]
 	data := testutil.Must(os.ReadFile(path))
-	data[len(data)/2] ^= 1
+	_, encoded, _ := bytes.Cut(data, []byte("\n"))
+	for {
+		_, rest, err := feed.ParseRecord(encoded)
+		testutil.RequireNoError(t, err)
+		if len(rest) <= len(data)/2 {
+			damageRecord(encoded[:len(encoded)-len(rest)])
+			break
+		}
+		encoded = rest
+	}
 	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-	for _, line := range []string{"audit --offline", "events", "rings --window 30m", "restore"} {
+	for _, line := range []string{"audit --offline", "events", "rings --window 30m"} {
 		h.requireOutput(line, false, path)
 	}
+	return h, path, subjects
+}
+
+func TestCommandsReportADamagedArchive(t *testing.T) {
+	h, path, _ := damageArchive(t, func(record []byte) { record[len(record)-1] ^= 1 })
+	h.requireOutput("restore", false, path)
 	h.requireOutput("restore --accept-data-loss", true, "Damage: "+path)
 	h.restartBrokers()
 	h.requireOutput("audit", true, "Credit that was lost: ")
+}
+
+// A record starts with its generation, which a replay derives from the entries.
+func TestRestoreIsExactDespiteADamagedGeneration(t *testing.T) {
+	h, path, subjects := damageArchive(t, func(record []byte) { record[0] ^= 1 })
+	h.requireOutput("restore", true, "Damage: "+path)
+	h.restartBrokers()
+	for _, subject := range subjects {
+		testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, subject)).Cash, 777)
+	}
+	h.requireBalancedAudit()
 }
 
 func TestOverrideStatesItsLoss(t *testing.T) {
