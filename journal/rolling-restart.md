@@ -17,6 +17,13 @@ if they could not send, and never repeat a request, failed in 6 of 6 runs.
 
 The first four were made together. With the fifth, 30 of 30 runs passed, three at a time on 4 cores.
 
+## The 300 ms were too short
+
+With six copies of the test on 8 cores, 2 of 49 runs still failed with `EOF`, and 5 of 11 runs that restarted the gateways 16 times. The failed
+requests had used connections that were idle for 500 to 670 ms, because their callers had been waiting for the other gateway. The drain now tracks
+its connections. It waits until each has closed or has been idle for 3 s, which exceeds two timeouts of a ledger request, and it also waits for
+TLS handshakes. A server with no such connection stops after 50 ms instead of 300.
+
 ## Options not taken
 
 - Retrying `unknown` in the gateway, for the reason in [unknown-outcomes.md](unknown-outcomes.md): the second answer can be untrue of the request.

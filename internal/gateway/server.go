@@ -187,6 +187,7 @@ func (s *Server) serve(ctx context.Context) error {
 	public, admin := s.newHTTPServer(s.newPublicHandler()), s.newHTTPServer(s.newAdminHandler())
 	public.ConnContext = addSocketToContext
 	drainer := httpserver.NewDrainer(public)
+	drainer.HasHandshakes = s.listener.sources.hasConnections
 	group, ctx := errgroup.WithContext(ctx)
 	s.driver.start(s.router)
 	go s.listener.acceptConnections(s.logger)

@@ -65,6 +65,13 @@ func (t *sourceTable) removeConnection(source netip.Addr) {
 	}
 }
 
+// hasConnections reports whether any connection is without a login.
+func (t *sourceTable) hasConnections() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.anonymousCounts) > 0
+}
+
 func (t *sourceTable) recordEviction(source netip.Addr) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
