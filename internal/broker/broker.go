@@ -90,6 +90,8 @@ type broker struct {
 	// or without success. Until then, gateways hold their requests, because the
 	// broker would refuse opens.
 	acceptsGateways atomic.Bool
+	// offersTracker is set once the broker has caught up or leads a shard.
+	offersTracker atomic.Bool
 
 	connectionMutex sync.Mutex
 	connections     map[*connection]struct{}
@@ -174,7 +176,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
 	goroutines.Go(func() { b.settler.run(serving) })
-	goroutines.Go(func() { b.tracker.Run(serving) })
+	goroutines.Go(func() { b.runTracker(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 
@@ -239,6 +241,9 @@ func (b *broker) startReplicas(directory string) (err error) {
 			return b.dialBroker(ctx, uint16(peer), raftProtocol)
 		},
 		OnLeaderChange: func(group replica.GroupID, leader replica.NodeID) {
+			if uint16(leader) == b.id {
+				b.offerTracker()
+			}
 			if b.shards[group].setServing(uint16(leader) == b.id) {
 				b.broadcast((*connection).sendLeadership)
 			}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/coalesce"
@@ -40,12 +41,13 @@ type connection struct {
 	writeSignal chan struct{}
 	// stop ends the connection.
 	stop context.CancelFunc
+	// wantsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
+	wantsTracker   bool
+	trackerSession atomic.Pointer[tracker.Session]
 
 	mutex  sync.Mutex
 	output []byte
 	closed bool
-	// trackerSession is nil unless the router has asked for the tracker.
-	trackerSession *tracker.Session
 }
 
 // serveBatches returns when the connection has ended.
@@ -86,10 +88,14 @@ func (c *connection) register() (unregister func()) {
 	defer b.connectionMutex.Unlock()
 	b.connections[c] = struct{}{}
 	c.sendMetadata()
+	c.openTracker()
 	return func() {
 		b.connectionMutex.Lock()
-		defer b.connectionMutex.Unlock()
 		delete(b.connections, c)
+		b.connectionMutex.Unlock()
+		if session := c.trackerSession.Load(); session != nil {
+			session.Close()
+		}
 	}
 }
 
@@ -101,17 +107,14 @@ func (c *connection) readPackets(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
+	c.wantsTracker = wire.HasHelloFlag(payload, wire.HelloWantsTracker)
 	defer c.register()()
-	var session *tracker.Session
-	if wire.HasHelloFlag(payload, wire.HelloWantsTracker) {
-		session = c.openTracker()
-		defer session.Close()
-	}
 	for packed := []byte(nil); ; {
 		batch := newInboundBatch(c)
 		if kind, batch.packet, err = wire.ReadPacket(reader, batch.packet, wire.MaxRequestsSize); err != nil {
 			return err
 		}
+		session := c.trackerSession.Load()
 		if session != nil {
 			session.RecordPacket()
 		}
@@ -152,8 +155,9 @@ func (c *connection) writePackets(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		packets, c.output = c.output, packets[:0]
-		if last = last || c.closed; c.trackerSession != nil {
-			packets = c.trackerSession.AppendOutput(packets)
+		last = last || c.closed
+		if session := c.trackerSession.Load(); session != nil {
+			packets = session.AppendOutput(packets)
 		}
 		c.mutex.Unlock()
 		if len(packets) > 0 {

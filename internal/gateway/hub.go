@@ -59,8 +59,9 @@ type hub struct {
 	viewers  viewerTable
 	accounts *accountTable
 	// trackers holds the available trackers. trackerEpoch increases when it changes.
-	trackers     []*trackerLink
-	trackerEpoch uint32
+	trackers          []*trackerLink
+	trackerEpoch      uint32
+	lastTrackerChange trackerChange
 	// instance tells this process from another that has drawn the same route.
 	instance   uint64
 	deliveries savings.Collector

@@ -110,10 +110,20 @@ func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.
 	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
 		return refusal
 	}
-	h.syncMember(v)
 	urgent := !v.hasSearched
 	v.hasSearched = true
-	return h.forwardTrackerRequest(v, v.membership.tracker, message, urgent)
+	return h.forwardSearch(v, message, trackerRequest{peer: v.peer, requestID: message.RequestID(), candidateCount: request.Count}, urgent)
+}
+
+// forwardSearch passes message, the FindPeers of search, to the tracker of v's title.
+func (h *hub) forwardSearch(v *viewer, message protocol.RawMessage, search trackerRequest, urgent bool) *protocol.Error {
+	h.syncMember(v)
+	tracker := v.membership.tracker
+	refusal := h.forwardTrackerRequest(v, tracker, message, urgent)
+	if refusal == nil {
+		tracker.requests[len(tracker.requests)-1] = search
+	}
+	return refusal
 }
 
 func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {

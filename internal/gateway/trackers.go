@@ -13,14 +13,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const (
-	// When the available trackers change, the viewers move in resyncStepCount steps, so
-	// that the announcements of all gateways do not delay a failover of the ledger.
-	resyncStepCount    = 20
-	resyncStepInterval = 50 * time.Millisecond
-	minResyncStepSize  = 256
-)
-
 // trackerLink is an available tracker.
 type trackerLink struct {
 	router.Tracker
@@ -33,6 +25,8 @@ type trackerLink struct {
 type trackerRequest struct {
 	peer      protocol.PeerID
 	requestID uint32
+	// candidateCount is protocol.FindPeers.Count.
+	candidateCount uint8
 	// open is nil unless an OpenForPeers has followed the request.
 	open *heldOpen
 	// seed is nil unless the request is a FindSeedRange.
@@ -59,17 +53,27 @@ func newNoTrackerError() *protocol.Error {
 	return &protocol.Error{Reason: protocol.CodeUnavailable, RetryAfterMillis: 250, Message: "the gateway cannot reach the title's tracker"}
 }
 
+// computeTrackerScore must return the same value in every release.
+func computeTrackerScore(key []byte, brokerID uint16) uint64 {
+	return xxh3.HashSeed(key, uint64(brokerID))
+}
+
 // selectTracker returns the tracker of key by rendezvous hashing, or nil if none is
 // available. Gateways that reach the same brokers agree, and the loss of a broker moves
-// only its own keys. Every release must compute the same scores.
+// only its own keys.
 func (h *hub) selectTracker(key []byte) (selected *trackerLink) {
 	var bestScore uint64
 	for _, candidate := range h.trackers {
-		if score := xxh3.HashSeed(key, uint64(candidate.BrokerID())); selected == nil || score > bestScore {
+		if score := computeTrackerScore(key, candidate.BrokerID()); selected == nil || score > bestScore {
 			selected, bestScore = candidate, score
 		}
 	}
 	return selected
+}
+
+func (h *hub) selectTitleTracker(title string) *trackerLink {
+	h.scratch = append(h.scratch[:0], title...)
+	return h.selectTracker(h.scratch)
 }
 
 // AddTracker implements router.TrackerHandler. It takes the mutex.
@@ -77,7 +81,7 @@ func (h *hub) AddTracker(tracker router.Tracker) {
 	h.update(func() {
 		h.trackers = append(h.trackers, &trackerLink{Tracker: tracker})
 		h.register(tracker)
-		h.startResync()
+		h.startResync(tracker.BrokerID())
 	})
 }
 
@@ -91,40 +95,21 @@ func (h *hub) RemoveTracker(tracker router.Tracker) {
 		link := h.findTrackerLink(tracker)
 		link.removed = true
 		h.trackers = slices.DeleteFunc(h.trackers, func(other *trackerLink) bool { return other == link })
+		h.startResync(tracker.BrokerID())
 		for len(link.requests) > 0 {
-			if v, request := h.completeRequest(link); v != nil {
+			switch v, request := h.completeRequest(link); {
+			case v == nil:
+			case request.seed != nil:
 				h.sendRefusal(v, request.requestID, newNoTrackerError())
-				h.submitHeldOpen(v, request.open, nil)
+			default:
+				h.repeatSearch(v, request)
 			}
 		}
-		h.startResync()
 	})
 }
 
 func (h *hub) findTrackerLink(tracker router.Tracker) *trackerLink {
 	return h.trackers[slices.IndexFunc(h.trackers, func(link *trackerLink) bool { return link.Tracker == tracker })]
-}
-
-func (h *hub) startResync() {
-	h.trackerEpoch++
-	h.resyncViewers(h.trackerEpoch, 0)
-}
-
-// resyncViewers performs one step from firstSlot, unless a later resync has begun.
-func (h *hub) resyncViewers(epoch uint32, firstSlot int) {
-	if epoch != h.trackerEpoch {
-		return
-	}
-	slots := h.viewers.slots
-	endSlot := min(firstSlot+max(len(slots)/resyncStepCount, minResyncStepSize), len(slots))
-	for _, v := range slots[firstSlot:endSlot] {
-		if v != nil {
-			h.syncMember(v)
-		}
-	}
-	if endSlot < len(slots) {
-		time.AfterFunc(resyncStepInterval, func() { h.update(func() { h.resyncViewers(epoch, endSlot) }) })
-	}
 }
 
 // syncMember brings the tracker of v's title up to date.
@@ -134,8 +119,7 @@ func (h *hub) syncMember(v *viewer) {
 		return
 	}
 	if m.tracker == nil || m.trackerEpoch != h.trackerEpoch {
-		h.scratch = append(h.scratch[:0], m.announce.Title...)
-		if selected := h.selectTracker(h.scratch); selected != m.tracker {
+		if selected := h.selectTitleTracker(m.announce.Title); selected != m.tracker {
 			h.leaveTracker(v)
 			m.tracker, m.changed = selected, true
 		}
@@ -222,9 +206,9 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 			h.changeRoute()
 		}
 	case len(link.requests) == 0 || link.requests[0].peer != peer || link.requests[0].requestID != message.RequestID():
-		// The request was refused while the tracker was unavailable.
+		// The request was refused or repeated while the tracker was unavailable.
 	default:
-		if v, request := h.completeRequest(link); v != nil && !h.continueSeedSearch(v, request.seed, message) {
+		if v, request := h.completeRequest(link); v != nil && !h.continueSeedSearch(v, request.seed, message) && !h.postponeFirstSearch(v, link, request, message) {
 			h.deliverTrackerReply(v, message)
 			h.submitHeldOpen(v, request.open, message)
 		}

@@ -82,6 +82,14 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// IsCatchingUp reports whether the node still loads, replays or receives the state of
+// some group that it should host. It is true for a stopped node.
+func (n *Node) IsCatchingUp() bool {
+	isCatchingUp := true
+	n.step(func() { isCatchingUp = n.core.IsCatchingUp() })
+	return isCatchingUp
+}
+
 // SetMember adds member to the cluster, or replaces the member with its ID.
 // Replicas then move unaided. It works on the leader of group 0.
 func (n *Node) SetMember(ctx context.Context, member Member) error {

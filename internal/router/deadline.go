@@ -16,7 +16,8 @@ const (
 	// they can still go to its successor.
 	suspicionDelay = 300 * time.Millisecond
 	// supersededDelay is how long a broker has to answer that ping, once another
-	// broker serves the shard, before its batches end as unknown.
+	// broker serves the shard, before its batches end as unknown. A broker that has
+	// been silent for suspicionDelay gets no further time.
 	supersededDelay = 150 * time.Millisecond
 	// silenceTimeout is how long a broker has to answer before it is redialled.
 	silenceTimeout = 3 * time.Second
@@ -53,6 +54,7 @@ func (r *Router) enforceDeadlines() {
 // sweep ends overdue batches and reports whether another sweep is needed.
 func (r *Router) sweep(now time.Time) bool {
 	var unanswered []*batch
+	var lostTrackers []*trackerChannel
 	r.mutex.Lock()
 	// A batch that is about to time out is refused, since sending it would only
 	// turn a definite outcome into an unknown one.
@@ -61,7 +63,11 @@ func (r *Router) sweep(now time.Time) bool {
 	for _, l := range r.links {
 		l.checkSilenceLocked(now)
 		anySuspected = anySuspected || l.suspected
-		unresponsive := l.suspected && now.Sub(l.suspectedAt) >= supersededDelay
+		unresponsive := l.suspected && now.Sub(l.suspectedAt) >= supersededDelay || l.isReplyOverdueLocked(now)
+		// Unlike the silence of one connection, an election reaches all gateways together.
+		if unresponsive && l.superseded && l.tracker != nil {
+			lostTrackers = append(lostTrackers, l.tracker)
+		}
 		unanswered = l.removeInFlightLocked(unanswered, func(b *batch) bool {
 			if now.After(b.deadline) {
 				r.shards[b.shard].admission.recordOutcome(b, true, now)
@@ -79,6 +85,9 @@ func (r *Router) sweep(now time.Time) bool {
 
 	r.failBatches(unsent, protocol.CodeUnavailable)
 	r.failBatches(unanswered, protocol.CodeUnknown)
+	for _, tracker := range lostTrackers {
+		tracker.markUnavailable()
+	}
 	return sweeping
 }
 
@@ -103,11 +112,15 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 	return removed
 }
 
+func (l *link) isReplyOverdueLocked(now time.Time) bool {
+	return len(l.inFlight) > 0 && now.Sub(l.silentSince) > suspicionDelay
+}
+
 func (l *link) checkSilenceLocked(now time.Time) {
 	switch {
 	case l.suspected && now.Sub(l.suspectedAt) > silenceTimeout:
 		l.disconnect()
-	case len(l.inFlight) > 0 && now.Sub(l.silentSince) > suspicionDelay:
+	case l.isReplyOverdueLocked(now):
 		l.suspectLocked(now)
 	}
 }

@@ -50,6 +50,8 @@ type link struct {
 	// wire.PacketLeadership.
 	suspected   bool
 	suspectedAt time.Time
+	// superseded is true if, during the suspicion, another broker has claimed one of the shards.
+	superseded bool
 	// tracker is nil unless the broker has offered one on the current connection.
 	tracker *trackerChannel
 	// hasWritten is true if the writer has taken output since the last heartbeat.
@@ -122,7 +124,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	clear(l.claims)
-	l.suspected = false
+	l.suspected, l.superseded = false, false
 	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
 	r.failBatches(unanswered, protocol.CodeUnknown)
@@ -241,11 +243,19 @@ func (l *link) handleLeadership(serving []byte) error {
 	if len(serving) != len(l.claims) {
 		return fmt.Errorf("broker reports %d shards, expected %d", len(serving), len(l.claims))
 	}
-	now := time.Now()
+	if now := time.Now(); l.updateClaims(serving, now) {
+		r.sweep(now)
+	}
+	return nil
+}
+
+// updateClaims reports whether a new claim has superseded another broker.
+func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) {
+	r := l.router
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	wasSuspected := l.suspected
-	l.suspected, l.silentSince = false, now
+	l.suspected, l.superseded, l.silentSince = false, false, now
 	for shard := range r.options.ShardCount {
 		isNewClaim := serving[shard] != 0 && l.claims[shard] == 0
 		if serving[shard] == 0 {
@@ -255,6 +265,7 @@ func (l *link) handleLeadership(serving []byte) error {
 			for _, other := range r.links {
 				if other.claims[shard] != 0 {
 					other.suspectLocked(now)
+					other.superseded, hasSuperseded = true, true
 				}
 			}
 			r.lastClaim++
@@ -266,7 +277,7 @@ func (l *link) handleLeadership(serving []byte) error {
 			r.sendHeldLocked(shard)
 		}
 	}
-	return nil
+	return hasSuperseded
 }
 
 func (l *link) handleReplies(payload []byte) error {

@@ -2,10 +2,12 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -222,8 +224,15 @@ func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
 		time.Sleep(suspicionDelay + 2*sweepInterval)
 		f.send(2)
 		f.second.update(func() { f.second.claiming = true })
+		if len(f.replies) != 2 {
+			f.Fatalf("%d replies followed the new claim, expected 2", len(f.replies))
+		}
+		replies := []Reply{<-f.replies, <-f.replies}
+		slices.SortFunc(replies, func(a, b Reply) int { return cmp.Compare(a.Tag, b.Tag) })
+		f.replies <- replies[0]
+		f.replies <- replies[1]
+		f.expectReply(1, protocol.CodeUnknown, 0)
 		f.expectReply(2, protocol.CodeOK, 0)
-		f.expectReply(1, protocol.CodeUnknown, supersededDelay+sweepInterval)
 		if first, second := f.first.countBatches(), f.second.countBatches(); first != 1 || second != 1 {
 			f.Errorf("brokers received %d and %d batches, expected one each", first, second)
 		}

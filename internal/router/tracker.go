@@ -99,10 +99,15 @@ func (c *trackerChannel) setAvailable(available bool) {
 	c.available = available
 }
 
-func (c *trackerChannel) close() {
+// markUnavailable lasts until the next packet.
+func (c *trackerChannel) markUnavailable() {
 	c.eventMutex.Lock()
 	defer c.eventMutex.Unlock()
 	c.setAvailable(false)
+}
+
+func (c *trackerChannel) close() {
+	c.markUnavailable()
 	c.link.router.mutex.Lock()
 	defer c.link.router.mutex.Unlock()
 	c.link.tracker = nil

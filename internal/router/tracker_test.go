@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // fakeTrackerHandler records the available trackers and what they send.
@@ -64,6 +65,24 @@ func TestTrackerIsAvailableWhileItsIdleBrokerAnswers(t *testing.T) {
 		f.first.update(func() { f.first.down = true; f.first.connection.Close() })
 		requireCount("after a crash", 0, 1)
 	})
+}
+
+func TestSilentBrokerLosesItsTrackerAndBatchesWithItsShard(t *testing.T) {
+	for isSilent, expectedCount := range map[bool]int{true: 1, false: 2} {
+		handler := new(fakeTrackerHandler)
+		runWithRouter(t, Options{Trackers: handler}, func(f *fixture) {
+			f.first.update(func() { f.first.paused = isSilent })
+			f.send(1)
+			trackers, _ := handler.readAfter(suspicionDelay + sweepInterval/2)
+			testutil.RequireEqual(f, "trackers before the election", len(trackers), 2)
+			f.second.update(func() { f.second.claiming = true })
+			trackers, _ = handler.readAfter(0)
+			testutil.RequireEqual(f, "trackers at the election", len(trackers), expectedCount)
+			f.expectReply(1, map[bool]protocol.Code{true: protocol.CodeUnknown, false: protocol.CodeOK}[isSilent], 0)
+			trackers, _ = handler.readAfter(time.Second)
+			testutil.RequireEqual(f, "trackers after the election", len(trackers), expectedCount)
+		})
+	}
 }
 
 func TestOnlyUrgentItemsLeaveBeforeTheWindow(t *testing.T) {

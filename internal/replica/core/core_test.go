@@ -122,6 +122,22 @@ func TestVoteRequestWaitsForSync(t *testing.T) {
 	}
 }
 
+func TestPreferredSurvivorCampaignsWithoutRankDelay(t *testing.T) {
+	for _, leader := range []NodeID{2, 3} {
+		h := startCore(3)
+		h.finishRecovery(0, Position{})
+		h.core.placement[0] = []Member{{ID: 2}, {ID: 1}, {ID: 3}}
+		h.receiveRaftMessage(leader, raftMessage{messageType: pb.MsgHeartbeat, term: 1})
+		tickCount := 0
+		for h.completeAll(); !h.hasSent(pb.MsgPreVote) && tickCount < 3*electionTicks; tickCount++ {
+			h.advanceTicks(1)
+		}
+		if expected := map[NodeID]int{2: campaignTicks, 3: campaignTicks + rankDelayTicks}[leader]; tickCount != expected {
+			t.Errorf("node 1 campaigned %d ticks after the last heartbeat of node %d, expected %d", tickCount, leader, expected)
+		}
+	}
+}
+
 func TestPendingRequestsAreBounded(t *testing.T) {
 	propose := func(size int) func(*Core) error {
 		return func(c *Core) error { return c.Propose(0, Proposal{Data: make([]byte, size)}) }

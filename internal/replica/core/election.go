@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -10,11 +11,12 @@ import (
 // reproduce. So only leaders tick Raft, and followers run the timer below.
 const (
 	heartbeatTicks = 2
-	// electionTicks is the period of a leader's quorum check, and the silence
-	// after which the most preferred follower campaigns.
+	// electionTicks is the period of a leader's quorum check.
 	electionTicks = 10
+	// campaignTicks is the silence after which the most preferred follower campaigns.
+	campaignTicks = 8
 	// leaseTicks is the silence after which a follower grants votes.
-	leaseTicks = electionTicks - 2
+	leaseTicks = campaignTicks - 2
 	// rankDelayTicks separates the campaigns of replicas by placement rank,
 	// which avoids split votes and elects the preferred leader directly.
 	rankDelayTicks = 2
@@ -31,6 +33,8 @@ type electionTimer struct {
 	holdTicks int
 	// voteCount is the number of votes cast since the last message of a leader.
 	voteCount int
+	// lostLeader is the leader that has become silent, or 0. No campaign waits for its rank.
+	lostLeader NodeID
 }
 
 // postponeCampaign gives the candidate that just received this replica's vote
@@ -49,6 +53,7 @@ func (r *replica) recordLeaderContact(term uint64) {
 func (r *replica) expireLeaderLease() {
 	if r.node != nil && r.leadership == nil {
 		r.election.silentTicks = max(r.election.silentTicks, leaseTicks)
+		r.election.lostLeader = cmp.Or(r.leader.Node(), r.election.lostLeader)
 		_ = r.node.ForgetLeader() // never fails
 		r.group.markChanged()
 	}
@@ -64,11 +69,15 @@ func (r *replica) tickElection() {
 		timer.holdTicks--
 		return
 	}
-	if timer.silentTicks < electionTicks || !r.canCampaign() || !r.group.isSynced() {
+	if timer.silentTicks < campaignTicks || !r.canCampaign() || !r.group.isSynced() {
 		return
 	}
-	rank := getRank(r.core.placement[r.group.id], r.core.config.ID)
-	if timer.silentTicks >= electionTicks+rank*rankDelayTicks {
+	placed := r.core.placement[r.group.id]
+	rank := getRank(placed, r.core.config.ID)
+	if getRank(placed, timer.lostLeader) < rank {
+		rank--
+	}
+	if timer.silentTicks >= campaignTicks+rank*rankDelayTicks {
 		timer.holdTicks = campaignRetryTicks + r.core.config.Random.IntN(campaignRetryTicks)
 		_ = r.node.Campaign() // never fails
 	}

@@ -50,6 +50,10 @@ func (c *Core) isCatchingUp(node NodeID, received *report) bool {
 	return false
 }
 
+// IsCatchingUp reports whether this node is not yet a current voter of some group
+// that it should host.
+func (c *Core) IsCatchingUp() bool { return c.isCatchingUp(c.config.ID, c.buildReport()) }
+
 // chooseSuccessor returns the voter that is fitter to lead than this replica,
 // by health and then by placement rank, or 0.
 func (l *leadership) chooseSuccessor() ReplicaID {
