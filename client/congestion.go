@@ -59,6 +59,8 @@ type dialPacer struct {
 	timeoutCount int
 	// timedOut is set from a timeout until the next dial.
 	timedOut bool
+	// hasTriedReplacement allows one startDueReplacement until such a reply.
+	hasTriedReplacement bool
 }
 
 func (p *dialPacer) recordTimeout() {

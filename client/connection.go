@@ -89,6 +89,8 @@ type connection struct {
 	dialPacer dialPacer
 	// link is nil between connections.
 	link *link
+	// replacement is nil, except from the end of a silent link until its reader has noticed.
+	replacement *link
 	// lastErr is why the last attempt failed, or nil after a login.
 	lastErr    error
 	loginToken string
@@ -141,7 +143,7 @@ func (n *connection) maintainLink() {
 			n.sleep(delay)
 			continue
 		}
-		if link := n.connect(failureCount); link != nil {
+		for link := n.connect(failureCount); link != nil; link = n.startReplacement() {
 			n.readFrames(link)
 			if link.loggedIn && time.Since(link.openedAt) >= stableConnectionAge {
 				failureCount = 0
@@ -174,7 +176,11 @@ func (n *connection) connect(failureCount int) *link {
 		config: &n.env.config, seed: n.gatewaySeed,
 		avoidedAddress: n.avoidedAddress, failureCount: failureCount, loginToken: n.loginToken, pacer: n.dialPacer,
 	}
-	attempt.startLink = func(link *link) error { return n.startLink(link, attempt.loginToken) }
+	attempt.startLink = func(link *link) error {
+		n.env.mutex.Lock()
+		defer n.env.mutex.Unlock()
+		return n.startLinkLocked(link, attempt.loginToken)
+	}
 	n.env.mutex.Unlock()
 	// A handshake needs a deep stack, which the long-lived reader should not keep.
 	result := make(chan error)
@@ -191,13 +197,11 @@ func (n *connection) connect(failureCount int) *link {
 	return attempt.link
 }
 
-// startLink installs link and sends its first frame, which may be what completes the
-// connection. It returns an error if that fails. It acquires mutex.
-func (n *connection) startLink(link *link, loginToken string) error {
-	n.env.mutex.Lock()
-	defer n.env.mutex.Unlock()
+// startLinkLocked installs link and sends its first frame, which may be what completes the
+// connection. It returns an error if that fails.
+func (n *connection) startLinkLocked(link *link, loginToken string) error {
 	now := time.Now()
-	link.openedAt, link.receivedAt, link.helloDue = now, now, true
+	link.openedAt, link.receivedAt, link.helloDue = now, now, link.helloID == 0
 	n.link, n.loginToken = link, loginToken
 	if n.env.isStopped() || now.Before(n.connectNotBefore) {
 		n.dropLink(errDisconnectCalled)
@@ -258,8 +262,9 @@ func (n *connection) findKeepAliveDeadline() time.Time {
 	return n.link.sentAt.Add(keepAliveInterval)
 }
 
-// dropSilentLink ends the link if its deadline has passed.
+// dropSilentLink ends the link if its deadline has passed, or tries to replace it earlier.
 func (n *connection) dropSilentLink(now time.Time) {
+	n.startDueReplacement(now)
 	if isDue(n.findLinkDeadline(), now) {
 		n.dialPacer.recordTimeout()
 		n.avoidedAddress = n.link.address

@@ -203,7 +203,7 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 		expectedConnections int64
 	}{
 		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 3 * time.Second, 1},
-		"lost reply": {nil, true, replyTimeout, 2},
+		"lost reply": {nil, true, suspicionDelay, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
@@ -237,6 +237,7 @@ func TestUnansweredRequestKeepsTheConnectionActive(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
 		f.takeFrames("alice")
+		f.setDialDelay(2 * replacementTimeout)
 		f.setReplyDelay(5 * keepAliveInterval / 2)
 		requireBalanceRead(t, client)
 		advanceTime(10 * keepAliveInterval)

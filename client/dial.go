@@ -35,22 +35,27 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 		return fmt.Errorf("client: directory: %w", err)
 	}
 	err = errors.New("client: the directory lists no gateway")
-	for _, address := range r.selectAddresses(directory) {
-		err = r.pacer.runAttempt(ctx, func(ctx context.Context) error {
-			conn, err := r.config.Dialer.Dial(ctx, address)
-			if err != nil {
-				return err
-			}
-			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			r.link = &link{conn: conn, address: address, directory: directory, minReplyTime: replyTimeout}
-			return r.startLink(r.link)
-		})
+	addresses := r.selectAddresses(directory)
+	for index, address := range addresses {
+		err = r.pacer.runAttempt(ctx, func(ctx context.Context) error { return r.openLink(ctx, directory, addresses[index:]) })
 		if err == nil {
 			return nil
 		}
 		err = fmt.Errorf("client: gateway %s: %w", address, err)
 	}
 	return err
+}
+
+// openLink sets and starts link, to the first of addresses or, if its host is silent, the second.
+func (r *dialRound) openLink(ctx context.Context, directory *Directory, addresses []string) (err error) {
+	opened := &link{directory: directory, minReplyTime: replyTimeout}
+	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], addresses[min(1, len(addresses)-1)])
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = opened.conn.Close() })()
+	r.link = opened
+	return r.startLink(opened)
 }
 
 // selectAddresses returns a random gateway and a few fallbacks. Consecutive

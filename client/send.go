@@ -8,7 +8,7 @@ import (
 
 // findDeadline returns when the connection must send a frame or end its link, or zero.
 func (n *connection) findDeadline(now time.Time) time.Time {
-	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline())
+	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline(), n.findSuspicionDeadline())
 }
 
 // findFrameDeadline returns when some message forces a frame, or zero.
@@ -61,7 +61,7 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	frame := make([]byte, 0, 2048)
 	if link.helloDue {
 		link.helloDue, link.helloID = false, n.env.requests.allocateRequestID()
-		frame = protocol.AppendMessage(frame, link.helloID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
+		frame = n.appendHello(frame, link.helloID)
 	}
 	frame = n.host.appendMessages(frame, now)
 	frame = n.env.requests.appendRequests(frame, now)
@@ -70,4 +70,8 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	}
 	link.pongDue = false
 	return frame
+}
+
+func (n *connection) appendHello(frame []byte, requestID uint32) []byte {
+	return protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
 }

@@ -24,6 +24,13 @@ type BrowserDialer struct {
 
 func newDefaultDialer() Dialer { return BrowserDialer{} }
 
+// dialWithFallback has no use for the second address, since a browser does not show whether a
+// host has accepted a connection.
+func dialWithFallback(ctx context.Context, dialer Dialer, address, _ string) (Conn, string, error) {
+	conn, err := dialer.Dial(ctx, address)
+	return conn, address, err
+}
+
 type browserSocket struct {
 	url string
 	// socket is undefined until the first WriteFrame.

@@ -31,7 +31,7 @@ type TLSDialer struct {
 	// TLS may be nil, and may be shared. Unless it has a ClientSessionCache, the
 	// dialer keeps its own.
 	TLS *tls.Config
-	// DialTCP defaults to the DialContext method of a net.Dialer.
+	// DialTCP defaults to the DialContext method of NewTCPDialer.
 	DialTCP func(ctx context.Context, network, address string) (net.Conn, error)
 
 	once         sync.Once
@@ -42,17 +42,31 @@ func newDefaultDialer() Dialer { return new(TLSDialer) }
 
 // Dial implements Dialer.
 func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
+	conn, _, err := dialWithFallback(ctx, d, address, address)
+	return conn, err
+}
+
+// dialWithFallback also returns the address to which it has connected. A TLSDialer tries
+// fallbackAddress if the host at address is silent.
+func dialWithFallback(ctx context.Context, dialer Dialer, address, fallbackAddress string) (Conn, string, error) {
+	tlsDialer, isTLS := dialer.(*TLSDialer)
+	if !isTLS {
+		conn, err := dialer.Dial(ctx, address)
+		return conn, address, err
+	}
+	dialed := tlsDialer.connectEither(ctx, address, fallbackAddress)
+	if dialed.err != nil {
+		return nil, "", dialed.err
+	}
+	conn, err := tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
+	return conn, dialed.address, err
+}
+
+// startTLS closes socket if it fails.
+func (d *TLSDialer) startTLS(ctx context.Context, socket net.Conn, address string) (Conn, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
-		return nil, err
-	}
-	dialTCP := d.DialTCP
-	if dialTCP == nil {
-		// The gateway's heartbeat detects dead connections; probes would only wake it.
-		dialTCP = (&net.Dialer{KeepAlive: -1}).DialContext
-	}
-	socket, err := dialTCP(ctx, "tcp", address)
-	if err != nil {
+		_ = socket.Close()
 		return nil, err
 	}
 	conn := &webSocket{socket: socket, stream: tls.Client(socket, d.buildTLSConfig(host)), address: address}

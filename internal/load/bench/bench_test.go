@@ -94,6 +94,19 @@ func TestRunWithOwnClusterAndFault(t *testing.T) {
 	}
 }
 
+func TestReportSeparatesTheViewersOfALostGateway(t *testing.T) {
+	options := newOptions(t, 8, workload.Event{At: 1, Type: workload.Fault, Action: workload.Kill, Target: workload.Gateway, For: 1})
+	result, err := harness.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, distribution := range []measure.Distribution{measure.ReconnectLatency, measure.UndisturbedLatency} {
+		if result.LatencyMillis[distribution].Count == 0 {
+			t.Errorf("latency_ms.%s has no sample", distribution)
+		}
+	}
+}
+
 func TestReportsOfTwoWorkersMerge(t *testing.T) {
 	options := newOptions(t, 3)
 	options.Cluster = clustertest.Start(t, cluster.Options{}).Config

@@ -47,6 +47,8 @@ type generator struct {
 	sessions []atomic.Pointer[session]
 	// reconnectAt is the end of the last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
+	// startTime is second 0, or nil during set-up.
+	startTime atomic.Pointer[time.Time]
 	// exits counts the sessions that are redeeming their last tokens.
 	exits sync.WaitGroup
 }
@@ -115,6 +117,7 @@ func (g *generator) connectInitialViewers(ctx context.Context) error {
 // the figures of each finished second to reportSecond.
 func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(int, measure.Interval)) error {
 	g.Recorder.SetStart(start)
+	g.startTime.Store(&start)
 	g.markMeasured(start)
 	collectBefore(ctx, start)
 	if err := sleep.Until(ctx, start); err != nil {

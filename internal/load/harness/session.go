@@ -23,7 +23,7 @@ const (
 	// balanceReadInterval is the mean number of acknowledged redemptions for each
 	// balance read. The read follows an acknowledgement at once, to expose a stale one.
 	balanceReadInterval = 128
-	// returnPeriod is the time after a disconnect event that UndisturbedLatency covers.
+	// returnPeriod is the time after a disconnect event or a gateway fault that UndisturbedLatency covers.
 	returnPeriod = 15 * time.Second
 )
 
@@ -32,10 +32,13 @@ type session struct {
 	generator *generator
 	account   *account
 	dueAt     time.Time
-	// viewer is set before the session is published in generator.sessions.
-	viewer Viewer
+	// viewer is set before isStarted, and before the session is published in generator.sessions.
+	viewer    Viewer
+	isStarted atomic.Bool
 	// reconnectAt is the end of the session's last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
+	// loss is set once a fault has taken the session's gateway.
+	loss atomic.Pointer[gatewayLoss]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
 	otherPendingCount int
 	// Only the client's callbacks, which are serial, use the remaining fields.
@@ -63,6 +66,7 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	if s.viewer, err = g.driver.StartViewer(description); err != nil {
 		return nil, err
 	}
+	s.isStarted.Store(true)
 	g.sessions[action.Viewer].Store(s)
 	return s, nil
 }
@@ -94,8 +98,8 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 }
 
 func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
-	// The protocol has its own heartbeat, so TCP keep-alive would only add load.
-	dialer := &net.Dialer{KeepAlive: -1}
+	s.recordDial(time.Now())
+	dialer := client.NewTCPDialer()
 	spreadSourceAddress(dialer, address)
 	return dialer.DialContext(ctx, networkName, address)
 }
@@ -133,9 +137,11 @@ func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
 func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {
 	if reconnectAt := s.reconnectAt.Load(); reconnectAt != nil && dueAt.Before(*reconnectAt) && doneAt.After(*reconnectAt) {
 		distribution, dueAt = measure.DeferredLatency, *reconnectAt
+	} else if s.loss.Load().hasDelayed(dueAt) {
+		distribution = measure.DeferredLatency
 	}
 	s.generator.Recorder.AddSample(dueAt, distribution, doneAt.Sub(dueAt))
-	if s.isUndisturbed(dueAt) {
+	if s.isUndisturbed(dueAt) || s.isSparedByFault(dueAt) {
 		s.generator.Recorder.AddSample(dueAt, measure.UndisturbedLatency, doneAt.Sub(dueAt))
 	}
 }

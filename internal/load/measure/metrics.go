@@ -105,13 +105,14 @@ const (
 	OpenLatency            Distribution = "open"
 	RedeemLatency          Distribution = "redeem"
 	BalanceLatency         Distribution = "balance"
-	// ReconnectLatency runs from the end of a disconnect event to the new login.
+	// ReconnectLatency runs from the end of a disconnect event, or from the start of a
+	// gateway fault, to the new login.
 	ReconnectLatency Distribution = "reconnect"
 	// DeferredLatency is that of requests that a disconnect event held back,
-	// from the end of the event.
+	// from the end of the event, and of those that waited for a lost gateway.
 	DeferredLatency Distribution = "deferred"
 	// UndisturbedLatency repeats the samples of the viewers that a disconnect event
-	// left connected, while the others return.
+	// or a gateway fault left connected, while the others return.
 	UndisturbedLatency Distribution = "undisturbed"
 	// ReplacementLatency runs from the end of a slot's pair until a funded, connected
 	// uploader has granted the slot.

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func (f *fixture) setDialDelay(delay time.Duration) {
+	f.update(func() { f.dialDelays = map[string]time.Duration{"a:1": delay, "b:1": delay} })
+}
+
+func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		for range 2 {
+			advanceTime(stableConnectionAge)
+			requireBalanceRead(t, client)
+			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
+			start := time.Now()
+			requireBalanceRead(t, client)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), suspicionDelay)
+		}
+		if len(f.dials) != 3 || f.dials[0].address == f.dials[1].address || f.dials[1].address == f.dials[2].address {
+			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.dials)
+		}
+	})
+}
+
+func TestCongestedLinkIsKeptAndCostsOneDial(t *testing.T) {
+	for _, delays := range []struct{ dial, reply time.Duration }{
+		{2 * replacementTimeout, replyTimeout - time.Second},
+		{replacementTimeout / 2, suspicionDelay + replacementTimeout/4},
+	} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			requireBalanceRead(t, client)
+			f.setDialDelay(delays.dial)
+			f.setReplyDelay(delays.reply)
+			for range 5 {
+				requireBalanceRead(t, client)
+			}
+			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
+			testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
+		})
+	}
+}

@@ -1,0 +1,74 @@
+//go:build !js
+
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// fallbackDelay is how long a host has to accept a connection before another is tried
+// as well. It is the delay that RFC 8305 recommends.
+const fallbackDelay = 250 * time.Millisecond
+
+// NewTCPDialer returns the dialer that a TLSDialer uses by default. Its idle connections end
+// within 11 s of the loss of the gateway's host. The probes never reach the gateway's process.
+func NewTCPDialer() *net.Dialer {
+	return &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 8 * time.Second, Interval: time.Second, Count: 3}}
+}
+
+// dialResult is the outcome of one TCP handshake with a gateway's address.
+type dialResult struct {
+	socket  net.Conn
+	address string
+	err     error
+}
+
+// connectEither connects to address and, after fallbackDelay, also to fallbackAddress. It
+// returns the first connection, or the error of address. No TLS handshake is wasted.
+func (d *TLSDialer) connectEither(ctx context.Context, address, fallbackAddress string) dialResult {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fallbackResult := make(chan dialResult)
+	timer := time.AfterFunc(fallbackDelay, func() {
+		destination := fallbackAddress
+		if fallbackAddress == address && d.DialTCP == nil {
+			destination = resolveLastAddress(ctx, address)
+		}
+		socket, err := d.connect(ctx, destination)
+		if err == nil {
+			cancel()
+		}
+		fallbackResult <- dialResult{socket, fallbackAddress, err}
+	})
+	socket, err := d.connect(ctx, address)
+	if err == nil {
+		cancel()
+	}
+	if !timer.Stop() {
+		if fallback := <-fallbackResult; fallback.err == nil && err != nil {
+			return fallback
+		} else if fallback.err == nil {
+			_ = fallback.socket.Close()
+		}
+	}
+	return dialResult{socket, address, err}
+}
+
+func (d *TLSDialer) connect(ctx context.Context, address string) (net.Conn, error) {
+	if d.DialTCP != nil {
+		return d.DialTCP(ctx, "tcp", address)
+	}
+	return NewTCPDialer().DialContext(ctx, "tcp", address)
+}
+
+// resolveLastAddress returns the host of a pool that a net.Dialer would try last, after 2 s
+// for each of the others. After an error it returns address, whose dial reports the same.
+func resolveLastAddress(ctx context.Context, address string) string {
+	name, port, _ := net.SplitHostPort(address)
+	if hosts, _ := net.DefaultResolver.LookupHost(ctx, name); len(hosts) > 0 {
+		return net.JoinHostPort(hosts[len(hosts)-1], port)
+	}
+	return address
+}
