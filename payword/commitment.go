@@ -86,7 +86,7 @@ func (m *Commitment) Verify(publicKey ed25519.PublicKey) error {
 			node = sha256.Sum256(appendNode(make([]byte, 0, nodeSize), &m.Proof[level], &node))
 		}
 	}
-	if !ed25519.Verify(publicKey, append([]byte(commitmentDomain), node[:]...), m.Signature[:]) {
+	if !(signedRoot{[ed25519.PublicKeySize]byte(publicKey), node, m.Signature}).isValid() {
 		return ErrBadSignature
 	}
 	return nil

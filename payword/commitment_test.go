@@ -51,6 +51,10 @@ func TestEveryBitOfACommitmentIsAuthenticated(t *testing.T) {
 	if !authenticator.VerifyAnchor(&original.Terms, &original.Anchor) {
 		t.Fatal("the unchanged anchor is refused")
 	}
+	// The cache of signatures then holds the original, which must not validate a forgery.
+	if err := original.Verify(publicKey); err != nil {
+		t.Fatalf("the unchanged commitment is refused: %v", err)
+	}
 	for bit := range 8 * len(encoded) {
 		changed := bytes.Clone(encoded)
 		changed[bit/8] ^= 1 << (bit % 8)
@@ -58,8 +62,10 @@ func TestEveryBitOfACommitmentIsAuthenticated(t *testing.T) {
 		if forged.UnmarshalBinary(changed) != nil {
 			continue
 		}
-		if forged.Verify(publicKey) == nil {
-			t.Errorf("the signature verifies with bit %d flipped", bit)
+		for attempt := range 2 {
+			if forged.Verify(publicKey) == nil {
+				t.Errorf("attempt %d: the signature verifies with bit %d flipped", attempt, bit)
+			}
 		}
 		if (forged.Terms != original.Terms || forged.Anchor != original.Anchor) && authenticator.VerifyAnchor(&forged.Terms, &forged.Anchor) {
 			t.Errorf("the tag verifies with bit %d flipped", bit)
