@@ -48,11 +48,9 @@ func (o *opener) startFirstOpen(now time.Time) {
 	open := &protocol.OpenForPeers{Open: protocol.Open{Session: o.session, Sequence: 1, UseCash: o.env.config.UseCash, Urgent: true}}
 	orders := make([]chainOrder, chainCount)
 	for index := range orders {
-		length, idealLength := o.chooseChainLength(new(Payer), now)
-		tokens := payword.NewChain(payword.DeriveSalt(o.session, 1, uint8(index)), uint16(length))
-		open.Chains = append(open.Chains, protocol.ChainRequest{Root: tokens.Root(), Length: tokens.Length()})
-		orders[index] = chainOrder{dueAt: now, tokens: tokens, idealLength: idealLength}
+		orders[index].dueAt = now
 	}
+	open.Chains = o.buildChainRequests(orders, now)
 	reply := new(protocol.Opened)
 	pending := o.env.requests.startRequest(now, open, reply, func(timing Timing, refusal *Error) {
 		if o.first.assign = nil; len(orders) > 0 && orders[0].payer != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,7 +54,8 @@ type chainOrder struct {
 	payer  *Payer
 	dueAt  time.Time
 	payee  payword.Handle
-	tokens *payword.Chain
+	tokens tokenCursor
+	root   payword.Token
 	// idealLength is the length before any limit.
 	idealLength int
 }
@@ -93,14 +95,13 @@ func (o *opener) startOpen(now time.Time) bool {
 	}
 	o.sequence++
 	open := &protocol.Open{Session: o.session, Sequence: o.sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment}
-	var orders []chainOrder
-	for _, payer := range o.selectPayers(now) {
-		length, idealLength := o.chooseChainLength(payer, now)
-		tokens := payword.NewChain(payword.DeriveSalt(o.session, o.sequence, uint8(len(orders))), uint16(length))
-		open.Chains = append(open.Chains, protocol.ChainRequest{Payee: payer.payee, Root: tokens.Root(), Length: tokens.Length()})
-		orders = append(orders, chainOrder{payer, findEarliest(payer.openDueAt, now), payer.payee, tokens, idealLength})
+	payers := o.selectPayers(now)
+	orders := make([]chainOrder, len(payers))
+	for index, payer := range payers {
+		orders[index] = chainOrder{payer: payer, dueAt: findEarliest(payer.openDueAt, now), payee: payer.payee}
 		payer.opening, payer.isDeferred, payer.openDueAt = true, false, time.Time{}
 	}
+	open.Chains = o.buildChainRequests(orders, now)
 	o.openInFlight, o.unanswered = true, &protocol.ReleaseOpen{Open: *open}
 	for _, order := range orders {
 		o.unanswered.Peers = append(o.unanswered.Peers, order.payer.peer)
@@ -108,6 +109,21 @@ func (o *opener) startOpen(now time.Time) bool {
 	reply := new(protocol.Opened)
 	o.env.requests.startRequest(now, open, reply, func(timing Timing, refusal *Error) { o.completeOpen(orders, reply, timing, refusal) })
 	return true
+}
+
+// buildChainRequests generates the chains of orders, for the current session and sequence.
+func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protocol.ChainRequest {
+	for index := range orders {
+		length, idealLength := o.chooseChainLength(cmp.Or(orders[index].payer, new(Payer)), now)
+		orders[index].tokens = tokenCursor{salt: payword.DeriveSalt(o.session, o.sequence, uint8(index)), length: uint16(length)}
+		orders[index].idealLength = idealLength
+	}
+	generateChains(orders)
+	requests := make([]protocol.ChainRequest, len(orders))
+	for index := range orders {
+		requests[index] = protocol.ChainRequest{Payee: orders[index].payee, Root: orders[index].root, Length: orders[index].tokens.length}
+	}
+	return requests
 }
 
 // releaseUnansweredOpen asks the gateway to release the chains of the Open in flight,
@@ -208,9 +224,8 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 	}
 	o.env.balance = reply.Balance
 	for index, order := range orders {
-		// The copy keeps one commitment from retaining the whole reply.
-		result := reply.Results[index]
-		o.completeOrder(order, &result.Commitment, timing, order.checkResult(&result))
+		result := &reply.Results[index]
+		o.completeOrder(order, &result.Commitment, timing, order.checkResult(result))
 	}
 	o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 }
@@ -239,7 +254,7 @@ func (order *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 		return protocol.NewError(result.Code)
 	}
 	terms := &result.Commitment.Terms
-	if result.Commitment.Anchor.Token != order.tokens.Root() || terms.Payee != order.payee || terms.Length == 0 || terms.Length > order.tokens.Length() {
+	if result.Commitment.Anchor.Token != order.root || terms.Payee != order.payee || terms.Length == 0 || terms.Length > order.tokens.length {
 		return protocol.Errorf(CodeUnknown, "the commitment on chain %v does not match the request", terms.Chain)
 	}
 	return nil
@@ -263,7 +278,7 @@ func (o *opener) completeOrder(order chainOrder, commitment *payword.Commitment,
 		o.releaseCommitment(payer.peer, commitment, now)
 		return
 	}
-	payer.chains = append(payer.chains, &payerChain{tokens: order.tokens, commitment: commitment})
+	payer.addChain(&order.tokens, commitment)
 	payer.shortLength = 0
 	if length := int(commitment.Terms.Length); length < order.idealLength {
 		payer.shortLength = length

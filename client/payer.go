@@ -43,16 +43,31 @@ func (p *Payment) UnmarshalBinary(data []byte) error { return codec.Decode(data,
 // payerChain is a committed chain. Its tokens never leave memory unrevealed, so
 // no copy of a wallet can spend them.
 type payerChain struct {
-	tokens     *payword.Chain
-	commitment *payword.Commitment
-	// Invariant: revealedIndex <= commitment.Terms.Length, and is 0 unless taken.
+	// Invariant: revealedIndex <= terms.Length, and is 0 unless taken.
 	revealedIndex uint16
 	taken         bool
 	// expiring marks a chain whose handle the payee has replaced twice.
 	expiring bool
+	// signed is nil once a token is revealed, since the chain can then no longer be released.
+	signed *batchSignature
+	tokens tokenCursor
+	terms  payword.Terms
+	anchor payword.Anchor
 }
 
-func (c *payerChain) countRemaining() int { return int(c.commitment.Terms.Length - c.revealedIndex) }
+// batchSignature is the part of a commitment that a redemption does not need.
+type batchSignature struct {
+	proof     []payword.Digest
+	signature payword.Signature
+	leafIndex uint8
+}
+
+// buildCommitment requires that no token is revealed.
+func (c *payerChain) buildCommitment() *payword.Commitment {
+	return &payword.Commitment{Terms: c.terms, Anchor: c.anchor, LeafIndex: c.signed.leafIndex, Proof: c.signed.proof, Signature: c.signed.signature}
+}
+
+func (c *payerChain) countRemaining() int { return int(c.terms.Length - c.revealedIndex) }
 
 // Payer is the paying side of one pair.
 type Payer struct {
@@ -80,6 +95,25 @@ type Payer struct {
 	shortLength int
 	refusal     *Error
 	closed      bool
+
+	// Most pairs have only one chain. It is stored inline, so that a payment reads one object.
+	chainsStorage [1]*payerChain
+	firstChain    payerChain
+}
+
+// addChain appends the chain of tokens, on which the ledger has signed commitment.
+func (p *Payer) addChain(tokens *tokenCursor, commitment *payword.Commitment) {
+	chain := &p.firstChain
+	if p.chains == nil {
+		p.chains = p.chainsStorage[:0]
+	} else {
+		chain = new(payerChain)
+	}
+	*chain = payerChain{
+		tokens: *tokens, terms: commitment.Terms, anchor: commitment.Anchor,
+		signed: &batchSignature{commitment.Proof, commitment.Signature, commitment.LeafIndex},
+	}
+	p.chains = append(p.chains, chain)
 }
 
 // NewPayer starts the paying side of a pair and requests its first chain. The
@@ -144,7 +178,7 @@ func (p *Payer) TakeCommitments() []*payword.Commitment {
 	for _, chain := range p.chains {
 		if !chain.taken {
 			chain.taken = true
-			commitments = append(commitments, chain.commitment)
+			commitments = append(commitments, chain.buildCommitment())
 		}
 	}
 	for len(commitments) > 0 && len(p.chains) > 1 && p.chains[0].expiring {
@@ -199,13 +233,13 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 	for p.prepaidBytes -= verifiedBytes; p.prepaidBytes < 0; {
 		chain := p.chains[0]
 		tokenCount := min(int(payword.CountTokens(int64(-p.prepaidBytes))), chain.countRemaining())
-		chain.revealedIndex += uint16(tokenCount)
+		chain.revealedIndex, chain.signed = chain.revealedIndex+uint16(tokenCount), nil
 		p.paidTokenCount += tokenCount
 		p.opener.env.stats.TokensPaid += int64(tokenCount)
-		p.opener.env.stats.CreditPaid += int64(tokenCount) * int64(chain.commitment.Terms.Price)
+		p.opener.env.stats.CreditPaid += int64(tokenCount) * int64(chain.terms.Price)
 		p.prepaidBytes += tokenCount * payword.ChunkSize
 		payments = append(payments, Payment{
-			Chain: chain.commitment.Terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
+			Chain: chain.terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.advanceTo(chain.revealedIndex),
 		})
 		if chain.countRemaining() == 0 {
 			p.retireChain()
@@ -273,7 +307,7 @@ func (p *Payer) SetPayee(handle payword.Handle) {
 	now := time.Now()
 	if now.Sub(p.replacedAt) >= getSpendWindow(&p.opener.env.welcome.Parameters)/rotationsPerWindow/2 {
 		for _, chain := range p.chains {
-			if chain.commitment.Terms.Payee != p.payee {
+			if chain.terms.Payee != p.payee {
 				chain.expiring, p.replacedAt = true, now
 			}
 		}
@@ -313,11 +347,11 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 	o := p.opener
 	for _, chain := range slices.Concat(p.retiredChains, p.chains) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
-			o.releaseCommitment(p.peer, chain.commitment, now)
+			o.releaseCommitment(p.peer, chain.buildCommitment(), now)
 		} else if abandoned {
 			o.redeemer.addPayerClaim(payword.Redemption{
-				Terms: chain.commitment.Terms, Anchor: chain.commitment.Anchor,
-				Index: chain.revealedIndex, Token: chain.tokens.Token(chain.revealedIndex),
+				Terms: chain.terms, Anchor: chain.anchor,
+				Index: chain.revealedIndex, Token: chain.tokens.advanceTo(chain.revealedIndex),
 			}, now)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+
+	"github.com/novellastream/chunkpay/internal/multisha"
 )
 
 const (
@@ -66,15 +68,9 @@ func appendSaltInput(output []byte, session SessionID, sequence uint32, position
 // applies token[i-1] = SHA-256(salt, i, token[i]), with i as a big-endian
 // 32-bit integer, for each i from index down to targetIndex+1.
 func HashToken(salt Salt, token Token, index, targetIndex uint16) Token {
-	const indexOffset, tokenOffset = len(salt), len(salt) + 4
-	var block [tokenOffset + len(token)]byte
-	copy(block[:], salt[:])
-	for ; index > targetIndex; index-- {
-		binary.BigEndian.PutUint32(block[indexOffset:], uint32(index))
-		copy(block[tokenOffset:], token[:])
-		token = sha256.Sum256(block[:])
-	}
-	return token
+	chains := [1]multisha.Chain{{Salt: salt, Value: token}}
+	multisha.AdvanceChains(chains[:], uint32(index), int(index)-int(targetIndex))
+	return chains[0].Value
 }
 
 // checkpointInterval bounds the number of hashes in one call of Chain.Token.

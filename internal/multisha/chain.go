@@ -1,6 +1,58 @@
 package multisha
 
-import "encoding/binary"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Chain is the state of a hash chain, whose step is that of a ChainLanes.
+type Chain struct {
+	Salt  [16]byte
+	Value Digest
+}
+
+// AdvanceChains performs stepCount steps from counter in one or two chains, on any
+// processor. With the SHA extensions, two take little longer than one.
+func AdvanceChains(chains []Chain, counter uint32, stepCount int) {
+	if !hasSHAExtensions || stepCount <= 0 {
+		for index := range chains {
+			chains[index].advancePortably(counter, stepCount)
+		}
+		return
+	}
+	var pair [2]singleChain
+	for index := range chains {
+		loaded := &pair[index]
+		loaded.counter[3] = counter
+		for word := range loaded.salt {
+			loaded.salt[word] = binary.BigEndian.Uint32(chains[index].Salt[4*word:])
+		}
+		for word := range loaded.value {
+			loaded.value[word] = binary.BigEndian.Uint32(chains[index].Value[4*word:])
+		}
+	}
+	if len(chains) == 1 {
+		advanceChain(&pair[0], &pairConstants, stepCount)
+	} else {
+		advanceChainPair(&pair, &pairConstants, stepCount)
+	}
+	for index := range chains {
+		for word, value := range &pair[index].value {
+			binary.BigEndian.PutUint32(chains[index].Value[4*word:], value)
+		}
+	}
+}
+
+func (c *Chain) advancePortably(counter uint32, stepCount int) {
+	const counterOffset, valueOffset = len(c.Salt), len(c.Salt) + 4
+	var block [valueOffset + len(c.Value)]byte
+	copy(block[:], c.Salt[:])
+	for step := range stepCount {
+		binary.BigEndian.PutUint32(block[counterOffset:], counter-uint32(step))
+		copy(block[valueOffset:], c.Value[:])
+		c.Value = sha256.Sum256(block[:])
+	}
+}
 
 // CountChainLanes returns the number of lanes of a ChainLanes that this processor
 // advances: LaneCount with AVX-512, 2 with the SHA extensions, and otherwise 0.

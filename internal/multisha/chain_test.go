@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -32,6 +33,30 @@ func TestChainLanesMatchStandardLibrary(t *testing.T) {
 			var value Digest
 			if lanes.ReadLane(lane, &value); value != expected[lane] {
 				t.Errorf("lane %d has value %x, expected %x", lane, value, expected[lane])
+			}
+		}
+	})
+}
+
+func TestAdvanceChainsMatchesStandardLibrary(t *testing.T) {
+	runOnEachPath(t, func(t *testing.T) {
+		const counter = 270
+		random := rand.NewChaCha8([32]byte{3})
+		for stepCount := -2; stepCount < 40; stepCount++ {
+			for _, chains := range [][]Chain{make([]Chain, 1), make([]Chain, 2)} {
+				var expected []Chain
+				for index := range chains {
+					_, _ = random.Read(chains[index].Salt[:])
+					_, _ = random.Read(chains[index].Value[:])
+					chain := chains[index]
+					for step := range stepCount {
+						chain.Value = sha256.Sum256(append(binary.BigEndian.AppendUint32(chain.Salt[:], uint32(counter-step)), chain.Value[:]...))
+					}
+					expected = append(expected, chain)
+				}
+				if AdvanceChains(chains, counter, stepCount); !slices.Equal(chains, expected) {
+					t.Errorf("%d steps yield %x, expected %x", stepCount, chains, expected)
+				}
 			}
 		}
 	})

@@ -21,10 +21,15 @@ func compressLanes(states *laneStates, initial *state, blocks *byte, stride, blo
 //go:noescape
 func advanceChains(chains *ChainLanes, initial *state, stepCount int)
 
-// hasSHAExtensions reports whether advanceChainPair and compressPair may be called.
+// hasSHAExtensions reports whether advanceChain, advanceChainPair and compressPair may be called.
 var hasSHAExtensions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
 
-// advanceChainPair performs stepCount steps, at least 1.
+// advanceChain performs stepCount steps, at least 1.
+//
+//go:noescape
+func advanceChain(chain *singleChain, constants *[3][4]uint32, stepCount int)
+
+// advanceChainPair is advanceChain for two chains.
 //
 //go:noescape
 func advanceChainPair(chains *[2]singleChain, constants *[3][4]uint32, stepCount int)

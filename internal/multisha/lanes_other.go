@@ -11,6 +11,8 @@ func advanceChains(*ChainLanes, *state, int) { panic("multisha: Accelerated is f
 
 var hasSHAExtensions = false
 
+func advanceChain(*singleChain, *[3][4]uint32, int) { panic("multisha: hasSHAExtensions is false") }
+
 func advanceChainPair(*[2]singleChain, *[3][4]uint32, int) {
 	panic("multisha: hasSHAExtensions is false")
 }

@@ -95,6 +95,31 @@ nextStep:
 	JNZ nextStep
 	RET
 
+#define SINGLE_ROUNDS_16(NEXT_WORDS) \
+	ROUNDS_4(0, X1, X2, X3); NEXT_WORDS(X3, X4, X5, X6); \
+	ROUNDS_4(16, X1, X2, X4); NEXT_WORDS(X4, X5, X6, X3); \
+	ROUNDS_4(32, X1, X2, X5); NEXT_WORDS(X5, X6, X3, X4); \
+	ROUNDS_4(48, X1, X2, X6); NEXT_WORDS(X6, X3, X4, X5); \
+	ADDQ $64, R8
+
+// func advanceChain(chain *singleChain, constants *[3][4]uint32, stepCount int)
+TEXT ·advanceChain(SB), NOSPLIT, $0-24
+	MOVQ chain+0(FP), SI
+	MOVQ constants+8(FP), BX
+	MOVQ stepCount+16(FP), CX
+
+nextStep:
+	LOAD_CHAIN(0, X1, X2, X3, X4, X5, X6)
+	LEAQ ·roundConstants(SB), R8
+	SINGLE_ROUNDS_16(SCHEDULE)
+	SINGLE_ROUNDS_16(SCHEDULE)
+	SINGLE_ROUNDS_16(SCHEDULE)
+	SINGLE_ROUNDS_16(NO_SCHEDULE)
+	STORE_CHAIN(0, X1, X2)
+	DECQ CX
+	JNZ nextStep
+	RET
+
 DATA wordByteOrder<>+0(SB)/8, $0x0405060700010203
 DATA wordByteOrder<>+8(SB)/8, $0x0c0d0e0f08090a0b
 GLOBL wordByteOrder<>(SB), RODATA|NOPTR, $16
