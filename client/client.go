@@ -29,8 +29,6 @@ type Client struct {
 	redeemer   redeemer
 	spender    spender
 	wallet     wallet
-	// exchangeAt is when the periodic frame is due.
-	exchangeAt time.Time
 	// isReadingBalance is set while the request of RefreshBalance has no outcome.
 	isReadingBalance bool
 }
@@ -43,6 +41,8 @@ type environment struct {
 	welcome  Welcome
 	requests requestQueue
 	pairing  pairingGate
+	// exchangeAt is when the periodic frame is due.
+	exchangeAt time.Time
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool
@@ -70,7 +70,8 @@ func New(config Config) (*Client, error) {
 	c.redeemer = newRedeemer(env, c.wallet.markChanged)
 	c.redeemer.addStoredClaims(contents.claims, contents.account, now)
 	c.opener = opener{env: env, redeemer: &c.redeemer, swarm: &c.swarm, session: payword.NewClientSession()}
-	c.earner = earner{env: env, redeemer: &c.redeemer, swarm: &c.swarm, handles: handleList{newHandleState(now)}}
+	c.earner = earner{env: env, redeemer: &c.redeemer, swarm: &c.swarm, firstHandle: *newHandleState(now)}
+	c.earner.handles = append(c.earner.handlesStorage[:0], &c.earner.firstHandle)
 	c.spender = spender{env: env, connection: &c.connection, wallet: &c.wallet, pending: contents.pendingSpend}
 	c.startLoop(c.findDeadline, c.runDueWork)
 	go c.connection.maintainLink()

@@ -29,6 +29,9 @@ type earner struct {
 	retiring bool
 	// nonpayments is ordered by age, oldest first.
 	nonpayments []nonpayment
+	// Every payment reads the handles, so the first is stored inline.
+	handlesStorage [1]*handleState
+	firstHandle    handleState
 }
 
 // nonpayment records a pair that ended with unpaid bytes.
@@ -103,37 +106,37 @@ func (e *earner) closePayees(now time.Time) {
 	}
 }
 
-// admitCommitment returns a new claim if commitment is genuine, is from payer to
-// a live handle of this process, and has not been shown before.
-func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.AccountID, now time.Time) (*claim, error) {
+// admitCommitment returns nil if commitment is genuine, is from payer to a live handle of
+// this process, and has not been shown before. The caller must then add its claim.
+func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.AccountID, now time.Time) error {
 	e.rotateHandles(now)
 	terms := &commitment.Terms
 	handle, publicKey := e.handles.findHandle(terms.Payee.Nonce), e.env.welcome.Parameters.FindPublicKey(terms.KeyID)
 	switch {
 	case e.env.isStopped():
-		return nil, ErrClosed
+		return ErrClosed
 	case terms.Payer != payer:
-		return nil, fmt.Errorf("%w: %v, expected %v", ErrWrongPayer, terms.Payer, payer)
+		return fmt.Errorf("%w: %v, expected %v", ErrWrongPayer, terms.Payer, payer)
 	case handle == nil || terms.Payee.Account != e.env.welcome.Account:
-		return nil, fmt.Errorf("%w: chain %v", ErrUnknownHandle, terms.Chain)
+		return fmt.Errorf("%w: chain %v", ErrUnknownHandle, terms.Chain)
 	case publicKey == nil:
-		return nil, fmt.Errorf("%w: %d", ErrUnknownKey, terms.KeyID)
+		return fmt.Errorf("%w: %d", ErrUnknownKey, terms.KeyID)
 	case e.redeemer.isFull():
-		return nil, fmt.Errorf("%w: %d are unfinished", ErrTooManyChains, maxClaims)
+		return fmt.Errorf("%w: %d are unfinished", ErrTooManyChains, maxClaims)
 	case len(handle.seenChains) >= maxChainsPerHandle:
-		return nil, fmt.Errorf("%w: %d under the handle", ErrTooManyChains, maxChainsPerHandle)
+		return fmt.Errorf("%w: %d under the handle", ErrTooManyChains, maxChainsPerHandle)
 	}
 	if _, seen := handle.seenChains[terms.Chain]; seen {
-		return nil, fmt.Errorf("%w: chain %v", ErrReplay, terms.Chain)
+		return fmt.Errorf("%w: chain %v", ErrReplay, terms.Chain)
 	}
 	if err := commitment.Verify(publicKey); err != nil {
-		return nil, fmt.Errorf("client: commitment on chain %v: %w", terms.Chain, err)
+		return fmt.Errorf("client: commitment on chain %v: %w", terms.Chain, err)
 	}
 	if handle.seenChains == nil {
 		handle.seenChains = make(map[payword.ChainID]struct{})
 	}
 	handle.seenChains[terms.Chain] = struct{}{}
-	return e.redeemer.addEarnedClaim(commitment), nil
+	return nil
 }
 
 // acceptRelease finalizes the chain of an encoded commitment that payer will not use.
@@ -143,8 +146,10 @@ func (e *earner) acceptRelease(encoded []byte, payer payword.AccountID, now time
 	if err := commitment.UnmarshalBinary(encoded); err != nil {
 		return err
 	}
-	released, err := e.admitCommitment(&commitment, payer, now)
+	err := e.admitCommitment(&commitment, payer, now)
 	if err == nil {
+		released := new(claim)
+		e.redeemer.addEarnedClaim(released, &commitment)
 		e.redeemer.finalizeClaim(released, now)
 	}
 	return err

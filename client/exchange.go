@@ -23,6 +23,15 @@ func (c *Client) AdvanceExchange(at time.Time) {
 	c.schedule(time.Now())
 }
 
+// scheduleRedemption sets the timer for a redemption that is due at deadline, and that the
+// periodic frame may take earlier.
+func (e *environment) scheduleRedemption(deadline, now time.Time) {
+	if isDue(deadline, e.exchangeAt.Add(ExchangeInterval)) {
+		deadline = findEarliest(deadline, e.exchangeAt)
+	}
+	e.scheduleAt(deadline, now)
+}
+
 // The next methods implement connectionHost: they combine the parts' work into frames.
 
 func (c *Client) handleNewLink(now time.Time) { c.swarm.recordConnection(now) }

@@ -18,7 +18,9 @@ type eventLoop struct {
 	runWork          func(now time.Time)
 
 	mutex sync.Mutex
-	timer *time.Timer
+	// stopped is set when lifetime ends.
+	stopped bool
+	timer   *time.Timer
 	// wakeAt is when timer fires, or zero.
 	wakeAt time.Time
 	// changed, if not nil, is closed at the next change of state.
@@ -40,7 +42,7 @@ func (l *eventLoop) startLoop(findNextDeadline func(now time.Time) time.Time, ru
 
 func (l *eventLoop) stopLoop(cause error) {
 	l.cancel(cause)
-	l.closing, l.suspended = true, false
+	l.stopped, l.closing, l.suspended = true, true, false
 	l.timer.Stop()
 }
 
@@ -64,8 +66,9 @@ func (l *eventLoop) scheduleAt(deadline, now time.Time) {
 		deadline = now.Add(coalesceDelay)
 	}
 	if l.wakeAt.IsZero() || deadline.Before(l.wakeAt) {
-		l.wakeAt = deadline
-		l.timer.Reset(deadline.Sub(now))
+		// A Reset of a pending timer would make the runtime scan the timers of all clients.
+		l.timer.Stop()
+		l.wakeAt, l.timer = deadline, time.AfterFunc(deadline.Sub(now), l.runTimer)
 	}
 }
 
@@ -81,7 +84,7 @@ func (l *eventLoop) runTimer() {
 	l.dispatch()
 }
 
-func (l *eventLoop) isStopped() bool { return l.lifetime.Err() != nil }
+func (l *eventLoop) isStopped() bool { return l.stopped }
 
 // waitUntil releases mutex until condition holds, ctx ends or the client stops.
 func (l *eventLoop) waitUntil(ctx context.Context, condition func() bool) error {

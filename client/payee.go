@@ -44,6 +44,19 @@ type Payee struct {
 	reservedBytes  int64
 	paidTokenCount int
 	closed         bool
+
+	// Most pairs have only one chain. It is stored inline, so that a payment reads one object.
+	hasFirstClaim bool
+	chainsStorage [1]*claim
+	firstClaim    claim
+}
+
+func (p *Payee) allocateClaim() *claim {
+	if p.hasFirstClaim {
+		return new(claim)
+	}
+	p.hasFirstClaim, p.chains = true, p.chainsStorage[:0]
+	return &p.firstClaim
 }
 
 // AcceptCommitment verifies commitment offline and adds its chain to the pair. A
@@ -54,10 +67,12 @@ func (p *Payee) AcceptCommitment(commitment *payword.Commitment) error {
 	e.env.mutex.Lock()
 	defer e.env.mutex.Unlock()
 	now := time.Now()
-	claim, err := e.admitCommitment(commitment, p.payer, now)
+	err := e.admitCommitment(commitment, p.payer, now)
 	if err != nil {
 		return err
 	}
+	claim := p.allocateClaim()
+	e.redeemer.addEarnedClaim(claim, commitment)
 	if err = p.addChain(claim); err != nil {
 		e.redeemer.finalizeClaim(claim, now)
 		e.env.schedule(now)
@@ -187,9 +202,14 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 func (p *Payee) Close() {
 	p.earner.env.mutex.Lock()
 	defer p.earner.env.mutex.Unlock()
-	now := time.Now()
+	now, chains := time.Now(), p.chains
 	p.close(now)
-	p.earner.env.schedule(now)
+	// Only these deadlines can be new, and schedule would read every claim.
+	for _, chain := range chains {
+		if chain.isSubmittable() {
+			p.earner.env.scheduleRedemption(p.earner.redeemer.findClaimDeadline(chain), now)
+		}
+	}
 }
 
 func (p *Payee) close(now time.Time) {

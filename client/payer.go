@@ -336,8 +336,10 @@ func (p *Payer) lockAndClose(abandoned bool) {
 	p.opener.env.mutex.Lock()
 	defer p.opener.env.mutex.Unlock()
 	now := time.Now()
-	p.close(now, abandoned)
-	p.opener.env.schedule(now)
+	hasWork := abandoned || slices.ContainsFunc(p.chains, func(chain *payerChain) bool { return !chain.taken })
+	if p.close(now, abandoned); hasWork {
+		p.opener.env.schedule(now)
+	}
 }
 
 func (p *Payer) close(now time.Time, abandoned bool) {

@@ -66,11 +66,10 @@ func newRedeemer(env *environment, markWalletChanged func(now time.Time)) redeem
 
 func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
 
-// addEarnedClaim starts a claim on a chain that pays this process.
-func (r *redeemer) addEarnedClaim(commitment *payword.Commitment) *claim {
-	added := &claim{redemption: payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token}}
+// addEarnedClaim makes added, a zero value, the claim on a chain that pays this process.
+func (r *redeemer) addEarnedClaim(added *claim, commitment *payword.Commitment) {
+	added.redemption = payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token}
 	r.claims = append(r.claims, added)
-	return added
 }
 
 // addPayerClaim arranges to submit redemption on behalf of its payee.
