@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +46,7 @@ type eventLoop struct {
 	currentStep int64
 	// introductions is reused by each reply of a neighbour.
 	introductions []pairing.Candidate
+	counts        stepCounts
 }
 
 func startEventLoop(recorder *measure.Recorder) *eventLoop {
@@ -131,11 +131,7 @@ func (l *eventLoop) run() {
 		}
 		clear(events)
 
-		now := time.Now()
-		l.wheel[step] = slices.DeleteFunc(l.wheel[step], func(v *viewer) bool { return v.isStopped })
-		for _, v := range l.wheel[step] {
-			v.tick(now)
-		}
+		l.wheel[step] = l.tickViewers(l.wheel[step], time.Now())
 		l.runDelayed()
 		lag := time.Since(dueAt)
 		l.lag.Store(int64(lag))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/pairing"
 	"github.com/novellastream/chunkpay/payword"
@@ -22,6 +23,8 @@ type pair struct {
 	// uploader and payee are nil until the offer arrives.
 	uploader *viewer
 	payee    *client.Payee
+	// record is that of the last chain that was paid, or nil.
+	record *verify.Chain
 	// slot is nil until the pair is both granted and funded.
 	slot *slot
 	// offerID is 0 unless the offer went through a gateway.
@@ -97,20 +100,23 @@ func (p *pair) transferChunk(now time.Time) bool {
 	if payer.FundedBytes() < payword.ChunkSize {
 		return false
 	}
-	if v.session.Behavior == workload.Nonpayer && p.paidCount >= v.session.Index%2*nonpayerTrustCount {
+	if v.isNonpayer() && p.paidCount >= v.session.Index%2*nonpayerTrustCount {
 		return p.stealChunks(now)
 	}
-	if !p.serveChunk(now) {
+	if !p.serveChunk() {
 		return false
 	}
 	d := v.driver
 	payments, err := payer.Pay(payword.ChunkSize)
 	for _, payment := range payments {
-		d.Book.RecordPaymentSent(payment.Chain, payment.Index)
+		if p.record == nil || p.record.ID() != payment.Chain {
+			p.record = d.Book.FindChain(payment.Chain)
+		}
+		d.Book.RecordTokenSent(p.record, payment.Index)
 		if _, err = p.payee.AcceptPayment(payment); err != nil {
 			break
 		}
-		d.Book.RecordPaymentAccepted(payment.Chain, payment.Index)
+		d.Book.RecordTokenAccepted(p.record, payment.Index)
 	}
 	if err != nil {
 		if !errors.Is(err, client.ErrClosed) { // Either end may have just crashed.
@@ -125,12 +131,12 @@ func (p *pair) transferChunk(now time.Time) bool {
 	return true
 }
 
-func (p *pair) serveChunk(now time.Time) bool {
+func (p *pair) serveChunk() bool {
 	if p.payee.Reserve(payword.ChunkSize) != nil {
 		return false
 	}
-	if p.uploader.session.Behavior == workload.Honest {
-		p.uploader.driver.Recorder.AddCountAt(now, measure.HonestBytesServed, payword.ChunkSize)
+	if p.uploader.isHonest {
+		p.downloader.loop.counts.honestChunks++
 	}
 	return true
 }
@@ -142,7 +148,7 @@ func (p *pair) stealChunks(now time.Time) bool {
 		return false
 	}
 	result := measure.CheaterResult{AttemptCount: 1}
-	for p.serveChunk(now) {
+	for p.serveChunk() {
 		result.Gain += int64(v.client.Parameters().Price)
 	}
 	v.driver.Recorder.AddCheaterResult(workload.Nonpayer, result)

@@ -36,8 +36,10 @@ type viewer struct {
 	swarm   *swarm
 	session *harness.Session
 	client  *client.Client
-	planner *pairing.Planner
-	random  *rand.Rand
+	// isHonest and isFunded repeat what session says, which saves a cache miss in each payment.
+	isHonest, isFunded bool
+	planner            *pairing.Planner
+	random             *rand.Rand
 	// theftLimiter is nil unless the viewer is a nonpayer.
 	theftLimiter *rate.Limiter
 
@@ -95,7 +97,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 	v := &viewer{
 		driver: d, loop: loop, session: session, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
-		position: session.Position, positionAt: now,
+		position: session.Position, positionAt: now, isHonest: session.Behavior == workload.Honest, isFunded: session.IsFunded,
 	}
 	if session.Kind == schedule.Resume {
 		v.initialHeldCount = session.Position
@@ -135,9 +137,11 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 
 func (v *viewer) Client() *client.Client { return v.client }
 
+func (v *viewer) isNonpayer() bool { return v.theftLimiter != nil }
+
 // countsAsLoad reports whether the workload asks for the viewer's payments and pairs.
 func (v *viewer) countsAsLoad() bool {
-	return v.session.IsFunded && v.session.Behavior != workload.Nonpayer && v.isConnected && !v.isStopped
+	return v.isFunded && !v.isNonpayer() && v.isConnected && !v.isStopped
 }
 
 // announce also reports the playback since the last call, as the shipped peer does.
@@ -279,7 +283,7 @@ func (v *viewer) countDueSlots(now time.Time) {
 // chunk that no pair can serve comes from the origin.
 func (v *viewer) payDueChunks(now time.Time) {
 	peerShare, slotStep := v.driver.Workload.Peering.PeerShare, 1
-	if v.session.Behavior == workload.Nonpayer {
+	if v.isNonpayer() {
 		// It takes all it can from one uploader, and then from the next.
 		peerShare, slotStep = 1, 0
 	}
@@ -296,9 +300,9 @@ func (v *viewer) payDueChunks(now time.Time) {
 			}
 		}
 	}
-	if dueCount > 0 && v.countsAsLoad() {
-		v.driver.Recorder.AddCountAt(now, measure.PaymentsDue, dueCount)
-		v.driver.Recorder.AddCountAt(now, measure.PaymentsMade, madeCount)
+	if v.countsAsLoad() {
+		v.loop.counts.paymentsDue += dueCount
+		v.loop.counts.paymentsMade += madeCount
 	}
 }
 

@@ -24,12 +24,10 @@ func (i *Interval) AddCount(counter Counter, amount int64) {
 	i.Counters[counter] += amount
 }
 
-func (i *Interval) updateHistogram(distribution Distribution, update func(*Histogram)) {
+func (i *Interval) setHistogram(distribution Distribution, histogram Histogram) {
 	if i.Histograms == nil {
 		i.Histograms = map[Distribution]Histogram{}
 	}
-	histogram := i.Histograms[distribution]
-	update(&histogram)
 	i.Histograms[distribution] = histogram
 }
 
@@ -39,7 +37,9 @@ func (i *Interval) Merge(other Interval) {
 		i.AddCount(counter, amount)
 	}
 	for distribution, histogram := range other.Histograms {
-		i.updateHistogram(distribution, func(h *Histogram) { h.Merge(histogram) })
+		sum := i.Histograms[distribution]
+		sum.Merge(histogram)
+		i.setHistogram(distribution, sum)
 	}
 }
 

@@ -53,9 +53,22 @@ func (r *Recorder) AddCountAt(at time.Time, counter Counter, amount int64) {
 // AddSample records value in the second that contains at. A latency belongs to
 // the second in which its request was due.
 func (r *Recorder) AddSample(at time.Time, distribution Distribution, value time.Duration) {
+	r.AddSamples(at, distribution, value)
+}
+
+// AddSamples is AddSample for each of values.
+func (r *Recorder) AddSamples(at time.Time, distribution Distribution, values ...time.Duration) {
+	if len(values) == 0 {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.findIntervalLocked(at).updateHistogram(distribution, func(h *Histogram) { h.AddSample(value) })
+	interval := r.findIntervalLocked(at)
+	histogram := interval.Histograms[distribution]
+	for _, value := range values {
+		histogram.AddSample(value)
+	}
+	interval.setHistogram(distribution, histogram)
 }
 
 // AddViolation counts one violation, and keeps the first descriptions.

@@ -7,6 +7,7 @@
 package verify
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ type Book struct {
 
 	mutex    sync.Mutex
 	accounts map[payword.AccountID]*Account
-	chains   map[payword.ChainID]*chain
+	chains   map[payword.ChainID]*Chain
 }
 
 // Account is the record of one account.
@@ -43,7 +44,7 @@ type Account struct {
 	// spent was acknowledged, and spentUnknown has no known outcome.
 	spent, spentUnknown int64
 	// payerChains and payeeChains are the chains that the account pays and earns.
-	payerChains, payeeChains []*chain
+	payerChains, payeeChains []*Chain
 	// Invariant: observations increases strictly in earned, and is in order of time.
 	observations []observation
 	// isUncertain is set once a request of the account may have lost its reply.
@@ -60,18 +61,18 @@ type observation struct {
 	earned int64
 }
 
-// chain is the record of one chain.
+// Chain is the record of one chain.
 //
 // Invariant in a correct system: creditedCount <= acknowledgedIndex <= sentIndex <= length.
-type chain struct {
+type Chain struct {
 	id payword.ChainID
 	// payee is nil if the account is not in the Book.
 	payer, payee *Account
 	salt         payword.Salt
 	openedAt     time.Duration
 	// acceptedAt holds the time of each accepted token that is not yet acknowledged,
-	// for the indexes up to acceptedIndex.
-	acceptedAt    []time.Duration
+	// for the indexes up to acceptedIndex, in milliseconds.
+	acceptedAt    []uint32
 	price, fee    uint32
 	creditedCount uint32
 	length        uint16
@@ -90,7 +91,7 @@ type chain struct {
 func NewBook(recorder *measure.Recorder, spendWindow time.Duration) *Book {
 	return &Book{
 		recorder: recorder, spendWindow: spendWindow, epoch: time.Now(),
-		accounts: map[payword.AccountID]*Account{}, chains: map[payword.ChainID]*chain{},
+		accounts: map[payword.AccountID]*Account{}, chains: map[payword.ChainID]*Chain{},
 	}
 }
 
@@ -129,10 +130,10 @@ func (a *Account) CountAcceptedPayments() (count int64) {
 
 // findChainLocked returns the record of a chain, whose length is 0 until
 // RecordOpened supplies its terms.
-func (b *Book) findChainLocked(id payword.ChainID) *chain {
+func (b *Book) findChainLocked(id payword.ChainID) *Chain {
 	found := b.chains[id]
 	if found == nil {
-		found = &chain{id: id, openedAt: time.Since(b.epoch)}
+		found = &Chain{id: id, openedAt: time.Since(b.epoch)}
 		b.chains[id] = found
 	}
 	return found
@@ -158,32 +159,6 @@ func (b *Book) RecordOpened(terms *payword.Terms) {
 	if opened.payee != nil {
 		opened.payee.payeeChains = append(opened.payee.payeeChains, opened)
 	}
-}
-
-// RecordPaymentSent records that a payer revealed the token at index. It must
-// precede any redemption of that token.
-func (b *Book) RecordPaymentSent(id payword.ChainID, index uint16) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	paid := b.findChainLocked(id)
-	paid.sentIndex = max(paid.sentIndex, index)
-}
-
-// RecordPaymentAccepted records that a payee's client accepted the token at
-// index, and counts the new tokens as payments.
-func (b *Book) RecordPaymentAccepted(id payword.ChainID, index uint16) {
-	now := time.Now()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	paid := b.findChainLocked(id)
-	if index <= paid.acceptedIndex {
-		return
-	}
-	b.recorder.AddCountAt(now, measure.Payments, int64(index-paid.acceptedIndex))
-	for range int(index) - int(max(paid.acceptedIndex, paid.acknowledgedIndex)) {
-		paid.acceptedAt = append(paid.acceptedAt, now.Sub(b.epoch))
-	}
-	paid.acceptedIndex = index
 }
 
 // Redemption is a redemption with its known outcome.
@@ -221,18 +196,22 @@ func (b *Book) RecordRedemption(redemption Redemption) {
 	}
 }
 
-func (b *Book) acknowledgeLocked(redeemed *chain, index uint16, isFinal bool) {
+func (b *Book) acknowledgeLocked(redeemed *Chain, index uint16, isFinal bool) {
 	now := time.Now()
 	redeemed.isClosed = redeemed.isClosed || isFinal
 	redeemed.acknowledgedIndex = max(redeemed.acknowledgedIndex, index)
 	remainingCount := max(int(redeemed.acceptedIndex)-int(redeemed.acknowledgedIndex), 0)
 	acknowledgedCount := len(redeemed.acceptedAt) - remainingCount
-	for _, acceptedAt := range redeemed.acceptedAt[:acknowledgedCount] {
-		if redeemed.payee != nil && acceptedAt >= redeemed.payee.offlineUntil {
-			b.recorder.AddSample(now, measure.UnredeemedAge, now.Sub(b.epoch)-acceptedAt)
+	ages := make([]time.Duration, 0, 2*initialTokenCapacity)
+	for _, millis := range redeemed.acceptedAt[:acknowledgedCount] {
+		if acceptedAt := time.Duration(millis) * time.Millisecond; redeemed.payee != nil && acceptedAt+time.Millisecond > redeemed.payee.offlineUntil {
+			ages = append(ages, now.Sub(b.epoch)-acceptedAt)
 		}
 	}
-	redeemed.acceptedAt = append([]time.Duration(nil), redeemed.acceptedAt[acknowledgedCount:]...)
+	b.recorder.AddSamples(now, measure.UnredeemedAge, ages...)
+	if redeemed.acceptedAt = slices.Delete(redeemed.acceptedAt, 0, acknowledgedCount); redeemed.isClosed && remainingCount == 0 {
+		redeemed.acceptedAt = nil
+	}
 }
 
 // RecordBalance checks and records the balance in a reply to a request that was

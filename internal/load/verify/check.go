@@ -130,7 +130,7 @@ func (a *Account) addUnearnedCredit(amount int64) {
 }
 
 func (a *Account) checkEarningChains() {
-	var unresolved []*chain
+	var unresolved []*Chain
 	for _, earning := range a.payeeChains {
 		if earning.creditedCount > uint32(min(earning.acknowledgedIndex, earning.sentIndex)) || earning.acknowledgedIndex > earning.sentIndex {
 			a.book.recorder.AddViolation(measure.DoubleCredited, "replies credited %d tokens of chain %v up to index %d, and its payer revealed %d",
