@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -34,12 +33,16 @@ const (
 	maxSetUpRate, maxTotalSetUpRate = 2000, 50_000
 	// maxPendingPairs limits the initial pairs that one generator waits for, beyond
 	// those that may never form, so that a slow machine is not overloaded.
-	maxPendingPairs = 1500
+	maxPendingPairs = 3000
 	// minLoopCount keeps each loop far from needing a whole core, even in a burst.
 	minLoopCount = 4
 	// setUpStallTimeout ends the wait for the initial pairs if no more form. The
 	// shortfall then shows in the report's load fractions.
 	setUpStallTimeout = 5 * time.Second
+	// initialPairingTime is the time in which a viewer sends the frames of its first pairs and its reserve.
+	initialPairingTime = 5 * time.Second
+	// gcPercent balances memory against the collector's time (journal/generator-cost.md).
+	gcPercent = 50
 )
 
 // Options describes the viewers' network. The zero value adds no delay.
@@ -52,7 +55,7 @@ type Options struct {
 // NewDefinition returns the bench driver. It reads options when a run starts.
 func NewDefinition(options *Options) harness.Definition {
 	return harness.Definition{
-		Name: "bench", FilesPerViewer: 1,
+		Name: "bench", FilesPerViewer: 1, GCPercent: gcPercent,
 		NewDriver: func(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
 			return newDriver(environment, *options)
 		},
@@ -118,35 +121,41 @@ func (d *driver) WaitReady(ctx context.Context) error {
 	// Slots in swarms with too few uploaders stay empty.
 	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
 	limiter := rate.NewLimiter(min(maxSetUpRate, maxTotalSetUpRate/rate.Limit(d.PartCount)), maxSetUpRate/100)
-	for _, initial := range viewers {
+	pairingStart := time.Now()
+	for index, initial := range viewers {
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
 		toleratedCount = max(toleratedCount, waitForDecrease(ctx, &d.unpairedCount, toleratedCount+maxPendingPairs))
-		initial.post(initial.beginPairing)
+		exchangeAt := pairingStart.Add(client.ExchangeInterval * time.Duration(index) / time.Duration(len(viewers)))
+		initial.post(func(now time.Time) {
+			initial.beginPairing(now)
+			initial.alignExchange(exchangeAt, now)
+		})
 	}
 	for _, loop := range d.loops {
 		loop.call(func(time.Time) {}) // The last beginPairing precedes this event.
 	}
 	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
-	if err := d.warmUp(ctx, viewers); err != nil {
+	// The viewers that paired first also send the run's first periodic frames. After one
+	// period, those carry redemptions and refills of the reserve at their steady rate.
+	// A short workload waits for at most a third of its duration.
+	if err := sleep.For(ctx, min(client.ExchangeInterval-time.Since(pairingStart), d.Workload.Duration.Duration()/3)); err != nil {
 		return err
 	}
-	runtime.GC() // Otherwise the garbage of set-up would be collected during the run.
 	for _, loop := range d.loops {
 		waitForDecrease(ctx, &loop.lag, int64(2*stepInterval))
 	}
 	return ctx.Err()
 }
 
-// warmUp spreads the periodic frames of the initial viewers, who paired together, over one
-// period. It then waits for that period, so that redemptions and refills of the reserve
-// are at their steady rate by second 0. A short workload waits for a third of its duration.
-func (d *driver) warmUp(ctx context.Context, viewers []*viewer) error {
-	for _, initial := range viewers {
-		initial.client.AdvanceExchange(time.Now().Add(rand.N(client.ExchangeInterval)))
+// alignExchange moves the periodic frames of an initial viewer, which begins to pair now, to
+// exchangeAt and whole periods after it. Viewers that pair together would otherwise send together.
+func (v *viewer) alignExchange(exchangeAt, now time.Time) {
+	for exchangeAt.Sub(now) < initialPairingTime {
+		exchangeAt = exchangeAt.Add(client.ExchangeInterval)
 	}
-	return sleep.For(ctx, min(client.ExchangeInterval, d.Workload.Duration.Duration()/3))
+	v.loop.runAfter(initialPairingTime, func(time.Time) { v.client.AdvanceExchange(exchangeAt) })
 }
 
 // waitForDecrease waits until gauge is at most limit, and returns 0. If gauge

@@ -26,6 +26,8 @@ type Definition struct {
 	Name string
 	// FilesPerViewer is the number of open files that a generator needs for each viewer.
 	FilesPerViewer int
+	// GCPercent is the default of GOGC. With 0, the heap grows as far as the host allows.
+	GCPercent int
 	// SupportsLinger is set if Viewer.Leave waits for Session.Linger. Otherwise the
 	// workload's mean_linger_s is ignored.
 	SupportsLinger bool

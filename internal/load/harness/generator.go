@@ -119,7 +119,6 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 	g.Recorder.SetStart(start)
 	g.startTime.Store(&start)
 	g.markMeasured(start)
-	collectBefore(ctx, start)
 	if err := sleep.Until(ctx, start); err != nil {
 		return err
 	}

@@ -1,17 +1,14 @@
 package harness
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
-	"time"
 
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/sleep"
 )
 
 const (
@@ -20,8 +17,6 @@ const (
 	// A collection delays a busy generator's viewers for about a second, so the heap
 	// grows by as much of its live size as the host allows, within these percentages.
 	minGCPercent, maxGCPercent = 100, 600
-	// collectionLeadTime lets the collection before second 0 end, and its lag pass.
-	collectionLeadTime = 8 * time.Second
 )
 
 // planMemory returns the heap size to which the generators together may grow. It refuses
@@ -45,10 +40,10 @@ func (w *worker) planMemory() (heapBytes int, err error) {
 	return int(memory.Available / 2), nil
 }
 
-// configureHeap sets the collector for fileCount sockets, unless GOGC does.
-func configureHeap(fileCount, heapBytes int) {
-	liveBytes := max(fileCount, 1) * bytesPerFile
-	percent := min(max(100*(heapBytes/liveBytes-1), minGCPercent), maxGCPercent)
+// configureHeap sets the collector for viewerCount viewers, unless GOGC does.
+func configureHeap(driver Definition, viewerCount, heapBytes int) {
+	liveBytes := max(viewerCount*driver.FilesPerViewer, 1) * bytesPerFile
+	percent := cmp.Or(driver.GCPercent, min(max(100*(heapBytes/liveBytes-1), minGCPercent), maxGCPercent))
 	debug.FreeOSMemory() // The schedule of the whole audience is garbage now.
 	if os.Getenv("GOGC") != "" {
 		return
@@ -56,13 +51,5 @@ func configureHeap(fileCount, heapBytes int) {
 	debug.SetGCPercent(percent)
 	if percent > minGCPercent && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(heapBytes) * 3 / 2) // The driver may keep more than liveBytes.
-	}
-}
-
-// collectBefore runs a collection shortly before start, if there is time, so
-// that the run begins with all of its heap free.
-func collectBefore(ctx context.Context, start time.Time) {
-	if at := start.Add(-collectionLeadTime); time.Until(at) > 0 && sleep.Until(ctx, at) == nil {
-		runtime.GC()
 	}
 }

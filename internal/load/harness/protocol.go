@@ -98,7 +98,7 @@ func runJob(ctx context.Context, definition Definition, work *job, starts <-chan
 	if err != nil {
 		return err
 	}
-	configureHeap(len(g.Part.Viewers)*definition.FilesPerViewer, work.HeapBytes)
+	configureHeap(definition, len(g.Part.Viewers), work.HeapBytes)
 	if g.driver, err = definition.NewDriver(ctx, &g.Environment); err != nil {
 		return err
 	}
