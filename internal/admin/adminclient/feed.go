@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/retry"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -24,15 +25,22 @@ const (
 	// feedReadTimeout covers a whole response.
 	feedReadTimeout     = 20 * time.Second
 	maxFeedResponseSize = 128 << 20
+	// fileRetryTimeout is long enough for an election. All files of a shard share it.
+	fileRetryTimeout = 10 * time.Second
 
 	brokerRefreshInterval = time.Second
 )
 
 // FeedClient reads the feed and the snapshots of shards. It tries each broker
-// once for each call, and is safe for concurrent use.
+// once for each call, but retries a file for fileRetryTimeout. It is safe for concurrent use.
 type FeedClient struct {
 	client *Client
 	http   *http.Client
+	// fileHTTP waits while a broker encodes a large file. Its handshake for each
+	// request detects a paused broker.
+	fileHTTP *http.Client
+	// unavailableSince maps a shard to the time since which no broker has served its files.
+	unavailableSince sync.Map
 	// preferred maps a shard to the index of the broker to try first.
 	preferred sync.Map
 	brokers   *brokerList
@@ -48,9 +56,14 @@ type brokerList struct {
 // NewFeedClient returns a FeedClient with the addresses and the token of c.
 func (c *Client) NewFeedClient() *FeedClient {
 	transport := c.http.Transport.(*http.Transport).Clone()
+	fileTransport := transport.Clone()
+	fileTransport.ResponseHeaderTimeout = attemptTimeout
 	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, ledger.MaxShardCount
 	transport.ResponseHeaderTimeout = feedHeaderTimeout
-	return &FeedClient{client: c, http: &http.Client{Transport: transport}, brokers: &brokerList{addresses: slices.Clone(c.addresses)}}
+	return &FeedClient{
+		client: c, http: &http.Client{Transport: transport}, fileHTTP: &http.Client{Transport: fileTransport},
+		brokers: &brokerList{addresses: slices.Clone(c.addresses)},
+	}
 }
 
 // ReadEntries returns encoded feed records that follow after. If the shard's
@@ -98,14 +111,26 @@ func (f *FeedClient) ReadNames(ctx context.Context, shard uint16) ([]byte, error
 	return f.readResource(ctx, shard, "names")
 }
 
-func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) (data []byte, err error) {
+func (f *FeedClient) readResource(ctx context.Context, shard uint16, resource string) ([]byte, error) {
 	// The response has no position, which must not turn the feed away from the leader.
-	independent := &FeedClient{client: f.client, http: f.http, brokers: f.brokers}
-	err = independent.requestResource(ctx, shard, resource, admin.SnapshotTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
-		data, err = io.ReadAll(body)
-		return err
+	independent := &FeedClient{client: f.client, http: f.fileHTTP, brokers: f.brokers}
+	return retry.Do(ctx, retry.Policy{InitialDelay: retryDelay, MaxDelay: retryDelay, Timeout: retry.NoTimeout}, func() (data []byte, err error) {
+		err = independent.requestResource(ctx, shard, resource, admin.SnapshotTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
+			data, err = io.ReadAll(body)
+			return err
+		})
+		if !isUnavailable(err) {
+			f.unavailableSince.Delete(shard)
+		} else if since, _ := f.unavailableSince.LoadOrStore(shard, time.Now()); time.Since(since.(time.Time)) < fileRetryTimeout {
+			return nil, err
+		}
+		return data, retry.Permanent(err)
 	})
-	return data, err
+}
+
+func isUnavailable(err error) bool {
+	failure, isFailure := errors.AsType[*protocol.Error](err)
+	return isFailure && failure.Reason == protocol.CodeUnavailable
 }
 
 type consumeBody func(body io.Reader, position *ledger.Position) error
@@ -116,7 +141,7 @@ func (f *FeedClient) requestResource(ctx context.Context, shard uint16, resource
 	addresses := f.brokers.addresses
 	f.brokers.mutex.Unlock()
 	err := f.requestFromAny(ctx, addresses, shard, resource, timeout, consume)
-	if failure, isFailure := errors.AsType[*protocol.Error](err); isFailure && failure.Reason == protocol.CodeUnavailable {
+	if isUnavailable(err) {
 		if added := f.refreshAddresses(ctx); len(added) > len(addresses) {
 			return f.requestFromAny(ctx, added, shard, resource, timeout, consume)
 		}
