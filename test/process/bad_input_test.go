@@ -3,6 +3,7 @@ package process_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -161,7 +162,9 @@ func (h *harness) exchangeFrame(frame []byte) error {
 	testutil.RequireNoError(h.t, err)
 	defer conn.Close()
 	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
-	for err = conn.WriteFrame(frame); err == nil; {
+	// The gateway may refuse a frame by its header, and close before the write has ended.
+	writeErr := conn.WriteFrame(frame)
+	for err == nil {
 		frame, err = conn.ReadFrame()
 		for _, message := range splitFrame(frame) {
 			if message.Type() == protocol.TypeError {
@@ -169,7 +172,7 @@ func (h *harness) exchangeFrame(frame []byte) error {
 			}
 		}
 	}
-	return err
+	return errors.Join(writeErr, err)
 }
 
 func buildHello(token string) []byte {
