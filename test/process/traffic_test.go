@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,10 +25,33 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// loadBalancer decides which servers the callers of one cluster use.
+type loadBalancer struct {
+	// locks maps an address to a *sync.RWMutex, which each request to it holds for reading.
+	locks      sync.Map
+	transports []*http.Transport
+}
+
+func (b *loadBalancer) getLock(address string) *sync.RWMutex {
+	lock, _ := b.locks.LoadOrStore(address, new(sync.RWMutex))
+	return lock.(*sync.RWMutex)
+}
+
+// runWithoutServer calls operate while no caller has a request or a connection to address.
+func (b *loadBalancer) runWithoutServer(address string, operate func()) {
+	b.getLock(address).Lock()
+	defer b.getLock(address).Unlock()
+	for _, transport := range b.transports {
+		transport.CloseIdleConnections()
+	}
+	operate()
+}
+
 // httpCaller is a client behind a load balancer: it tries the next server if it
 // could not send its request, and never sends a request twice.
 type httpCaller struct {
 	client    *http.Client
+	balancer  *loadBalancer
 	addresses []string
 	token     string
 	callCount int
@@ -39,14 +64,19 @@ func (c *httpCaller) call(method, path string, request, response any) (err error
 	}
 	c.callCount++
 	for attempt := range c.addresses {
+		address := c.addresses[(c.callCount+attempt)%len(c.addresses)]
+		if !c.balancer.getLock(address).TryRLock() {
+			err = errors.Join(err, fmt.Errorf("%s is out of service", address))
+			continue
+		}
 		var sent atomic.Bool
 		var connection httptrace.GotConnInfo
 		start := time.Now()
 		ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
 			GotConn: func(info httptrace.GotConnInfo) { connection = info }, WroteHeaders: func() { sent.Store(true) },
 		})
-		target := "https://" + c.addresses[(c.callCount+attempt)%len(c.addresses)] + path
-		if err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))), response); err == nil {
+		err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))), response)
+		if c.balancer.getLock(address).RUnlock(); err == nil {
 			break
 		}
 		err = fmt.Errorf("%w (at %s, after %v, on a connection that was idle for %v)", err, time.Now().Format(time.StampMilli), time.Since(start), connection.IdleTime)
@@ -78,15 +108,23 @@ func (c *httpCaller) send(request *http.Request, output any) error {
 func (h *harness) newCaller(role config.Role, token string, reusesConnections bool) *httpCaller {
 	transport := &http.Transport{TLSClientConfig: h.viewerTLS, DisableKeepAlives: !reusesConnections}
 	h.t.Cleanup(transport.CloseIdleConnections)
-	caller := &httpCaller{client: &http.Client{Transport: transport, Timeout: testTimeout}, token: token}
-	for _, node := range h.Config.Nodes(role) {
-		address := node.Address
-		if role == config.RoleBroker {
-			address = node.AdminAddress
-		}
-		caller.addresses = append(caller.addresses, address)
+	caller := &httpCaller{client: &http.Client{Transport: transport, Timeout: testTimeout}, balancer: h.balancer, token: token}
+	h.balancer.transports = append(h.balancer.transports, transport)
+	for _, node := range h.ListRole(role) {
+		caller.addresses = append(caller.addresses, h.findHTTPAddress(node))
 	}
 	return caller
+}
+
+func (h *harness) findHTTPAddress(identity config.Identity) string {
+	if identity.Role == config.RoleOrigin {
+		return h.Config.Origin.Address
+	}
+	node := testutil.Must(h.Config.FindNode(identity))
+	if identity.Role == config.RoleBroker {
+		return node.AdminAddress
+	}
+	return node.Address
 }
 
 // newPaymentCycle returns a function that opens a chain to its own account and

@@ -157,7 +157,15 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 	} {
 		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 	}
-	h.runUnderTraffic(func() { h.restartInTurn(current, h.ListNodes()) })
+	h.runUnderTraffic(func() {
+		for _, node := range h.ListNodes() {
+			// The release closes its HTTP connections 300 ms after the signal, even as a request is
+			// being sent. Its runbook says so. The ledger's traffic to a broker continues meanwhile.
+			h.balancer.runWithoutServer(h.findHTTPAddress(node), func() { testutil.RequireNoError(t, h.Terminate(node)) })
+			testutil.RequireNoError(t, h.RestartWith(node, current))
+			testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, node))
+		}
+	})
 	h.requireBalancedAudit()
 
 	h.requireOutput("deposit alice 900000 --reference r1", true, "nothing changed")
