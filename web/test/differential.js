@@ -49,7 +49,10 @@ async function goOffline(viewer) {
   await sleep(60_000);
   // A player that polls resumes at its next attempt, so both sides return just after one, and that delay is deducted.
   const startedAt = performance.now();
-  await Promise.race([new Promise((resolve) => viewer.page.once("requestfailed", resolve)), sleep(1500)]);
+  const attempt = new Promise((resolve) =>
+    viewer.page.on("requestfailed", (request) => parseSegmentNumber(request.url()) && resolve()),
+  );
+  await Promise.race([attempt, sleep(1500)]);
   await sleep(100);
   viewer.deductedStallMs = viewer.config.bufferSeconds ? performance.now() - startedAt : 0;
   await viewer.page.setOfflineMode(false);
