@@ -210,21 +210,22 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 			o.session = payword.SessionID{} // Brokers that are being upgraded start no such session.
 		}
 		o.sequence = 0
-		for _, order := range orders {
+		for index := range orders {
+			order := &orders[index]
 			order.payer.opening, order.payer.openDueAt = false, order.dueAt
 		}
 		return
 	}
 	defer o.planRefusedOrders(orders, timing.DoneAt)
 	if refusal != nil {
-		for _, order := range orders {
-			o.completeOrder(order, nil, timing, refusal)
+		for index := range orders {
+			o.completeOrder(&orders[index], nil, timing, refusal)
 		}
 		return
 	}
 	o.env.balance = reply.Balance
-	for index, order := range orders {
-		result := &reply.Results[index]
+	for index := range orders {
+		order, result := &orders[index], &reply.Results[index]
 		o.completeOrder(order, &result.Commitment, timing, order.checkResult(result))
 	}
 	o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
@@ -232,15 +233,20 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 
 // planRefusedOrders makes the refused chains of an Open due again, all at one time.
 func (o *opener) planRefusedOrders(orders []chainOrder, now time.Time) {
-	refused := slices.DeleteFunc(orders, func(order chainOrder) bool { return order.payer.refusal == nil })
+	var refused []*Payer
+	for index := range orders {
+		if payer := orders[index].payer; payer.refusal != nil {
+			refused = append(refused, payer)
+		}
+	}
 	if len(refused) == 0 {
 		o.refusedOpenCount = 0
 		return
 	}
 	o.refusedOpenCount++
-	retryAt := now.Add(drawRefusalDelay(refused[0].payer.refusal.Reason, o.refusedOpenCount))
-	for _, order := range refused {
-		order.payer.openDueAt = retryAt
+	retryAt := now.Add(drawRefusalDelay(refused[0].refusal.Reason, o.refusedOpenCount))
+	for _, payer := range refused {
+		payer.openDueAt = retryAt
 	}
 }
 
@@ -261,7 +267,7 @@ func (order *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 }
 
 // completeOrder passes commitment, or refusal if that is not nil, to the payer.
-func (o *opener) completeOrder(order chainOrder, commitment *payword.Commitment, timing Timing, refusal *Error) {
+func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment, timing Timing, refusal *Error) {
 	payer, now := order.payer, timing.DoneAt
 	payer.opening, timing.DueAt = false, order.dueAt
 	event := OpenEvent{Timing: timing, Payee: order.payee, Balance: o.env.balance}

@@ -192,7 +192,7 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	if newTokenCount, err = e.redeemer.acceptPayment(chain, &payment, now); newTokenCount > 0 {
 		p.paidTokenCount += newTokenCount
 		// A token changes no other deadline, and this path runs for every chunk.
-		e.env.scheduleAt(e.redeemer.findClaimDeadline(chain), now)
+		e.env.scheduleRedemption(e.redeemer.findClaimDeadline(chain), now)
 	}
 	return newTokenCount, err
 }

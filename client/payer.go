@@ -219,6 +219,11 @@ func (p *Payer) Err() error {
 // and returns the payments now owed: one token for each started 256 KiB of the
 // pair's total. It pays nothing and returns ErrUnfunded beyond FundedBytes.
 func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
+	// Once this call is inlined, the usual result stays on the caller's stack.
+	return p.appendPayments(make([]Payment, 0, 1), verifiedBytes)
+}
+
+func (p *Payer) appendPayments(payments []Payment, verifiedBytes int) ([]Payment, error) {
 	p.opener.env.mutex.Lock()
 	defer p.opener.env.mutex.Unlock()
 	if p.closed {
@@ -229,7 +234,6 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 	}
 	now := time.Now()
 	p.firstPaidAt = findEarliest(p.firstPaidAt, now)
-	var payments []Payment
 	for p.prepaidBytes -= verifiedBytes; p.prepaidBytes < 0; {
 		chain := p.chains[0]
 		tokenCount := min(int(payword.CountTokens(int64(-p.prepaidBytes))), chain.countRemaining())
@@ -245,7 +249,9 @@ func (p *Payer) Pay(verifiedBytes int) ([]Payment, error) {
 			p.retireChain()
 		}
 	}
-	p.requestChainIfLow(now)
+	if p.requestChainIfLow(now); len(payments) == 0 {
+		return nil, nil
+	}
 	return payments, nil
 }
 

@@ -15,6 +15,7 @@ func PrefetchPayment(downloader *Client, payer *Payer, uploader *Client, payee *
 	prefetch.Value(&downloader.stats)
 	prefetch.Value(&uploader.config.Policy)
 	prefetch.Value(&uploader.welcome.Parameters.SpendWindowSeconds)
+	prefetch.Value(&uploader.exchangeAt)
 	prefetch.Value(&uploader.earner)
 	prefetch.Value(&uploader.redeemer)
 	prefetch.Value(&uploader.wallet)

@@ -27,9 +27,9 @@ const (
 // redeemer holds the claims of a Client, and submits each until the ledger
 // acknowledges it or refuses it permanently.
 type redeemer struct {
-	env               *environment
-	markWalletChanged func(now time.Time)
-	claims            []*claim
+	env    *environment
+	wallet *wallet
+	claims []*claim
 	// maxTokenAge is Policy.MaxTokenAge with this client's jitter.
 	maxTokenAge time.Duration
 	// flushedAt makes everything due that was held at that time.
@@ -58,10 +58,10 @@ func (c *Client) Flush(ctx context.Context) error {
 	return errors.Join(err, c.redeemer.takeLoss())
 }
 
-func newRedeemer(env *environment, markWalletChanged func(now time.Time)) redeemer {
+func newRedeemer(env *environment, wallet *wallet) redeemer {
 	// Clients that start together would otherwise redeem together in every period.
 	age := env.config.Policy.MaxTokenAge
-	return redeemer{env: env, markWalletChanged: markWalletChanged, maxTokenAge: age - rand.N(age/16+1)}
+	return redeemer{env: env, wallet: wallet, maxTokenAge: age - rand.N(age/16+1)}
 }
 
 func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
@@ -76,7 +76,7 @@ func (r *redeemer) addEarnedClaim(added *claim, commitment *payword.Commitment) 
 func (r *redeemer) addPayerClaim(redemption payword.Redemption, now time.Time) {
 	if !r.isFull() {
 		r.claims = append(r.claims, &claim{redemption: redemption, source: SourcePayer, unsentSince: now})
-		r.markWalletChanged(now)
+		r.wallet.markChanged(now)
 	}
 }
 
@@ -111,7 +111,7 @@ func (r *redeemer) acceptPayment(claim *claim, payment *Payment, now time.Time) 
 		r.unredeemedTokens += newTokenCount
 		r.tokensEarned += int64(newTokenCount)
 		r.creditEarned += claim.computeEarning(newTokenCount)
-		r.markWalletChanged(now)
+		r.wallet.markChanged(now)
 	}
 	return newTokenCount, err
 }
@@ -120,7 +120,7 @@ func (r *redeemer) acceptPayment(claim *claim, payment *Payment, now time.Time) 
 func (r *redeemer) finalizeClaim(claim *claim, now time.Time) {
 	if !claim.redemption.Final {
 		claim.redemption.Final, claim.unsentSince = true, findEarliest(claim.unsentSince, now)
-		r.markWalletChanged(now)
+		r.wallet.markChanged(now)
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
@@ -40,10 +41,21 @@ type requestQueue struct {
 func (q *requestQueue) startRequest(dueAt time.Time, message, reply Message, complete func(Timing, *Error)) *request {
 	pending := &request{
 		Timing: Timing{DueAt: dueAt}, attemptAt: dueAt,
-		encoded: protocol.AppendMessage(nil, 0, message), reply: reply, complete: complete,
+		encoded: encodeMessage(message), reply: reply, complete: complete,
 	}
 	q.requests = append(q.requests, pending)
 	return pending
+}
+
+// scratchPool holds buffers that no function retains after it returns.
+var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeMessage returns message with request ID 0, and allocates only its final size.
+func encodeMessage(message Message) []byte {
+	scratch := scratchPool.Get().(*[]byte)
+	defer scratchPool.Put(scratch)
+	*scratch = protocol.AppendMessage((*scratch)[:0], 0, message)
+	return slices.Clone(*scratch)
 }
 
 func (q *requestQueue) removeRequest(pending *request) {

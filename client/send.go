@@ -58,7 +58,7 @@ func (n *connection) sendDueFrames(now time.Time) {
 // need a frame of its own soon. What exceeds the size limit stays due.
 func (n *connection) buildFrame(now time.Time) []byte {
 	link := n.link
-	frame := make([]byte, 0, 2048)
+	frame := make([]byte, 0, 256)
 	if link.helloDue {
 		link.helloDue, link.helloID = false, n.env.requests.allocateRequestID()
 		frame = n.appendHello(frame, link.helloID)

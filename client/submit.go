@@ -11,14 +11,14 @@ import (
 // submission is a claim as it was when its request was built.
 type submission struct {
 	claim                *claim
-	redemption           payword.Redemption
+	redemption           *payword.Redemption
 	dueAt, newestTokenAt time.Time
 }
 
 // startRedemptions adds redemptions to a frame that is being sent. Once one earned
 // chain is due by horizon, all go in one request, so that their deadlines stay together.
 func (r *redeemer) startRedemptions(now, horizon time.Time) {
-	var earned []*claim
+	earned := make([]*claim, 0, protocol.MaxRedemptionsPerRedeem)
 	earnedDue := false
 	for _, candidate := range r.claims {
 		switch {
@@ -44,7 +44,7 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 	submissions := make([]submission, len(claims))
 	for index, claim := range claims {
 		redeem.Redemptions[index] = claim.redemption
-		submissions[index] = submission{claim, claim.redemption, findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
+		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
 	}
 	reply := new(protocol.Redeemed)
 	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
@@ -110,7 +110,7 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 		claim.redemption.Final = true
 		r.claims = removeElement(r.claims, claim)
 	}
-	r.markWalletChanged(now)
+	r.wallet.markChanged(now)
 }
 
 // recordLoss accounts for the unredeemed tokens of a claim that the ledger refused

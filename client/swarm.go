@@ -57,7 +57,7 @@ func (c *Client) Announce(announce Announce) error {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.swarm.setAnnounce(announce, now)
-	c.schedule(now)
+	c.scheduleAt(c.swarm.announceDeadline, now)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 
 	"github.com/gobwas/ws"
@@ -176,7 +177,10 @@ func (w *webSocket) WriteFrame(frame []byte) error {
 }
 
 func (w *webSocket) writeMasked(frame ws.Frame) error {
-	output := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(frame.Payload)))
+	scratch := scratchPool.Get().(*[]byte)
+	defer scratchPool.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], ws.MaxHeaderSize+len(frame.Payload))
+	output := bytes.NewBuffer(*scratch)
 	if err := ws.WriteFrame(output, ws.MaskFrameInPlace(frame)); err != nil {
 		return err
 	}

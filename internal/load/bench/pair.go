@@ -198,4 +198,6 @@ func (p *pair) release(now time.Time, isUploaderGone bool) {
 		uploader.uploads = uploader.uploads[:lastIndex]
 		p.payee.Close()
 	}
+	// A list of introductions can outlast its relay, and must not retain an uploader that has exited.
+	p.uploader, p.payee = nil, nil
 }

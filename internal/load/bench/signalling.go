@@ -22,7 +22,7 @@ const sessionDescriptionSize = 1024
 // divided by exponential variates is each one in proportion to its weight.
 func (v *viewer) ScoreCandidate(candidate *pairing.Candidate, _ bool) float64 {
 	uploader := v.swarm.uploaders[candidate.Handle.Account]
-	if uploader == nil || uploader == v || v.ticket == nil || slices.Contains(v.unreachable, uploader.session.Index) {
+	if uploader == nil || uploader == v || v.ticket == nil || v.unreachable != nil && slices.Contains(v.unreachable, uploader.session.Index) {
 		return 0
 	}
 	return v.driver.rankWeights[uploader.rank] / v.random.ExpFloat64()
