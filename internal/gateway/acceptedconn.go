@@ -77,6 +77,20 @@ func (c *acceptedConn) setCloseHandler(handle func()) bool {
 	return !c.closed
 }
 
+// stopPolling makes further reads independent of the event loop, whose tick costs nothing
+// only if the next input leads to a request for a broker. Only the goroutine that serves c
+// may call it. After a failure, reads and writes fail too.
+func (c *acceptedConn) stopPolling() {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	if c.closed {
+		return
+	}
+	if socket, err := moveToRuntime(c.Conn); err == nil {
+		c.Conn = socket
+	}
+}
+
 func (c *acceptedConn) acquirePermit() {
 	c.listener.acquirePermit()
 	c.holdsPermit = true

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +42,11 @@ func loadCredentials(cluster *config.Cluster) (*credentials, error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		// This runs between reading the ClientHello and computing the key exchange.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			tlsrecord.FindSocket(hello).(*acceptedConn).acquirePermit()
+			socket := tlsrecord.FindSocket(hello).(*acceptedConn)
+			if !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+				socket.stopPolling()
+			}
+			socket.acquirePermit()
 			return nil, nil
 		},
 		// The handshake is useful only when complete, so small records gain nothing.

@@ -28,6 +28,10 @@ type goroutineDriver struct {
 
 func (d *goroutineDriver) start(*router.Router) {}
 
+func (d *goroutineDriver) wrapListener(listener *net.TCPListener) (net.Listener, error) {
+	return listener, nil
+}
+
 func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return socket }
 
 func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }

@@ -20,6 +20,9 @@ import (
 const (
 	// maxEventsPerPoll bounds the time for which one pass holds the hub's mutex.
 	maxEventsPerPoll = 2048
+	// maxDeferredEvents bounds the work that moves to the end of a window, where it
+	// delays the requests.
+	maxDeferredEvents = 64
 	// maxReadSize is the most that one connection is read in a tick. It fits a
 	// full frame with its headers.
 	maxReadSize = protocol.MaxFrameSize + 1024
@@ -35,13 +38,14 @@ const (
 )
 
 // loopDriver is the I/O layer for Linux: one goroutine serves all established
-// connections, and reports the readiness of those to brokers, from an epoll instance
-// that the Go runtime does not watch.
+// connections, and reports the readiness of handshakes and of those to brokers, from an
+// epoll instance that the Go runtime does not watch.
 //
 // While there is traffic, it polls once per tick instead of waiting for events.
 // Waking an idle core costs several times more than handling a frame, so this way
-// one wake-up, and one batch per shard, serve all the frames of a tick. With no
-// traffic it waits for an event and reacts at once. See journal/gateway-io.md and
+// one wake-up, and one batch per shard, serve all the frames of a tick. Under load,
+// a pacing.PollSchedule replaces the tick. With no traffic
+// it waits for an event and reacts at once. See journal/gateway-io.md and
 // journal/gateway-cache-misses.md.
 type loopDriver struct {
 	hub     *hub
@@ -49,8 +53,11 @@ type loopDriver struct {
 	router  *router.Router
 	poller  *poller
 	sleeper *timerslack.Sleeper
-	// brokerSockets maps a file descriptor to its *brokerSocket.
-	brokerSockets sync.Map
+	// polledSockets maps a file descriptor to its *polledSocket.
+	polledSockets sync.Map
+	// Only the loop uses schedule and deferredEvents, which wait for the next pacing.PollAll.
+	schedule       pacing.PollSchedule
+	deferredEvents []unix.EpollEvent
 	// stopped is closed when the loop has ended.
 	stopped chan struct{}
 
@@ -80,7 +87,7 @@ func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
 }
 
 func (d *loopDriver) start(brokers *router.Router) {
-	d.router = brokers
+	d.router, d.schedule = brokers, brokers.NewPollSchedule()
 	go d.runLoop()
 }
 
@@ -100,11 +107,18 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	socket := findSocket(connection)
 	s := &loopStream{driver: d, listener: socket.listener, anonymousSocket: socket}
 	var err error
-	if s.fd, err = duplicateSocket(socket.Conn.(*net.TCPConn)); err != nil {
+	operation := unix.EPOLL_CTL_ADD
+	if polled, isPolled := socket.Conn.(*polledSocket); !isPolled {
+		s.fd, err = duplicateSocket(socket.Conn.(*net.TCPConn))
+	} else if s.fd, err = polled.detach(); polled.isWatched {
+		// This repeats an event that the handshake has not used.
+		operation = unix.EPOLL_CTL_MOD
+	}
+	if err != nil {
 		socket.Close()
 		return
 	}
-	// The duplicate keeps the socket open, and takes over its slot.
+	// s.fd keeps the socket open, and takes over its slot.
 	if _ = socket.Conn.Close(); socket.slotReleased.Swap(true) {
 		// An eviction has released the slot.
 		_ = unix.Close(s.fd)
@@ -119,7 +133,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 		s.webSocket.attach(d.hub, &d.scratch, s)
 		removeViewer := func() { d.hub.removeViewer(&s.webSocket.viewer, causeDisconnected) }
 		if !socket.setCloseHandler(func() { d.hub.update(removeViewer) }) ||
-			!s.webSocket.viewer.closed && d.poller.watchSocket(unix.EPOLL_CTL_ADD, s.fd, streamEvents) != nil {
+			!s.webSocket.viewer.closed && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {
 			removeViewer()
 		}
 		s.webSocket.viewer.behindProxy = socket.isFromProxy
@@ -132,29 +146,34 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 func (d *loopDriver) runLoop() {
 	defer close(d.stopped)
 	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
-	for events := buffer[:0]; ; {
-		d.handleEvents(events)
+	for events, poll, endsWindow := buffer[:0], pacing.PollAll, false; ; {
+		hasHandshakes := d.handleEvents(d.selectEvents(events, poll))
 		// The router's goroutines first read the replies, since a tracker's can lead to an
 		// Open that must not miss this window. They then write the requests.
-		runtime.Gosched()
-		d.router.Flush()
-		runtime.Gosched()
+		yieldToGoroutines()
+		d.router.FlushWith(router.FlushOptions{EndsWindow: endsWindow, AwaitsSearch: hasHandshakes || d.hub.awaitsFirstSearch()})
+		yieldToGoroutines()
 		backlog := d.router.InspectBacklog()
 
 		d.hub.lock()
-		idle := len(events) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
+		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
 		closed := d.hub.closed
 		d.blocked = idle && !closed
 		d.hub.flushOutput()
 		d.hub.unlock()
 
-		switch {
+		previous := poll
+		switch poll, endsWindow = pacing.PollAll, false; {
 		case closed:
 			return
 		case idle:
 			events = d.waitForEvents(buffer)
 		case len(events) == len(buffer):
 			events = d.poller.pollEvents(buffer)
+		case backlog.Paced:
+			var delay time.Duration
+			poll, delay = d.schedule.PlanPoll(time.Now(), previous, pacing.PollState{HoldsRequests: backlog.Held, AwaitsReplies: backlog.LongestWait > 0})
+			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll
 		case backlog.LongestWait > d.tick/2:
 			events = d.pollOnTick(buffer, d.tick/overdueTickDivisor, d.tick)
 		case backlog.Urgent:
@@ -166,9 +185,38 @@ func (d *loopDriver) runLoop() {
 	}
 }
 
+// yieldToGoroutines lets the runnable goroutines of one thread run first. It yields twice,
+// because one scheduling decision in 61 prefers a goroutine that has yielded.
+func yieldToGoroutines() {
+	runtime.Gosched()
+	runtime.Gosched()
+}
+
+// selectEvents returns the events to handle now, which are valid until its next call.
+func (d *loopDriver) selectEvents(events []unix.EpollEvent, poll pacing.Poll) []unix.EpollEvent {
+	if poll == pacing.PollAll || len(d.deferredEvents)+len(events) > maxDeferredEvents {
+		events = append(d.deferredEvents, events...)
+		d.deferredEvents = events[:0]
+		return events
+	}
+	selected := events[:0]
+	for _, event := range events {
+		if socket := d.findPolledSocket(event); socket != nil && socket.isToBroker {
+			selected = append(selected, event)
+		} else {
+			d.deferredEvents = append(d.deferredEvents, event)
+		}
+	}
+	return selected
+}
+
 // pollOnTick polls at the next multiple of tick, or after maxDelay if that is sooner.
 func (d *loopDriver) pollOnTick(buffer []unix.EpollEvent, tick, maxDelay time.Duration) []unix.EpollEvent {
-	d.sleeper.SetAlarm(min(pacing.FindAlignedDelay(time.Now().Add(tickLead), tick), maxDelay))
+	return d.pollAfter(buffer, min(pacing.FindAlignedDelay(time.Now().Add(tickLead), tick), maxDelay))
+}
+
+func (d *loopDriver) pollAfter(buffer []unix.EpollEvent, delay time.Duration) []unix.EpollEvent {
+	d.sleeper.SetAlarm(delay)
 	d.sleeper.Wait()
 	return d.poller.pollEvents(buffer)
 }
@@ -182,8 +230,8 @@ func (d *loopDriver) waitForEvents(buffer []unix.EpollEvent) []unix.EpollEvent {
 	return events
 }
 
-// handleEvents takes the hub's mutex.
-func (d *loopDriver) handleEvents(events []unix.EpollEvent) {
+// handleEvents reports whether a handshake has received input. It takes the hub's mutex.
+func (d *loopDriver) handleEvents(events []unix.EpollEvent) (hasHandshakes bool) {
 	d.hub.lock()
 	defer d.hub.unlock()
 	d.blocked = false
@@ -197,10 +245,19 @@ func (d *loopDriver) handleEvents(events []unix.EpollEvent) {
 		// A stale event for a reused descriptor causes only a read that finds nothing.
 		if stream := d.findStream(events, index); stream != nil {
 			stream.handleEvents(event.Events)
-		} else if socket, found := d.brokerSockets.Load(int(event.Fd)); found {
-			socket.(*brokerSocket).wakeWaiters()
+		} else if socket := d.findPolledSocket(event); socket != nil {
+			socket.wakeWaiters(event.Events)
+			hasHandshakes = hasHandshakes || !socket.isToBroker && event.Events&unix.EPOLLIN != 0
 		}
 	}
+	return hasHandshakes
+}
+
+// findPolledSocket returns nil if event is not for a polledSocket.
+func (d *loopDriver) findPolledSocket(event unix.EpollEvent) *polledSocket {
+	value, _ := d.polledSockets.Load(int(event.Fd))
+	socket, _ := value.(*polledSocket)
+	return socket
 }
 
 // findStream returns the stream of events[index], or nil if either does not exist.

@@ -44,7 +44,7 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 // limitListener admits connections to the public address, and decides when each may
 // start its handshake. See journal/viewer-budgets.md.
 type limitListener struct {
-	*net.TCPListener
+	net.Listener
 	metrics        *metrics
 	trustedProxies []netip.Prefix
 	limit          int64
@@ -63,10 +63,10 @@ type limitListener struct {
 }
 
 // newLimitListener returns a listener that calls serve concurrently for each connection.
-func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, serve func(*acceptedConn)) *limitListener {
+func newLimitListener(listener net.Listener, limit int, metrics *metrics, serve func(*acceptedConn)) *limitListener {
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
-		TCPListener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
+		Listener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
 		handshakePermits: make(chan struct{}, threadCount),
 	}
 	// A handshake starts once those before it have released their permits.
@@ -85,7 +85,7 @@ func newLimitListener(listener *net.TCPListener, limit int, metrics *metrics, se
 func (l *limitListener) acceptConnections(logger *slog.Logger) {
 	defer l.workers.close()
 	for count := 1; ; count++ {
-		connection, err := l.AcceptTCP()
+		connection, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -102,11 +102,11 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 
 // admitConnection queues connection for its handshake. At the limit, it replaces a
 // waiting connection of a busy source, or is reset so that its viewer tries again at once.
-func (l *limitListener) admitConnection(connection *net.TCPConn) {
+func (l *limitListener) admitConnection(connection net.Conn) {
 	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() {
 		l.metrics.refusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
-		_ = connection.SetLinger(0)
+		_ = connection.(interface{ SetLinger(seconds int) error }).SetLinger(0)
 		connection.Close()
 		return
 	}
@@ -118,10 +118,14 @@ func (l *limitListener) admitConnection(connection *net.TCPConn) {
 	if viewer := c.readProxyHeader(false); viewer != nil {
 		c.source = findSource(viewer)
 	}
+	hasHello := waitForClientHello(connection, false)
+	if !hasHello || c.mayHaveProxyHeader {
+		c.stopPolling()
+	}
 	switch {
 	case l.sources.addConnection(c.source):
 		l.quietPool.enqueue(c)
-	case waitForClientHello(connection, false):
+	case hasHello:
 		l.busyPool.enqueue(c)
 	default:
 		l.helloPool.enqueue(c)
@@ -129,7 +133,7 @@ func (l *limitListener) admitConnection(connection *net.TCPConn) {
 }
 
 func (l *limitListener) awaitHello(c *acceptedConn) {
-	if c.SetReadDeadline(time.Now().Add(maxLeaseWait)) == nil && waitForClientHello(c.Conn.(*net.TCPConn), true) && l.helloPool.release(c) {
+	if c.SetReadDeadline(time.Now().Add(maxLeaseWait)) == nil && waitForClientHello(c.Conn, true) && l.helloPool.release(c) {
 		l.busyPool.enqueue(c)
 	} else {
 		c.Close()

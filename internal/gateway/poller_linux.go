@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,8 @@ import (
 // poller is an epoll instance that the Go runtime watches only during waitForEvents,
 // so that packets do not wake the process at other times.
 type poller struct {
+	// mutex orders close and watchSocket, which a handshake may call after the loop has ended.
+	mutex   sync.Mutex
 	epollFD int
 	// wakeFD is an eventfd in the epoll set.
 	wakeFD int
@@ -35,10 +38,20 @@ func newPoller() (*poller, error) {
 	return p, nil
 }
 
-func (p *poller) close() error { return errors.Join(unix.Close(p.epollFD), unix.Close(p.wakeFD)) }
+func (p *poller) close() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	err := errors.Join(unix.Close(p.epollFD), unix.Close(p.wakeFD))
+	p.epollFD = -1
+	return err
+}
 
 func (p *poller) watchSocket(operation, fd int, events uint32) error {
-	return unix.EpollCtl(p.epollFD, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+	event := unix.EpollEvent{Events: events, Fd: int32(fd)}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.epollFD), uintptr(operation), uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0)
+	return convertErrno(errno)
 }
 
 // wake causes an event.

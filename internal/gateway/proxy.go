@@ -37,7 +37,7 @@ func (c *acceptedConn) readProxyHeader(block bool) (viewer net.Addr) {
 	defer peekBuffers.Put(buffer)
 	var header *proxyproto.Header
 	headerSize := 0
-	c.mayHaveProxyHeader = !peekInput(c.Conn.(*net.TCPConn), buffer[:], block, func(_ int, input []byte) (decided bool) {
+	c.mayHaveProxyHeader = !peekInput(c.Conn, buffer[:], block, func(_ int, input []byte) (decided bool) {
 		if !slices.ContainsFunc(proxyHeaderSignatures, func(signature []byte) bool {
 			return bytes.HasPrefix(input, signature) || bytes.HasPrefix(signature, input)
 		}) {

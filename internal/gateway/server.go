@@ -46,6 +46,8 @@ type driver interface {
 	start(brokers *router.Router)
 	// attach takes over a connection whose upgrade has been accepted.
 	attach(connection *tlsrecord.Conn, start upgrade)
+	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
+	wrapListener(listener *net.TCPListener) (net.Listener, error)
 	// wrapBrokerSocket implements [mtls.Network.WrapSocket].
 	wrapBrokerSocket(socket net.Conn) net.Conn
 	// scheduleFlush implements hubOptions.scheduleFlush.
@@ -96,8 +98,6 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		adminListener: adminListener,
 	}
 	s.metrics = newMetrics(s.registry)
-	s.listener = newLimitListener(listener, connectionLimit, s.metrics, s.serveConnection)
-	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	s.httpListener = newHandoffListener(listener.Addr())
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
@@ -108,6 +108,12 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
+	acceptor, err := s.driver.wrapListener(listener)
+	if err != nil {
+		return nil, err
+	}
+	s.listener = newLimitListener(acceptor, connectionLimit, s.metrics, s.serveConnection)
+	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	// The copy keeps plain sockets.
 	s.control = controlClient{cluster, new(*network)}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket

@@ -74,6 +74,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 	for _, node := range f.cluster.Gateways {
 		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
 		adminListener := tls.NewListener(listeners[node.AdminAddress], testutil.Must(mtls.LoadNetwork(f.cluster, identity)).AdminServerTLS())
+		testutil.RequireNoError(t, configureListener("tcp", node.Address, testutil.Must(listeners[node.Address].SyscallConn())))
 		server := testutil.Must(newServer(ctx, f.cluster, identity, listeners[node.Address], adminListener, slog.New(slog.DiscardHandler)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {

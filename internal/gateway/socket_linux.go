@@ -33,6 +33,25 @@ func transferBytes(call uintptr, fd int, buffer []byte, flags uintptr) (int, uni
 	return int(size), 0
 }
 
+func closeSocket(fd int) error {
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
+	return convertErrno(errno)
+}
+
+// countUnreadBytes returns 0 after an error.
+func countUnreadBytes(fd int) int {
+	var size int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCINQ, uintptr(unsafe.Pointer(&size)))
+	return int(size)
+}
+
+func convertErrno(errno unix.Errno) error {
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // duplicateSocket returns a new descriptor of socket. Once socket is closed, the Go
 // runtime's poller, which would wake for each packet, no longer watches it.
 func duplicateSocket(socket syscall.Conn) (fd int, err error) {
@@ -46,13 +65,13 @@ func duplicateSocket(socket syscall.Conn) (fd int, err error) {
 
 // waitForClientHello reports whether the first message of socket has arrived in full, and
 // reads none of it. With block, it waits for that until the read deadline.
-func waitForClientHello(socket *net.TCPConn, block bool) bool {
+func waitForClientHello(socket net.Conn, block bool) bool {
 	var header [tlsrecord.HelloHeaderSize]byte
 	return peekInput(socket, header[:], block, func(fd int, input []byte) bool {
 		// Without a whole header, FindHelloSize understates the size.
 		availableSize := len(input)
 		if availableSize == len(header) {
-			availableSize, _ = unix.IoctlGetInt(fd, unix.SIOCINQ)
+			availableSize = countUnreadBytes(fd)
 		}
 		return availableSize >= tlsrecord.FindHelloSize(input)
 	})
@@ -75,19 +94,21 @@ func sharePort(raw syscall.RawConn) (err error) {
 
 // peekInput passes the start of the unread input to inspect, and reports whether that
 // has returned true. With block, it repeats that for more input until the read deadline.
-func peekInput(socket *net.TCPConn, buffer []byte, block bool, inspect func(fd int, input []byte) bool) (accepted bool) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	// After an error, accepted is false.
-	_ = raw.Read(func(fd uintptr) bool {
-		size, errno := transferBytes(unix.SYS_RECVFROM, int(fd), buffer, unix.MSG_DONTWAIT|unix.MSG_PEEK)
+// A polledSocket never blocks.
+func peekInput(socket net.Conn, buffer []byte, block bool, inspect func(fd int, input []byte) bool) (accepted bool) {
+	peek := func(fd int) (isFinal bool) {
+		size, errno := transferBytes(unix.SYS_RECVFROM, fd, buffer, unix.MSG_DONTWAIT|unix.MSG_PEEK)
 		if size == 0 && errno != unix.EAGAIN {
 			return true
 		}
-		accepted = inspect(int(fd), buffer[:size])
+		accepted = inspect(fd, buffer[:size])
 		return accepted || !block
-	})
+	}
+	if polled, isPolled := socket.(*polledSocket); isPolled {
+		polled.useDescriptor(func(fd int) { peek(fd) })
+	} else if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+		// After an error, accepted is false.
+		_ = raw.Read(func(fd uintptr) bool { return peek(int(fd)) })
+	}
 	return accepted
 }

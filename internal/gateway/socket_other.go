@@ -15,11 +15,13 @@ func newLoopDriver(*hub, time.Duration) (driver, error) { return nil, errors.Err
 func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 
 // waitForClientHello leaves the wait to the handshake.
-func waitForClientHello(*net.TCPConn, bool) bool { return true }
+func waitForClientHello(net.Conn, bool) bool { return true }
+
+func moveToRuntime(socket net.Conn) (net.Conn, error) { return socket, nil }
 
 func sharePort(syscall.RawConn) error {
 	return errors.New("only Linux divides one port among processes")
 }
 
 // peekInput inspects nothing, so only Linux reads PROXY headers.
-func peekInput(*net.TCPConn, []byte, bool, func(int, []byte) bool) bool { return true }
+func peekInput(net.Conn, []byte, bool, func(int, []byte) bool) bool { return true }

@@ -138,7 +138,7 @@ func (s *loopStream) close(lastData []byte) {
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.
-	_ = unix.Close(s.fd)
+	_ = closeSocket(s.fd)
 	s.endAnonymity()
 	s.listener.releaseSlot()
 }

@@ -235,3 +235,12 @@ func (h *hub) changeRoute() {
 		h.register(link)
 	}
 }
+
+// awaitsFirstSearch reports whether an Open will follow a tracker's reply. It takes the mutex.
+func (h *hub) awaitsFirstSearch() bool {
+	h.lock()
+	defer h.unlock()
+	return slices.ContainsFunc(h.trackers, func(link *trackerLink) bool {
+		return slices.ContainsFunc(link.requests, func(request trackerRequest) bool { return request.open != nil })
+	})
+}

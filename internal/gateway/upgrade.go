@@ -73,6 +73,9 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 	}
 	header := input[:min(bytes.Index(input, endOfHeader)+len(endOfHeader), len(input))]
 	start, accepted := acceptUpgrade(header)
+	if !accepted || len(start.frame) == 0 {
+		findSocket(connection).stopPolling()
+	}
 	if !accepted {
 		s.httpListener.passConnection(connection)
 		return

@@ -15,6 +15,10 @@ const (
 	// lightBurst's worth. Light load is not delayed.
 	lightInterval = 10 * time.Millisecond
 	lightBurst    = 500 * time.Millisecond
+
+	// These cover the delays of scheduling and of the network, which do not grow with the window.
+	maxWriteLead   = 6 * time.Millisecond
+	maxRoundOffset = 7 * time.Millisecond
 )
 
 // Pacer spaces the actions of one process. It is not safe for concurrent use.
@@ -31,14 +35,18 @@ type Pacer struct {
 
 // NewRouterPacer returns the pacer of a router's writes.
 func NewRouterPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window, Tolerance: window / 8}
+	return Pacer{Interval: window, Tolerance: findWriteLead(window)}
 }
+
+// findWriteLead returns how long before the end of a window a gateway reads its viewers.
+// It fits a search, whose result the same window's requests can then use.
+func findWriteLead(window time.Duration) time.Duration { return min(window/8, maxWriteLead) }
 
 // NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
 // routers' writes by enough to include those of a busy gateway. Batches that miss
 // it cause another round, half a window later. See journal/broker-rounds.md.
 func NewBrokerPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window / 2, Offset: window / 7}
+	return Pacer{Interval: window / 2, Offset: min(window/7, maxRoundOffset)}
 }
 
 // RecordRequests counts the requests of an action towards the load.
@@ -59,6 +67,16 @@ func (p *Pacer) FindDelay(now time.Time) time.Duration {
 	}
 	if delay := FindAlignedDelay(now.Add(-p.Offset), p.Interval); delay > p.Tolerance || now.Sub(p.lastAction) < p.Tolerance {
 		return delay
+	}
+	return 0
+}
+
+// FindSlack returns how much longer an action that is due may wait without missing its
+// window, or 0.
+func (p *Pacer) FindSlack(now time.Time) time.Duration {
+	overrun := p.Tolerance / 2
+	if slack := FindAlignedDelay(now.Add(-p.Offset-overrun), p.Interval); slack <= p.Tolerance+overrun && !p.IsLight(now) {
+		return slack
 	}
 	return 0
 }

@@ -106,6 +106,8 @@ type Router struct {
 	hasTrackerItems bool
 	// flushScheduled and sendScheduled are true while their timers run.
 	flushScheduled, sendScheduled bool
+	// isWindowDue is true while requests that are due wait for the reply to a search.
+	isWindowDue bool
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
 }
@@ -176,9 +178,18 @@ func (r *Router) CountServedShards() int {
 	return count
 }
 
+// NewPollSchedule returns the schedule for a caller that polls while Backlog.Paced is true.
+func (r *Router) NewPollSchedule() pacing.PollSchedule {
+	return pacing.NewPollSchedule(r.options.Window)
+}
+
 // Backlog describes the unanswered requests.
 type Backlog struct {
 	Unanswered bool
+	// Paced is true if requests leave only once in each window.
+	Paced bool
+	// Held is true if FlushSearches has kept back requests that are due.
+	Held bool
 	// Urgent is true if a broker has a request that a joiner waits for.
 	Urgent bool
 	// LongestWait is the longest time for which a broker has had a request.
@@ -189,7 +200,8 @@ type Backlog struct {
 func (r *Router) InspectBacklog() Backlog {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	backlog, now := Backlog{Unanswered: r.queuedBytes > 0}, time.Now()
+	now := time.Now()
+	backlog := Backlog{Unanswered: r.queuedBytes > 0, Paced: !r.pacer.IsLight(now), Held: r.isWindowDue}
 	for _, l := range r.links {
 		for _, b := range l.inFlight {
 			backlog.Urgent, backlog.LongestWait = backlog.Urgent || b.urgent, max(backlog.LongestWait, now.Sub(b.sentAt))
@@ -245,20 +257,37 @@ func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
 }
 
 // Flush sends all submitted requests, with one write per broker. It never blocks.
-func (r *Router) Flush() {
+func (r *Router) Flush() { r.FlushWith(FlushOptions{}) }
+
+// FlushOptions tells FlushWith what a caller that follows NewPollSchedule knows.
+type FlushOptions struct {
+	// EndsWindow makes the requests due, even if the caller is too late for the window.
+	EndsWindow bool
+	// AwaitsSearch states that a request will follow a tracker's reply to an urgent item.
+	// Requests that are due then wait for the next flush, as long as the window allows.
+	AwaitsSearch bool
+}
+
+// FlushWith is Flush with options.
+func (r *Router) FlushWith(options FlushOptions) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.flushScheduled = false
-	if r.openBytes == 0 && !r.hasTrackerItems {
+	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch {
 		return
 	}
-	if delay := r.pacer.FindDelay(time.Now()); delay == 0 || r.openBytes >= maxPacedBytes {
+	now := time.Now()
+	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
+	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0; {
+	case r.openBytes >= maxPacedBytes || r.isWindowDue && (!options.AwaitsSearch || slack == 0):
 		r.dispatchAllLocked()
 		return
-	} else if !r.sendScheduled {
-		r.sendScheduled = true
+	case r.isWindowDue:
+		r.sendTimer.Reset(slack)
+	case !r.sendScheduled:
 		r.sendTimer.Reset(delay)
 	}
+	r.sendScheduled = true
 	// A joiner's search is then answered in time for its Open to join the window. Sending
 	// each search at once costs both processes a wake-up; see journal/first-open.md.
 	for _, l := range r.links {
@@ -275,7 +304,7 @@ func (r *Router) sendAtWindow() {
 }
 
 func (r *Router) dispatchAllLocked() {
-	r.sendScheduled = false
+	r.sendScheduled, r.isWindowDue = false, false
 	r.sendTimer.Stop()
 	for shard := range r.options.ShardCount {
 		if r.shards[shard].open != nil {

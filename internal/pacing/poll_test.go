@@ -1,0 +1,73 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/testutil"
+)
+
+const testWindow = 50 * time.Millisecond
+
+var testWindowEnd = time.Unix(1_800_000_000, 0)
+
+func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	for index, step := range []struct {
+		state          PollState
+		expectedPoll   Poll
+		expectedOffset time.Duration
+	}{
+		{PollState{HoldsRequests: true}, PollBrokers, -4 * time.Millisecond},
+		{PollState{AwaitsReplies: true}, PollBrokers, testWindow / 3},
+		{PollState{AwaitsReplies: true}, PollBrokers, testWindow/3 + 4*time.Millisecond},
+		{PollState{}, PollAll, testWindow - maxWriteLead},
+	} {
+		var delay time.Duration
+		poll, delay = schedule.PlanPoll(now, poll, step.state)
+		if now = now.Add(delay); poll != step.expectedPoll || now.Sub(testWindowEnd) != step.expectedOffset {
+			t.Fatalf("step %d plans poll %d at %v, expected %d at %v", index, poll, now.Sub(testWindowEnd), step.expectedPoll, step.expectedOffset)
+		}
+	}
+}
+
+func TestViewersAreReadInEveryWindow(t *testing.T) {
+	for _, state := range []PollState{{}, {HoldsRequests: true}, {AwaitsReplies: true}} {
+		for _, workTime := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
+			schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd, 0
+			for now.Before(testWindowEnd.Add(100*testWindow - maxWriteLead)) {
+				var delay time.Duration
+				if poll, delay = schedule.PlanPoll(now, poll, state); poll == PollAll {
+					count++
+				}
+				now = now.Add(delay + workTime)
+			}
+			if count < 99 || count > 100 {
+				t.Errorf("state %+v with polls of %v reads the viewers %d times in 100 windows", state, workTime, count)
+			}
+		}
+	}
+}
+
+func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	for _, roundEnd := range []time.Duration{10 * time.Millisecond, 22 * time.Millisecond} {
+		for range 1000 {
+			var delay time.Duration
+			poll, delay = schedule.PlanPoll(now, poll, PollState{AwaitsReplies: poll == PollAll || now.Sub(now.Truncate(testWindow)) < roundEnd})
+			now = now.Add(delay)
+		}
+		if (schedule.replyOffset - roundEnd).Abs() > time.Millisecond {
+			t.Errorf("replyOffset is %v, expected %v within 1ms", schedule.replyOffset, roundEnd)
+		}
+	}
+}
+
+func TestSlackEndsBeforeTheRound(t *testing.T) {
+	pacer := NewRouterPacer(testWindow)
+	testutil.RequireEqual(t, "slack under light load", pacer.FindSlack(testWindowEnd), 0)
+	pacer.RecordRequests(testWindowEnd.Add(-testWindow), 100_000)
+	for offset, expected := range map[time.Duration]time.Duration{-20: 0, -6: 9, 2: 1, 3: 0} {
+		testutil.RequireEqual(t, "slack", pacer.FindSlack(testWindowEnd.Add(offset*time.Millisecond)), expected*time.Millisecond)
+	}
+}
