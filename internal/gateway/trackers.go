@@ -211,6 +211,8 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 		if v, request := h.completeRequest(link); v != nil && !h.continueSeedSearch(v, request.seed, message) && !h.postponeFirstSearch(v, link, request, message) {
 			h.deliverTrackerReply(v, message)
 			h.submitHeldOpen(v, request.open, message)
+			// The reply to a joiner's search waits for that to its Open, which its offers need anyway.
+			h.writeCompleteOutput(v)
 		}
 	}
 	return nil
@@ -223,7 +225,6 @@ func (h *hub) deliverTrackerReply(v *viewer, message protocol.RawMessage) {
 		message = filterSeedRange(v, message)
 	}
 	h.commitOutput(v, append(h.beginOutput(v), message...))
-	h.writeCompleteOutput(v)
 }
 
 // changeRoute follows a collision with the route of another gateway. That shows when a
