@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
 )
 
 // polledSocket is a net.Conn whose readiness a loopDriver reports, in place of the
@@ -70,10 +72,10 @@ func (s *polledSocket) wakeWaiters(events uint32) {
 }
 
 // transferBytes repeats call until it does not block, or the deadline of waiter passes.
-func (s *polledSocket) transferBytes(call func(int, []byte) (int, unix.Errno), data []byte, waiter *readinessWaiter) (_ int, err error) {
+func (s *polledSocket) transferBytes(call func(int, []byte, uintptr) (int, unix.Errno), data []byte, waiter *readinessWaiter) (_ int, err error) {
 	for waiter.findRemainingTime() > 0 {
 		s.mutex.Lock()
-		size, errno := call(s.fd, data)
+		size, errno := call(s.fd, data, 0)
 		if errno == unix.EAGAIN && !s.isWatched {
 			err = s.watchLocked()
 		}
@@ -95,7 +97,7 @@ func (s *polledSocket) transferBytes(call func(int, []byte) (int, unix.Errno), d
 }
 
 func (s *polledSocket) Read(buffer []byte) (int, error) {
-	size, err := s.transferBytes(receiveFromSocket, buffer, &s.reader)
+	size, err := s.transferBytes(rawsocket.Receive, buffer, &s.reader)
 	if size == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
@@ -105,7 +107,7 @@ func (s *polledSocket) Read(buffer []byte) (int, error) {
 func (s *polledSocket) Write(data []byte) (sentSize int, err error) {
 	for sentSize < len(data) && err == nil {
 		var size int
-		size, err = s.transferBytes(sendToSocket, data[sentSize:], &s.writer)
+		size, err = s.transferBytes(rawsocket.Send, data[sentSize:], &s.writer)
 		sentSize += size
 	}
 	return sentSize, err

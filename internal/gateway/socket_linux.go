@@ -8,30 +8,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
-const sendFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-
-// The calls below never block, so they bypass the scheduler's system call
-// bookkeeping, which would wake its monitor thread in every tick.
-
-// receiveFromSocket returns 0 and no error at the end of the stream.
-func receiveFromSocket(fd int, buffer []byte) (int, unix.Errno) {
-	return transferBytes(unix.SYS_RECVFROM, fd, buffer, unix.MSG_DONTWAIT)
-}
-
-func sendToSocket(fd int, data []byte) (int, unix.Errno) {
-	return transferBytes(unix.SYS_SENDTO, fd, data, sendFlags)
-}
-
-func transferBytes(call uintptr, fd int, buffer []byte, flags uintptr) (int, unix.Errno) {
-	size, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(size), 0
-}
+// Like package rawsocket, the next two calls bypass the scheduler, since they never block.
 
 func closeSocket(fd int) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
@@ -97,7 +78,7 @@ func sharePort(raw syscall.RawConn) (err error) {
 // A polledSocket never blocks.
 func peekInput(socket net.Conn, buffer []byte, block bool, inspect func(fd int, input []byte) bool) (accepted bool) {
 	peek := func(fd int) (isFinal bool) {
-		size, errno := transferBytes(unix.SYS_RECVFROM, fd, buffer, unix.MSG_DONTWAIT|unix.MSG_PEEK)
+		size, errno := rawsocket.Receive(fd, buffer, unix.MSG_PEEK)
 		if size == 0 && errno != unix.EAGAIN {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/tlsrecord"
 )
 
@@ -42,7 +43,7 @@ func (s *loopStream) handleEvents(events uint32) {
 	}
 	input := s.driver.input[:]
 	offset := copy(input, s.partial)
-	size, errno := receiveFromSocket(s.fd, input[offset:offset+maxReadSize])
+	size, errno := rawsocket.Receive(s.fd, input[offset:offset+maxReadSize], 0)
 	switch {
 	case size == 0:
 		s.failed = errno != unix.EAGAIN
@@ -86,7 +87,7 @@ func (s *loopStream) write(data []byte) bool {
 // socket has failed or the queue is full.
 func (s *loopStream) sendRecords(records []byte) bool {
 	if s.queue == nil {
-		size, errno := sendToSocket(s.fd, records)
+		size, errno := rawsocket.Send(s.fd, records, 0)
 		if records = records[size:]; len(records) == 0 {
 			return true
 		}
@@ -104,7 +105,7 @@ func (s *loopStream) sendRecords(records []byte) bool {
 
 // writeQueue returns false if the socket has failed.
 func (s *loopStream) writeQueue() bool {
-	size, errno := sendToSocket(s.fd, s.queue)
+	size, errno := rawsocket.Send(s.fd, s.queue, 0)
 	if s.queue = s.queue[size:]; len(s.queue) == 0 {
 		s.queue = nil
 	}
@@ -133,7 +134,7 @@ func (s *loopStream) close(lastData []byte) {
 	if !s.failed && s.queue == nil {
 		records := s.session.AppendClosure(s.session.AppendRecords(s.driver.records[:0], lastData))
 		// With MSG_MORE, the records and the FIN share a packet.
-		_, _ = transferBytes(unix.SYS_SENDTO, s.fd, records, sendFlags|unix.MSG_MORE)
+		_, _ = rawsocket.Send(s.fd, records, unix.MSG_MORE)
 	}
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the

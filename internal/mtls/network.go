@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/coalesce"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/reload"
+	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
 )
 
 // ProxyVariable names the environment variable that holds the host:port of a
@@ -80,7 +81,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 	}
 	settings := n.tls.Get().Clone()
 	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{protocol}
-	connection := tls.Client(coalesce.Wrap(raw), settings)
+	connection := tls.Client(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
 	}
@@ -93,7 +94,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, config.Identity, error) {
 	settings := n.tls.Get().Clone()
 	settings.NextProtos = protocols
-	connection := tls.Server(coalesce.Wrap(raw), settings)
+	connection := tls.Server(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, config.Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
 	}
