@@ -12,10 +12,14 @@ import (
 )
 
 const (
-	// A gateway sends batchSize titles in each sendInterval, which bounds the load
-	// on the ledger. A catalogue of 10,000 titles takes about four minutes.
-	sendInterval = 5 * time.Second
-	batchSize    = 200
+	// A gateway sends one title in each titleInterval on average, which bounds the load
+	// on the ledger. A catalogue of 10,000 titles takes about four minutes. Each batch
+	// costs a TLS handshake, so it is as large as an operation allows.
+	titleInterval   = 25 * time.Millisecond
+	minSendInterval = 5 * time.Second
+	// rowOverhead exceeds the encoded size of an op.Delivery without its title, and its
+	// share of the operation's header.
+	rowOverhead = 32
 	// stopTimeout limits the sending of the remaining titles at the end.
 	stopTimeout = time.Second
 )
@@ -48,21 +52,33 @@ func (c *Collector) takeDeliveries() []op.Delivery {
 	return rows
 }
 
+// selectBatch returns the start of queue that fits one operation.
+func selectBatch(queue []op.Delivery) []op.Delivery {
+	size := 0
+	for index, delivery := range queue {
+		if size += len(delivery.Title) + rowOverhead; size > op.MaxPayloadSize {
+			return queue[:index]
+		}
+	}
+	return queue
+}
+
 // Run passes the sums to send until ctx ends, and then the remaining ones. It repeats
 // a refused batch, but not one whose outcome is unknown, so nothing counts twice.
 func (c *Collector) Run(ctx context.Context, send func(context.Context, []op.Delivery) *protocol.Error) {
 	var queue []op.Delivery
+	delay := minSendInterval
 	sendBatch := func(ctx context.Context) (hasMore bool) {
 		if len(queue) == 0 {
 			queue = c.takeDeliveries()
 		}
-		batch := queue[:min(batchSize, len(queue))]
-		if len(batch) == 0 {
+		batch := selectBatch(queue)
+		if delay = minSendInterval; len(batch) == 0 {
 			return false
 		}
 		failure := send(ctx, batch)
 		if failure == nil || failure.Reason == protocol.CodeUnknown {
-			queue = queue[len(batch):]
+			queue, delay = queue[len(batch):], max(delay, time.Duration(len(batch))*titleInterval)
 		}
 		return failure == nil
 	}
@@ -70,7 +86,7 @@ func (c *Collector) Run(ctx context.Context, send func(context.Context, []op.Del
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
-	for sleep.For(ctx, sendInterval) == nil {
+	for sleep.For(ctx, delay) == nil {
 		sendBatch(sending)
 	}
 	for sendBatch(sending) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -86,6 +87,13 @@ func TestCollectorCountsEachReportAtMostOnce(t *testing.T) {
 			testutil.RequireEqual(t, "peer KiB of "+row.Title, row.PeerKiB, 1)
 		}
 	})
+}
+
+func TestBatchOfTheLongestTitlesFitsAnOperation(t *testing.T) {
+	batch := selectBatch(slices.Repeat([]op.Delivery{{Title: strings.Repeat("a", protocol.MaxTitleLength)}}, 1000))
+	if size := len(encodeDeliveries(batch...)); size > op.MaxPayloadSize || size < op.MaxPayloadSize/2 {
+		t.Errorf("batch has %d bytes, expected %d to %d", size, op.MaxPayloadSize/2, op.MaxPayloadSize)
+	}
 }
 
 // BenchmarkBuildReport has a month of a full catalogue.
