@@ -28,9 +28,15 @@ type Book struct {
 	epoch            time.Time
 	hasRemoteParties bool
 
-	mutex    sync.Mutex
-	accounts map[payword.AccountID]*Account
-	chains   map[payword.ChainID]*Chain
+	mutex        sync.Mutex
+	accounts     map[payword.AccountID]*Account
+	accountList  []*Account
+	chainIndexes map[payword.ChainID]uint32
+	chainBlocks  []*[chainsPerBlock]Chain
+	// An entry of tokenTimes holds, in milliseconds, when each unacknowledged token of one
+	// chain was accepted, up to its acceptedIndex. freeTimesIndexes lists the unused entries.
+	tokenTimes       [][]uint32
+	freeTimesIndexes []uint32
 }
 
 // Account is the record of one account.
@@ -39,12 +45,14 @@ type Account struct {
 	id       payword.AccountID
 	behavior workload.Behavior
 	ring     int32
+	// index is that in Book.accountList.
+	index uint32
 	// deposited is the sum of all deposits, of which promoDeposited is a part.
 	deposited, promoDeposited int64
 	// spent was acknowledged, and spentUnknown has no known outcome.
 	spent, spentUnknown int64
-	// payerChains and payeeChains are the chains that the account pays and earns.
-	payerChains, payeeChains []*Chain
+	// payerChains and payeeChains index the chains that the account pays and earns.
+	payerChains, payeeChains []uint32
 	// Invariant: observations increases strictly in earned, and is in order of time.
 	observations []observation
 	// isUncertain is set once a request of the account may have lost its reply.
@@ -61,37 +69,12 @@ type observation struct {
 	earned int64
 }
 
-// Chain is the record of one chain.
-//
-// Invariant in a correct system: creditedCount <= acknowledgedIndex <= sentIndex <= length.
-type Chain struct {
-	id payword.ChainID
-	// payee is nil if the account is not in the Book.
-	payer, payee *Account
-	salt         payword.Salt
-	openedAt     time.Duration
-	// acceptedAt holds the time of each accepted token that is not yet acknowledged,
-	// for the indexes up to acceptedIndex, in milliseconds.
-	acceptedAt    []uint32
-	price, fee    uint32
-	creditedCount uint32
-	length        uint16
-	// sentIndex, acceptedIndex and acknowledgedIndex are the highest token that the
-	// payer revealed, that the payee accepted and that the ledger acknowledged.
-	sentIndex, acceptedIndex, acknowledgedIndex uint16
-	class                                       payword.Class
-	// isClosed is set once the ledger has acknowledged a final redemption.
-	isClosed bool
-	// isExcused is set if the payee was refused for good or crashed, so that its
-	// unacknowledged tokens are not silently dropped ones.
-	isExcused bool
-}
-
 // NewBook returns an empty Book that reports to recorder.
 func NewBook(recorder *measure.Recorder, spendWindow time.Duration) *Book {
 	return &Book{
 		recorder: recorder, spendWindow: spendWindow, epoch: time.Now(),
-		accounts: map[payword.AccountID]*Account{}, chains: map[payword.ChainID]*Chain{},
+		accounts: map[payword.AccountID]*Account{}, chainIndexes: map[payword.ChainID]uint32{},
+		accountList: []*Account{noAccount: nil}, tokenTimes: [][]uint32{noTimes: nil},
 	}
 }
 
@@ -104,7 +87,8 @@ func (b *Book) AddAccount(id payword.AccountID, behavior workload.Behavior, ring
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.accounts[id] = account
+	account.index = uint32(len(b.accountList))
+	b.accounts[id], b.accountList = account, append(b.accountList, account)
 	return account
 }
 
@@ -122,28 +106,18 @@ func (a *Account) ID() payword.AccountID { return a.id }
 func (a *Account) CountAcceptedPayments() (count int64) {
 	a.book.mutex.Lock()
 	defer a.book.mutex.Unlock()
-	for _, earning := range a.payeeChains {
+	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
 		count += int64(earning.acceptedIndex)
 	}
 	return count
-}
-
-// findChainLocked returns the record of a chain, whose length is 0 until
-// RecordOpened supplies its terms.
-func (b *Book) findChainLocked(id payword.ChainID) *Chain {
-	found := b.chains[id]
-	if found == nil {
-		found = &Chain{id: id, openedAt: time.Since(b.epoch)}
-		b.chains[id] = found
-	}
-	return found
 }
 
 // RecordOpened records the terms of a genuine commitment. It may be repeated.
 func (b *Book) RecordOpened(terms *payword.Terms) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	opened := b.findChainLocked(terms.Chain)
+	index := b.findChainIndexLocked(terms.Chain)
+	opened := b.getChainLocked(index)
 	if opened.length != 0 {
 		if opened.salt != terms.Salt || opened.length != terms.Length {
 			b.recorder.AddViolation(measure.Lost, "chain %v was committed twice, with salts %x and %x and lengths %d and %d",
@@ -151,13 +125,12 @@ func (b *Book) RecordOpened(terms *payword.Terms) {
 		}
 		return
 	}
-	opened.payer, opened.payee = b.accounts[terms.Payer], b.accounts[terms.Payee.Account]
 	opened.salt, opened.length, opened.price, opened.fee, opened.class = terms.Salt, terms.Length, terms.Price, terms.Fee, terms.Class
-	if opened.payer != nil {
-		opened.payer.payerChains = append(opened.payer.payerChains, opened)
+	if payer := b.accounts[terms.Payer]; payer != nil {
+		opened.payer, payer.payerChains = payer.index, append(payer.payerChains, index)
 	}
-	if opened.payee != nil {
-		opened.payee.payeeChains = append(opened.payee.payeeChains, opened)
+	if payee := b.accounts[terms.Payee.Account]; payee != nil {
+		opened.payee, payee.payeeChains = payee.index, append(payee.payeeChains, index)
 	}
 }
 
@@ -176,7 +149,7 @@ type Redemption struct {
 func (b *Book) RecordRedemption(redemption Redemption) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	redeemed := b.findChainLocked(redemption.Chain)
+	redeemed := b.getChainLocked(b.findChainIndexLocked(redemption.Chain))
 	switch {
 	case redemption.Code.Retryable():
 	case redemption.Code == protocol.CodeOK:
@@ -201,16 +174,18 @@ func (b *Book) acknowledgeLocked(redeemed *Chain, index uint16, isFinal bool) {
 	redeemed.isClosed = redeemed.isClosed || isFinal
 	redeemed.acknowledgedIndex = max(redeemed.acknowledgedIndex, index)
 	remainingCount := max(int(redeemed.acceptedIndex)-int(redeemed.acknowledgedIndex), 0)
-	acknowledgedCount := len(redeemed.acceptedAt) - remainingCount
+	times, payee := b.tokenTimes[redeemed.timesIndex], b.accountList[redeemed.payee]
+	acknowledgedCount := len(times) - remainingCount
 	ages := make([]time.Duration, 0, 2*initialTokenCapacity)
-	for _, millis := range redeemed.acceptedAt[:acknowledgedCount] {
-		if acceptedAt := time.Duration(millis) * time.Millisecond; redeemed.payee != nil && acceptedAt+time.Millisecond > redeemed.payee.offlineUntil {
+	for _, millis := range times[:acknowledgedCount] {
+		if acceptedAt := time.Duration(millis) * time.Millisecond; payee != nil && acceptedAt+time.Millisecond > payee.offlineUntil {
 			ages = append(ages, now.Sub(b.epoch)-acceptedAt)
 		}
 	}
 	b.recorder.AddSamples(now, measure.UnredeemedAge, ages...)
-	if redeemed.acceptedAt = slices.Delete(redeemed.acceptedAt, 0, acknowledgedCount); redeemed.isClosed && remainingCount == 0 {
-		redeemed.acceptedAt = nil
+	b.tokenTimes[redeemed.timesIndex] = slices.Delete(times, 0, acknowledgedCount)
+	if redeemed.isClosed && remainingCount == 0 && redeemed.timesIndex != noTimes {
+		b.freeTimesIndexes, redeemed.timesIndex = append(b.freeTimesIndexes, redeemed.timesIndex), noTimes
 	}
 }
 
@@ -281,7 +256,7 @@ func (a *Account) RecordCrash() {
 	a.book.mutex.Lock()
 	defer a.book.mutex.Unlock()
 	a.isUncertain = true
-	for _, earning := range a.payeeChains {
+	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
 		earning.isExcused = true
 	}
 }

@@ -29,7 +29,7 @@ type expectation struct {
 }
 
 func (a *Account) computeExpectation() (expected expectation) {
-	for _, earning := range a.payeeChains {
+	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
 		credit := int64(earning.price - earning.fee)
 		expected.earned.low += int64(min(earning.acknowledgedIndex, earning.sentIndex)) * credit
 		expected.earned.high += int64(earning.sentIndex) * credit
@@ -38,13 +38,13 @@ func (a *Account) computeExpectation() (expected expectation) {
 		}
 	}
 	sealableBefore := time.Since(a.book.epoch) - a.book.spendWindow
-	for _, paying := range a.payerChains {
-		price := int64(paying.price)
+	for paying := range a.book.iterateChainsLocked(a.payerChains) {
+		price, payee := int64(paying.price), a.book.accountList[paying.payee]
 		switch {
 		case paying.isClosed:
 			expected.settled.low += int64(paying.acknowledgedIndex) * price
 			expected.settled.high += int64(paying.sentIndex) * price
-		case paying.payee != nil && paying.payee.isUncertain, paying.payee == nil && a.book.hasRemoteParties, paying.openedAt < sealableBefore:
+		case payee != nil && payee.isUncertain, payee == nil && a.book.hasRemoteParties, paying.openedAt < sealableBefore:
 			expected.settled.high += int64(paying.sentIndex) * price
 		case paying.sentIndex == 0 && a.isUncertain:
 			// The payer's own cancellation may have taken effect.
@@ -118,7 +118,8 @@ func (a *Account) checkBalance(balance protocol.Balance) {
 	}
 	if a.behavior == workload.Honest && len(a.payeeChains) > 0 {
 		// A run has one price, so any chain gives the credit for a token.
-		recorder.AddCount(measure.HonestTokensCredited, balance.Earned/max(int64(a.payeeChains[0].price-a.payeeChains[0].fee), 1))
+		first := a.book.getChainLocked(a.payeeChains[0])
+		recorder.AddCount(measure.HonestTokensCredited, balance.Earned/max(int64(first.price-first.fee), 1))
 	}
 }
 
@@ -131,7 +132,7 @@ func (a *Account) addUnearnedCredit(amount int64) {
 
 func (a *Account) checkEarningChains() {
 	var unresolved []*Chain
-	for _, earning := range a.payeeChains {
+	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
 		if earning.creditedCount > uint32(min(earning.acknowledgedIndex, earning.sentIndex)) || earning.acknowledgedIndex > earning.sentIndex {
 			a.book.recorder.AddViolation(measure.DoubleCredited, "replies credited %d tokens of chain %v up to index %d, and its payer revealed %d",
 				earning.creditedCount, earning.id, earning.acknowledgedIndex, earning.sentIndex)
@@ -153,8 +154,9 @@ func (a *Account) computeRingGain(balance protocol.Balance) int64 {
 	// A spend whose reply was lost counts only as far as the balance shows its effect.
 	outflow, expectedOutflow := a.computeOutflow(balance, a.computeExpectation())
 	gain := a.spent + min(max(outflow-expectedOutflow.low, 0), a.spentUnknown) + balance.Cash - (a.deposited - a.promoDeposited)
-	for _, earning := range a.payeeChains {
-		isMember := earning.payer != nil && earning.payer.behavior == workload.Ring && earning.payer.ring == a.ring
+	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
+		payer := a.book.accountList[earning.payer]
+		isMember := payer != nil && payer.behavior == workload.Ring && payer.ring == a.ring
 		if !isMember && earning.class != payword.Promo {
 			gain -= int64(earning.sentIndex) * int64(earning.price)
 		}

@@ -11,16 +11,6 @@ import (
 // initialTokenCapacity is about the number of tokens that a chain gains between two redemptions.
 const initialTokenCapacity = 16
 
-// FindChain returns the record of a chain, with which a driver saves a look-up for each payment.
-func (b *Book) FindChain(id payword.ChainID) *Chain {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.findChainLocked(id)
-}
-
-// ID returns the chain's ID.
-func (c *Chain) ID() payword.ChainID { return c.id }
-
 // RecordPaymentSent is RecordTokenSent for the chain with id.
 func (b *Book) RecordPaymentSent(id payword.ChainID, index uint16) {
 	b.RecordTokenSent(b.FindChain(id), index)
@@ -50,12 +40,22 @@ func (b *Book) RecordTokenAccepted(paid *Chain, index uint16) {
 	}
 	b.recorder.AddCountAt(b.epoch.Add(offset), measure.Payments, int64(index-paid.acceptedIndex))
 	for range int(index) - int(max(paid.acceptedIndex, paid.acknowledgedIndex)) {
-		if paid.acceptedAt == nil {
-			paid.acceptedAt = make([]uint32, 0, initialTokenCapacity)
+		if paid.timesIndex == noTimes {
+			paid.timesIndex = b.allocateTimesLocked()
 		}
-		paid.acceptedAt = append(paid.acceptedAt, uint32(offset.Milliseconds()))
+		b.tokenTimes[paid.timesIndex] = append(b.tokenTimes[paid.timesIndex], uint32(offset.Milliseconds()))
 	}
 	paid.acceptedIndex = index
+}
+
+// allocateTimesLocked returns the index of an empty entry of tokenTimes.
+func (b *Book) allocateTimesLocked() (index uint32) {
+	if count := len(b.freeTimesIndexes); count > 0 {
+		index, b.freeTimesIndexes = b.freeTimesIndexes[count-1], b.freeTimesIndexes[:count-1]
+		return index
+	}
+	b.tokenTimes = append(b.tokenTimes, make([]uint32, 0, initialTokenCapacity))
+	return uint32(len(b.tokenTimes) - 1)
 }
 
 // PrefetchPayments requests the memory, outside chains, that their next payments will write.
@@ -63,6 +63,10 @@ func (b *Book) PrefetchPayments(chains []*Chain) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, paid := range chains {
-		prefetch.Slice(paid.acceptedAt[len(paid.acceptedAt):min(len(paid.acceptedAt)+1, cap(paid.acceptedAt))])
+		prefetch.Value(&b.tokenTimes[paid.timesIndex])
+	}
+	for _, paid := range chains {
+		times := b.tokenTimes[paid.timesIndex]
+		prefetch.Slice(times[len(times):min(len(times)+1, cap(times))])
 	}
 }

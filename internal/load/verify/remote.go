@@ -12,8 +12,8 @@ func (b *Book) AllowRemoteParties() { b.hasRemoteParties = true }
 
 // boundRemotePaymentsLocked sets the highest token that each remote payer can have revealed.
 func (b *Book) boundRemotePaymentsLocked() {
-	for _, earning := range b.chains {
-		if b.hasRemoteParties && earning.payer == nil {
+	for index := range uint32(len(b.chainIndexes)) {
+		if earning := b.getChainLocked(index); b.hasRemoteParties && earning.payer == noAccount {
 			earning.sentIndex = min(earning.acceptedIndex+maxUnacceptedTokens, earning.length)
 		}
 	}
