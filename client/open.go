@@ -286,7 +286,7 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 	}
 	payer.addChain(&order.tokens, commitment)
 	payer.shortLength = 0
-	if length := int(commitment.Terms.Length); length < order.idealLength {
+	if length := commitment.Terms.Length; int(length) < order.idealLength {
 		payer.shortLength = length
 	}
 }

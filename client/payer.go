@@ -48,11 +48,11 @@ type payerChain struct {
 	taken         bool
 	// expiring marks a chain whose handle the payee has replaced twice.
 	expiring bool
+	anchor   payword.Anchor
 	// signed is nil once a token is revealed, since the chain can then no longer be released.
 	signed *batchSignature
 	tokens tokenCursor
 	terms  payword.Terms
-	anchor payword.Anchor
 }
 
 // batchSignature is the part of a commitment that a redemption does not need.
@@ -89,12 +89,11 @@ type Payer struct {
 	// openDueAt is when the next chain must be requested, or zero.
 	openDueAt time.Time
 	// isDeferred makes the request for the next chain join any frame.
-	isDeferred bool
-	opening    bool
+	isDeferred      bool
+	opening, closed bool
 	// shortLength is the length of the last chain if a limit shortened it, else 0.
-	shortLength int
+	shortLength uint16
 	refusal     *Error
-	closed      bool
 
 	// Most pairs have only one chain. It is stored inline, so that a payment reads one object.
 	chainsStorage [1]*payerChain
@@ -286,7 +285,7 @@ func (p *Payer) requestChainIfLow(now time.Time) {
 	reserveCount := max(p.estimateTokens(policy.OutageReserve, now), policy.MaxUnpaidChunks)
 	if p.shortLength > 0 {
 		// Funds are scarce, and a full reserve would withhold them from other pairs.
-		reserveCount = min(reserveCount, p.shortLength/2)
+		reserveCount = min(reserveCount, int(p.shortLength)/2)
 	}
 	switch {
 	case chainCount >= 2 || p.isDeferred && len(p.chains)+len(p.retiredChains) == 0:

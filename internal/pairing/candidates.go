@@ -43,11 +43,15 @@ type candidateList struct {
 	receivedAt time.Time
 }
 
-// takeBest removes and returns the candidate with the highest score.
-func (l *candidateList) takeBest(p *Planner, isStandby bool, now time.Time) (best Candidate, found bool) {
-	if now.Sub(l.receivedAt) > candidateLifetime {
+// dropExpired frees the candidates once they are no longer trusted.
+func (l *candidateList) dropExpired(now time.Time) {
+	if l.candidates != nil && now.Sub(l.receivedAt) > candidateLifetime {
 		l.candidates = nil
 	}
+}
+
+// takeBest removes and returns the candidate with the highest score.
+func (l *candidateList) takeBest(p *Planner, isStandby bool) (best Candidate, found bool) {
 	l.candidates = slices.DeleteFunc(l.candidates, func(candidate Candidate) bool {
 		return candidate.Relay != nil && !candidate.Relay.canRelay() || p.HasPairWith(candidate.Handle.Account)
 	})
@@ -122,7 +126,9 @@ func (p *Planner) AddIntroductions(relay *Pair, candidates []Candidate, now time
 	}
 	relay.isAsked = false
 	list := &p.introductions.candidates
-	for _, candidate := range candidates[:min(len(candidates), MaxIntroductions)] {
+	candidates = candidates[:min(len(candidates), MaxIntroductions)]
+	list.candidates = slices.Grow(list.candidates, len(candidates))
+	for _, candidate := range candidates {
 		candidate.Relay = relay
 		list.candidates = append(list.candidates, candidate)
 	}

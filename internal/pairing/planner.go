@@ -98,6 +98,8 @@ func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 // missing, every 15 s is enough.
 func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	p.demand = demand
+	p.introductions.candidates.dropExpired(now)
+	p.tracker.candidates.dropExpired(now)
 	if demand.SlotCount == 0 {
 		return true
 	}
@@ -167,7 +169,7 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 			return false
 		}
 	}
-	if candidate, found := p.tracker.candidates.takeBest(p, false, now); found {
+	if candidate, found := p.tracker.candidates.takeBest(p, false); found {
 		p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
 		p.directCount++
 		p.startPair(&Pair{Candidate: candidate, hasSlot: true, isFirst: p.directCount <= firstPairCount && counts.connected == 0}, now)
@@ -203,7 +205,7 @@ func (p *Planner) isAwaitingStandby(now time.Time) bool {
 // causes a search: a reserve is not worth a frame.
 func (p *Planner) offerForStandby(now time.Time) bool {
 	if p.tracker.isPairDue {
-		if candidate, found := p.tracker.candidates.takeBest(p, true, now); found {
+		if candidate, found := p.tracker.candidates.takeBest(p, true); found {
 			p.tracker.isPairDue = false
 			p.startPair(&Pair{Candidate: candidate}, now)
 			return true
@@ -217,7 +219,7 @@ func (p *Planner) offerForStandby(now time.Time) bool {
 }
 
 func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
-	candidate, found := p.introductions.candidates.takeBest(p, isStandby, now)
+	candidate, found := p.introductions.candidates.takeBest(p, isStandby)
 	if found {
 		candidate.Relay.relayBudget--
 		p.introductions.fruitlessCount = 0

@@ -7,6 +7,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/verify"
+	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -45,8 +46,9 @@ func prefetchPayments(viewers []*viewer) {
 		prefetch.Value(&v.slots[v.nextSlot%len(v.slots)].pair)
 	}
 	pairs := make([]*pair, 0, tickBatchSize)
+	dueThreshold := 1 - tickInterval.Seconds()*workload.ChunksPerSecond*viewers[0].driver.Workload.Peering.PeerShare
 	for _, v := range viewers {
-		if p := v.slots[v.nextSlot%len(v.slots)].pair; p != nil {
+		if p := v.slots[v.nextSlot%len(v.slots)].pair; p != nil && v.dueChunks >= dueThreshold {
 			prefetch.Value(p)
 			pairs = append(pairs, p)
 		}
