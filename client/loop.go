@@ -46,13 +46,15 @@ func (l *eventLoop) stopLoop(cause error) {
 	l.timer.Stop()
 }
 
-// schedule sets the timer to the next deadline, unless it fires earlier already.
-// Every change of state that can create a deadline ends with this call, or with
-// scheduleAt.
+// schedule sets the timer to the next deadline. Every change of state that can create
+// a deadline ends with this call, or with scheduleAt.
 func (l *eventLoop) schedule(now time.Time) {
 	deadline := l.findNextDeadline(now)
 	if len(l.callbacks) > 0 && !l.dispatching {
 		deadline = now
+	}
+	if deadline.After(now) && deadline.After(l.wakeAt) {
+		l.wakeAt = time.Time{} // The timeout of a request that has its reply would wake the client in vain.
 	}
 	l.scheduleAt(deadline, now)
 }
