@@ -56,6 +56,8 @@ type link struct {
 	openedAt  time.Time
 	// receivedAt and sentAt are the times of the last frame in each direction.
 	receivedAt, sentAt time.Time
+	// acknowledgedAt is the time of the last TCP acknowledgement that a hostMonitor has reported.
+	acknowledgedAt time.Time
 	// minReplyTime is the shortest time from a request to its reply, and starts as replyTimeout.
 	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.

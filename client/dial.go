@@ -21,6 +21,8 @@ type dialRound struct {
 	loginToken string
 	link       *link
 	startLink  func(*link) error
+	// onAccepted, if not nil, follows the TCP handshake of a TLSDialer.
+	onAccepted func()
 }
 
 func (r *dialRound) dialGateway(ctx context.Context) error {
@@ -49,7 +51,7 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 // openLink sets and starts link, to the first of addresses or, if its host is silent, the second.
 func (r *dialRound) openLink(ctx context.Context, directory *Directory, addresses []string) (err error) {
 	opened := &link{directory: directory, minReplyTime: replyTimeout}
-	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], addresses[min(1, len(addresses)-1)])
+	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], addresses[min(1, len(addresses)-1)], r.onAccepted)
 	if err != nil {
 		return err
 	}

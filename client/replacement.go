@@ -14,26 +14,56 @@ const (
 	// suspicionDelay is the silence after a request that starts the attempt. A gateway
 	// answers within 2 s.
 	suspicionDelay = 3 * time.Second
-	// replacementTimeout limits the attempt, which takes three round trips.
-	replacementTimeout = 1500 * time.Millisecond
+	// maxHostSilence is the time without a TCP acknowledgement that starts it too.
+	maxHostSilence = 13 * time.Second
+	// replacementTimeout limits the attempt's TCP handshake or, if the Dialer does not show
+	// that, the whole attempt. A gateway that takes over many viewers is slow to do the rest.
+	replacementTimeout = time.Second
 )
 
-// findSuspicionDeadline returns when the client tries to replace its link, or zero.
-func (n *connection) findSuspicionDeadline() time.Time {
-	sentAt := n.env.requests.findOldestAttempt()
-	if sentAt.IsZero() || !n.isLoggedIn() || n.dialPacer.hasTriedReplacement || n.loginToken == "" {
+// hostMonitor is a Conn that can tell an idle gateway from a lost one.
+type hostMonitor interface {
+	// readHostSilence returns the time since the host's last acknowledgement, or 0 if that is unknown.
+	readHostSilence() time.Duration
+}
+
+func findLatest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// findSuspicionDeadline returns when the link counts as silent, or zero.
+func (n *connection) findSuspicionDeadline() (deadline time.Time) {
+	if _, hasMonitor := n.link.conn.(hostMonitor); hasMonitor {
+		deadline = findLatest(n.link.acknowledgedAt, n.link.receivedAt).Add(maxHostSilence)
+	}
+	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
+		deadline = findEarliest(deadline, findLatest(sentAt, n.link.receivedAt).Add(suspicionDelay))
+	}
+	return deadline
+}
+
+func (n *connection) isLinkSilent(now time.Time) bool {
+	if monitor, hasMonitor := n.link.conn.(hostMonitor); hasMonitor {
+		n.link.acknowledgedAt = now.Add(-monitor.readHostSilence())
+	}
+	return isDue(n.findSuspicionDeadline(), now)
+}
+
+// findReplacementDeadline returns when the client may try to replace its link, or zero.
+func (n *connection) findReplacementDeadline() time.Time {
+	if !n.isLoggedIn() || n.dialPacer.hasTriedReplacement || n.loginToken == "" {
 		return time.Time{}
 	}
-	if n.link.receivedAt.After(sentAt) {
-		return n.link.receivedAt.Add(suspicionDelay)
-	}
-	return sentAt.Add(suspicionDelay)
+	return n.findSuspicionDeadline()
 }
 
 // startDueReplacement dials in the background, and ends the link if that succeeds while the
 // link is still silent.
 func (n *connection) startDueReplacement(now time.Time) {
-	if !isDue(n.findSuspicionDeadline(), now) {
+	if !isDue(n.findReplacementDeadline(), now) || !n.isLinkSilent(now) {
 		return
 	}
 	silent := n.link
@@ -47,12 +77,15 @@ func (n *connection) startDueReplacement(now time.Time) {
 		return link.conn.WriteFrame(hello)
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(n.env.lifetime, replacementTimeout)
+		ctx, cancel := context.WithTimeout(n.env.lifetime, connectTimeout)
 		defer cancel()
+		timer := time.AfterFunc(replacementTimeout, cancel)
+		defer timer.Stop()
+		round.onAccepted = func() { timer.Stop() }
 		err := round.openLink(ctx, silent.directory, round.selectAddresses(silent.directory))
 		n.env.mutex.Lock()
 		defer n.env.mutex.Unlock()
-		if err == nil && n.link == silent && !silent.receivedAt.After(now) {
+		if err == nil && n.link == silent && n.isLinkSilent(time.Now()) {
 			n.replacement = round.link
 			n.dropLink(fmt.Errorf("client: gateway %s is silent, and %s is not", silent.address, round.link.address))
 		} else if round.link != nil {

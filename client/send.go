@@ -8,7 +8,7 @@ import (
 
 // findDeadline returns when the connection must send a frame or end its link, or zero.
 func (n *connection) findDeadline(now time.Time) time.Time {
-	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline(), n.findSuspicionDeadline())
+	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline(), n.findReplacementDeadline())
 }
 
 // findFrameDeadline returns when some message forces a frame, or zero.

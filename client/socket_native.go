@@ -9,14 +9,8 @@ import (
 )
 
 // fallbackDelay is how long a host has to accept a connection before another is tried
-// as well. It is the delay that RFC 8305 recommends.
-const fallbackDelay = 250 * time.Millisecond
-
-// NewTCPDialer returns the dialer that a TLSDialer uses by default. Its idle connections end
-// within 11 s of the loss of the gateway's host. The probes never reach the gateway's process.
-func NewTCPDialer() *net.Dialer {
-	return &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 8 * time.Second, Interval: time.Second, Count: 3}}
-}
+// as well. A needless attempt costs three packets.
+const fallbackDelay = 150 * time.Millisecond
 
 // dialResult is the outcome of one TCP handshake with a gateway's address.
 type dialResult struct {

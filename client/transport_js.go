@@ -26,7 +26,7 @@ func newDefaultDialer() Dialer { return BrowserDialer{} }
 
 // dialWithFallback has no use for the second address, since a browser does not show whether a
 // host has accepted a connection.
-func dialWithFallback(ctx context.Context, dialer Dialer, address, _ string) (Conn, string, error) {
+func dialWithFallback(ctx context.Context, dialer Dialer, address, _ string, _ func()) (Conn, string, error) {
 	conn, err := dialer.Dial(ctx, address)
 	return conn, address, err
 }

@@ -43,13 +43,13 @@ func newDefaultDialer() Dialer { return new(TLSDialer) }
 
 // Dial implements Dialer.
 func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
-	conn, _, err := dialWithFallback(ctx, d, address, address)
+	conn, _, err := dialWithFallback(ctx, d, address, address, nil)
 	return conn, err
 }
 
 // dialWithFallback also returns the address to which it has connected. A TLSDialer tries
 // fallbackAddress if the host at address is silent.
-func dialWithFallback(ctx context.Context, dialer Dialer, address, fallbackAddress string) (Conn, string, error) {
+func dialWithFallback(ctx context.Context, dialer Dialer, address, fallbackAddress string, onAccepted func()) (Conn, string, error) {
 	tlsDialer, isTLS := dialer.(*TLSDialer)
 	if !isTLS {
 		conn, err := dialer.Dial(ctx, address)
@@ -58,6 +58,9 @@ func dialWithFallback(ctx context.Context, dialer Dialer, address, fallbackAddre
 	dialed := tlsDialer.connectEither(ctx, address, fallbackAddress)
 	if dialed.err != nil {
 		return nil, "", dialed.err
+	}
+	if onAccepted != nil {
+		onAccepted()
 	}
 	conn, err := tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
 	return conn, dialed.address, err

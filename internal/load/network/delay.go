@@ -2,10 +2,12 @@ package network
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -84,6 +86,14 @@ type delayedSocket struct {
 }
 
 func (s delayedSocket) Write(data []byte) (int, error) { return s.writer.Write(data) }
+
+// SyscallConn lets the client read the state of the TCP connection.
+func (s delayedSocket) SyscallConn() (syscall.RawConn, error) {
+	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
 
 func (s delayedSocket) Close() error {
 	_ = s.SetReadDeadline(time.Now()) // A blocked Read must not wait for the pending writes.
