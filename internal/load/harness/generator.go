@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// returnConcurrency bounds the logins of one generator after a disconnect event. It keeps
+	// the gateways saturated, while thousands of handshakes at once would stall the generator.
+	returnConcurrency = 256
 	// connectConcurrency and drainConcurrency bound the viewers of one generator
 	// that log in before the run, and that leave after it, at the same time.
 	connectConcurrency = 128
@@ -49,13 +52,15 @@ type generator struct {
 	reconnectAt atomic.Pointer[time.Time]
 	// startTime is second 0, or nil during set-up.
 	startTime atomic.Pointer[time.Time]
+	// returnPermits has one element for each viewer that is logging in after a disconnect event.
+	returnPermits chan struct{}
 	// exits counts the sessions that are redeeming their last tokens.
 	exits sync.WaitGroup
 }
 
 // newGenerator prepares a generator, and returns the size of the whole audience.
 func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int, err error) {
-	g = &generator{job: work, clientLogger: slog.New(slog.DiscardHandler)}
+	g = &generator{job: work, returnPermits: make(chan struct{}, returnConcurrency), clientLogger: slog.New(slog.DiscardHandler)}
 	if logger.Enabled(context.Background(), slog.LevelDebug) {
 		g.clientLogger = logger
 	}

@@ -36,7 +36,8 @@ type session struct {
 	viewer    Viewer
 	isStarted atomic.Bool
 	// reconnectAt is the end of the session's last disconnect event, or nil.
-	reconnectAt atomic.Pointer[time.Time]
+	reconnectAt       atomic.Pointer[time.Time]
+	needsReturnPermit atomic.Bool
 	// loss is set once a fault has taken the session's gateway.
 	loss atomic.Pointer[gatewayLoss]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
@@ -78,7 +79,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	}
 	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind == schedule.Arrive}
 	configuration := g.newClientConfig(a)
-	configuration.Wallet = a.wallet
+	configuration.Wallet, configuration.Directory = a.wallet, s.getDirectory
 	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
@@ -126,12 +127,26 @@ func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
 	s.reconnectAt.Store(&reconnectAt)
 	s.generator.reconnectAt.Store(&reconnectAt)
 	s.account.record.RecordOutage(reconnectAt)
+	s.needsReturnPermit.Store(true)
 	s.viewer.Client().Disconnect(time.Until(reconnectAt))
 	time.AfterFunc(time.Until(reconnectAt), func() {
 		if s.viewer.Client().WaitConnected(ctx) == nil {
 			s.generator.Recorder.AddSample(reconnectAt, measure.ReconnectLatency, time.Since(reconnectAt))
 		}
 	})
+}
+
+// getDirectory begins each round of dials. The first after a disconnect event waits for a
+// permit, which counts in its latency, and holds it until the login.
+func (s *session) getDirectory(ctx context.Context) (*client.Directory, error) {
+	if s.needsReturnPermit.Swap(false) {
+		s.generator.returnPermits <- struct{}{}
+		go func() {
+			_ = s.viewer.Client().WaitConnected(context.WithoutCancel(ctx)) // It ends with the client.
+			<-s.generator.returnPermits
+		}()
+	}
+	return s.generator.directory(ctx)
 }
 
 func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {
