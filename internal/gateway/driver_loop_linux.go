@@ -158,6 +158,7 @@ func (d *loopDriver) runLoop() {
 		d.hub.lock()
 		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
 		closed := d.hub.closed
+		state := pacing.PollState{HoldsRequests: backlog.Held, ExpectsOpen: d.hub.now < d.hub.openExpectedUntil, AwaitsReplies: backlog.LongestWait > 0}
 		d.blocked = idle && !closed
 		d.hub.flushOutput()
 		d.hub.unlock()
@@ -172,7 +173,7 @@ func (d *loopDriver) runLoop() {
 			events = d.poller.pollEvents(buffer)
 		case backlog.Paced:
 			var delay time.Duration
-			poll, delay = d.schedule.PlanPoll(time.Now(), previous, pacing.PollState{HoldsRequests: backlog.Held, AwaitsReplies: backlog.LongestWait > 0})
+			poll, delay = d.schedule.PlanPoll(time.Now(), previous, state)
 			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll
 		case backlog.LongestWait > d.tick/2:
 			events = d.pollOnTick(buffer, d.tick/overdueTickDivisor, d.tick)
@@ -194,7 +195,7 @@ func yieldToGoroutines() {
 
 // selectEvents returns the events to handle now, which are valid until its next call.
 func (d *loopDriver) selectEvents(events []unix.EpollEvent, poll pacing.Poll) []unix.EpollEvent {
-	if poll == pacing.PollAll || len(d.deferredEvents)+len(events) > maxDeferredEvents {
+	if poll != pacing.PollBrokers || len(d.deferredEvents)+len(events) > maxDeferredEvents {
 		events = append(d.deferredEvents, events...)
 		d.deferredEvents = events[:0]
 		return events

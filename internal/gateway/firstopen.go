@@ -1,6 +1,13 @@
 package gateway
 
-import "github.com/novellastream/chunkpay/protocol"
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// openWaitTime covers the round trip after which a joiner funds a candidate of its own choice.
+const openWaitTime = 80 * time.Millisecond
 
 // heldOpen is an OpenForPeers that waits for the reply to a FindPeers.
 type heldOpen struct {
@@ -40,6 +47,8 @@ func (h *hub) submitHeldOpen(v *viewer, held *heldOpen, reply protocol.RawMessag
 	if reply != nil && reply.Decode(&peers) == nil && len(held.AssignPayees(peers.Candidates)) > 0 {
 		h.scratch = protocol.AppendMessage(h.scratch[:0], held.requestID, &held.Open)
 		refusal = h.forwardLedgerRequest(v, h.scratch)
+	} else if len(peers.Candidates) > 0 {
+		h.openExpectedUntil = h.now + openWaitTime
 	}
 	if refusal != nil {
 		h.sendRefusal(v, held.requestID, refusal)

@@ -67,6 +67,8 @@ type hub struct {
 	deliveries savings.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
 	releasedOpens map[requestKey][]protocol.PeerID
+	// openExpectedUntil is openWaitTime after the last first search that had candidates but no payee.
+	openExpectedUntil time.Duration
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.

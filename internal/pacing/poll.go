@@ -10,12 +10,16 @@ const (
 	PollAll Poll = iota
 	// PollBrokers leaves the viewers' input for the next window, since it could not be sent earlier.
 	PollBrokers
+	// PollLate reads everything again, when an urgent request can still reach the round.
+	PollLate
 )
 
 // PollState is what a gateway waits for when it goes to sleep.
 type PollState struct {
 	// HoldsRequests is true if the window's requests wait for the reply to a search.
 	HoldsRequests bool
+	// ExpectsOpen is true if a joiner is about to request its first commitment.
+	ExpectsOpen bool
 	// AwaitsReplies is true if a broker has a batch.
 	AwaitsReplies bool
 }
@@ -45,7 +49,9 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 		s.nextPollAll = now.Add(FindAlignedDelay(now.Add(lead), s.window))
 	}
 	remaining := s.nextPollAll.Sub(now)
-	delay := remaining + lead - s.window + s.replyOffset
+	// windowEnd is relative to now, and belongs to the last PollAll.
+	windowEnd := remaining + lead - s.window
+	poll, delay := PollBrokers, windowEnd+s.replyOffset
 	if s.testsOffset {
 		s.testsOffset = false
 		s.adjustReplyOffset(state.AwaitsReplies)
@@ -53,6 +59,8 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 	switch {
 	case state.HoldsRequests:
 		delay = lead / 3
+	case state.ExpectsOpen && windowEnd > 0:
+		poll, delay = PollLate, windowEnd+lead/6
 	case delay > 0:
 		// Signals arrive then too, also for a gateway that has sent no batch.
 		s.testsOffset = state.AwaitsReplies
@@ -64,7 +72,7 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 	if delay >= remaining {
 		return PollAll, max(remaining, 0)
 	}
-	return PollBrokers, delay
+	return poll, delay
 }
 
 // adjustReplyOffset converges on the time by which eight rounds in nine have been answered.

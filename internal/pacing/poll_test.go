@@ -19,7 +19,8 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 		expectedOffset time.Duration
 	}{
 		{PollState{HoldsRequests: true}, PollBrokers, -4 * time.Millisecond},
-		{PollState{AwaitsReplies: true}, PollBrokers, testWindow / 3},
+		{PollState{AwaitsReplies: true, ExpectsOpen: true}, PollLate, time.Millisecond},
+		{PollState{AwaitsReplies: true, ExpectsOpen: true}, PollBrokers, testWindow / 3},
 		{PollState{AwaitsReplies: true}, PollBrokers, testWindow/3 + 4*time.Millisecond},
 		{PollState{}, PollAll, testWindow - maxWriteLead},
 	} {
@@ -32,7 +33,7 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 }
 
 func TestViewersAreReadInEveryWindow(t *testing.T) {
-	for _, state := range []PollState{{}, {HoldsRequests: true}, {AwaitsReplies: true}} {
+	for _, state := range []PollState{{}, {ExpectsOpen: true}, {HoldsRequests: true}, {AwaitsReplies: true}} {
 		for _, workTime := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
 			schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd, 0
 			for now.Before(testWindowEnd.Add(100*testWindow - maxWriteLead)) {

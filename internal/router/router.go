@@ -278,7 +278,8 @@ func (r *Router) FlushWith(options FlushOptions) {
 	}
 	now := time.Now()
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
-	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0; {
+	isLateUrgent := slack > 0 && slices.ContainsFunc(r.shards, func(s shardState) bool { return s.open != nil && s.open.urgent })
+	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
 	case r.openBytes >= maxPacedBytes || r.isWindowDue && (!options.AwaitsSearch || slack == 0):
 		r.dispatchAllLocked()
 		return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -42,5 +43,15 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 		// The caller is too late for its window.
 		searchAt(10*time.Millisecond, 4)
 		f.expectReply(4, protocol.CodeOK, 0)
+
+		// After the end of a window, only an urgent request still leaves.
+		time.Sleep(window - 9*time.Millisecond)
+		f.send(5)
+		testutil.RequireEqual(f, "replies", len(f.replies), 0)
+		open := protocol.AppendMessage(nil, 106, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)})
+		testutil.RequireEqual(f, "refusal", f.router.Submit(0, payword.AccountID{6}, open, 6), nil)
+		f.router.Flush()
+		f.expectReply(5, protocol.CodeOK, 0)
+		f.expectReply(6, protocol.CodeOK, 0)
 	})
 }
