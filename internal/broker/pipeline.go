@@ -203,6 +203,12 @@ func (p *pipeline) cutLocked(shard uint16) *proposal {
 	return next
 }
 
+// isWorthAThread reports whether proposals of size should be handled apart from the
+// rest of their round. With one thread, that only adds signatures and goroutines.
+func isWorthAThread(size int) bool {
+	return size >= fullProposalSize || size >= workUnitSize && runtime.GOMAXPROCS(0) > 1
+}
+
 // propose prepares proposals in parallel, in groups of about workUnitSize. It then
 // submits them together, so that they share one sync and one frame per follower.
 func (p *pipeline) propose(proposals []*proposal) {
@@ -212,7 +218,7 @@ func (p *pipeline) propose(proposals []*proposal) {
 		size += next.size
 		if unit := proposals[start : index+1]; index == len(proposals)-1 {
 			p.prepare(unit)
-		} else if size >= workUnitSize {
+		} else if isWorthAThread(size) {
 			units.Go(func() { p.prepare(unit) })
 			start, size = index+1, 0
 		}
@@ -243,7 +249,7 @@ func (p *pipeline) complete(next *proposal) {
 	p.uncommittedCount--
 	p.committed = append(p.committed, next)
 	p.committedSize += next.size
-	if p.uncommittedCount == 0 || p.committedSize >= workUnitSize {
+	if p.uncommittedCount == 0 || isWorthAThread(p.committedSize) {
 		p.replyTimer.Stop()
 		go p.answer(p.takeCommittedLocked())
 	} else if len(p.committed) == 1 {
