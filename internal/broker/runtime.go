@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/sys/affinity"
 	"github.com/novellastream/chunkpay/internal/sys/hugepages"
 	"github.com/novellastream/chunkpay/internal/sys/timerslack"
 )
@@ -52,6 +53,17 @@ func TuneRuntime(ctx context.Context, logger *slog.Logger) {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		go adaptThreadCount(ctx)
+	}
+	go adaptAffinity(ctx, logger)
+}
+
+// adaptAffinity keeps a broker that needs only one thread on a few CPUs.
+func adaptAffinity(ctx context.Context, logger *slog.Logger) {
+	var packer affinity.Packer
+	for waitForAlignedTime(ctx, time.Second) {
+		if err := packer.Review(runtime.GOMAXPROCS(0) == 1); err != nil {
+			logger.Debug("cannot change the CPU affinity", "error", err)
+		}
 	}
 }
 
