@@ -75,7 +75,7 @@ func (p *Pacer) FindDelay(now time.Time) time.Duration {
 // window, or 0.
 func (p *Pacer) FindSlack(now time.Time) time.Duration {
 	overrun := p.Tolerance / 2
-	if slack := FindAlignedDelay(now.Add(-p.Offset-overrun), p.Interval); slack <= p.Tolerance+overrun && !p.IsLight(now) {
+	if slack := FindAlignedDelay(now.Add(-p.Offset-overrun), p.Interval); slack <= p.Interval/2+overrun && !p.IsLight(now) {
 		return slack
 	}
 	return 0

@@ -33,8 +33,11 @@ type PollSchedule struct {
 	replyOffset time.Duration
 	// testsOffset is true if the last planned poll was at replyOffset, with replies due.
 	testsOffset bool
-	// nextPollAll is when the viewers are read next.
-	nextPollAll time.Time
+	// searchLead moves PollAll forward where trackers answer slowly.
+	searchLead time.Duration
+	wasHolding bool
+	// windowEnd is that of the window for which the viewers were last read.
+	windowEnd time.Time
 }
 
 // NewPollSchedule returns the schedule for a batch window.
@@ -46,40 +49,42 @@ func NewPollSchedule(window time.Duration) PollSchedule {
 func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (Poll, time.Duration) {
 	lead := findWriteLead(s.window)
 	if previous == PollAll {
-		s.nextPollAll = now.Add(FindAlignedDelay(now.Add(lead), s.window))
+		s.windowEnd = now.Add(lead + s.searchLead - s.window + FindAlignedDelay(now.Add(lead+s.searchLead), s.window))
 	}
-	remaining := s.nextPollAll.Sub(now)
-	// windowEnd is relative to now, and belongs to the last PollAll.
-	windowEnd := remaining + lead - s.window
-	poll, delay := PollBrokers, windowEnd+s.replyOffset
+	untilEnd := s.windowEnd.Sub(now)
+	poll, delay := PollBrokers, untilEnd+s.replyOffset
 	if s.testsOffset {
-		s.testsOffset = false
-		s.adjustReplyOffset(state.AwaitsReplies)
+		s.replyOffset = s.adjustEstimate(s.replyOffset, state.AwaitsReplies, 8, s.window/2)
 	}
+	if s.wasHolding && !state.HoldsRequests {
+		s.searchLead = s.adjustEstimate(s.searchLead, untilEnd < 0, 32, s.window/2-lead)
+	}
+	s.testsOffset, s.wasHolding = false, state.HoldsRequests
+	untilPollAll := untilEnd + s.window - lead - s.searchLead
 	switch {
 	case state.HoldsRequests:
 		delay = lead / 3
-	case state.ExpectsOpen && windowEnd > 0:
-		poll, delay = PollLate, windowEnd+lead/6
+	case state.ExpectsOpen && untilEnd > 0:
+		poll, delay = PollLate, untilEnd+lead/6
 	case delay > 0:
 		// Signals arrive then too, also for a gateway that has sent no batch.
 		s.testsOffset = state.AwaitsReplies
 	case state.AwaitsReplies:
 		delay = 2 * lead / 3
 	default:
-		delay = remaining
+		delay = untilPollAll
 	}
-	if delay >= remaining {
-		return PollAll, max(remaining, 0)
+	if delay >= untilPollAll {
+		return PollAll, max(untilPollAll, 0)
 	}
 	return poll, delay
 }
 
-// adjustReplyOffset converges on the time by which eight rounds in nine have been answered.
-func (s *PollSchedule) adjustReplyOffset(wasEarly bool) {
-	if step := s.window / 64; wasEarly {
-		s.replyOffset = min(s.replyOffset+step, s.window/2)
-	} else {
-		s.replyOffset = max(s.replyOffset-step/8, step)
+// adjustEstimate converges on the value that is too short once for every ratio times that it suffices.
+func (s *PollSchedule) adjustEstimate(estimate time.Duration, wasTooShort bool, ratio int, limit time.Duration) time.Duration {
+	step := s.window / 64
+	if wasTooShort {
+		return min(estimate+step, limit)
 	}
+	return max(estimate-step/time.Duration(ratio), 0)
 }

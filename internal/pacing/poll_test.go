@@ -64,11 +64,29 @@ func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
 	}
 }
 
+func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	for _, searchTime := range []time.Duration{14 * time.Millisecond, 2 * time.Millisecond} {
+		var searchedAt time.Time
+		for range 5000 {
+			if poll == PollAll {
+				searchedAt = now
+			}
+			var delay time.Duration
+			poll, delay = schedule.PlanPoll(now, poll, PollState{HoldsRequests: now.Sub(searchedAt) < searchTime})
+			now = now.Add(delay)
+		}
+		if lead, expected := FindAlignedDelay(searchedAt, testWindow), max(searchTime, maxWriteLead); (lead - expected).Abs() > time.Millisecond {
+			t.Errorf("a search of %v starts %v before the window ends, expected %v within 1ms", searchTime, lead, expected)
+		}
+	}
+}
+
 func TestSlackEndsBeforeTheRound(t *testing.T) {
 	pacer := NewRouterPacer(testWindow)
 	testutil.RequireEqual(t, "slack under light load", pacer.FindSlack(testWindowEnd), 0)
 	pacer.RecordRequests(testWindowEnd.Add(-testWindow), 100_000)
-	for offset, expected := range map[time.Duration]time.Duration{-20: 0, -6: 9, 2: 1, 3: 0} {
+	for offset, expected := range map[time.Duration]time.Duration{-30: 0, -25: 28, -6: 9, 2: 1, 3: 0} {
 		testutil.RequireEqual(t, "slack", pacer.FindSlack(testWindowEnd.Add(offset*time.Millisecond)), expected*time.Millisecond)
 	}
 }

@@ -278,7 +278,8 @@ func (r *Router) FlushWith(options FlushOptions) {
 	}
 	now := time.Now()
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
-	isLateUrgent := slack > 0 && slices.ContainsFunc(r.shards, func(s shardState) bool { return s.open != nil && s.open.urgent })
+	isLateUrgent := slack > 0 && slack < 2*r.pacer.Tolerance &&
+		slices.ContainsFunc(r.shards, func(s shardState) bool { return s.open != nil && s.open.urgent })
 	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
 	case r.openBytes >= maxPacedBytes || r.isWindowDue && (!options.AwaitsSearch || slack == 0):
 		r.dispatchAllLocked()
