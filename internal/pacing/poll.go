@@ -20,8 +20,8 @@ type PollState struct {
 	HoldsRequests bool
 	// ExpectsOpen is true if a joiner is about to request its first commitment.
 	ExpectsOpen bool
-	// AwaitsReplies is true if a broker has a batch.
-	AwaitsReplies bool
+	// LongestWait is the longest time for which a broker has had a batch, or 0.
+	LongestWait time.Duration
 }
 
 // PollSchedule times the polls of a gateway under load. In each window, it reads the viewers
@@ -47,14 +47,14 @@ func NewPollSchedule(window time.Duration) PollSchedule {
 
 // PlanPoll must be called after each poll. It returns the next one, and the time until then.
 func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (Poll, time.Duration) {
-	lead := findWriteLead(s.window)
+	lead, awaitsReplies := findWriteLead(s.window), state.LongestWait > 0
 	if previous == PollAll {
 		s.windowEnd = now.Add(lead + s.searchLead - s.window + FindAlignedDelay(now.Add(lead+s.searchLead), s.window))
 	}
 	untilEnd := s.windowEnd.Sub(now)
 	poll, delay := PollBrokers, untilEnd+s.replyOffset
 	if s.testsOffset {
-		s.replyOffset = s.adjustEstimate(s.replyOffset, state.AwaitsReplies, 8, s.window/2)
+		s.replyOffset = s.adjustEstimate(s.replyOffset, awaitsReplies, 8, s.window/2)
 	}
 	if s.wasHolding && !state.HoldsRequests {
 		s.searchLead = s.adjustEstimate(s.searchLead, untilEnd < 0, 32, s.window/2-lead)
@@ -66,10 +66,10 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 		delay = lead / 3
 	case state.ExpectsOpen && untilEnd > 0:
 		poll, delay = PollLate, untilEnd+lead/6
-	case delay > 0:
-		// Signals arrive then too, also for a gateway that has sent no batch.
-		s.testsOffset = state.AwaitsReplies
-	case state.AwaitsReplies:
+	case delay > 0 && state.LongestWait+delay <= s.window:
+		// No batch of an earlier window is unanswered. Signals arrive then too, also for a gateway that has sent no batch.
+		s.testsOffset = awaitsReplies
+	case awaitsReplies:
 		delay = 2 * lead / 3
 	default:
 		delay = untilPollAll

@@ -19,10 +19,11 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 		expectedOffset time.Duration
 	}{
 		{PollState{HoldsRequests: true}, PollBrokers, -4 * time.Millisecond},
-		{PollState{AwaitsReplies: true, ExpectsOpen: true}, PollLate, time.Millisecond},
-		{PollState{AwaitsReplies: true, ExpectsOpen: true}, PollBrokers, testWindow / 3},
-		{PollState{AwaitsReplies: true}, PollBrokers, testWindow/3 + 4*time.Millisecond},
+		{PollState{LongestWait: time.Millisecond, ExpectsOpen: true}, PollLate, time.Millisecond},
+		{PollState{LongestWait: time.Millisecond, ExpectsOpen: true}, PollBrokers, testWindow / 3},
+		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow/3 + 4*time.Millisecond},
 		{PollState{}, PollAll, testWindow - maxWriteLead},
+		{PollState{LongestWait: testWindow}, PollBrokers, testWindow - 2*time.Millisecond},
 	} {
 		var delay time.Duration
 		poll, delay = schedule.PlanPoll(now, poll, step.state)
@@ -33,7 +34,7 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 }
 
 func TestViewersAreReadInEveryWindow(t *testing.T) {
-	for _, state := range []PollState{{}, {ExpectsOpen: true}, {HoldsRequests: true}, {AwaitsReplies: true}} {
+	for _, state := range []PollState{{}, {ExpectsOpen: true}, {HoldsRequests: true}, {LongestWait: time.Millisecond}} {
 		for _, workTime := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
 			schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd, 0
 			for now.Before(testWindowEnd.Add(100*testWindow - maxWriteLead)) {
@@ -55,7 +56,11 @@ func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
 	for _, roundEnd := range []time.Duration{10 * time.Millisecond, 22 * time.Millisecond} {
 		for range 1000 {
 			var delay time.Duration
-			poll, delay = schedule.PlanPoll(now, poll, PollState{AwaitsReplies: poll == PollAll || now.Sub(now.Truncate(testWindow)) < roundEnd})
+			var state PollState
+			if poll == PollAll || now.Sub(now.Truncate(testWindow)) < roundEnd {
+				state.LongestWait = time.Millisecond
+			}
+			poll, delay = schedule.PlanPoll(now, poll, state)
 			now = now.Add(delay)
 		}
 		if (schedule.replyOffset - roundEnd).Abs() > time.Millisecond {
