@@ -264,11 +264,11 @@ func TestEventsResumeAtACursor(t *testing.T) {
 func TestAuditDetectsEventsThatDoNotExplainABalance(t *testing.T) {
 	c := newTestCluster(t, 5)
 	auditor := &shardAuditor{balances: map[payword.AccountID]protocol.Balance{}}
-	c.keepers[0].Observer = func(event *ledger.Event) {
+	c.keepers[0].SetObserver(func(event *ledger.Event) {
 		if event.Kind != ledger.EventSpentQuality {
 			auditor.applyEvent(event)
 		}
-	}
+	})
 	c.runSteps(1000)
 	snapshot := c.shards[0].Snapshot()
 	defer snapshot.Release()

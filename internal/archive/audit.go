@@ -45,7 +45,7 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	auditors := make([]*shardAuditor, len(replayers))
 	for id, r := range replayers {
 		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]protocol.Balance{}}
-		r.recorder.Observer = auditors[id].applyEvent
+		r.recorder.SetObserver(auditors[id].applyEvent)
 		r.onGap = auditors[id].crossGap
 	}
 	if err := advanceToCut(ctx, replayers); err != nil {
@@ -79,7 +79,8 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 // verifyRemainingFiles reads what a replay up to the cut has not, and returns all damage.
 func (r *replayer) verifyRemainingFiles() []error {
 	s := r.archive
-	r.recorder.Observer, r.onGap = nil, nil
+	r.recorder.SetObserver(nil)
+	r.onGap = nil
 	replayErr := r.advance(context.Background(), nil)
 	for _, file := range s.listSnapshots() {
 		verify := func(io.Reader) error { return nil }

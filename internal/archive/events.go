@@ -61,11 +61,11 @@ func (a *Archive) ReplayShard(ctx context.Context, shard uint16, after Cursor, o
 	s.loadCatalog()
 	r := &eventReader{after: after, observe: observe, openNotes: openNotes}
 	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(after) })
-	r.recorder.Observer = func(event *ledger.Event) {
+	r.recorder.SetObserver(func(event *ledger.Event) {
 		if r.cursor.isAfter(after) {
 			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Cursor: r.cursor, Event: *event})
 		}
-	}
+	})
 	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
 	r.beforeGap = func() { r.cursorBeforeGap, r.closedBeforeGap = r.cursor, slices.Clone(r.recorder.GetCatalog().Closed) }
 	err := r.advance(ctx, nil)

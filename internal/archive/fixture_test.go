@@ -65,7 +65,8 @@ func (c *testCluster) resetShards() {
 	c.keepers, c.shards = nil, nil
 	for id := range uint16(testShardCount) {
 		keeper := history.NewKeeper(id, testShardCount)
-		keeper.Store.Directory, keeper.Observer = c.t.TempDir(), c.sumEvent
+		keeper.Store.Directory = c.t.TempDir()
+		keeper.SetObserver(c.sumEvent)
 		c.keepers, c.shards = append(c.keepers, keeper), append(c.shards, keeper.Ledger)
 	}
 }

@@ -242,13 +242,13 @@ func (a *Archive) replayCluster(ctx context.Context, since time.Time, observe fu
 	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	var mutex sync.Mutex
 	for _, r := range replayers {
-		r.recorder.Observer = func(event *ledger.Event) {
+		r.recorder.SetObserver(func(event *ledger.Event) {
 			if event.TimeMillis >= since.UnixMilli() {
 				mutex.Lock()
 				defer mutex.Unlock()
 				observe(event)
 			}
-		}
+		})
 	}
 	err := advanceToCut(ctx, replayers)
 	for _, r := range replayers {

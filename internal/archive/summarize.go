@@ -152,7 +152,7 @@ func (s *shardArchive) newIndexer() *indexer {
 		i.snapshotDistance = 0
 	}
 	i.storeSpills()
-	i.recorder.Observer = func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) }
+	i.recorder.SetObserver(func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) })
 	i.recorder.OnClose = func(closed *history.ClosedSegment) {
 		awaitsNotes, err := s.deriveFile(closed)
 		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)

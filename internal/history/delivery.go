@@ -124,6 +124,5 @@ func (r *Recorder) getOpenPaymentsLocked() DayPayments {
 func (r *Recorder) recordDeliveries(encoded []byte) {
 	var report op.ReportDeliveries
 	_ = codec.Decode(encoded, &report) // the ledger has just encoded it
-	r.totals.add(deliveryAccount, ChainTotals{})
 	r.deliveries.Add(report.Deliveries...)
 }

@@ -141,17 +141,3 @@ func FuzzDecodeFile(f *testing.F) {
 		}
 	})
 }
-
-// BenchmarkRecordEvent has the active accounts of one of 16 shards on a full-size day.
-func BenchmarkRecordEvent(b *testing.B) {
-	recorder, accounts := NewRecorder(0, 1), make([]payword.AccountID, 312_500)
-	for number := range accounts {
-		accounts[number] = deriveAccount(number)
-		recorder.totals.add(accounts[number], ChainTotals{})
-	}
-	event := ledger.Event{Kind: ledger.EventEarned, Amount: 900, Fee: 100}
-	for index := 0; b.Loop(); index = (index + 104_729) % len(accounts) {
-		event.Account = accounts[index]
-		recorder.recordEvent(&event)
-	}
-}

@@ -29,7 +29,7 @@ type ChainTotals struct {
 	Fees   int64 `json:"fees"`
 }
 
-func (t *ChainTotals) add(other *ChainTotals) {
+func (t *ChainTotals) add(other ChainTotals) {
 	t.Paid += other.Paid
 	t.Refunded += other.Refunded
 	t.Earned += other.Earned

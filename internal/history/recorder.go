@@ -40,8 +40,6 @@ type Catalog struct {
 type Recorder struct {
 	// Ledger is for reading.
 	Ledger *ledger.Shard
-	// Observer, if set, receives every event, as with ledger.Shard.SetObserver.
-	Observer func(*ledger.Event)
 	// OnClose, if set, receives each segment that closes, during Apply. It must
 	// not call the Recorder, and must release the segment.
 	OnClose func(*ClosedSegment)
@@ -66,8 +64,15 @@ type segmentContent struct {
 // NewRecorder returns the empty shard id of a cluster of shardCount shards.
 func NewRecorder(id, shardCount uint16) *Recorder {
 	r := &Recorder{Ledger: ledger.NewShard(id, shardCount), id: id}
-	r.Ledger.SetObserver(r.recordEvent)
+	r.Ledger.SetActivityObserver(r.recordActivities)
+	r.SetObserver(nil)
 	return r
+}
+
+// SetObserver makes observer, which may be nil, receive every event of an account,
+// as with [ledger.Shard.SetObservers].
+func (r *Recorder) SetObserver(observer func(*ledger.Event)) {
+	r.Ledger.SetObservers(func(event *ledger.Event) { r.recordEvent(event, observer) }, observer)
 }
 
 // Reset replaces the state with that of a new shard.
@@ -111,10 +116,22 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	return nil
 }
 
-func (r *Recorder) recordEvent(event *ledger.Event) {
+func (r *Recorder) recordActivities(activities []ledger.Activity) {
+	r.totals.addActivities(activities)
+	payments := r.payments
+	for index := range activities {
+		payments.TokenCount += int64(activities[index].TokenCount)
+		payments.Earned += activities[index].Earned
+		payments.Fees += activities[index].Fees
+	}
+	r.payments = payments
+}
+
+// recordEvent receives the events that concern no chain.
+func (r *Recorder) recordEvent(event *ledger.Event, observer func(*ledger.Event)) {
 	switch event.Kind {
-	case ledger.EventEscrowed, ledger.EventDebtRepaid:
-		// These move credit within the account's total.
+	case ledger.EventDebtRepaid:
+		// It moves credit within the account's total.
 	case ledger.EventDeliveries:
 		r.recordDeliveries(event.Note)
 		return
@@ -123,18 +140,11 @@ func (r *Recorder) recordEvent(event *ledger.Event) {
 			r.OnSpill(int(event.Amount), event.Note)
 		}
 		return
-	case ledger.EventSettled:
-		r.totals.add(event.Account, ChainTotals{Paid: event.Amount, Refunded: event.Refund})
-	case ledger.EventEarned:
-		r.totals.add(event.Account, ChainTotals{Earned: event.Amount, Fees: event.Fee})
-		r.payments.TokenCount += event.CountTokens()
-		r.payments.Earned += event.Amount
-		r.payments.Fees += event.Fee
 	default:
 		r.recordItem(event)
 	}
-	if r.Observer != nil {
-		r.Observer(event)
+	if observer != nil {
+		observer(event)
 	}
 }
 
@@ -142,7 +152,6 @@ func (r *Recorder) recordItem(event *ledger.Event) {
 	var change protocol.Balance
 	event.ApplyTo(&change)
 	entryCount := r.catalog.Open.End.EntryCount + 1
-	r.totals.add(event.Account, ChainTotals{})
 	r.items.add(event.Account, &Item{
 		EntryCount: entryCount, TimeMillis: event.TimeMillis, Kind: event.Kind, Class: event.Class,
 		Amount: event.Amount, Change: SumBalance(change), Seconds: event.Seconds, Reference: event.Reference, Operator: event.Operator, Note: event.Note,
@@ -166,7 +175,6 @@ func (r *Recorder) closeSegmentLocked() {
 		return
 	}
 	if r.OnClose != nil {
-		r.totals.flush()
 		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, segmentContent: r.segmentContent, balances: r.Ledger.Snapshot()})
 	}
 	r.catalog.Payments = addPayments(r.catalog.Payments, r.getOpenPaymentsLocked())
@@ -200,10 +208,9 @@ func (r *Recorder) GetCatalog() Catalog {
 // open segment.
 func (r *Recorder) ReadOpenRecord(account payword.AccountID) (Catalog, *Record) {
 	r.mutex.Lock()
-	r.totals.flush()
 	record := &Record{Account: account, ClosingTotal: SumBalance(r.Ledger.Balance(account))}
-	if index, found := r.totals.findRow(account); found {
-		record.Chains = r.totals.rows[index].ChainTotals
+	if index, found := r.Ledger.FindAccountIndex(account); found {
+		record.Chains = r.totals.getTotals(index)
 	}
 	catalog, items := r.catalog, r.items
 	r.mutex.Unlock()
@@ -254,27 +261,23 @@ func (s *ClosedSegment) HasReferences() bool {
 // Release ends the use of the ledger's snapshot.
 func (s *ClosedSegment) Release() { s.balances.Release() }
 
-// BuildRecords scans the shard's accounts, on any goroutine, and calls Release.
+// BuildRecords returns the content of the segment's file, on any goroutine, and calls Release.
 func (s *ClosedSegment) BuildRecords() []Record {
 	defer s.Release()
-	if len(s.totals.rows) == 0 {
-		return nil
-	}
-	records := make([]Record, len(s.totals.rows))
-	for account, balance := range s.balances.Balances() {
-		if index, found := s.totals.findRow(account); found {
-			records[index].ClosingTotal = SumBalance(balance)
-		}
-	}
-	for index, row := range s.totals.rows {
-		records[index].Account, records[index].Chains = row.account, row.ChainTotals
-	}
-	if index, found := s.totals.findRow(deliveryAccount); found {
-		records[index].Deliveries = s.deliveries.Rows
+	records := make([]Record, len(s.totals.indexes), len(s.totals.indexes)+1)
+	rows := make(map[payword.AccountID]int, len(records))
+	for row, accountIndex := range s.totals.indexes {
+		account, balance := s.balances.ReadBalanceAt(accountIndex)
+		records[row], rows[account] = Record{Account: account, ClosingTotal: SumBalance(balance), Chains: s.totals.chains[row]}, row
 	}
 	for account, item := range s.items.listItems(selectAll) {
-		index, _ := s.totals.findRow(account)
-		records[index].Items = append(records[index].Items, item)
+		record := &records[rows[account]]
+		record.Items = append(record.Items, item)
+	}
+	if row, found := rows[deliveryAccount]; found {
+		records[row].Deliveries = s.deliveries.Rows
+	} else if len(s.deliveries.Rows) > 0 {
+		records = append(records, Record{Account: deliveryAccount, Deliveries: s.deliveries.Rows})
 	}
 	return records
 }

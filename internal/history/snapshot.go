@@ -27,7 +27,7 @@ const (
 	// readBufferSize is at least that of ledger.Shard.Restore, which then uses this
 	// buffer instead of its own, and so leaves the trailer in it.
 	readBufferSize = 1 << 20
-	rowSize        = int(unsafe.Sizeof(accountTotals{}))
+	rowSize        = int(unsafe.Sizeof(uint32(0)) + unsafe.Sizeof(ChainTotals{}))
 )
 
 // Snapshot is an immutable view of a Recorder, until Release.
@@ -38,7 +38,7 @@ type Snapshot struct {
 
 type trailer struct {
 	catalog    Catalog
-	rows       []accountTotals
+	active     activeAccounts
 	items      itemLog
 	payments   DayPayments
 	deliveries []op.Delivery
@@ -48,7 +48,8 @@ type trailer struct {
 func (r *Recorder) Snapshot() *Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, r.totals.copyRows(), r.items, r.payments, slices.Clone(r.deliveries.Rows)}}
+	active := activeAccounts{r.totals.indexes, slices.Clone(r.totals.chains)} // indexes is append-only
+	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, active, r.items, r.payments, slices.Clone(r.deliveries.Rows)}}
 }
 
 // Report is [ledger.Snapshot.Report] with the times of the shard's losses.
@@ -70,10 +71,10 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	if err != nil {
 		return size, err
 	}
-	rows, items := viewRows(s.trailer.rows), s.trailer.items.data
-	header := binary.LittleEndian.AppendUint64([]byte(trailerMagic), uint64(len(s.trailer.rows)))
+	active, items := s.trailer.active, s.trailer.items.data
+	header := binary.LittleEndian.AppendUint64([]byte(trailerMagic), uint64(len(active.indexes)))
 	header = binary.LittleEndian.AppendUint64(header, uint64(len(items)))
-	for _, data := range [][]byte{header, rows, items, appendChecksum(codec.Append(nil, &s.trailer), 0, s.trailer.hashImages())} {
+	for _, data := range [][]byte{header, codec.ViewBytes(active.indexes), codec.ViewBytes(active.chains), items, appendChecksum(codec.Append(nil, &s.trailer), 0, s.trailer.hashImages())} {
 		partSize, err := output.Write(data)
 		if size += int64(partSize); err != nil {
 			return size, err
@@ -82,17 +83,11 @@ func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
 	return size, nil
 }
 
-// viewRows returns the memory of rows, which have no padding. Encoding them field
-// by field took 6% of a broker's CPU time.
-func viewRows(rows []accountTotals) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*rowSize)
-}
-
 func (t *trailer) hashImages() uint64 {
-	return xxh3.HashSeed(t.items.data, xxh3.Hash(viewRows(t.rows)))
+	return xxh3.HashSeed(t.items.data, xxh3.HashSeed(codec.ViewBytes(t.active.chains), xxh3.Hash(codec.ViewBytes(t.active.indexes))))
 }
 
-func (t *trailer) decode(data []byte) error {
+func (t *trailer) decode(data []byte, accountCount uint32) error {
 	data, hasMagic := bytes.CutPrefix(data, []byte(trailerMagic))
 	var rowCount, itemsSize uint64
 	c := codec.NewDecoder(data)
@@ -100,12 +95,16 @@ func (t *trailer) decode(data []byte) error {
 	if c.Uint64(&itemsSize); !hasMagic || rowCount > uint64(len(c.Buffer())/rowSize) || itemsSize > uint64(len(c.Buffer())) {
 		return errors.New("invalid header")
 	}
-	t.rows, t.items.data = make([]accountTotals, rowCount), make([]byte, itemsSize)
-	c.Array(viewRows(t.rows))
+	t.active, t.items.data = activeAccounts{make([]uint32, rowCount), make([]ChainTotals, rowCount)}, make([]byte, itemsSize)
+	c.Array(codec.ViewBytes(t.active.indexes))
+	c.Array(codec.ViewBytes(t.active.chains))
 	c.Array(t.items.data)
 	content, err := verifyChecksum(c.Buffer(), t.hashImages())
 	if err != nil {
 		return err
+	}
+	if rowCount > 0 && slices.Max(t.active.indexes) >= accountCount {
+		return fmt.Errorf("a row refers to account %d of %d", slices.Max(t.active.indexes), accountCount)
 	}
 	return codec.Decode(content, t)
 }
@@ -160,11 +159,11 @@ func (r *Recorder) Restore(input io.Reader) error {
 	defer restored.Release()
 	t := trailer{catalog: Catalog{Open: newEmptySegment(restored.Position(), restored.Time().UnixMilli())}}
 	if len(data) > 0 {
-		if err := t.decode(data); err != nil {
+		if err := t.decode(data, r.Ledger.CountAccounts()); err != nil {
 			return fmt.Errorf("%w: history trailer: %w", ledger.ErrCorruptSnapshot, err)
 		}
 	}
-	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: totalsTable{rows: t.rows}, items: t.items, payments: t.payments}
+	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: newTotalsTable(t.active), items: t.items, payments: t.payments}
 	r.deliveries.Add(t.deliveries...)
 	return nil
 }

@@ -38,7 +38,7 @@ type Totals struct {
 }
 
 func (t *Totals) addTotals(other *Totals) {
-	t.add(&other.ChainTotals)
+	t.add(other.ChainTotals)
 	t.Deposited += other.Deposited
 	t.SpentQuality += other.SpentQuality
 	t.SpentBill += other.SpentBill

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -121,7 +122,7 @@ func (g *loadGenerator) measureChainMemory() (size int) {
 func measureBlocks[Value comparable](blocks []numberedBlock[Value]) (size int) {
 	for _, numbered := range blocks {
 		block := numbered.block
-		size += int(unsafe.Sizeof(numbered)+unsafe.Sizeof(*block)) + len(viewBytes(block.values[:cap(block.values)]))
+		size += int(unsafe.Sizeof(numbered)+unsafe.Sizeof(*block)) + len(codec.ViewBytes(block.values[:cap(block.values)]))
 	}
 	return size
 }

@@ -13,11 +13,6 @@ func init() { registerHandler((*Shard).reportDeliveries) }
 const EventDeliveries EventKind = "deliveries"
 
 func (s *Shard) reportDeliveries(report *op.ReportDeliveries, _ *Result) protocol.Code {
-	if s.observer != nil {
-		s.emitEvent(Event{Kind: EventDeliveries, Note: codec.Append(nil, report)})
-	}
+	s.emitEvent(s.observer, Event{Kind: EventDeliveries, Note: codec.Append(nil, report)})
 	return protocol.CodeOK
 }
-
-// CountTokens returns the number of chunks that an EventEarned pays for.
-func (e *Event) CountTokens() int64 { return (e.Amount + e.Fee) / int64(max(e.price, 1)) }

@@ -99,41 +99,49 @@ func selectClass(balance *protocol.Balance, class payword.Class) *int64 {
 	}
 }
 
-// SetObserver makes Apply call observer for each event, in order. The observer
-// must neither keep its argument nor call the shard.
-func (s *Shard) SetObserver(observer func(*Event)) {
+// SetObservers makes Apply call observer for each event that has no Chain, and
+// chainObserver for each other event, in order. Either may be nil, which saves
+// building its events. They must neither keep their argument nor call the shard.
+func (s *Shard) SetObservers(observer, chainObserver func(*Event)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observer = observer
+	s.observer, s.chainObserver = observer, chainObserver
 }
 
-// emitEvent requires an observer.
-func (s *Shard) emitEvent(event Event) {
-	s.event = event
-	s.event.TimeMillis = s.entry.wallMillis
-	s.observer(&s.event)
+// emitEvent passes event to observer, unless that is nil.
+func (s *Shard) emitEvent(observer func(*Event), event Event) {
+	if observer != nil {
+		s.event = event
+		s.event.TimeMillis = s.entry.wallMillis
+		observer(&s.event)
+	}
+}
+
+// emitAccountEvent emits an event that concerns no chain. Its account must exist.
+func (s *Shard) emitAccountEvent(event Event) {
+	accountIndex, _ := s.accounts.findRow((*[16]byte)(&event.Account))
+	s.addActivity(accountIndex)
+	s.emitEvent(s.observer, event)
 }
 
 // emitMovement emits an event that concerns no chain, unless amount is 0.
 func (s *Shard) emitMovement(kind EventKind, row *accountRow, class payword.Class, amount int64) {
-	if s.observer != nil && amount != 0 {
-		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount})
+	if amount != 0 {
+		s.emitAccountEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount})
 	}
 }
 
 // emitBilling is emitMovement for an operation with reference.
 func (s *Shard) emitBilling(kind EventKind, row *accountRow, class payword.Class, amount int64, reference Reference) {
-	if s.observer != nil && amount != 0 {
-		s.emitEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount, Reference: reference, Operator: s.operator, Note: s.text})
+	if amount != 0 {
+		s.emitAccountEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount, Reference: reference, Operator: s.operator, Note: s.text})
 	}
 }
 
 // emitOperation emits event for operation, with its account, reference, operator and note.
 func (s *Shard) emitOperation(event Event, operation op.Referenced) {
-	if s.observer != nil {
-		event.Account, event.Reference, event.Operator, event.Note = *operation.RoutingKey(), operation.GetReference(), s.operator, s.text
-		s.emitEvent(event)
-	}
+	event.Account, event.Reference, event.Operator, event.Note = *operation.RoutingKey(), operation.GetReference(), s.operator, s.text
+	s.emitAccountEvent(event)
 }
 
 func init() { registerHandler((*Shard).setOperator) }

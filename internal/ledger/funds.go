@@ -276,11 +276,11 @@ func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfa
 	if isNew {
 		event.Note = s.text
 	}
-	if s.observer != nil && (amount != 0 || isNew) {
-		s.emitEvent(event)
+	if amount != 0 || isNew {
+		s.emitAccountEvent(event)
 	}
-	if event.Kind, event.Amount = EventShortfall, shortfall; s.observer != nil && shortfall != 0 {
-		s.emitEvent(event)
+	if event.Kind, event.Amount = EventShortfall, shortfall; shortfall != 0 {
+		s.emitAccountEvent(event)
 	}
 }
 

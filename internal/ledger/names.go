@@ -87,9 +87,7 @@ func (s *Shard) eraseAccount(erase *op.Erase, _ *Result) protocol.Code {
 	}
 	s.nameRevision++
 	s.erasureCount++
-	if s.observer != nil {
-		s.emitEvent(Event{Kind: EventErased, Account: erase.Account, Operator: s.operator})
-	}
+	s.emitAccountEvent(Event{Kind: EventErased, Account: erase.Account, Operator: s.operator})
 	return protocol.CodeOK
 }
 
@@ -104,7 +102,7 @@ func (t blankNames) write(w *snapshotWriter) {
 	w.writeNumber(uint64(t.rowCount))
 	zeros := make([]nameFragment, rowsPerPage)
 	for index := range t.pages {
-		w.writeBytes(viewBytes(zeros[:t.countRowsInPage(index)]))
+		w.writeBytes(codec.ViewBytes(zeros[:t.countRowsInPage(index)]))
 	}
 }
 

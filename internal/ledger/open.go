@@ -119,8 +119,8 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	issued.next++
 	counterpart.openChainCount++
 	counterpart.flows.Escrowed += record.value()
-	if s.observer != nil {
-		s.emitEvent(Event{
+	if s.chainObserver != nil {
+		s.emitEvent(s.chainObserver, Event{
 			Kind: EventEscrowed, Account: row.key, Class: record.class, Amount: record.value(),
 			Chain: s.identifyIssued(request.PayeeShard, issued, grant.Chain.Sequence),
 		})
@@ -184,8 +184,10 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	counterpart.flows.Refunded += refund
 	counterpart.flows.Settled += consumed
 	counterpart.flows.SettledTokens += int64(tokenCount)
-	if s.observer != nil {
-		s.emitEvent(Event{
+	activity := s.addActivity(record.payerIndex)
+	activity.Paid, activity.Refunded = consumed, refund
+	if s.chainObserver != nil {
+		s.emitEvent(s.chainObserver, Event{
 			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price,
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})

@@ -28,7 +28,7 @@ func (s *simulation) startFinanceModel() {
 		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
 	}
 	for _, shard := range s.shards {
-		shard.SetObserver(s.checkEvent)
+		shard.SetObservers(s.checkEvent, s.checkEvent)
 	}
 }
 

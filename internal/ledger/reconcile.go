@@ -32,10 +32,10 @@ func NewReconciler(shards []*Shard) *Reconciler { return &Reconciler{shards: sha
 
 // ApplyUnmatched calls apply, which must apply one entry to shard.
 func (r *Reconciler) ApplyUnmatched(shard *Shard, apply func() error) error {
-	observer := shard.observer
-	defer func() { shard.observer, shard.retainsOutbox = observer, false }()
+	observer := shard.chainObserver
+	defer func() { shard.chainObserver, shard.retainsOutbox = observer, false }()
 	shard.retainsOutbox = true
-	shard.observer = func(event *Event) {
+	shard.chainObserver = func(event *Event) {
 		if r.recordEvent(event); observer != nil {
 			observer(event)
 		}
@@ -121,12 +121,12 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	flows.SettledTokens -= refund / int64(event.price)
 	flows.Refunded += refund
 	*s.totals.Settled.Of(event.Class) -= refund
-	_, payer := s.ensureAccount(&event.Account)
+	payerIndex, payer := s.ensureAccount(&event.Account)
 	s.lockWithScratch()
 	defer s.unlockWithScratch()
-	if s.observer != nil {
-		s.emitEvent(Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
-	}
+	activity := s.addActivity(payerIndex)
+	activity.Paid, activity.Refunded = -refund, refund
+	s.emitEvent(s.chainObserver, Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
 	s.addCredit(payer, event.Class, refund)
 	return refund
 }

@@ -14,10 +14,10 @@ func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
 	if len(redeem.Claims) > protocol.MaxRedemptionsPerRedeem {
 		return protocol.CodeTooLarge
 	}
-	_, row := s.ensureAccount(&redeem.Account)
+	accountIndex, row := s.ensureAccount(&redeem.Account)
 	result.Credits = extendArena(&s.results.credits, len(redeem.Claims))
 	for index := range result.Credits {
-		result.Credits[index] = s.redeemClaim(row, &redeem.Claims[index])
+		result.Credits[index] = s.redeemClaim(accountIndex, row, &redeem.Claims[index])
 	}
 	result.Balance = s.readBalance(&row.value)
 	return protocol.CodeOK
@@ -26,7 +26,7 @@ func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
 // redeemClaim raises the high-water mark of one chain and credits the
 // difference. The mark never falls and a closed chain never reopens, so each
 // token is credited at most once.
-func (s *Shard) redeemClaim(payee *accountRow, claim *op.Claim) Credit {
+func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Claim) Credit {
 	if claim.PayerShard >= s.shardCount || claim.Index > payword.MaxChainLength || !claim.Class.Valid() ||
 		claim.Price > MaxPrice || claim.Fee > claim.Price {
 		return Credit{Code: protocol.CodeInvalidArgument}
@@ -60,8 +60,10 @@ func (s *Shard) redeemClaim(payee *accountRow, claim *op.Claim) Credit {
 		s.totals.Fees += fee
 		counterpart.flows.Redeemed += value
 		counterpart.flows.RedeemedTokens += int64(tokenCount)
-		if s.observer != nil {
-			s.emitEvent(Event{
+		activity := s.addActivity(payeeIndex)
+		activity.TokenCount, activity.Earned, activity.Fees = uint32(tokenCount), value-fee, fee
+		if s.chainObserver != nil {
+			s.emitEvent(s.chainObserver, Event{
 				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee, price: claim.Price,
 				Chain: payword.ChainID{PayerShard: claim.PayerShard, Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence},
 			})

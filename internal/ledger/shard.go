@@ -25,7 +25,9 @@ type Shard struct {
 	mutex sync.Mutex
 	state
 	versions versions
-	observer func(*Event)
+	// Each observer may be nil.
+	observer, chainObserver func(*Event)
+	activityObserver        func([]Activity)
 	// retainsOutbox makes Apply ignore acknowledgements. A Reconciler sets it,
 	// because the destination may lack the entries that applied the items.
 	retainsOutbox bool
@@ -47,6 +49,8 @@ type scratch struct {
 	discardedResults Results
 	event            Event
 	prefetchList     prefetch.List
+	activityCount    int
+	activities       [activityBatchSize]Activity
 }
 
 // scratchPool is shared by the shards of a process, so that a scratch is likely to be cached.
@@ -59,6 +63,7 @@ func (s *Shard) lockWithScratch() {
 }
 
 func (s *Shard) unlockWithScratch() {
+	s.flushActivities()
 	scratchPool.Put(s.scratch)
 	s.scratch = nil
 	s.mutex.Unlock()

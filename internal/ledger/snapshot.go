@@ -64,7 +64,7 @@ func (s *Snapshot) Hash() uint64 {
 func (s *Snapshot) Balances() iter.Seq2[payword.AccountID, protocol.Balance] {
 	return func(yield func(payword.AccountID, protocol.Balance) bool) {
 		for index := range s.accounts.rowCount {
-			if row := s.accounts.readRow(index); !yield(row.key, s.readBalance(&row.value)) {
+			if !yield(s.ReadBalanceAt(index)) {
 				return
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,12 +32,6 @@ func init() {
 	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
 		panic("ledger: the snapshot format requires a little-endian processor")
 	}
-}
-
-// viewBytes returns the memory of rows, whose type has no pointers or padding.
-func viewBytes[Row any](rows []Row) []byte {
-	var row Row
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*int(unsafe.Sizeof(row)))
 }
 
 // Transcode implements the encoding of the snapshot's header.
@@ -183,7 +176,7 @@ func (s *state) write(w *snapshotWriter, omitsNames bool) {
 func (t *table[Row]) write(w *snapshotWriter) {
 	w.writeNumber(uint64(t.rowCount))
 	for index, page := range t.pages {
-		w.writeBytes(viewBytes(page.rows[:t.countRowsInPage(index)]))
+		w.writeBytes(codec.ViewBytes(page.rows[:t.countRowsInPage(index)]))
 	}
 }
 
@@ -195,8 +188,8 @@ func (t *chainTable[Value]) write(w *snapshotWriter) {
 	w.writeNumber(uint64(len(t.blocks)))
 	for _, numbered := range t.blocks {
 		w.writeNumber(numbered.number)
-		w.writeBytes(viewBytes(numbered.block.present[:]))
-		w.writeBytes(viewBytes(numbered.block.values))
+		w.writeBytes(codec.ViewBytes(numbered.block.present[:]))
+		w.writeBytes(codec.ViewBytes(numbered.block.values))
 	}
 }
 
@@ -292,7 +285,7 @@ func (t *table[Row]) read(r *snapshotReader) {
 	t.rowCount = uint32(r.readNumber())
 	for r.err == nil && len(t.pages)*rowsPerPage < int(t.rowCount) {
 		rows := make([]Row, rowsPerPage)
-		r.readBytes(viewBytes(rows[:t.countRowsInPage(len(t.pages))]))
+		r.readBytes(codec.ViewBytes(rows[:t.countRowsInPage(len(t.pages))]))
 		t.pages = append(t.pages, page[Row]{rows: rows})
 	}
 }
@@ -303,9 +296,9 @@ func (t *chainTable[Value]) read(r *snapshotReader) {
 		if number > math.MaxUint64/sequencesPerBlock || len(t.blocks) > 0 && number <= t.blocks[len(t.blocks)-1].number {
 			r.fail("chain block %d is out of order", number)
 		}
-		r.readBytes(viewBytes(block.present[:]))
+		r.readBytes(codec.ViewBytes(block.present[:]))
 		block.values = make([]Value, countBits(block.present[:]))
-		r.readBytes(viewBytes(block.values))
+		r.readBytes(codec.ViewBytes(block.values))
 		for _, value := range block.values {
 			if value != t.tombstone {
 				block.openCount++

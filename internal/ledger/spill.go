@@ -87,7 +87,7 @@ func (t *referenceTable[Value]) findRow(s *Shard, key op.ReferenceKey) (value Va
 
 func decodeRow[Value any](data []byte) Value {
 	var rows [1]Value
-	copy(viewBytes(rows[:]), data)
+	copy(codec.ViewBytes(rows[:]), data)
 	return rows[0]
 }
 
@@ -148,12 +148,10 @@ func (t *referenceTable[Value]) spill(s *Shard, name op.ReferenceTable) {
 	for first := 0; first < len(t.current.pages); first += pagesPerFile {
 		file := []byte{byte(name)}
 		for index := first; index < min(first+pagesPerFile, len(t.current.pages)); index++ {
-			file = append(file, viewBytes(t.current.pages[index].rows[:t.current.countRowsInPage(index)])...)
+			file = append(file, codec.ViewBytes(t.current.pages[index].rows[:t.current.countRowsInPage(index)])...)
 		}
 		s.spills = append(s.spills, Spill{Checksum: hashSpill(s.spills, len(s.spills), file), TimeMillis: s.entry.wallMillis})
-		if s.observer != nil {
-			s.emitEvent(Event{Kind: EventSpilled, Amount: int64(len(s.spills) - 1), Note: file})
-		}
+		s.emitEvent(s.observer, Event{Kind: EventSpilled, Amount: int64(len(s.spills) - 1), Note: file})
 	}
 	t.previous, t.current = t.current, keyedTable[Value]{}
 }

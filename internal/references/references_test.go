@@ -34,11 +34,11 @@ func newTestReplica(t *testing.T) *testReplica {
 	r.Keeper = NewKeeper(0, r.state)
 	r.Store.Directory, r.Index = t.TempDir(), NewIndex(t.TempDir(), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { testutil.RequireNoError(t, r.Index.Close()) })
-	r.state.SetObserver(func(event *ledger.Event) {
+	r.state.SetObservers(func(event *ledger.Event) {
 		if event.Kind == ledger.EventSpilled {
 			r.AddFile(int(event.Amount), event.Note)
 		}
-	})
+	}, nil)
 	return r
 }
 
