@@ -72,7 +72,6 @@ func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history
 // exists, and reports whether the new file may lack notes.
 func (s *shardArchive) deriveFile(closed *history.ClosedSegment) (awaitsNotes bool, err error) {
 	if s.store.HasFile(closed.Segment) {
-		closed.Release()
 		return false, nil
 	}
 	records := closed.BuildRecords()

@@ -222,7 +222,7 @@ func (c *Codec) String(name string, value *string, limit int) {
 // codes one by one. A decoder resizes list first, reusing its capacity.
 func List[Element any](c *Codec, name string, list *[]Element, limit int) []Element {
 	length := c.Length(name, len(*list), limit)
-	if c.decoding {
+	if length != len(*list) {
 		*list = slices.Grow((*list)[:0], length)[:length]
 	}
 	return *list

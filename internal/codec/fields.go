@@ -15,20 +15,37 @@ type Fields struct {
 	decoding bool
 }
 
-// Fields returns the next size bytes, which the caller must code completely.
-func (c *Codec) Fields(size int) Fields {
+// Fields returns the next size bytes, which the caller must code completely. It is
+// inlined, so with a constant size the compiler removes each field's bounds check.
+func (c *Codec) Fields(size int) (f Fields) {
+	f = c.takeFields(size)
+	f.rest = f.rest[:size:size]
+	return
+}
+
+// takeFields returns at least size bytes, and advances c by size.
+func (c *Codec) takeFields(size int) Fields {
 	if c.decoding {
-		if input := c.consume(size); input != nil {
-			return Fields{rest: input, decoding: true}
+		if rest := c.buffer[c.offset:]; len(rest) >= size {
+			c.offset += size
+			return Fields{rest, true}
 		}
+	} else if start := len(c.buffer); cap(c.buffer)-start >= size {
+		c.buffer = c.buffer[:start+size]
+		return Fields{rest: c.buffer[start:]}
+	}
+	return c.takeMissingFields(size)
+}
+
+// takeMissingFields is takeFields for a buffer that lacks size bytes.
+func (c *Codec) takeMissingFields(size int) Fields {
+	if c.decoding {
+		c.Fail(ErrTruncated)
 		// Encoding to discarded memory leaves the fields unchanged.
 		return Fields{rest: make([]byte, size)}
 	}
 	start := len(c.buffer)
-	if cap(c.buffer)-start < size {
-		c.buffer = slices.Grow(c.buffer, size)
-	}
-	c.buffer = c.buffer[:start+size]
+	c.buffer = slices.Grow(c.buffer, size)[:start+size]
 	return Fields{rest: c.buffer[start:]}
 }
 

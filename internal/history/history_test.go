@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"reflect"
 	"testing"
@@ -114,9 +115,59 @@ func TestRetentionCountsDays(t *testing.T) {
 
 func TestImportDoesNotGrowTheOpenSegment(t *testing.T) {
 	keeper := newTestKeeper(t)
-	testutil.RequireNoError(t, keeper.Apply(buildDeposits(0, maxSegmentItemCount), nil))
+	testutil.RequireNoError(t, keeper.Apply(buildDeposits(0, minSegmentItemCount), nil))
 	testutil.RequireEqual(t, "open items", keeper.CountOpenItems(), 0)
 	testutil.RequireEqual(t, "deposited", readStatement(keeper).Days[0].Deposited, 100)
+}
+
+func TestChainTotalsEqualTheSumsOfEvents(t *testing.T) {
+	l := newPaymentLoad(t, 3, 2000)
+	expected, expectedPayments := map[payword.AccountID]map[string]ChainTotals{}, DayPayments{}
+	for _, p := range l.payers {
+		expected[p.account] = map[string]ChainTotals{formatDate(firstDay.UnixMilli()): {}}
+	}
+	for _, shard := range l.shards {
+		shard.leader.SetObserver(func(event *ledger.Event) {
+			totals := expected[event.Account][formatDate(event.TimeMillis)]
+			if event.Kind == ledger.EventSettled {
+				totals.add(ChainTotals{Paid: event.Amount, Refunded: event.Refund})
+			}
+			if event.Kind == ledger.EventEarned {
+				totals.add(ChainTotals{Earned: event.Amount, Fees: event.Fee})
+				expectedPayments.TokenCount += (event.Amount + event.Fee) / int64(ledger.DefaultTariff().Price)
+				expectedPayments.Earned += event.Amount
+				expectedPayments.Fees += event.Fee
+			}
+			if totals != (ChainTotals{}) {
+				expected[event.Account][formatDate(event.TimeMillis)] = totals
+			}
+		})
+	}
+	for round := range 12 {
+		l.now = firstDay.AddDate(0, 0, round/4)
+		l.runRound(1000)
+		follower := l.shards[round%len(l.shards)].follower
+		testutil.RequireNoError(t, follower.Restore(encodeSnapshot(follower)))
+	}
+	for account, expectedDays := range expected {
+		days := map[string]ChainTotals{}
+		for _, day := range l.findShard(account).follower.ReadAccount(account).BuildStatement(l.now, DefaultDayCount).Days {
+			testutil.RequireEqual(t, "unitemized change", day.Unitemized, 0)
+			days[day.Date] = day.ChainTotals
+		}
+		if !reflect.DeepEqual(days, expectedDays) {
+			t.Fatalf("account %v has the totals %+v, expected %+v", account, days, expectedDays)
+		}
+	}
+	var payments DayPayments
+	for _, shard := range l.shards {
+		for _, day := range shard.follower.ReadUsage(0, math.MaxInt64).Payments {
+			payments = DayPayments{TokenCount: payments.TokenCount + day.TokenCount, Earned: payments.Earned + day.Earned, Fees: payments.Fees + day.Fees}
+		}
+	}
+	if payments != expectedPayments || payments.TokenCount == 0 {
+		t.Errorf("payments are %+v, expected %+v with a positive token count", payments, expectedPayments)
+	}
 }
 
 func TestEveryBitOfAFileIsVerified(t *testing.T) {

@@ -3,6 +3,7 @@ package history
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -21,6 +22,10 @@ func (l *itemLog) add(account payword.AccountID, item *Item) {
 	var buffer [256]byte
 	encoder := codec.NewEncoder(buffer[:0])
 	item.transcode(&encoder)
+	if cap(l.data)-len(l.data) < len(buffer) {
+		// append grows a large slice by a quarter, which would copy each item five times.
+		l.data = slices.Grow(l.data, len(l.data))
+	}
 	encoded, c := encoder.Buffer(), codec.NewEncoder(append(l.data, account[:]...))
 	c.Bytes("item", &encoded, math.MaxInt32)
 	l.data, l.count = c.Buffer(), l.count+1

@@ -13,8 +13,10 @@ const (
 	// RetainedDayCount is the number of days whose closed segments a broker keeps.
 	// Days are counted, not aged, so that a wrong clock deletes nothing.
 	RetainedDayCount = 100
-	// maxSegmentItemCount bounds the memory of the open segment during an import.
-	maxSegmentItemCount = 1 << 16
+	// Every snapshot has the items of the open segment, and an item is larger than an account.
+	// A segment therefore closes at one item for every accountsPerItem accounts, within these limits.
+	minSegmentItemCount, maxSegmentItemCount = 1 << 12, 1 << 16
+	accountsPerItem                          = 16
 )
 
 // Erasure removes the notes of an account's items up to an entry.
@@ -41,7 +43,7 @@ type Recorder struct {
 	// Ledger is for reading.
 	Ledger *ledger.Shard
 	// OnClose, if set, receives each segment that closes, during Apply. It must
-	// not call the Recorder, and must release the segment.
+	// not call the Recorder.
 	OnClose func(*ClosedSegment)
 	// OnSpill, if set, receives the file of each ledger.EventSpilled, during Apply.
 	OnSpill func(index int, file []byte)
@@ -110,10 +112,14 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 		})
 	}
 	// Replicas start their histories at different entries during an upgrade, and agree from its end on.
-	if startsGeneration || r.Ledger.Version() != previousVersion || r.items.count >= maxSegmentItemCount {
+	if startsGeneration || r.Ledger.Version() != previousVersion || r.isSegmentFullLocked() {
 		r.closeSegmentLocked()
 	}
 	return nil
+}
+
+func (r *Recorder) isSegmentFullLocked() bool {
+	return r.items.count >= minSegmentItemCount && r.items.count >= min(r.Ledger.CountAccounts()/accountsPerItem, maxSegmentItemCount)
 }
 
 func (r *Recorder) recordActivities(activities []ledger.Activity) {
@@ -175,7 +181,7 @@ func (r *Recorder) closeSegmentLocked() {
 		return
 	}
 	if r.OnClose != nil {
-		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, segmentContent: r.segmentContent, balances: r.Ledger.Snapshot()})
+		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, segmentContent: r.segmentContent, closingTotals: r.readClosingTotalsLocked()})
 	}
 	r.catalog.Payments = addPayments(r.catalog.Payments, r.getOpenPaymentsLocked())
 	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))
@@ -237,47 +243,4 @@ func (r *Recorder) ListOpenItems() (segment Segment, records []Record) {
 		records = append(records, Record{Account: account, Items: []Item{item}})
 	}
 	return segment, records
-}
-
-// ClosedSegment is a segment that is not in a file yet.
-type ClosedSegment struct {
-	Segment
-	// Erasures lists those up to the end of the segment.
-	Erasures []Erasure
-	segmentContent
-	balances *ledger.Snapshot
-}
-
-// HasReferences reports whether an item has a reference, and so may have a note.
-func (s *ClosedSegment) HasReferences() bool {
-	for _, item := range s.items.listItems(selectAll) {
-		if item.Reference != (ledger.Reference{}) {
-			return true
-		}
-	}
-	return false
-}
-
-// Release ends the use of the ledger's snapshot.
-func (s *ClosedSegment) Release() { s.balances.Release() }
-
-// BuildRecords returns the content of the segment's file, on any goroutine, and calls Release.
-func (s *ClosedSegment) BuildRecords() []Record {
-	defer s.Release()
-	records := make([]Record, len(s.totals.indexes), len(s.totals.indexes)+1)
-	rows := make(map[payword.AccountID]int, len(records))
-	for row, accountIndex := range s.totals.indexes {
-		account, balance := s.balances.ReadBalanceAt(accountIndex)
-		records[row], rows[account] = Record{Account: account, ClosingTotal: SumBalance(balance), Chains: s.totals.chains[row]}, row
-	}
-	for account, item := range s.items.listItems(selectAll) {
-		record := &records[rows[account]]
-		record.Items = append(record.Items, item)
-	}
-	if row, found := rows[deliveryAccount]; found {
-		records[row].Deliveries = s.deliveries.Rows
-	} else if len(s.deliveries.Rows) > 0 {
-		records = append(records, Record{Account: deliveryAccount, Deliveries: s.deliveries.Rows})
-	}
-	return records
 }

@@ -44,8 +44,13 @@ func (t *totalsTable) setRowNumber(accountIndex, number uint32) {
 }
 
 func (t *totalsTable) addActivities(activities []ledger.Activity) {
-	// This loop is short, so that its cache misses overlap.
 	var list prefetch.List
+	for index := range activities {
+		if accountIndex := activities[index].AccountIndex; int(accountIndex) < len(t.rowNumbers) {
+			prefetch.Add(&list, &t.rowNumbers[accountIndex])
+		}
+	}
+	list.Flush()
 	for index := range activities {
 		if number := t.getRowNumber(activities[index].AccountIndex); number != 0 {
 			prefetch.Add(&list, &t.chains[number-1].Paid)

@@ -91,15 +91,19 @@ func (s *state) readAccount(account *account) op.AccountState {
 // Balance returns the balance of the account id, which is zero if it does not exist.
 func (s *Shard) Balance(id payword.AccountID) protocol.Balance { return s.Account(id).Balance }
 
-func (s *state) readBalance(account *account) protocol.Balance {
-	balance := protocol.Balance{
-		Allowance: account.available.Allowance, Promo: account.available.Promo, Cash: account.available.Cash,
-		Escrow: account.escrow, Earned: account.earned,
-	}
+func (s *state) readBalance(account *account) (balance protocol.Balance) {
+	s.copyBalance(&balance, account)
+	return balance
+}
+
+// copyBalance fills a zero balance in place. Copying a struct that was just written
+// field by field stalls the processor until those writes complete.
+func (s *state) copyBalance(balance *protocol.Balance, account *account) {
+	balance.Allowance, balance.Promo, balance.Cash = account.available.Allowance, account.available.Promo, account.available.Cash
+	balance.Escrow, balance.Earned = account.escrow, account.earned
 	if account.flags&flagInDebt != 0 {
 		balance.Debt = s.extensions.readRow(account.extensionNumber - 1).debt
 	}
-	return balance
 }
 
 // accountRow is an account with its ID as the key.

@@ -26,9 +26,11 @@ func TestAuditDetectsCorruptState(t *testing.T) {
 		{"doubled refund", "cash in balances and escrow", func(d *device, terms payword.Terms) {
 			issued := d.shards[0].counterparts[1].currentIssued()
 			record, _ := issued.chains.editChain(&versions{}, terms.Chain.Sequence)
+			d.shards[0].scratch = new(scratch)
 			d.shards[0].settleChain(1, issued, terms.Chain.Sequence, *record, 30)
 		}},
 		{"refund of redeemed tokens", "unrefunded escrow", func(d *device, _ payword.Terms) {
+			d.shards[0].scratch = new(scratch)
 			d.shards[0].refundSealedChains(1, d.shards[0].counterparts[1].currentIssued(), 1)
 		}},
 		{"dropped settlement item", "acknowledged token count", func(d *device, terms payword.Terms) {

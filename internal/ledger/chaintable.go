@@ -31,25 +31,29 @@ type numberedBlock[Value comparable] struct {
 }
 
 type chainBlock[Value comparable] struct {
-	// present has a bit for each sequence that has an element in values, which
-	// is in sequence order. A sequence without an element is closed.
-	present [sequencesPerBlock / 64]uint64
 	values  []Value
 	version uint64
 	// openCount is the number of values that are not tombstones.
 	openCount int
+	// ranks has the number of bits before each word of present.
+	ranks [sequencesPerBlock / 64]uint16
+	// present has a bit for each sequence that has an element in values, which
+	// is in sequence order. A sequence without an element is closed.
+	present [sequencesPerBlock / 64]uint64
+}
+
+// findRecentBlock finds the block with number if there is no gap after it, as for almost all recent blocks.
+func (t *chainTable[Value]) findRecentBlock(number uint64) (position int, found bool) {
+	if last := len(t.blocks) - 1; last >= 0 {
+		if distance := t.blocks[last].number - number; distance <= uint64(last) {
+			return last - int(distance), t.blocks[last-int(distance)].number == number
+		}
+	}
+	return 0, false
 }
 
 // findBlock returns the position of the block with number, or where to insert it.
 func (t *chainTable[Value]) findBlock(number uint64) (position int, found bool) {
-	if len(t.blocks) == 0 {
-		return 0, false
-	}
-	// Recent blocks almost never have gaps between them.
-	last := len(t.blocks) - 1
-	if distance := t.blocks[last].number - number; distance <= uint64(last) && t.blocks[last-int(distance)].number == number {
-		return last - int(distance), true
-	}
 	return slices.BinarySearchFunc(t.blocks, number, func(block numberedBlock[Value], number uint64) int {
 		return cmp.Compare(block.number, number)
 	})
@@ -57,20 +61,18 @@ func (t *chainTable[Value]) findBlock(number uint64) (position int, found bool) 
 
 // findValue returns the index in values of the sequence at offset, or -1.
 func (b *chainBlock[Value]) findValue(offset uint64) int {
-	if len(b.values) == sequencesPerBlock {
-		return int(offset)
-	}
-	word, bit := offset/64, uint64(1)<<(offset%64)
+	word, bit := offset%sequencesPerBlock/64, uint64(1)<<(offset%64)
 	if b.present[word]&bit == 0 {
 		return -1
 	}
-	return countBits(b.present[:word]) + bits.OnesCount64(b.present[word]&(bit-1))
+	return int(b.ranks[word]) + bits.OnesCount64(b.present[word]&(bit-1))
 }
 
-func countBits(words []uint64) int {
-	count := 0
-	for _, word := range words {
-		count += bits.OnesCount64(word)
+// computeRanks derives ranks from present, and returns the number of its bits.
+func (b *chainBlock[Value]) computeRanks() (count int) {
+	for word := range b.present {
+		b.ranks[word] = uint16(count)
+		count += bits.OnesCount64(b.present[word])
 	}
 	return count
 }
@@ -90,9 +92,9 @@ func (t *chainTable[Value]) readChain(sequence uint64) (value Value) {
 // editChain returns the value of sequence for writing, or nil if the sequence is
 // closed, and its block. Both are valid until the next call on t.
 func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *chainBlock[Value]) {
-	position, found := t.findBlock(sequence / sequencesPerBlock)
+	position, found := t.findRecentBlock(sequence / sequencesPerBlock)
 	if !found {
-		t.blocks = slices.Insert(t.blocks, position, numberedBlock[Value]{sequence / sequencesPerBlock, newChainBlock[Value](v)})
+		position = t.ensureBlock(v, sequence/sequencesPerBlock)
 	}
 	block := t.blocks[position].block
 	index := block.findValue(sequence % sequencesPerBlock)
@@ -107,11 +109,21 @@ func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *ch
 	return &block.values[index], block
 }
 
+// ensureBlock returns the position of the block with number, and creates it if necessary.
+func (t *chainTable[Value]) ensureBlock(v *versions, number uint64) int {
+	position, found := t.findBlock(number)
+	if !found {
+		t.blocks = slices.Insert(t.blocks, position, numberedBlock[Value]{number, newChainBlock[Value](v)})
+	}
+	return position
+}
+
 func newChainBlock[Value comparable](v *versions) *chainBlock[Value] {
 	block := &chainBlock[Value]{values: make([]Value, sequencesPerBlock), version: v.current, openCount: sequencesPerBlock}
 	for word := range block.present {
 		block.present[word] = ^uint64(0)
 	}
+	block.computeRanks()
 	return block
 }
 
@@ -125,19 +137,24 @@ func (t *chainTable[Value]) closeChain(value *Value, block *chainBlock[Value]) {
 	}
 }
 
+// dropTombstones has no branch on whether a value is a tombstone, which is unpredictable.
 func (b *chainBlock[Value]) dropTombstones(tombstone Value) {
-	values, index := make([]Value, 0, b.openCount), 0
-	for word, remaining := range b.present {
+	index, keptCount, values := 0, 0, b.values
+	for word, remaining := range &b.present {
+		var kept uint64
 		for ; remaining != 0; remaining &= remaining - 1 {
-			if b.values[index] == tombstone {
-				b.present[word] &^= remaining & -remaining
-			} else {
-				values = append(values, b.values[index])
+			isOpen := 0
+			if values[index] != tombstone {
+				isOpen = 1
 			}
-			index++
+			values[keptCount] = values[index]
+			kept |= remaining & -remaining & -uint64(isOpen)
+			index, keptCount = index+1, keptCount+isOpen
 		}
+		b.present[word] = kept
 	}
-	b.values = values
+	b.values = append([]Value(nil), values[:keptCount]...)
+	b.computeRanks()
 }
 
 // listOpen yields, in order, the open sequences from start up to end that have

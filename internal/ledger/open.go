@@ -59,7 +59,7 @@ func (s *Shard) openChains(open *op.Open, result *Result) protocol.Code {
 			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.PayeeShard
 		}
 	}
-	result.Balance = s.readBalance(&row.value)
+	s.copyBalance(&result.Balance, &row.value)
 	return protocol.CodeOK
 }
 
@@ -97,14 +97,14 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	if payer.recentChainCount >= s.policy.MaxOpenChains {
 		return protocol.CodeEscrowLimit
 	}
-	record := payer.grantChain(request, session.price, useCash)
+	record := escrowRecord{payerIndex: session.accountIndex, price: session.price}
+	payer.grantChain(&record, request, useCash)
 	if record.length == 0 {
 		if payer.escrow > 0 {
 			return protocol.CodeEscrowLimit
 		}
 		return protocol.CodeInsufficientFunds
 	}
-	record.payerIndex = session.accountIndex
 	if record.class == payword.Promo && s.version >= op.Version2 {
 		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
 	}
@@ -128,27 +128,27 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	return protocol.CodeOK
 }
 
-// grantChain returns the longest chain that the escrow limits allow, in the first
-// class that funds a token. Its length is 0 if no class does.
-func (a *account) grantChain(request *op.Chain, price uint32, useCash bool) escrowRecord {
-	record := escrowRecord{price: price, payeeBucket: request.PayeeBucket}
-	usable := a.available
-	if !useCash {
-		usable.Cash = 0
-	}
+// grantChain completes record, which has its price, as the longest chain that the escrow
+// limits allow, in the first class that funds a token. Its length stays 0 if no class does.
+func (a *account) grantChain(record *escrowRecord, request *op.Chain, useCash bool) {
 	unsettledCount := a.payeeCounters >> (4 * request.PayeeBucket) & maxPayeeCounter
-	if unsettledCount == maxPayeeCounter {
+	if record.payeeBucket = request.PayeeBucket; unsettledCount == maxPayeeCounter {
 		record.payeeBucket = payeeBucketCount
 	}
-	share := usable.Sum() >> (chainShareShift + max(unsettledCount, toleratedChainCount) - toleratedChainCount)
-	for _, class := range Classes {
-		if funds := *usable.Of(class); funds >= int64(price) {
-			limit := min(funds, max(share, minChainLength*int64(price)))
-			record.class, record.length = class, uint16(min(int64(request.Length), limit/int64(price)))
-			break
+	price, usable := int64(record.price), a.available.Sum()
+	if !useCash {
+		usable -= a.available.Cash
+	}
+	share := usable >> (chainShareShift + max(unsettledCount, toleratedChainCount) - toleratedChainCount)
+	for _, class := range &Classes {
+		if funds := *a.available.Of(class); funds >= price && (useCash || class != payword.Cash) {
+			record.class, record.length = class, request.Length
+			if limit := min(funds, max(share, minChainLength*price)); limit < record.value() {
+				record.length = uint16(limit / price)
+			}
+			return
 		}
 	}
-	return record
 }
 
 func (a *account) addEscrow(record *escrowRecord) {

@@ -35,9 +35,11 @@ type chainLocation[Value comparable] struct {
 }
 
 func (t *chainTable[Value]) locateChain(sequence uint64) chainLocation[Value] {
-	position, found := t.findBlock(sequence / sequencesPerBlock)
+	position, found := t.findRecentBlock(sequence / sequencesPerBlock)
 	if !found {
-		return chainLocation[Value]{}
+		if position, found = t.findBlock(sequence / sequencesPerBlock); !found {
+			return chainLocation[Value]{}
+		}
 	}
 	return chainLocation[Value]{t.blocks[position].block, sequence % sequencesPerBlock}
 }
@@ -45,7 +47,8 @@ func (t *chainTable[Value]) locateChain(sequence uint64) chainLocation[Value] {
 func (t *chainTable[Value]) prefetchBlock(list *prefetch.List, sequence uint64) chainLocation[Value] {
 	location := t.locateChain(sequence)
 	if location.block != nil {
-		prefetch.Add(list, location.block)
+		prefetch.Add(list, &location.block.ranks[0])
+		prefetch.Add(list, &location.block.present[location.offset/64])
 	}
 	return location
 }
@@ -87,6 +90,15 @@ func (t *table[Row]) prefetchRow(list *prefetch.List, index uint32) {
 	}
 }
 
+// prefetchSession requests the part of a session that an open of one chain uses, which is less than a cache line.
+func (s *Shard) prefetchSession(list *prefetch.List, index uint32) {
+	if index < s.sessions.rowCount {
+		row := s.sessions.readRow(index)
+		prefetch.Add(list, &row.accountIndex)
+		prefetch.Add(list, &row.outcomes[0])
+	}
+}
+
 // prefetchCounterparts requests the ends of the chain tables and outboxes of all counterparts,
 // if an entry with operationCount operations is likely to touch most of them. Each
 // loop loads only what the one before it has requested.
@@ -120,18 +132,24 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 	list := &s.prefetchList
 	var hashes [prefetchWindow]uint32
 	marks := make([]chainLocation[uint16], 0, maxPrefetchedClaims)
+	// localItems lists the final claims whose payers are on this shard, and so are settled at once.
+	localItems := make([]settlementItem, 0, prefetchWindow)
 	for index, operation := range operations {
 		switch o := operation.(type) {
 		case *op.Open:
 			if !o.Session.IsClientSession() {
-				s.sessions.prefetchRow(list, uint32(o.Session.Number))
+				s.prefetchSession(list, uint32(o.Session.Number))
 				continue
 			}
 		case *op.ClaimReference:
 			s.claims.current.prefetchSlot(list, (*[16]byte)(&o.Reference))
 			continue
 		case *op.Redeem:
-			for _, claim := range o.Claims[:min(len(o.Claims), cap(marks)-len(marks))] {
+			for claimIndex := range min(len(o.Claims), cap(marks)-len(marks)) {
+				claim := &o.Claims[claimIndex]
+				if claim.PayerShard == s.id && claim.Final && len(localItems) < cap(localItems) {
+					localItems = append(localItems, settlementItem{sequence: claim.Sequence})
+				}
 				if claim.PayerShard < s.shardCount {
 					if received := s.counterparts[claim.PayerShard].received; len(received) > 0 {
 						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.Sequence))
@@ -147,6 +165,9 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 		}
 	}
 	list.Flush()
+	if len(localItems) > 0 {
+		s.prefetchItems(s.id, localItems)
+	}
 	// sessionOwners lists the accounts whose sessions are found through the session index.
 	sessionOwners := make([]uint32, 0, prefetchWindow)
 	for index, operation := range operations {
@@ -174,7 +195,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 	}
 	list.Flush()
 	for _, accountIndex := range sessionOwners {
-		s.sessions.prefetchRow(list, s.sessionIndex.heads[accountIndex]-1)
+		s.prefetchSession(list, s.sessionIndex.heads[accountIndex]-1)
 		s.sessionNames.prefetchRow(list, s.sessionIndex.heads[accountIndex]-1)
 	}
 	list.Flush()

@@ -19,7 +19,7 @@ func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
 	for index := range result.Credits {
 		result.Credits[index] = s.redeemClaim(accountIndex, row, &redeem.Claims[index])
 	}
-	result.Balance = s.readBalance(&row.value)
+	s.copyBalance(&result.Balance, &row.value)
 	return protocol.CodeOK
 }
 

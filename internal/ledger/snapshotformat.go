@@ -297,7 +297,7 @@ func (t *chainTable[Value]) read(r *snapshotReader) {
 			r.fail("chain block %d is out of order", number)
 		}
 		r.readBytes(codec.ViewBytes(block.present[:]))
-		block.values = make([]Value, countBits(block.present[:]))
+		block.values = make([]Value, block.computeRanks())
 		r.readBytes(codec.ViewBytes(block.values))
 		for _, value := range block.values {
 			if value != t.tombstone {

@@ -38,9 +38,8 @@ type RequestIdentity struct {
 const DigestOffset = 33
 
 func (i *RequestIdentity) transcode(c *codec.Codec) {
-	c.Fields(16).Array16((*[16]byte)(&i.Account)).End()
-	i.Session.Transcode(c)
-	c.Fields(20).Uint32(&i.Sequence).Array16(&i.Digest).End()
+	c.Fields(48).Array16((*[16]byte)(&i.Account)).Uint16(&i.Session.Shard).Uint16(&i.Session.Generation).Uint64(&i.Session.Number).
+		Uint32(&i.Sequence).Array16(&i.Digest).End()
 }
 
 // Chain is one chain of an Open.
