@@ -1,8 +1,6 @@
 package op
 
 import (
-	"cmp"
-
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -46,7 +44,9 @@ func (r *Request) Transcode(c *codec.Codec) {
 	c.Bytes("note", &r.Note, maxNoteSize)
 	hasRecall := r.Recall != nil
 	if c.Bool(&hasRecall); hasRecall {
-		r.Recall = cmp.Or(r.Recall, new(Recall))
+		if r.Recall == nil {
+			r.Recall = new(Recall)
+		}
 		r.Recall.Transcode(c)
 	}
 	if !c.Decoding() {
