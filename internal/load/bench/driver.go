@@ -41,8 +41,8 @@ const (
 	setUpStallTimeout = 5 * time.Second
 	// initialPairingTime is the time in which a viewer sends the frames of its first pairs and its reserve.
 	initialPairingTime = 5 * time.Second
-	// gcPercent balances memory against the collector's time (journal/generator-cost.md).
-	gcPercent = 50
+	// gcPercent makes a generator need about 4 GiB for each core (journal/generator-cost.md).
+	gcPercent = 100
 )
 
 // Options describes the viewers' network. The zero value adds no delay.
