@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -85,7 +87,32 @@ func checkReplicas(status replica.Status, replicaCount int) error {
 
 // GetStatus implements adminserver.Backend.
 func (b *broker) GetStatus(ctx context.Context) *admin.Status {
-	return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
+	return waitForHandovers(ctx, func() *admin.Status {
+		return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
+	})
+}
+
+// waitForHandovers repeats readStatus for a short time while a shard has a majority
+// but no leader. Every planned change of leader passes through that state.
+func waitForHandovers(ctx context.Context, readStatus func() *admin.Status) *admin.Status {
+	const timeout, delay = time.Second, 50 * time.Millisecond
+	deadline := time.Now().Add(timeout)
+	for {
+		status := readStatus()
+		if !slices.ContainsFunc(status.Shards, mayElectLeader) || time.Now().After(deadline) || sleep.For(ctx, delay) != nil {
+			return status
+		}
+	}
+}
+
+func mayElectLeader(shard admin.ShardStatus) bool {
+	reachableCount := 0
+	for _, entry := range shard.Replicas {
+		if entry.Role != roleUnreachable {
+			reachableCount++
+		}
+	}
+	return !shard.Serving && 2*reachableCount > len(shard.Replicas)
 }
 
 func buildStatus(answers []controlAnswer[description], members []replica.Member, shardCount uint16) *admin.Status {
