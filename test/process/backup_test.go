@@ -82,9 +82,10 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	depositor := h.createAccount(payword.Cash, 777)
 	testutil.RequireNoError(t, h.Restart(failed))
 	h.redeemUntilFinal(payee, open.buildRedeem(10, false))
-	h.waitUntil("the archive has the last redemption", func() bool {
+	// Each shard is fetched by itself, so the last write does not imply the earlier ones.
+	h.waitUntil("the archive has both deposits and both redemptions", func() bool {
 		output, _ := h.runCommand("events")
-		return strings.Count(output, `"kind":"earned"`) == 2
+		return strings.Count(output, `"kind":"earned"`) == 2 && strings.Count(output, `"kind":"deposited"`) == 2
 	})
 	stopFollowing()
 	testutil.RequireNoError(t, follower.Wait())
