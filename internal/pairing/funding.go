@@ -34,13 +34,15 @@ const (
 
 // funds keeps a viewer that cannot pay from offering pairs.
 type funds struct {
-	pausedUntil time.Time
-	pause       time.Duration
+	// pausedUntil ends the pause after a refusal. nextReadAt is the earliest read of an empty balance.
+	pausedUntil, nextReadAt time.Time
+	pause                   time.Duration
 }
 
-func (f *funds) startPause(now time.Time) {
+// extendPause doubles the pause, and returns its end.
+func (f *funds) extendPause(now time.Time) time.Time {
 	f.pause = min(max(2*f.pause, minFundsPause), maxFundsPause)
-	f.pausedUntil = now.Add(f.pause)
+	return now.Add(f.pause)
 }
 
 // check reports whether a new pair could be funded, and whether a standby pair could.
@@ -48,9 +50,8 @@ func (f *funds) check(service Service, now time.Time) (canOpen, canReserve bool)
 	balance := service.LastFunds()
 	if balance.IsKnown && balance.AvailableTokens == 0 {
 		// A read costs the service less than a pair that is refused.
-		if now.After(f.pausedUntil.Add(f.pause)) {
-			f.startPause(now)
-			f.pausedUntil = now
+		if now.After(f.pausedUntil) && now.After(f.nextReadAt) {
+			f.nextReadAt = f.extendPause(now)
 			service.RefreshBalance()
 		}
 		return false, false
@@ -92,7 +93,7 @@ func (p *Planner) HandleFunding(pair *Pair, now time.Time) []*payword.Commitment
 	}
 	if refusal, refused := errors.AsType[*client.Error](pair.Payer.Err()); refused && !refusal.Reason.Retryable() {
 		if !now.Before(p.funds.pausedUntil) {
-			p.funds.startPause(now)
+			p.funds.pausedUntil = p.funds.extendPause(now)
 		}
 		// The Payer would repeat its request for as long as the pair lasts.
 		p.disconnectIf(func(other *Pair) bool { return other == pair && pair.Payer.FundedBytes() < payword.ChunkSize })
