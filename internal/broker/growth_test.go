@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -13,6 +14,7 @@ func TestViewerCannotGrowTheLedgerForFree(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	f.run("payer creates no account", testInventedPayee)
 	f.run("repeated redemptions are limited, and new tokens are not", testRepeatedRedemptions)
+	f.run("closing unused chains is not limited", testUnusedChains)
 	f.run("sessions, spends and chains are limited", testWriteFloods)
 }
 
@@ -28,16 +30,38 @@ func testInventedPayee(f *fixture) {
 
 func testRepeatedRedemptions(f *fixture) {
 	payee := f.createAccount(1)
-	chain := f.open(f.createAccount(0), payee)
+	chain, unused := f.open(f.createAccount(0), payee), f.open(f.createAccount(0), payee)
 	repeats := slices.Repeat([]payword.Redemption{chain.buildRedemption(1, false)}, protocol.MaxRedemptionsPerRedeem)
 	for attempt := 0; f.redeem(payee, repeats).Results[0].Code != protocol.CodeRateLimited; attempt++ {
 		if attempt == 20 {
 			f.Fatalf("%d redemptions that credit nothing entered the log", attempt*len(repeats))
 		}
 	}
+	f.redeem(payee, []payword.Redemption{unused.buildRedemption(0, true)}, protocol.CodeOK)
 	redeemed := f.redeem(payee, []payword.Redemption{repeats[0], chain.buildRedemption(9, true)})
 	if result := redeemed.Results[1]; result.Code != protocol.CodeOK || result.CreditedCount != 8 {
 		f.Errorf("redemption of new tokens has result %+v, expected 8 credited tokens", result)
+	}
+}
+
+// testUnusedChains closes more standby chains of one uploader than the burst of 600 unpaid writes.
+func testUnusedChains(f *fixture) {
+	payee := f.createAccount(1)
+	for range 25 {
+		payer := f.createAccount(0)
+		for range 4 {
+			request := buildOpen(payer, payee).request
+			request.Chains = slices.Repeat(request.Chains, protocol.MaxChainsPerOpen)
+			var opened protocol.Opened
+			testutil.RequireEqual(f.T, "code of the open", f.call(payer.shard, payer.id, request, &opened), protocol.CodeOK)
+			var redemptions []payword.Redemption
+			for _, result := range opened.Results {
+				testutil.RequireEqual(f.T, "code of a chain", result.Code, protocol.CodeOK)
+				anchor := result.Commitment.Anchor
+				redemptions = append(redemptions, payword.Redemption{Terms: result.Commitment.Terms, Anchor: anchor, Token: anchor.Token, Final: true})
+			}
+			f.redeem(payee, redemptions, slices.Repeat([]protocol.Code{protocol.CodeOK}, len(redemptions))...)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 type accountLimits struct {
 	seed  maphash.Seed
 	start time.Time
-	// unpaidWrites counts the operations that enter the log without crediting a token.
+	// unpaidWrites counts the operations that enter the log without crediting a token or closing a chain.
 	requests, failures, chains, unpaidWrites rateLimit
 
 	// mutex is taken once for a whole proposal. Atomic stores instead would
@@ -74,7 +74,7 @@ func (l *accountLimits) admitLocked(r *request, clock time.Duration) (refusal *p
 			l.chains.charge(&slot.chains, key, int(r.count), clock)
 		}
 	case redeemDefinition:
-		// A redemption that credits tokens is never refused for the others.
+		// A redemption that credits tokens or closes a chain is never refused for the others.
 		r.isOverBudget = l.unpaidWrites.measureDelay(&slot.unpaidWrites, key, clock) > 0
 		refusal = l.failures.check(&slot.failures, key, clock)
 	default:

@@ -97,7 +97,7 @@ func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
 	var result *ledger.Result
 	if r.operation != noIndex {
 		result = &p.results.Operations[r.operation]
-		chargeUnpaidWrites(p.pipeline.limits, r, result, now)
+		defer chargeUnpaidWrites(p, r, result, now)
 		if r.failure == nil && result.Code != protocol.CodeOK {
 			r.failure = protocol.NewError(result.Code)
 		}
@@ -116,12 +116,12 @@ func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
 }
 
 // chargeUnpaidWrites charges a viewer for the log space of r, which had result.
-func chargeUnpaidWrites(limits *accountLimits, r *request, result *ledger.Result, now time.Time) {
+func chargeUnpaidWrites(p *proposal, r *request, result *ledger.Result, now time.Time) {
 	count := 1
 	if r.handler.countUnpaid != nil {
-		count = r.handler.countUnpaid(result)
+		count = r.handler.countUnpaid(p, r, result)
 	}
 	if r.cost > 0 && count > 0 {
-		limits.recordUnpaidWrites(r.limitKey, count, now)
+		p.pipeline.limits.recordUnpaidWrites(r.limitKey, count, now)
 	}
 }

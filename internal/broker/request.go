@@ -59,8 +59,8 @@ type requestHandler struct {
 	propose func(p *proposal, r *request)
 	// encodeReply encodes the body of the reply. result is nil if r added no operation.
 	encodeReply func(w *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error
-	// countUnpaid returns how many of the account's unpaid writes result uses. If nil, it uses 1.
-	countUnpaid func(result *ledger.Result) int
+	// countUnpaid returns how many of the account's unpaid writes r has used, after encodeReply. If nil, it is 1.
+	countUnpaid func(p *proposal, r *request, result *ledger.Result) int
 }
 
 var requestHandlers = [256]*requestHandler{
@@ -71,7 +71,7 @@ var requestHandlers = [256]*requestHandler{
 	protocol.TypeOpen: {
 		name: "open", replyType: protocol.TypeOpened, needsTariff: true,
 		decode: decodeOpen, propose: proposeOpen, encodeReply: encodeOpened,
-		countUnpaid: func(*ledger.Result) int { return 0 }, // The limit on chains covers opens.
+		countUnpaid: func(*proposal, *request, *ledger.Result) int { return 0 }, // The limit on chains covers opens.
 	},
 	protocol.TypeRedeem: {
 		name: "redeem", replyType: protocol.TypeRedeemed,

@@ -69,7 +69,7 @@ func proposeRedeem(p *proposal, r *request) {
 		case isRefusedRedemption(redeemResults[index]):
 		case !payeeExists && !redemption.Final:
 			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeNotFound}
-		case r.isOverBudget && (!state.WouldCredit(redemption) || slices.ContainsFunc(p.accepted, hasSameChain)):
+		case r.isOverBudget && (!state.WouldAdvance(redemption) || slices.ContainsFunc(p.accepted, hasSameChain)):
 			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeRateLimited}
 		default:
 			p.accepted = append(p.accepted, *redemption)
@@ -82,12 +82,15 @@ func proposeRedeem(p *proposal, r *request) {
 
 func isRefusedRedemption(result protocol.RedeemResult) bool { return result.Code != protocol.CodeOK }
 
-// countUnpaidRedemptions lets each redemption that credits tokens offset one that does not.
-func countUnpaidRedemptions(result *ledger.Result) int {
+// countUnpaidRedemptions lets each redemption that credits tokens offset one that has no
+// effect. Closing a chain is free: it happens once, and the payer's limit on chains covers it.
+func countUnpaidRedemptions(p *proposal, r *request, result *ledger.Result) int {
 	count := len(result.Credits)
-	for _, credit := range result.Credits {
-		if credit.TokenCount > 0 {
+	for index := r.first; index < r.first+r.count; index++ {
+		if redeemResult := &p.redeemResults[index]; redeemResult.CreditedCount > 0 {
 			count -= 2
+		} else if redeemResult.Code == protocol.CodeOK && p.redemptions[index].Final {
+			count--
 		}
 	}
 	return count

@@ -85,7 +85,7 @@ func newIssuedChains(generation uint16) issuedChains {
 }
 
 func newReceivedChains(generation uint16) receivedChains {
-	return receivedChains{sealProgress: sealProgress{generation: generation}, marks: chainTable[uint16]{tombstone: math.MaxUint16}}
+	return receivedChains{sealProgress: sealProgress{generation: generation}, marks: chainTable[uint16]{tombstone: closedMark}}
 }
 
 func (p *counterpart) currentIssued() *issuedChains { return &p.issued[len(p.issued)-1] }

@@ -8,6 +8,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// closedMark is the high-water mark of a closed chain.
+const closedMark = math.MaxUint16
+
 func init() { registerHandler((*Shard).redeemClaims) }
 
 func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
@@ -78,9 +81,9 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 	return Credit{TokenCount: tokenCount}
 }
 
-// WouldCredit reports whether redemption, as of now, raises the high-water mark
-// of a chain that is open on this shard. It changes nothing.
-func (s *Shard) WouldCredit(redemption *payword.Redemption) bool {
+// WouldAdvance reports whether redemption, as of now, closes a chain that is open on
+// this shard, or raises its high-water mark. It changes nothing.
+func (s *Shard) WouldAdvance(redemption *payword.Redemption) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chain := redemption.Terms.Chain
@@ -95,5 +98,5 @@ func (s *Shard) WouldCredit(redemption *payword.Redemption) bool {
 			}
 		}
 	}
-	return redemption.Index > mark
+	return mark != closedMark && (redemption.Final || redemption.Index > mark)
 }
