@@ -57,6 +57,8 @@ type Account struct {
 	observations []observation
 	// isUncertain is set once a request of the account may have lost its reply.
 	isUncertain bool
+	// hasLeft is set by an orderly exit, after which the gateway cancels the chains that the account released.
+	hasLeft bool
 	// walletCount is the number of redemptions that the last session left in the wallet.
 	walletCount int
 	// offlineUntil is the end of the account's last scheduled outage or absence.
@@ -265,6 +267,6 @@ func (a *Account) RecordCrash() {
 func (a *Account) RecordExit(walletCount int) {
 	a.book.mutex.Lock()
 	defer a.book.mutex.Unlock()
-	a.walletCount = walletCount
+	a.walletCount, a.hasLeft = walletCount, true
 	a.isUncertain = a.isUncertain || walletCount > 0
 }

@@ -88,6 +88,7 @@ func TestViolations(t *testing.T) {
 			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Final: true, Code: protocol.CodeAlreadyFinal})
 		}, counts{}},
 		{"crash during a cancellation", func(f *fixture) { f.openUnusedChain(); f.payer.RecordCrash() }, counts{}},
+		{"cancellation by the gateway", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(0); f.payee.RecordExit(0) }, counts{}},
 		{"read that overlaps a redemption", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
@@ -95,6 +96,7 @@ func TestViolations(t *testing.T) {
 		}, counts{}},
 
 		{"acknowledged credit is missing", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(4, false) }, counts{measure.Lost: 1}},
+		{"escrow is freed while the payee is present", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(0) }, counts{measure.Unbalanced: 1}},
 		{"already_final without credit", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(0, true) },
 			counts{measure.Lost: 1, measure.Unbalanced: 1}},
 		{"chain ID is issued again", func(f *fixture) { f.closeChain(); f.terms.Salt[0]++; f.book.RecordOpened(&f.terms) }, counts{measure.Lost: 1}},
