@@ -55,6 +55,42 @@ func TestStandbyChainsJoinAnEarlierFrame(t *testing.T) {
 	})
 }
 
+func TestCallOnceLaterWaitsForAnotherFrameOrTheExchangeInterval(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		viewer, _ := f.startStandbyPayers(0)
+		results := make(chan error, 1)
+		startCall := func() {
+			go func() { results <- viewer.CallOnceLater(t.Context(), &protocol.GetBalance{}, new(Balance)) }()
+			advanceTime(20 * time.Second)
+			f.requireFrames("downloader")
+		}
+		startCall()
+		viewer.FindPeers(4)
+		completeExchange()
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeGetBalance, protocol.TypeFindPeers})
+		testutil.RequireNoError(t, <-results)
+
+		startCall()
+		advanceTime(ExchangeInterval - 19*time.Second)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeGetBalance})
+		testutil.RequireNoError(t, <-results)
+	})
+}
+
+func TestLeavingTheSwarmWaitsBrieflyForAnotherFrame(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		viewer, _ := f.startStandbyPayers(0)
+		testutil.RequireNoError(t, viewer.Announce(Announce{Title: "title"}))
+		completeExchange()
+		f.takeFrames("downloader")
+		testutil.RequireNoError(t, viewer.Announce(Announce{}))
+		advanceTime(withdrawalDelay / 2)
+		f.requireFrames("downloader")
+		advanceTime(withdrawalDelay)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeAnnounce})
+	})
+}
+
 func TestRequestFundsOpensEveryStandbyChainWithinItsDelay(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		_, payers := f.startStandbyPayers(3)

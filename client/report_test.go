@@ -23,7 +23,7 @@ func TestReportIsSentWhileItsTitleIsAnnounced(t *testing.T) {
 		} {
 			client.Report(Report{OriginKiB: 1})
 			testutil.RequireNoError(t, client.Announce(Announce{Title: step.title}))
-			completeExchange()
+			advanceTime(2 * withdrawalDelay)
 			f.requireFrames("alice", step.expected)
 		}
 	})

@@ -10,6 +10,8 @@ import (
 const (
 	// announceDelay is the longest that a significant change waits for a frame.
 	announceDelay = 20 * time.Second
+	// withdrawalDelay lets a viewer that leaves its swarm in order to close say so in its last frame.
+	withdrawalDelay = time.Second
 	// positionTolerance is the error of the tracker's extrapolated position, in
 	// chunks, above which a change is significant.
 	positionTolerance = 64
@@ -46,7 +48,7 @@ func (a *timedAnnounce) extrapolatePosition(now time.Time) uint32 {
 }
 
 // Announce sets what the tracker knows of the viewer; the client fills in Nonce.
-// A new title is sent at once. A seek, a new rendition,
+// A new title is sent at once, and an empty one, which leaves the swarm, within 1 s. A seek, a new rendition,
 // or upload capacity that appears or ends, is sent within 20 s. Other changes
 // wait for the next frame, so frequent calls cost nothing.
 func (c *Client) Announce(announce Announce) error {
@@ -66,6 +68,8 @@ func (s *swarm) setAnnounce(announce Announce, now time.Time) {
 	s.announce, s.announceChanged = timedAnnounce{announce, now}, true
 	positionError := int64(announce.Position) - int64(published.extrapolatePosition(now))
 	switch {
+	case announce.Title == "" && published.Title != "":
+		s.announceDeadline = findEarliest(s.announceDeadline, now.Add(withdrawalDelay))
 	case announce.Title != published.Title:
 		s.announceDeadline = now
 	case announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,

@@ -67,7 +67,7 @@ func (p *Peer) isSearchingLocked(now time.Time) bool {
 func (p *Peer) restartPairingLocked() {
 	p.discovery.announcedAt, p.discovery.seeding = time.Time{}, false
 	if p.planner != nil {
-		p.planner.Restart(false)
+		p.planner.Restart()
 	}
 }
 

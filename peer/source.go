@@ -238,7 +238,7 @@ func (s *source) writeMessages(conn Conn) error {
 func (p *Peer) maintainSourcesLocked(now time.Time) {
 	bufferLow := p.trackBufferLocked(now)
 	if p.planner != nil && !p.canDownloadLocked() {
-		p.planner.Restart(false)
+		p.planner.Restart()
 	}
 	for _, s := range p.sources {
 		s.checkTimeoutLocked(now)

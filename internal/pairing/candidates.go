@@ -28,9 +28,9 @@ const (
 	trackerCandidateCount = 12
 	// searchTimeout bounds the wait for the tracker's reply.
 	searchTimeout = 2 * time.Second
-	// The interval between searches grows by half from minSearchInterval for as long as a slot
+	// The interval between searches doubles from minSearchInterval for as long as a slot
 	// is empty. Beyond maxSearchInterval, searches only join the periodic frame.
-	minSearchInterval = time.Second
+	minSearchInterval = 2 * time.Second
 	maxSearchInterval = 32 * time.Second
 	// refreshInterval is the time between the pairs that come from the tracker although
 	// neighbours suffice, so that no neighbourhood stays closed.
@@ -143,8 +143,8 @@ type trackerSearch struct {
 	searchedAt time.Time
 	interval   time.Duration
 	// lackedAt is when a slot last lacked a candidate.
-	lackedAt                 time.Time
-	isSearching, isRestarted bool
+	lackedAt    time.Time
+	isSearching bool
 	// chainCount is that of the pending search.
 	chainCount int
 	refreshAt  time.Time
@@ -163,7 +163,7 @@ func (t *trackerSearch) isPending(now time.Time) bool {
 }
 
 func (t *trackerSearch) restart() {
-	*t = trackerSearch{refreshAt: t.refreshAt, isPairDue: t.isPairDue, isRestarted: true}
+	*t = trackerSearch{refreshAt: t.refreshAt, isPairDue: t.isPairDue}
 }
 
 // search asks the tracker, at once if the back-off allows and otherwise with the next frame.
@@ -172,13 +172,13 @@ func (t *trackerSearch) search(service Service, chainCount int, now time.Time) {
 	if now.Sub(t.lackedAt) > maxSearchInterval {
 		t.interval = 0
 	}
-	t.lackedAt, t.isRestarted = now, false
+	t.lackedAt = now
 	switch {
 	case t.isPending(now):
 	case t.interval > maxSearchInterval:
 		service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
-		t.isSearching, t.searchedAt, t.interval = true, now, max(t.interval*3/2, minSearchInterval)
+		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, minSearchInterval)
 		t.chainCount = chainCount
 		service.FindAndFundPeers(trackerCandidateCount, chainCount)
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// slotFundingDelay lets the pairs that connect together share a frame, and
-	// reserveFundingDelay those that refill an empty reserve.
-	slotFundingDelay    = 50 * time.Millisecond
-	reserveFundingDelay = 2 * time.Second
+	// slotFundingDelay lets the pairs that connect together share a frame.
+	// reserveFundingDelay is how long an empty reserve waits for a frame that leaves anyway.
+	slotFundingDelay    = 20 * time.Millisecond
+	reserveFundingDelay = 20 * time.Second
 	// minReserveTokens is the available balance below which standby pairs would withhold
 	// funds from the slots.
 	minReserveTokens = 1024

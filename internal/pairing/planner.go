@@ -77,7 +77,6 @@ func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 		if pair.isConnected {
 			counts.connected++
 		} else if counts.connecting++; pair.isOverdue(now) {
-			pair.hasSlot = false
 			continue
 		}
 		total, funded := &counts.standby, &counts.fundedStandby
@@ -100,6 +99,10 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	p.demand = demand
 	p.introductions.candidates.dropExpired(now)
 	p.tracker.candidates.dropExpired(now)
+	for _, pair := range p.pairs {
+		// Another offer takes the slot of an overdue pair, which may still join the reserve.
+		pair.hasSlot = pair.hasSlot && !pair.isOverdue(now)
+	}
 	if demand.SlotCount == 0 {
 		return true
 	}
@@ -107,9 +110,6 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	counts := p.countPairs(now)
 	for counts.slots < demand.SlotCount && (p.promoteStandby() || canOpen && p.offerForSlot(counts, now)) {
 		counts = p.countPairs(now)
-	}
-	if canOpen && p.tracker.isRestarted {
-		p.search(now)
 	}
 	reserveSize := 0
 	if canReserve && counts.connected > 0 {
@@ -307,10 +307,10 @@ func (p *Planner) disconnectIf(condition func(*Pair) bool) {
 	}
 }
 
-// Restart follows a seek or a change of track. It forgets the candidates, ends the
-// standby pairs, and all others unless keepSlots. The next Update searches.
-func (p *Planner) Restart(keepSlots bool) {
-	p.disconnectIf(func(pair *Pair) bool { return !keepSlots || !pair.hasSlot })
+// Restart follows a seek or a change of track. It ends all pairs and forgets the candidates.
+// The next Update searches.
+func (p *Planner) Restart() {
+	p.disconnectIf(func(*Pair) bool { return true })
 	p.introductions, p.uselessCount, p.directCount = introductions{}, 0, 0
 	p.tracker.restart()
 }

@@ -25,6 +25,8 @@ const (
 	transportBits = 1
 	// maxUnreachable is the number of unreachable uploaders that a viewer remembers.
 	maxUnreachable = 16
+	// minEndsPerSecond keeps a pair's lifetime within the range of time.Duration.
+	minEndsPerSecond = 1e-6
 	// A nonpayer robs theftsPerMinute uploaders, after a burst of theftBurst.
 	theftsPerMinute, theftBurst = 30, 48
 )
@@ -166,13 +168,12 @@ func (v *viewer) announce(now time.Time) {
 	})
 }
 
-// Seek ends no slot's pair, since the workload's pair lifetime already includes seeks. It
-// costs a search and the reserve.
+// Seek ends all pairs, as in the shipped peer, so their first replacements go through the gateway.
 func (v *viewer) Seek(position uint32) {
 	v.post(func(now time.Time) {
 		v.position, v.positionAt, v.initialHeldCount = position, now, 0
 		v.announce(now)
-		v.planner.Restart(true)
+		v.planner.Restart()
 		v.updatePairs(now)
 	})
 }
@@ -231,8 +232,11 @@ func (v *viewer) beginPairing(now time.Time) {
 	*step = append(*step, v)
 }
 
+// drawReplacementTime leaves out the ends that seeks cause, which the workload's pair lifetime includes.
 func (v *viewer) drawReplacementTime(after time.Time) time.Time {
-	return after.Add((workload.Seconds(v.random.ExpFloat64()) * v.driver.Workload.Peering.MeanPairLifetime).Duration())
+	source := v.driver.Workload
+	endsPerSecond := 1/float64(source.Peering.MeanPairLifetime) - source.Viewers.SeeksPerHour/time.Hour.Seconds()
+	return after.Add(workload.Seconds(v.random.ExpFloat64() / max(endsPerSecond, minEndsPerSecond)).Duration())
 }
 
 func (v *viewer) tick(now time.Time) {
@@ -310,7 +314,7 @@ func (v *viewer) payDueChunks(now time.Time) {
 func (v *viewer) stop(isAbrupt bool, now time.Time) {
 	v.isStopped = true
 	v.swarm.removeUploader(v)
-	v.planner.Restart(false)
+	v.planner.Restart()
 	for _, upload := range slices.Clone(v.uploads) {
 		upload.close(now, isAbrupt)
 	}

@@ -39,6 +39,8 @@ const (
 	pairingPollInterval   = 250 * time.Millisecond
 	pairingTimeout        = 8 * time.Second
 	pairedFractionToBegin = 0.95
+	// remainingPairsDelay is the time in which viewers that have one uploader fill their other slots.
+	remainingPairsDelay = 2 * time.Second
 )
 
 // Options varies the peers and their network. The zero value is the default
@@ -228,7 +230,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return sleep.For(ctx, remainingPairsDelay)
 }
 
 // BeginRun implements harness.Driver.
