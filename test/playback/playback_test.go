@@ -144,7 +144,8 @@ func testSlowChunkIsCompletedAndPaid(t *testing.T, f *fixture) {
 func testUnfundedViewerPlaysFromTheOrigin(t *testing.T, f *fixture) {
 	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
 	downloader := f.startViewer(t, "downloader", viewerOptions{unfunded: true})
-	downloader.waitFor(0, "it offers a pair", func(s peer.Statistics) bool { return s.OfferCount > 0 })
+	// The refusal of its first chain carries the balance. If that arrives with the candidates, no offer follows.
+	downloader.waitFor(0, "it has requested a chain", func(peer.Statistics) bool { return downloader.Client().LastFunds().IsKnown })
 	if peerCount, uploaded := downloader.play(0, chunkCount), uploader.Statistics().UploadedBytes; peerCount != 0 || uploaded != 0 {
 		t.Errorf("%d chunks were played from the peer and %d bytes uploaded, expected none", peerCount, uploaded)
 	}
