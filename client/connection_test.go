@@ -237,7 +237,7 @@ func TestUnansweredRequestKeepsTheConnectionActive(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
 		f.takeFrames("alice")
-		f.setDialDelay(2 * replacementTimeout)
+		f.setDialDelay(2 * promptHandshakeTimeout)
 		f.setReplyDelay(5 * keepAliveInterval / 2)
 		requireBalanceRead(t, client)
 		advanceTime(10 * keepAliveInterval)

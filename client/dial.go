@@ -51,7 +51,11 @@ func (r *dialRound) dialGateway(ctx context.Context) error {
 // openLink sets and starts link, to the first of addresses or, if its host is silent, the second.
 func (r *dialRound) openLink(ctx context.Context, directory *Directory, addresses []string) (err error) {
 	opened := &link{directory: directory, minReplyTime: replyTimeout}
-	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], addresses[min(1, len(addresses)-1)], r.onAccepted)
+	var fallbackAddress string
+	if r.pacer.timeoutCount == 0 { // Otherwise the network may be congested.
+		fallbackAddress = addresses[min(1, len(addresses)-1)]
+	}
+	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], fallbackAddress, r.onAccepted)
 	if err != nil {
 		return err
 	}

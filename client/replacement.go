@@ -16,9 +16,10 @@ const (
 	suspicionDelay = 3 * time.Second
 	// maxHostSilence is the time without a TCP acknowledgement that starts it too.
 	maxHostSilence = 13 * time.Second
-	// replacementTimeout limits the attempt's TCP handshake or, if the Dialer does not show
-	// that, the whole attempt. A gateway that takes over many viewers is slow to do the rest.
-	replacementTimeout = time.Second
+	// promptHandshakeTimeout ends a TCP handshake before its first retransmission. A gateway
+	// that takes over many viewers is slow to do the rest, so only a Dialer that does not
+	// show that handshake has this limit on the whole attempt.
+	promptHandshakeTimeout = 900 * time.Millisecond
 )
 
 // hostMonitor is a Conn that can tell an idle gateway from a lost one.
@@ -79,7 +80,7 @@ func (n *connection) startDueReplacement(now time.Time) {
 	go func() {
 		ctx, cancel := context.WithTimeout(n.env.lifetime, connectTimeout)
 		defer cancel()
-		timer := time.AfterFunc(replacementTimeout, cancel)
+		timer := time.AfterFunc(promptHandshakeTimeout, cancel)
 		defer timer.Stop()
 		round.onAccepted = func() { timer.Stop() }
 		err := round.openLink(ctx, silent.directory, round.selectAddresses(silent.directory))

@@ -67,8 +67,8 @@ func TestIdleClientLeavesASilentHost(t *testing.T) {
 
 func TestCongestedLinkIsKeptAndCostsOneDial(t *testing.T) {
 	for _, delays := range []struct{ dial, reply time.Duration }{
-		{2 * replacementTimeout, replyTimeout - time.Second},
-		{replacementTimeout / 2, suspicionDelay + replacementTimeout/4},
+		{2 * promptHandshakeTimeout, replyTimeout - time.Second},
+		{promptHandshakeTimeout / 2, suspicionDelay + promptHandshakeTimeout/4},
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")

@@ -19,13 +19,19 @@ type dialResult struct {
 	err     error
 }
 
-// connectEither connects to address and, after fallbackDelay, also to fallbackAddress. It
+// connectEither connects to address and, after fallbackDelay, also to any fallbackAddress. It
 // returns the first connection, or the error of address. No TLS handshake is wasted.
 func (d *TLSDialer) connectEither(ctx context.Context, address, fallbackAddress string) dialResult {
+	if fallbackAddress == "" {
+		socket, err := d.connect(ctx, address)
+		return dialResult{socket, address, err}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fallbackResult := make(chan dialResult)
 	timer := time.AfterFunc(fallbackDelay, func() {
+		ctx, cancelFallback := context.WithTimeout(ctx, promptHandshakeTimeout)
+		defer cancelFallback()
 		destination := fallbackAddress
 		if fallbackAddress == address && d.DialTCP == nil {
 			destination = resolveLastAddress(ctx, address)
