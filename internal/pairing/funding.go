@@ -13,7 +13,7 @@ import (
 const (
 	// slotFundingDelay lets the pairs that connect together share a frame.
 	// reserveFundingDelay is how long an empty reserve waits for a frame that leaves anyway.
-	slotFundingDelay    = 20 * time.Millisecond
+	slotFundingDelay    = 5 * time.Millisecond
 	reserveFundingDelay = 20 * time.Second
 	// minReserveTokens is the available balance below which standby pairs would withhold
 	// funds from the slots.
