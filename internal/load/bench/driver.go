@@ -39,8 +39,6 @@ const (
 	// setUpStallTimeout ends the wait for the initial pairs if no more form. The
 	// shortfall then shows in the report's load fractions.
 	setUpStallTimeout = 5 * time.Second
-	// initialPairingTime is the time in which a viewer sends the frames of its first pairs and its reserve.
-	initialPairingTime = 5 * time.Second
 	// gcPercent makes a generator need about 4 GiB for each core (journal/generator-cost.md).
 	gcPercent = 100
 )
@@ -121,41 +119,29 @@ func (d *driver) WaitReady(ctx context.Context) error {
 	// Slots in swarms with too few uploaders stay empty.
 	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
 	limiter := rate.NewLimiter(min(maxSetUpRate, maxTotalSetUpRate/rate.Limit(d.PartCount)), maxSetUpRate/100)
-	pairingStart := time.Now()
-	for index, initial := range viewers {
+	phases := startPhaseSpreading(viewers)
+	defer phases.stop()
+	for _, initial := range viewers {
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
 		toleratedCount = max(toleratedCount, waitForDecrease(ctx, &d.unpairedCount, toleratedCount+maxPendingPairs))
-		exchangeAt := pairingStart.Add(client.ExchangeInterval * time.Duration(index) / time.Duration(len(viewers)))
-		initial.post(func(now time.Time) {
-			initial.beginPairing(now)
-			initial.alignExchange(exchangeAt, now)
-		})
+		initial.post(initial.beginPairing)
 	}
 	for _, loop := range d.loops {
 		loop.call(func(time.Time) {}) // The last beginPairing precedes this event.
 	}
 	waitForDecrease(ctx, &d.unpairedCount, toleratedCount)
-	// The viewers that paired first also send the run's first periodic frames. After one
-	// period, those carry redemptions and refills of the reserve at their steady rate.
+	phases.alignNextFrames()
+	// After one period, redemptions and refills of the reserve are at their steady rate.
 	// A short workload waits for at most a third of its duration.
-	if err := sleep.For(ctx, min(client.ExchangeInterval-time.Since(pairingStart), d.Workload.Duration.Duration()/3)); err != nil {
+	if err := sleep.For(ctx, min(client.ExchangeInterval-time.Since(phases.start), d.Workload.Duration.Duration()/3)); err != nil {
 		return err
 	}
 	for _, loop := range d.loops {
 		waitForDecrease(ctx, &loop.lag, int64(2*stepInterval))
 	}
 	return ctx.Err()
-}
-
-// alignExchange moves the periodic frames of an initial viewer, which begins to pair now, to
-// exchangeAt and whole periods after it. Viewers that pair together would otherwise send together.
-func (v *viewer) alignExchange(exchangeAt, now time.Time) {
-	for exchangeAt.Sub(now) < initialPairingTime {
-		exchangeAt = exchangeAt.Add(client.ExchangeInterval)
-	}
-	v.loop.runAfter(initialPairingTime, func(time.Time) { v.client.AdvanceExchange(exchangeAt) })
 }
 
 // waitForDecrease waits until gauge is at most limit, and returns 0. If gauge
