@@ -249,3 +249,11 @@ func (o *SnapshotOffer) Transcode(c *codec.Codec) {
 	c.Uint64(&o.Term)
 	o.Snapshot.Transcode(c)
 }
+
+// supersedes reports whether earlier is an append without entries that says nothing
+// beyond the append m. Dropping it also saves its response.
+func (m *raftMessage) supersedes(earlier Message) bool {
+	other, isRaft := earlier.(*raftMessage)
+	return isRaft && other.group == m.group && other.messageType == pb.MsgApp && len(other.entries) == 0 &&
+		other.epoch == m.epoch && other.to == m.to && other.term == m.term && other.index == m.index && other.commit <= m.commit
+}

@@ -52,3 +52,24 @@ func FuzzDecodeStateAndOffer(f *testing.F) {
 		}
 	})
 }
+
+func TestAppendSupersedesOnlyItsOwnEmptyPredecessor(t *testing.T) {
+	next := raftMessage{group: 1, messageType: pb.MsgApp, term: 2, index: 7, commit: 7, entries: []*pb.Entry{{}}}
+	for name, change := range map[string]func(*raftMessage){
+		"":        func(*raftMessage) {},
+		"entries": func(m *raftMessage) { m.entries = next.entries },
+		"type":    func(m *raftMessage) { m.messageType = pb.MsgHeartbeat },
+		"group":   func(m *raftMessage) { m.group++ },
+		"epoch":   func(m *raftMessage) { m.epoch++ },
+		"to":      func(m *raftMessage) { m.to++ },
+		"term":    func(m *raftMessage) { m.term-- },
+		"index":   func(m *raftMessage) { m.index-- },
+		"commit":  func(m *raftMessage) { m.commit++ },
+	} {
+		earlier := next
+		earlier.entries = nil
+		if change(&earlier); next.supersedes(&earlier) != (name == "") {
+			t.Errorf("supersedes = %t after a change of field %q", name != "", name)
+		}
+	}
+}

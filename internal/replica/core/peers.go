@@ -66,6 +66,9 @@ func (c *Core) isDead(id NodeID) bool {
 // Under load, the only frames are then appends and their acknowledgements.
 func (c *Core) send(to NodeID, message Message, deferrable bool) {
 	p := c.getPeer(to)
+	if HasEntries(message) {
+		p.outbox = slices.DeleteFunc(p.outbox, message.(*raftMessage).supersedes)
+	}
 	p.outbox = append(p.outbox, message)
 	p.flushDue = p.flushDue || !deferrable
 }
