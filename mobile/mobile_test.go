@@ -173,7 +173,7 @@ func TestMobile(t *testing.T) {
 }
 
 func (f *fixture) testJavaBinding(t *testing.T) {
-	const script = "../scripts/run-java-peer.sh"
+	const script, buildDirectory = "../scripts/run-java-peer.sh", "../bin/_java"
 	publishtest.RequireProgram(t, "javac")
 	if output, err := exec.CommandContext(t.Context(), script).CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", script, err, output)
@@ -181,7 +181,9 @@ func (f *fixture) testJavaBinding(t *testing.T) {
 	title, config := f.publishTitle(t, "java"), f.buildConfig(t, "uploader")
 	f.deposit(t, "uploader", payword.Cash)
 	f.deposit(t, "downloader", payword.Allowance)
-	uploader := startProcess(t, script, "gatewayUrl="+config.GatewayURL, "caFile="+f.getAuthorityPath(), "publisherKey="+config.PublisherKey,
+	// The script would build again, within the timeout for the peer's start.
+	uploader := startProcess(t, "java", "-Djava.library.path="+buildDirectory, "-cp", buildDirectory+"/classes", "JavaPeer",
+		"gatewayUrl="+config.GatewayURL, "caFile="+f.getAuthorityPath(), "publisherKey="+config.PublisherKey,
 		"account=uploader", "loginToken="+f.issueToken("uploader"), "directory="+t.TempDir(), "title=java", "titleUrl="+title.URL, "upload=true")
 	uploaderURL := uploader.status.Load().URL
 	uploader.requireReply(t, "balance", "cash 5000000")
