@@ -2,6 +2,7 @@ package history
 
 import (
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -9,28 +10,29 @@ import (
 type ClosedSegment struct {
 	Segment
 	// Erasures lists those up to the end of the segment.
-	Erasures []Erasure
-	segmentContent
-	// closingTotals has an element for each row of totals.
-	closingTotals []closingTotal
+	Erasures   []Erasure
+	accounts   []closedAccount
+	items      itemLog
+	deliveries []op.Delivery
 }
 
-type closingTotal struct {
-	account payword.AccountID
-	total   int64
+type closedAccount struct {
+	id           payword.AccountID
+	closingTotal int64
+	chains       ChainTotals
 }
 
-// readClosingTotalsLocked takes a few milliseconds for a day. Keeping the snapshot
-// instead would make Apply copy most of the shard.
-func (r *Recorder) readClosingTotalsLocked() []closingTotal {
-	snapshot := r.Ledger.Snapshot()
+// captureSegmentLocked reads the closing totals at once. Keeping the snapshot for
+// BuildRecords instead would make Apply copy most of the shard.
+func (r *Recorder) captureSegmentLocked() *ClosedSegment {
+	snapshot, active := r.Ledger.Snapshot(), r.totals.flush()
 	defer snapshot.Release()
-	totals := make([]closingTotal, len(r.totals.indexes))
-	for row, accountIndex := range r.totals.indexes {
-		account, balance := snapshot.ReadBalanceAt(accountIndex)
-		totals[row] = closingTotal{account, SumBalance(balance)}
+	accounts := make([]closedAccount, len(active.indexes))
+	for row, accountIndex := range active.indexes {
+		id, balance := snapshot.ReadBalanceAt(accountIndex)
+		accounts[row] = closedAccount{id, SumBalance(balance), active.chains[row]}
 	}
-	return totals
+	return &ClosedSegment{Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, items: r.items, deliveries: r.deliveries.Rows}
 }
 
 // HasReferences reports whether an item has a reference, and so may have a note.
@@ -45,19 +47,19 @@ func (s *ClosedSegment) HasReferences() bool {
 
 // BuildRecords returns the content of the segment's file, on any goroutine.
 func (s *ClosedSegment) BuildRecords() []Record {
-	records := make([]Record, len(s.closingTotals), len(s.closingTotals)+1)
+	records := make([]Record, len(s.accounts), len(s.accounts)+1)
 	rows := make(map[payword.AccountID]int, len(records))
-	for row, closing := range s.closingTotals {
-		records[row], rows[closing.account] = Record{Account: closing.account, ClosingTotal: closing.total, Chains: s.totals.chains[row]}, row
+	for row, account := range s.accounts {
+		records[row], rows[account.id] = Record{Account: account.id, ClosingTotal: account.closingTotal, Chains: account.chains}, row
 	}
 	for account, item := range s.items.listItems(selectAll) {
 		record := &records[rows[account]]
 		record.Items = append(record.Items, item)
 	}
 	if row, found := rows[deliveryAccount]; found {
-		records[row].Deliveries = s.deliveries.Rows
-	} else if len(s.deliveries.Rows) > 0 {
-		records = append(records, Record{Account: deliveryAccount, Deliveries: s.deliveries.Rows})
+		records[row].Deliveries = s.deliveries
+	} else if len(s.deliveries) > 0 {
+		records = append(records, Record{Account: deliveryAccount, Deliveries: s.deliveries})
 	}
 	return records
 }

@@ -181,7 +181,7 @@ func (r *Recorder) closeSegmentLocked() {
 		return
 	}
 	if r.OnClose != nil {
-		r.OnClose(&ClosedSegment{Segment: segment, Erasures: r.catalog.Erasures, segmentContent: r.segmentContent, closingTotals: r.readClosingTotalsLocked()})
+		r.OnClose(r.captureSegmentLocked())
 	}
 	r.catalog.Payments = addPayments(r.catalog.Payments, r.getOpenPaymentsLocked())
 	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))

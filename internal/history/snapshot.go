@@ -48,7 +48,8 @@ type trailer struct {
 func (r *Recorder) Snapshot() *Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	active := activeAccounts{r.totals.indexes, slices.Clone(r.totals.chains)} // indexes is append-only
+	active := r.totals.flush()
+	active.chains = slices.Clone(active.chains) // indexes is append-only
 	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, active, r.items, r.payments, slices.Clone(r.deliveries.Rows)}}
 }
 

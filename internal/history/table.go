@@ -16,13 +16,17 @@ type activeAccounts struct {
 // totalsTable sums the chain totals of the open segment. It is written for every
 // redemption and settlement, so it neither hashes nor compares account IDs.
 type totalsTable struct {
-	activeAccounts
+	rows activeAccounts
 	// rowNumbers maps the index of an account to its row plus 1, or to 0. It ends at the last active account.
 	rowNumbers []uint32
+	// newer and older are the last two batches, which are not in the rows yet. The row numbers of
+	// newer and the rows of older are being prefetched while the ledger produces the next batch.
+	newer, older []ledger.Activity
+	prefetchList prefetch.List
 }
 
 func newTotalsTable(active activeAccounts) totalsTable {
-	t := totalsTable{activeAccounts: active}
+	t := totalsTable{rows: active}
 	for row, accountIndex := range active.indexes {
 		t.setRowNumber(accountIndex, uint32(row+1))
 	}
@@ -44,34 +48,46 @@ func (t *totalsTable) setRowNumber(accountIndex, number uint32) {
 }
 
 func (t *totalsTable) addActivities(activities []ledger.Activity) {
-	var list prefetch.List
-	for index := range activities {
-		if accountIndex := activities[index].AccountIndex; int(accountIndex) < len(t.rowNumbers) {
-			prefetch.Add(&list, &t.rowNumbers[accountIndex])
-		}
-	}
-	list.Flush()
-	for index := range activities {
-		if number := t.getRowNumber(activities[index].AccountIndex); number != 0 {
-			prefetch.Add(&list, &t.chains[number-1].Paid)
-		}
-	}
-	list.Flush()
-	for index := range activities {
-		activity := &activities[index]
+	for index := range t.older {
+		activity := &t.older[index]
 		number := t.getRowNumber(activity.AccountIndex)
 		if number == 0 {
-			t.indexes, t.chains = append(t.indexes, activity.AccountIndex), append(t.chains, ChainTotals{})
-			number = uint32(len(t.chains))
-			t.setRowNumber(activity.AccountIndex, number)
+			number = t.appendRow(activity.AccountIndex)
 		}
-		t.chains[number-1].add(ChainTotals{Paid: activity.Paid, Refunded: activity.Refunded, Earned: activity.Earned, Fees: activity.Fees})
+		t.rows.chains[number-1].add(ChainTotals{Paid: activity.Paid, Refunded: activity.Refunded, Earned: activity.Earned, Fees: activity.Fees})
 	}
+	t.older, t.newer = t.newer, append(t.older[:0], activities...)
+	for index := range t.older {
+		if number := t.getRowNumber(t.older[index].AccountIndex); number != 0 {
+			prefetch.Add(&t.prefetchList, &t.rows.chains[number-1].Paid)
+		}
+	}
+	for index := range activities {
+		if accountIndex := activities[index].AccountIndex; int(accountIndex) < len(t.rowNumbers) {
+			prefetch.Add(&t.prefetchList, &t.rowNumbers[accountIndex])
+		}
+	}
+	t.prefetchList.Flush()
+}
+
+func (t *totalsTable) appendRow(accountIndex uint32) (number uint32) {
+	t.rows = activeAccounts{append(t.rows.indexes, accountIndex), append(t.rows.chains, ChainTotals{})}
+	number = uint32(len(t.rows.chains))
+	t.setRowNumber(accountIndex, number)
+	return number
+}
+
+// flush adds the pending batches to the rows, and returns the rows.
+func (t *totalsTable) flush() activeAccounts {
+	t.addActivities(nil)
+	t.addActivities(nil)
+	return t.rows
 }
 
 func (t *totalsTable) getTotals(accountIndex uint32) ChainTotals {
+	t.flush()
 	if number := t.getRowNumber(accountIndex); number != 0 {
-		return t.chains[number-1]
+		return t.rows.chains[number-1]
 	}
 	return ChainTotals{}
 }

@@ -5,8 +5,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// activityBatchSize keeps a batch within the first-level cache.
-const activityBatchSize = 256
+// activityBatchSize lets the observer prefetch for a whole batch.
+const activityBatchSize = prefetchWindow
 
 // Activity is the short form of an [Event], for an observer that only sums the
 // payments of each account. The amounts are 0 for an event that concerns no chain.

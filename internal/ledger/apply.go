@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -37,8 +35,9 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 	s.operator, s.recall = "", nil
 	s.prefetchCounterparts(len(s.entry.operations))
 	texts, operationIndex := s.entry.texts, uint32(0)
-	for operations := range slices.Chunk(s.entry.operations, prefetchWindow) {
-		s.prefetchOperations(operations)
+	for window := -prefetchLevelCount; window*prefetchWindow < len(s.entry.operations); window++ {
+		s.prefetchOperations(s.entry.operations, window)
+		operations := selectWindow(s.entry.operations, window)
 		s.discardedResults.reset()
 		outcomes := extendArena(&s.results.Operations, len(operations))
 		for index, operation := range operations {

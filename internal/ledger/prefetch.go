@@ -10,13 +10,17 @@ import (
 // An operation needs several dependent loads that miss the cache: an index slot
 // or a session, then the account; a chain block, then the chain. The functions
 // here request each level for several operations at once, so that the misses
-// overlap. They change no state. See journal/ledger-tables.md.
+// overlap, and one window ahead of the next level, so that they also overlap with
+// the execution of a window. They change no state. See journal/ledger-tables.md.
 
 const (
 	// prefetchWindow is the number of operations or items that are requested together.
-	prefetchWindow = 32
+	// Some processors drop the requests beyond about 24 cache lines.
+	prefetchWindow = 4
+	// prefetchLevelCount is the length of the longest run of dependent loads.
+	prefetchLevelCount = 3
 	// maxPrefetchedClaims bounds the claims of one window that are requested.
-	maxPrefetchedClaims = 4 * prefetchWindow
+	maxPrefetchedClaims = 128
 	// prefetchedTailLength is the number of elements that are requested at the end of a list.
 	prefetchedTailLength = 8
 	// prefetchedChainLead is the number of escrow records in a cache line, rounded up.
@@ -128,12 +132,52 @@ func (s *Shard) prefetchCounterparts(operationCount int) {
 	list.Flush()
 }
 
-func (s *Shard) prefetchOperations(operations []op.Operation) {
+// selectWindow returns window number of elements, which is empty if it is out of range.
+func selectWindow[Element any](elements []Element, number int) []Element {
+	if number < 0 || number*prefetchWindow >= len(elements) {
+		return nil
+	}
+	return elements[number*prefetchWindow : min((number+1)*prefetchWindow, len(elements))]
+}
+
+// windowState is what one level of requests for a window leaves for the next.
+type windowState struct {
+	hashes [prefetchWindow]uint32
+	marks  []chainLocation[uint16]
+	// sessionOwners lists the accounts whose sessions are found through the session index.
+	sessionOwners []uint32
+	// settledChains and settledRecords are the chains that the window settles.
+	settledChains  []chainLocation[escrowRecord]
+	settledRecords []*escrowRecord
+}
+
+// windowRing holds the states of the windows whose requests are in progress.
+type windowRing [prefetchLevelCount + 1]windowState
+
+func (r *windowRing) getState(number int) *windowState { return &r[uint(number)%uint(len(r))] }
+
+// prefetchOperations makes the requests for the windows after number, which must
+// count up from -prefetchLevelCount.
+func (s *Shard) prefetchOperations(operations []op.Operation, number int) {
+	ring := &s.operationWindows
+	if window := ring.getState(number + 1); selectWindow(operations, number+1) != nil {
+		s.prefetchPayers(window)
+		for _, accountIndex := range window.sessionOwners {
+			s.prefetchSession(&s.prefetchList, s.sessionIndex.heads[accountIndex]-1)
+			s.sessionNames.prefetchRow(&s.prefetchList, s.sessionIndex.heads[accountIndex]-1)
+		}
+	}
+	if selected := selectWindow(operations, number+2); selected != nil {
+		s.prefetchRows(selected, ring.getState(number+2))
+	}
+	s.prefetchIndexes(selectWindow(operations, number+3), ring.getState(number+3))
+	s.prefetchList.Flush()
+}
+
+// prefetchIndexes requests what locates the rows of operations: sessions, index slots and chain blocks.
+func (s *Shard) prefetchIndexes(operations []op.Operation, window *windowState) {
 	list := &s.prefetchList
-	var hashes [prefetchWindow]uint32
-	marks := make([]chainLocation[uint16], 0, maxPrefetchedClaims)
-	// localItems lists the final claims whose payers are on this shard, and so are settled at once.
-	localItems := make([]settlementItem, 0, prefetchWindow)
+	window.hashes, window.marks, window.settledChains = [prefetchWindow]uint32{}, window.marks[:0], window.settledChains[:0]
 	for index, operation := range operations {
 		switch o := operation.(type) {
 		case *op.Open:
@@ -145,15 +189,17 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 			s.claims.current.prefetchSlot(list, (*[16]byte)(&o.Reference))
 			continue
 		case *op.Redeem:
-			for claimIndex := range min(len(o.Claims), cap(marks)-len(marks)) {
+			for claimIndex := range min(len(o.Claims), maxPrefetchedClaims-len(window.marks)) {
 				claim := &o.Claims[claimIndex]
-				if claim.PayerShard == s.id && claim.Final && len(localItems) < cap(localItems) {
-					localItems = append(localItems, settlementItem{sequence: claim.Sequence})
+				if claim.PayerShard >= s.shardCount {
+					continue
 				}
-				if claim.PayerShard < s.shardCount {
-					if received := s.counterparts[claim.PayerShard].received; len(received) > 0 {
-						marks = append(marks, received[len(received)-1].marks.prefetchBlock(list, claim.Sequence))
-					}
+				counterpart := &s.counterparts[claim.PayerShard]
+				if received := counterpart.received; len(received) > 0 {
+					window.marks = append(window.marks, received[len(received)-1].marks.prefetchBlock(list, claim.Sequence))
+				}
+				if claim.PayerShard == s.id && claim.Final {
+					window.settledChains = append(window.settledChains, counterpart.currentIssued().chains.prefetchBlock(list, claim.Sequence))
 				}
 			}
 		case op.Referenced:
@@ -161,19 +207,19 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 			s.deposits.current.prefetchSlot(list, (*[16]byte)(&reference))
 		}
 		if key := operation.RoutingKey(); key != nil {
-			hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(key))
+			window.hashes[index] = s.accounts.prefetchSlot(list, (*[16]byte)(key))
 		}
 	}
-	list.Flush()
-	if len(localItems) > 0 {
-		s.prefetchItems(s.id, localItems)
-	}
-	// sessionOwners lists the accounts whose sessions are found through the session index.
-	sessionOwners := make([]uint32, 0, prefetchWindow)
+}
+
+// prefetchRows follows prefetchIndexes.
+func (s *Shard) prefetchRows(operations []op.Operation, window *windowState) {
+	list := &s.prefetchList
+	window.sessionOwners = window.sessionOwners[:0]
 	for index, operation := range operations {
 		accountIndex := uint32(math.MaxUint32)
-		if hashes[index] != 0 {
-			accountIndex = s.accounts.prefetchMatch(list, hashes[index])
+		if window.hashes[index] != 0 {
+			accountIndex = s.accounts.prefetchMatch(list, window.hashes[index])
 		}
 		open, isOpen := operation.(*op.Open)
 		if !isOpen {
@@ -181,8 +227,8 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 		}
 		if uint64(accountIndex) < uint64(len(s.sessionIndex.heads)) {
 			prefetch.Add(list, &s.sessionIndex.heads[accountIndex])
-			sessionOwners = append(sessionOwners, accountIndex)
-		} else if row := uint32(open.Session.Number); hashes[index] == 0 && row < s.sessions.rowCount {
+			window.sessionOwners = append(window.sessionOwners, accountIndex)
+		} else if row := uint32(open.Session.Number); window.hashes[index] == 0 && row < s.sessions.rowCount {
 			s.accounts.prefetchRow(list, s.sessions.readRow(row).accountIndex)
 		}
 		if len(open.Chains) > 0 && open.Chains[0].PayeeShard < s.shardCount {
@@ -190,35 +236,41 @@ func (s *Shard) prefetchOperations(operations []op.Operation) {
 			issued.chains.locateChain(issued.next + prefetchedChainLead).prefetchChain(list)
 		}
 	}
-	for _, mark := range marks {
+	for _, mark := range window.marks {
 		mark.prefetchChain(list)
 	}
-	list.Flush()
-	for _, accountIndex := range sessionOwners {
-		s.prefetchSession(list, s.sessionIndex.heads[accountIndex]-1)
-		s.sessionNames.prefetchRow(list, s.sessionIndex.heads[accountIndex]-1)
-	}
-	list.Flush()
+	s.prefetchSettledRecords(window)
 }
 
-// prefetchItems requests the chains that items from source close, and their payers.
-func (s *Shard) prefetchItems(source uint16, items []settlementItem) {
-	list := &s.prefetchList
-	var locations [prefetchWindow]chainLocation[escrowRecord]
-	var records [prefetchWindow]*escrowRecord
-	chains := &s.counterparts[source].currentIssued().chains
-	for index := range items {
-		locations[index] = chains.prefetchBlock(list, items[index].sequence)
-	}
-	list.Flush()
-	for index := range items {
-		records[index] = locations[index].prefetchChain(list)
-	}
-	list.Flush()
-	for _, record := range records[:len(items)] {
-		if record != nil {
-			s.accounts.prefetchRow(list, record.payerIndex)
+func (s *Shard) prefetchSettledRecords(window *windowState) {
+	window.settledRecords = window.settledRecords[:0]
+	for _, location := range window.settledChains {
+		if record := location.prefetchChain(&s.prefetchList); record != nil {
+			window.settledRecords = append(window.settledRecords, record)
 		}
 	}
-	list.Flush()
+}
+
+// prefetchPayers follows prefetchSettledRecords. A record may have moved since, which wastes a request.
+func (s *Shard) prefetchPayers(window *windowState) {
+	for _, record := range window.settledRecords {
+		s.accounts.prefetchRow(&s.prefetchList, record.payerIndex)
+	}
+}
+
+// prefetchItems is prefetchOperations for the settlement items from source.
+func (s *Shard) prefetchItems(source uint16, items []settlementItem, number int) {
+	ring, chains := &s.itemWindows, &s.counterparts[source].currentIssued().chains
+	if number+1 >= 0 {
+		s.prefetchPayers(ring.getState(number + 1))
+	}
+	if number+2 >= 0 {
+		s.prefetchSettledRecords(ring.getState(number + 2))
+	}
+	window := ring.getState(number + 3)
+	window.settledChains = window.settledChains[:0]
+	for _, item := range selectWindow(items, number+3) {
+		window.settledChains = append(window.settledChains, chains.prefetchBlock(&s.prefetchList, item.sequence))
+	}
+	s.prefetchList.Flush()
 }

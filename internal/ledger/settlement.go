@@ -168,8 +168,10 @@ func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Co
 		// if one of the two shards has lost state.
 		cursor.Offset = max(cursor.Offset, message.oldestOffset)
 		if appliedCount := cursor.Offset - message.start.Offset; appliedCount < uint64(len(message.items)) {
-			for items := range slices.Chunk(message.items[appliedCount:], prefetchWindow) {
-				s.prefetchItems(message.source, items)
+			newItems := message.items[appliedCount:]
+			for window := -prefetchLevelCount; window*prefetchWindow < len(newItems); window++ {
+				s.prefetchItems(message.source, newItems, window)
+				items := selectWindow(newItems, window)
 				for index := range items {
 					s.applyItem(message.source, &items[index])
 				}

@@ -44,13 +44,14 @@ type scratch struct {
 	operator string
 	text     []byte
 	// recall is the last one of the entry.
-	recall           *op.Recall
-	message          settlementMessage
-	discardedResults Results
-	event            Event
-	prefetchList     prefetch.List
-	activityCount    int
-	activities       [activityBatchSize]Activity
+	recall                        *op.Recall
+	message                       settlementMessage
+	discardedResults              Results
+	event                         Event
+	prefetchList                  prefetch.List
+	operationWindows, itemWindows windowRing
+	activityCount                 int
+	activities                    [activityBatchSize]Activity
 }
 
 // scratchPool is shared by the shards of a process, so that a scratch is likely to be cached.
