@@ -18,9 +18,23 @@ type AccountID [16]byte
 // DeriveAccountID returns the ID of a login subject. The cluster's accountKey
 // keeps peers from testing guesses of the subject behind an ID.
 func DeriveAccountID(accountKey []byte, subject string) AccountID {
+	return NewAccountIDDeriver(accountKey)(subject)
+}
+
+// NewAccountIDDeriver returns [DeriveAccountID] for one accountKey, which is faster
+// for many subjects. The function is not safe for concurrent use.
+func NewAccountIDDeriver(accountKey []byte) func(subject string) AccountID {
 	mac := hmac.New(sha256.New, accountKey)
-	mac.Write([]byte(subject))
-	return AccountID(mac.Sum(nil))
+	var buffer []byte
+	return func(subject string) AccountID {
+		if buffer != nil {
+			mac.Reset()
+		}
+		buffer = append(buffer[:0], subject...)
+		mac.Write(buffer)
+		buffer = mac.Sum(buffer[:0])
+		return AccountID(buffer)
+	}
 }
 
 // Shard returns the account's home shard among shardCount shards.

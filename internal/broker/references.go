@@ -99,8 +99,10 @@ func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Reca
 		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.id, s.id)
 		return answer
 	}
-	for _, key := range query.Keys {
-		answer.Result = append(answer.Result, &op.Recall{Key: key})
+	recalls := make([]op.Recall, len(query.Keys))
+	answer.Result = make([]*op.Recall, len(recalls))
+	for index, key := range query.Keys {
+		recalls[index].Key, answer.Result[index] = key, &recalls[index]
 	}
 	if err := s.references.Recall(answer.Result); err != nil {
 		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.id, err)

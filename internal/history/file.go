@@ -23,6 +23,8 @@ const (
 	checksumSize     = 8
 	offsetSize       = 8
 	recordsPerBucket = 64
+	// typicalRecordSize is that of a record with one deposit.
+	typicalRecordSize = 128
 )
 
 var headerSize = len(codec.Append(nil, new(fileHeader))) + checksumSize
@@ -69,7 +71,7 @@ func EncodeFile(segment Segment, records []Record) []byte {
 		bucket := &buckets[header.findBucket(records[index].Account)]
 		*bucket = append(*bucket, &records[index])
 	}
-	data := append(appendChecksum(codec.Append(nil, &header), 0, 0), make([]byte, offsetSize*(len(buckets)+1))...)
+	data := append(appendChecksum(codec.Append(make([]byte, 0, len(records)*typicalRecordSize), &header), 0, 0), make([]byte, offsetSize*(len(buckets)+1))...)
 	setOffset := func(index int) { binary.LittleEndian.PutUint64(data[headerSize+offsetSize*index:], uint64(len(data))) }
 	for index, bucket := range buckets {
 		setOffset(index)

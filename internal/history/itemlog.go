@@ -36,12 +36,13 @@ func selectAll(payword.AccountID) bool { return true }
 // listItems yields the items of the accounts that isSelected accepts, in order. Notes alias the log.
 func (l itemLog) listItems(isSelected func(payword.AccountID) bool) iter.Seq2[payword.AccountID, Item] {
 	return func(yield func(payword.AccountID, Item) bool) {
+		// Decoding into the previous item shares its kind and operator if they are equal.
+		var item Item
 		for c := codec.NewDecoder(l.data); len(c.Buffer()) > 0; {
 			var account payword.AccountID
 			var encoded []byte
 			c.Array(account[:])
 			if c.Bytes("item", &encoded, math.MaxInt32); isSelected(account) {
-				var item Item
 				decoder := codec.NewDecoder(encoded)
 				if item.transcode(&decoder); !yield(account, item) {
 					return

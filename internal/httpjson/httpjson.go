@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -46,7 +48,7 @@ func ReadStrictBody(request *http.Request, limit int64, value any) *protocol.Err
 		err = checkStrictly(data, reflect.TypeOf(value))
 	}
 	if err == nil {
-		err = json.Unmarshal(data, value)
+		err = jsonv1.Unmarshal(data, value)
 	}
 	return classifyBodyError(err, limit)
 }

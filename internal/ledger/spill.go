@@ -146,7 +146,8 @@ func (s *Shard) spillIfFull() {
 func (t *referenceTable[Value]) spill(s *Shard, name op.ReferenceTable) {
 	const pagesPerFile = 2 * SpillRowCount / rowsPerPage
 	for first := 0; first < len(t.current.pages); first += pagesPerFile {
-		file := []byte{byte(name)}
+		pageSize := len(codec.ViewBytes(t.current.pages[first].rows))
+		file := append(make([]byte, 0, 1+pageSize*min(pagesPerFile, len(t.current.pages)-first)), byte(name))
 		for index := first; index < min(first+pagesPerFile, len(t.current.pages)); index++ {
 			file = append(file, codec.ViewBytes(t.current.pages[index].rows[:t.current.countRowsInPage(index)])...)
 		}

@@ -2,10 +2,12 @@ package references
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,17 +26,13 @@ import (
 )
 
 const (
-	// An index takes little more memory than cacheSize, whatever it holds. Pebble subtracts the
-	// memory tables from it, and the rest holds the filters of about 40 million deposits.
+	// An index takes little more memory than cacheSize, whatever it holds. That is
+	// enough for the filters of about 40 million deposits.
 	cacheSize    = 128 << 20
-	memTableSize = 8 << 20
 	maxOpenFiles = 256
 
 	// filterPolicy spares 99% of the lookups of a new reference a block read in each level.
 	filterPolicy = bloom.FilterPolicy(10)
-
-	// minIngestedSpillCount is the backlog from which spills bypass the memory table and its compactions.
-	minIngestedSpillCount = 6
 )
 
 // Index maps the references of all shards of a broker to their latest spilled rows.
@@ -86,7 +84,7 @@ func (x *Index) open() (err error) {
 		return err
 	}
 	options := &pebble.Options{
-		CacheSize: cacheSize, MemTableSize: memTableSize, MaxOpenFiles: maxOpenFiles, DisableWAL: true,
+		CacheSize: cacheSize, MaxOpenFiles: maxOpenFiles, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{pebble.DefaultLogger, x.logger},
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { x.isDamaged.Store(true) }},
 	}
@@ -139,6 +137,9 @@ func compareKeys(a, b op.ReferenceKey) int {
 	if a.Table != b.Table {
 		return int(a.Table) - int(b.Table)
 	}
+	if order := cmp.Compare(binary.BigEndian.Uint64(a.Reference[:]), binary.BigEndian.Uint64(b.Reference[:])); order != 0 {
+		return order
+	}
 	return bytes.Compare(a.Reference[:], b.Reference[:])
 }
 
@@ -185,40 +186,51 @@ type row struct {
 	value []byte
 }
 
-// sortRows returns the latest row of each key in files, in which a lost spill is nil.
-func sortRows(files [][]byte) []row {
-	// A counting sort by the table and the first byte keeps each comparison sort within the cache.
-	var partitions [3][256][]row
-	for _, file := range slices.Backward(files) {
-		if file != nil {
+// listLatestFirst yields the rows of files, in which a lost spill is nil, from the last file to the first.
+func listLatestFirst(files [][]byte) iter.Seq2[op.ReferenceKey, []byte] {
+	return func(yield func(op.ReferenceKey, []byte) bool) {
+		for _, file := range slices.Backward(files) {
+			if file == nil {
+				continue
+			}
 			for key, value := range ledger.ListSpilledRows(file) {
-				partition := &partitions[key.Table][key.Reference[0]]
-				*partition = append(*partition, row{key, value})
+				if !yield(key, value) {
+					return
+				}
 			}
 		}
 	}
-	var rows []row
-	for table := range partitions {
-		for _, partition := range partitions[table] {
-			slices.SortStableFunc(partition, func(a, b row) int { return compareKeys(a.key, b.key) })
-			rows = append(rows, slices.CompactFunc(partition, func(a, b row) bool { return a.key == b.key })...)
-		}
+}
+
+// sortRows returns the latest row of each key in files.
+func sortRows(files [][]byte) []row {
+	// A counting sort by the table and the first 12 bits leaves little to the comparison sort.
+	const partitionBits = 12
+	findPartition := func(key op.ReferenceKey) int {
+		return int(key.Table)<<partitionBits | int(binary.BigEndian.Uint16(key.Reference[:])>>(16-partitionBits))
 	}
-	return rows
+	sizes, rowCount := make([]int, int(op.TableClaims+1)<<partitionBits), 0
+	for key := range listLatestFirst(files) {
+		sizes[findPartition(key)]++
+		rowCount++
+	}
+	rows, partitions, start := make([]row, rowCount), make([][]row, len(sizes)), 0
+	for index, size := range sizes {
+		partitions[index], start = rows[start:start], start+size
+	}
+	for key, value := range listLatestFirst(files) {
+		partition := &partitions[findPartition(key)]
+		*partition = append(*partition, row{key, value})
+	}
+	for _, partition := range partitions {
+		slices.SortStableFunc(partition, func(a, b row) int { return compareKeys(a.key, b.key) })
+	}
+	return slices.CompactFunc(rows, func(a, b row) bool { return a.key == b.key })
 }
 
 // addSpills atomically adds files, which lead from previous to next, if the shard's progress is still previous.
 func (x *Index) addSpills(shard uint16, previous, next progress, files [][]byte) error {
 	rows := sortRows(files)
-	writeRows := func(set func(key, value []byte) error) error {
-		key := buildShardKey(shard)
-		err := set(key, next.encode())
-		for index := 0; index < len(rows) && err == nil; index++ {
-			key = appendRowKey(key[:0], shard, rows[index].key)
-			err = set(key, rows[index].value)
-		}
-		return err
-	}
 	return x.useDatabase(func(database *pebble.DB) error {
 		// The database may have been deleted since the caller read previous.
 		value, closer, err := database.Get(buildShardKey(shard))
@@ -228,26 +240,25 @@ func (x *Index) addSpills(shard uint16, previous, next progress, files [][]byte)
 		if previous.spillCount > 0 && !bytes.Equal(value, previous.encode()) {
 			return errors.Join(err, fmt.Errorf("the index of shard %d no longer ends at spill %d", shard, previous.spillCount))
 		}
-		if len(files) >= minIngestedSpillCount {
-			return x.ingestTable(database, shard, writeRows)
-		}
-		batch := database.NewBatch()
-		defer batch.Close()
-		if err := writeRows(func(key, value []byte) error { return batch.Set(key, value, nil) }); err != nil {
-			return err
-		}
-		return batch.Commit(pebble.NoSync)
+		return x.ingestRows(database, shard, next, rows)
 	})
 }
 
-func (x *Index) ingestTable(database *pebble.DB, shard uint16, writeRows func(set func(key, value []byte) error) error) error {
+// ingestRows adds the sorted rows as one table, which bypasses the memory table.
+func (x *Index) ingestRows(database *pebble.DB, shard uint16, next progress, rows []row) error {
 	path := filepath.Join(x.directory, fmt.Sprintf("shard-%04d.ingest", shard))
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat(), Compression: sstable.NoCompression, FilterPolicy: filterPolicy})
-	if err := errors.Join(writeRows(writer.Set), writer.Close()); err != nil {
+	key := buildShardKey(shard)
+	err = writer.Set(key, next.encode())
+	for index := 0; index < len(rows) && err == nil; index++ {
+		key = appendRowKey(key[:0], shard, rows[index].key)
+		err = writer.Set(key, rows[index].value)
+	}
+	if err := errors.Join(err, writer.Close()); err != nil {
 		return err
 	}
 	return database.Ingest(context.Background(), []string{path})

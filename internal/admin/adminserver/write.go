@@ -26,11 +26,11 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 		if failure = cmp.Or(failure, checkItems(items, admin.Write.Validate)); failure != nil {
 			return nil, failure
 		}
-		writes := make([]pendingWrite, len(items))
+		writes, deriveAccountID := make([]pendingWrite, len(items)), payword.NewAccountIDDeriver(s.accountKey)
 		for index, item := range items {
 			write := &writes[index]
 			write.subject = item.Subject()
-			write.Operation, write.note = item.BuildOperation(payword.DeriveAccountID(s.accountKey, item.Subject()))
+			write.Operation, write.note = item.BuildOperation(deriveAccountID(write.subject))
 			if write.Operator = log.actor; write.note != (op.Note{}) {
 				write.Note = codec.Append(nil, &write.note)
 			}
@@ -79,8 +79,7 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
-	var accepted []shardRequest
-	var indexes []int
+	accepted, indexes := make([]shardRequest, 0, len(writes)), make([]int, 0, len(writes))
 	for index := range writes {
 		if results[index].Code == protocol.CodeOK {
 			accepted, indexes = append(accepted, s.routeRequest(&writes[index].Request)), append(indexes, index)
@@ -105,8 +104,7 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 // shard, so that no reference serves two accounts. It sets the code of the writes
 // whose claim is refused.
 func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, results []admin.Result) *protocol.Error {
-	var claims []shardRequest
-	var indexes []int
+	claims, indexes := make([]shardRequest, 0, len(writes)), make([]int, 0, len(writes))
 	for index := range writes {
 		referenced, isReferenced := writes[index].Operation.(op.Referenced)
 		if !isReferenced {
