@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 const (
@@ -35,9 +34,11 @@ const maxDecimalDigitCount = 10
 
 // checkReferenceIsStable refuses a reference whose rewritten form admin.ListCanonicalForms
 // cannot predict, since the ledger would take that form for a new reference.
-func checkReferenceIsStable(reference string) error {
-	// Most references start with a word, and this match takes a fraction of the time of the others.
-	if first, _ := utf8.DecodeRuneInString(reference); unicode.IsLetter(first) && !monthPrefix.MatchString(reference) {
+func (l *layout) checkReferenceIsStable(reference string) error {
+	// Most references start with the same word as the previous one, which spares all matching.
+	word := strings.TrimSuffix(reference, strings.TrimLeftFunc(reference, unicode.IsLetter))
+	if word != "" && (word == l.stableWord || !monthPrefix.MatchString(word)) {
+		l.stableWord = word
 		return nil
 	}
 	var kind string

@@ -54,6 +54,8 @@ type layout struct {
 	fieldCount int
 	delimiter  rune
 	options    Options
+	// stableWord is the last first word of a reference that cannot start a date.
+	stableWord string
 }
 
 func normalizeNames(header []string) (names []string) {
@@ -149,7 +151,7 @@ func (l *layout) parseDeposit(fields []string) (deposit admin.Deposit, err error
 		}
 	}
 	deposit.Account, deposit.Reference = l.getField(fields, accountColumn), l.getField(fields, referenceColumn)
-	if err := checkReferenceIsStable(deposit.Reference); err != nil {
+	if err := l.checkReferenceIsStable(deposit.Reference); err != nil {
 		return deposit, err
 	}
 	if deposit.Amount, err = ParseAmount(l.getField(fields, amountColumn)); err != nil {
