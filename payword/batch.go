@@ -2,6 +2,7 @@ package payword
 
 import (
 	"crypto/subtle"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/multisha"
@@ -128,12 +129,17 @@ func (a *BatchAuthenticator) TagCommitments(commitments []Commitment) {
 	}
 }
 
+// checksPerPass keeps the hash inputs of CheckRedemptions within the cache.
+const checksPerPass = 256
+
 // CheckRedemptions sets the results of checks. It hashes no token of a
 // redemption whose tag is invalid.
 func (a *BatchAuthenticator) CheckRedemptions(checks []Check) {
-	a.checkTags(checks)
-	a.checkTokens(checks)
-	a.issueReceipts(checks)
+	for chunk := range slices.Chunk(checks, checksPerPass) {
+		a.checkTags(chunk)
+		a.checkTokens(chunk)
+		a.issueReceipts(chunk)
+	}
 }
 
 func (a *BatchAuthenticator) checkTags(checks []Check) {

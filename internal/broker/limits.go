@@ -21,6 +21,9 @@ const (
 // accountLimits holds each account's budget of CPU time and of log space. Each
 // broker counts for the shards that it serves.
 type accountLimits struct {
+	// slots is guarded by mutex. It comes first, so that each slot is one cache line.
+	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites rateSlot }
+
 	seed  maphash.Seed
 	start time.Time
 	// unpaidWrites counts the operations that enter the log without crediting a token or closing a chain.
@@ -29,7 +32,6 @@ type accountLimits struct {
 	// mutex is taken once for a whole proposal. Atomic stores instead would
 	// serialize the cache misses.
 	mutex sync.Mutex
-	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites rateSlot }
 }
 
 func newAccountLimits(settings config.BrokerSettings) *accountLimits {

@@ -1,13 +1,11 @@
 package broker
 
 import (
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/wire"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -16,26 +14,21 @@ import (
 func (w *worker) buildReplies(proposals []*proposal) {
 	for _, p := range proposals {
 		if p.code == protocol.CodeOK {
-			w.collectCommitments(p)
+			w.collectGrants(p)
 		}
-	}
-	for _, work := range w.keyWork {
-		work.authenticator.DeriveSalts(work.commitments, work.saltSources)
-		work.authenticator.TagCommitments(work.commitments)
-		payword.SignCommitments(work.key.SigningKey, work.commitments)
 	}
 	w.counts = requestCounts{}
 	for _, p := range proposals {
 		w.queueReplies(p)
 	}
 	for _, work := range w.keyWork {
-		work.commitments, work.saltSources, work.sentCount = work.commitments[:0], work.saltSources[:0], 0
+		work.grants, work.sentCount = work.grants[:0], 0
 	}
 	w.broker.metrics.addCounts(&w.counts)
 }
 
-// collectCommitments builds an unsigned commitment for each chain that p escrowed.
-func (w *worker) collectCommitments(p *proposal) {
+// collectGrants lists the chains that p escrowed, for takeCommitment.
+func (w *worker) collectGrants(p *proposal) {
 	for index := range p.requests {
 		r := &p.requests[index]
 		if r.definition != openDefinition || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
@@ -48,18 +41,8 @@ func (w *worker) collectCommitments(p *proposal) {
 			continue
 		}
 		for position := range result.Grants {
-			grant, chain := &result.Grants[position], &p.chains[int(r.first)+position]
-			if grant.Code != protocol.CodeOK {
-				continue
-			}
-			// Extending the slice, unlike append, keeps the capacity of Proof.
-			work.commitments = slices.Grow(work.commitments, 1)[:len(work.commitments)+1]
-			commitment := &work.commitments[len(work.commitments)-1]
-			work.saltSources = append(work.saltSources, payword.SaltSource{Session: r.session, Sequence: r.sequence, Position: uint8(position)})
-			commitment.Anchor = payword.Anchor{Token: chain.Root}
-			commitment.Terms = payword.Terms{
-				Chain: grant.Chain, Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
-				Payer: r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
+			if result.Grants[position].Code == protocol.CodeOK {
+				work.grants = append(work.grants, grantLocation{p, int32(index), int32(position)})
 			}
 		}
 	}

@@ -37,15 +37,14 @@ func proposeOpen(p *proposal, r *request) {
 	})
 }
 
-// encodeOpened takes commitments in the order in which collectCommitments built them.
+// encodeOpened takes commitments in the order in which collectGrants listed them.
 func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
 	work := w.findKeyWork(result.Tariff.KeyID)
 	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
 	for position := range result.Grants {
 		opened := &w.opened.Results[position]
 		if opened.Code = result.Grants[position].Code; opened.Code == protocol.CodeOK {
-			opened.Commitment = work.commitments[work.sentCount]
-			work.sentCount++
+			opened.Commitment = *work.takeCommitment()
 		}
 		w.counts.chains[opened.Code]++
 	}

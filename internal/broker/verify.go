@@ -30,11 +30,12 @@ type keyWork struct {
 	// origins[i] says where checks[i] came from.
 	origins []checkOrigin
 
-	commitments []payword.Commitment
-	// saltSources[i] belongs to commitments[i].
-	saltSources []payword.SaltSource
-	// sentCount counts the commitments that replies have used.
+	// grants lists the chains to sign, in the order of their replies, which have used sentCount of them.
+	grants    []grantLocation
 	sentCount int
+	// signedBatches holds the last two batches, because one reply can span both.
+	signedBatches [2][commitmentsPerSignature]payword.Commitment
+	saltSources   [commitmentsPerSignature]payword.SaltSource
 }
 
 type checkOrigin struct {

@@ -1,0 +1,44 @@
+package broker
+
+import "github.com/novellastream/chunkpay/payword"
+
+// commitmentsPerSignature is the most that payword.SignCommitments covers with one signature.
+const commitmentsPerSignature = 128
+
+// grantLocation identifies a chain that an open of a proposal has escrowed.
+type grantLocation struct {
+	proposal               *proposal
+	requestIndex, position int32
+}
+
+// takeCommitment returns the signed commitment of the next grant. It stays valid for
+// commitmentsPerSignature further calls. Signing each batch just before its replies
+// are encoded keeps the commitments and their proofs in the cache.
+func (k *keyWork) takeCommitment() *payword.Commitment {
+	batch, offset := &k.signedBatches[k.sentCount/commitmentsPerSignature%len(k.signedBatches)], k.sentCount%commitmentsPerSignature
+	if offset == 0 {
+		grants := k.grants[k.sentCount:min(k.sentCount+commitmentsPerSignature, len(k.grants))]
+		k.signGrants(grants, batch[:len(grants)])
+	}
+	k.sentCount++
+	return &batch[offset]
+}
+
+// signGrants overwrites commitments[i] with that of grants[i], and reuses its proof's memory.
+func (k *keyWork) signGrants(grants []grantLocation, commitments []payword.Commitment) {
+	for index, location := range grants {
+		p := location.proposal
+		r := &p.requests[location.requestIndex]
+		result, chain := &p.results.Operations[r.operation], &p.chains[r.first+location.position]
+		grant := &result.Grants[location.position]
+		k.saltSources[index] = payword.SaltSource{Session: r.session, Sequence: r.sequence, Position: uint8(location.position)}
+		commitments[index].Anchor = payword.Anchor{Token: chain.Root}
+		commitments[index].Terms = payword.Terms{
+			Chain: grant.Chain, Length: grant.Length, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Class: grant.Class,
+			Payer: r.account, Payee: chain.Payee, KeyID: result.Tariff.KeyID,
+		}
+	}
+	k.authenticator.DeriveSalts(commitments, k.saltSources[:len(grants)])
+	k.authenticator.TagCommitments(commitments)
+	payword.SignCommitments(k.key.SigningKey, commitments)
+}
