@@ -6,8 +6,10 @@ import { findSkipReason, launchBrowser } from "./browser.js";
 import { CHUNK_BYTES, waitUntil } from "./cluster.js";
 import {
   ADD_CLONE,
+  awaitSteering,
   formatCloneManifest,
   insertAdvert,
+  isSecondHost,
   rewriteUris,
   signUris,
   startAdvertServer,
@@ -149,7 +151,7 @@ describe(
       const intercept = ({ path, host }) =>
         isVideoSegment(path, ALTERED_SEGMENT) &&
         (host.startsWith("localhost") ? { alter: flipLastBit } : { status: 404 });
-      await expectRefusal(await openViewer(t, { title: "cloned" }, intercept));
+      await expectRefusal(await openViewer(t, { title: "cloned" }, awaitSteering(isSecondHost, intercept)));
     });
 
     for (const [name, code] of [
@@ -166,7 +168,8 @@ describe(
             alter: isVideoSegment(path, ALTERED_SEGMENT) && flipLastBit,
           };
         };
-        await waitForError(await openViewer(t, { title: "cloned" }, intercept), code);
+        const isSteered = ({ path }) => path.startsWith("/other/");
+        await waitForError(await openViewer(t, { title: "cloned" }, awaitSteering(isSteered, intercept)), code);
       });
     }
 

@@ -6,7 +6,15 @@ import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
-import { ADD_CLONE, addSecondCdn, insertAdvert, signUris, startAdvertServer } from "./site/chains.js";
+import {
+  ADD_CLONE,
+  addSecondCdn,
+  awaitSteering,
+  insertAdvert,
+  isSecondHost,
+  signUris,
+  startAdvertServer,
+} from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
 import { CLEAR_KEY, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
 
@@ -165,7 +173,11 @@ const CASES = {
           : path.endsWith(".m3u8") && { status: 302, headers: { Location: path.replace("/simple", otherUrl) } };
     },
   },
-  "steering to a clone of the pathway": { title: "cloned", check: expectSecondCdn },
+  "steering to a clone of the pathway": {
+    title: "cloned",
+    prepare: ({ cdn }) => (cdn.intercept = awaitSteering(isSecondHost)),
+    check: expectSecondCdn,
+  },
   "steering to a second CDN with absolute URIs": {
     players: ALL_PLAYERS,
     async prepare({ account, cdn, config }, { site }) {
@@ -174,7 +186,7 @@ const CASES = {
       });
       config.url = config.url.replace("simple", account);
       if (config.options) config.options.title = account;
-      cdn.intercept = ({ path }) => ({ path: path.replace("/second/", `/${account}/`) });
+      cdn.intercept = awaitSteering(isSecondHost, ({ path }) => ({ path: path.replace("/second/", `/${account}/`) }));
     },
     check: expectSecondCdn,
   },

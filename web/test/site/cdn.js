@@ -26,7 +26,7 @@ export class Cdn {
   bitsPerSecond = Infinity;
   latencyMs = 0;
   /**
-   * Receives `{ url, path, host, headers }`, and may return any of: `status` and `headers` to reply with; the `path`
+   * Receives `{ url, path, host, headers }`, and may resolve to any of: `status` and `headers` to reply with; the `path`
    * to serve; the `body` to serve; `alter`, which maps the file's bytes; `ignoresRange`; `maxRangeBytes`; `isReset`.
    */
   intercept = () => undefined;
@@ -53,7 +53,7 @@ export class Cdn {
     if (method === "OPTIONS") return response.writeHead(204).end();
     const request = { url, path: url.split("?")[0], host: headers.host, headers };
     this.requests.push(request);
-    const plan = this.intercept(request) ?? {};
+    const plan = (await this.intercept(request)) ?? {};
     if (plan.isReset) return response.destroy();
     if (this.latencyMs > 0) await sleep(this.latencyMs);
     const path = plan.path ?? request.path;

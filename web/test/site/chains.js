@@ -37,6 +37,22 @@ export function formatCloneManifest(replacement) {
   return JSON.stringify({ ...STEERING_MANIFEST, "PATHWAY-CLONES": [{ ...CLONE, "URI-REPLACEMENT": replacement }] });
 }
 
+/**
+ * Wraps a CDN's `intercept`, and holds media playlists until a request `isSteered`. Plain hls.js often never starts
+ * if its pathway changes while it loads the first segments.
+ */
+export function awaitSteering(isSteered, intercept = () => undefined) {
+  let markSteered;
+  const steered = new Promise((resolve) => (markSteered = resolve));
+  return async (request) => {
+    if (isSteered(request)) markSteered();
+    if (request.path.includes("/media_")) await steered;
+    return intercept(request);
+  };
+}
+
+export const isSecondHost = ({ host }) => host.startsWith("localhost");
+
 /** Returns the edits of a title that steer players from `firstUrl` to its copy at `baseUrl`. */
 export function addSecondCdn(firstUrl, baseUrl) {
   const steering = `<ContentSteering defaultServiceLocation="A" queryBeforeStart="true">${firstUrl}steering.json</ContentSteering>`;
