@@ -58,9 +58,9 @@ func (o *opener) startFirstOpen(now time.Time) {
 			return
 		}
 		// The ledger has no session yet or, if the connection was lost, may have used it.
-		o.session, o.sequence, o.openInFlight = payword.NewClientSession(), 0, false
+		o.session, o.sequence, o.openInFlight, o.unanswered = payword.NewClientSession(), 0, false, nil
 	})
-	pending.once = true
+	pending.once, o.unanswered = true, &protocol.ReleaseOpen{Open: open.Open}
 	o.first.assign = func(candidates []Candidate) {
 		payees := open.AssignPayees(candidates)
 		if orders = orders[:len(payees)]; len(payees) == 0 {

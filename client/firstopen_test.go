@@ -63,3 +63,17 @@ func TestSearchWithoutHoldersLeavesLaterOpensUnaffected(t *testing.T) {
 		f.requireFrames("joiner", []protocol.Type{protocol.TypeOpen})
 	})
 }
+
+func TestSuspendReleasesAFirstOpenWhosePayeesAreUnknown(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.update(func() {
+			f.intercept = func(message protocol.RawMessage) (_ *Error, dropReply bool) {
+				return nil, message.Type() == protocol.TypeFindPeers || message.Type() == protocol.TypeOpenForPeers
+			}
+		})
+		joiner, _ := f.startJoiner()
+		completeExchange()
+		joiner.Suspend()
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeAnnounce, protocol.TypeFindPeers, protocol.TypeOpenForPeers}, []protocol.Type{protocol.TypeReleaseOpen})
+	})
+}

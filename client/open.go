@@ -129,6 +129,8 @@ func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protoc
 // releaseUnansweredOpen asks the gateway to release the chains of the Open in flight,
 // whose reply may come too late for this process. All payers must be closed.
 func (o *opener) releaseUnansweredOpen(now time.Time) {
+	// A reply that arrives after Resume must not start pairs with the released chains.
+	o.first.assign = nil
 	if o.unanswered != nil {
 		o.env.requests.startRequest(now, o.unanswered, new(protocol.Opened), func(Timing, *Error) {}).once = true
 		o.unanswered = nil

@@ -13,10 +13,10 @@ import (
 // without listing the chain (journal/session-endings.md).
 
 const (
-	// A cancellation joins any frame after minCancellationAge, by which time the
-	// retirement of a payee that left has arrived. It forces one at maxCancellationAge,
+	// A cancellation joins any frame after minCancellationAge, by which time its release has
+	// reached the payee, or the payee's retirement the ledger. It forces one at maxCancellationAge,
 	// which is well within the time for which the ledger keeps that retirement.
-	minCancellationAge = 2 * time.Second
+	minCancellationAge = releaseDelay + 2*time.Second
 	maxCancellationAge = 30 * time.Second
 )
 

@@ -52,6 +52,10 @@ of one showed the `Open` leaving 2 ms before `pagehide`.
 
 The gateway sends the cancellation 3 s later, which closes the second window too.
 
+One chain later remained in 1 of 3 runs on an overloaded machine. Reading found two more windows; which of them that run met is unknown.
+A joiner's `OpenForPeers` could not be released before its `Peers` reply, so the gateway now remembers the payees for 10 s. Also, a cancellation
+could share the frame of its own delayed release, and both missed a payee that left just then. It now follows by at least 2 s.
+
 When only the payer closed, its uploader noticed after 0.3 s in Chromium and 0.8 s in Firefox, and the escrow returned with the
 uploader's next redemption, after 44 and 47 s.
 

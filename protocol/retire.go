@@ -56,7 +56,8 @@ const TypeReleaseOpen Type = 28
 // Open, sends each commitment to its payee in a SignalRelease, and answers with Opened.
 type ReleaseOpen struct {
 	Open Open
-	// Peers holds the address of the payee of each chain of Open.
+	// Peers holds the address of the payee of each chain of Open. It is empty if Open is
+	// that of an OpenForPeers on this connection, whose payees only the gateway knows yet.
 	Peers []PeerID
 }
 

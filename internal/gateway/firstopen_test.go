@@ -90,3 +90,29 @@ func TestFirstSearchOfAMovedTitleEndsWithoutUploaders(t *testing.T) {
 		alice.expectRefusal(protocol.CodeNotFound)
 	})
 }
+
+func TestOpenForPeersIsReleasedWithThePayeesThatTheGatewayAssigned(t *testing.T) {
+	for _, isSearchAnswered := range []bool{true, false} {
+		runHubTest(t, func(t *testing.T, f *hubFixture) {
+			alice, ahead := f.joinSwarm("alice"), newAnnounce("finale")
+			ahead.Position, ahead.HeldBehind = 100, 100
+			f.fleet.addGateway().joinSwarm("bob").send(ahead)
+			tracker := alice.viewer.membership.tracker.Tracker.(*fakeChannel)
+			tracker.paused = !isSearchAnswered
+			alice.send(&protocol.FindPeers{Count: 12}, newOpenForPeers())
+			alice.send(&protocol.ReleaseOpen{Open: newOpenForPeers().Open})
+			tracker.paused = false
+			f.fleet.deliverItems()
+			if isSearchAnswered {
+				testutil.RequireEqual(t, "submissions", len(f.submissions), 2)
+				testutil.RequireEqual(t, "repeated open", string(f.submissions[1].message.Body()), string(f.submissions[0].message.Body()))
+				testutil.RequireEqual(t, "opens to release", len(f.releasedOpens), 1)
+				return
+			}
+			alice.expectRefusal(protocol.CodeNotFound)
+			alice.expect(new(protocol.Peers))
+			alice.expectRefusal(protocol.CodeNotFound)
+			testutil.RequireEqual(t, "submissions", len(f.submissions), 0)
+		})
+	}
+}

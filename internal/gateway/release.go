@@ -28,6 +28,9 @@ func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protoco
 	if refusal := message.Decode(&request); refusal != nil {
 		return refusal
 	}
+	if len(request.Peers) == 0 && !v.releaseFirstOpen(&request) {
+		return newNoPayeeError()
+	}
 	open := protocol.AppendMessage(nil, message.RequestID(), &request.Open)
 	refusal := h.chargeMessage(v.account, open)
 	if refusal == nil {

@@ -73,6 +73,8 @@ type viewer struct {
 	earlyLogin *loginResult
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
+	// firstOpen is the last OpenForPeers, for at least firstOpenRetention, or nil.
+	firstOpen *heldOpen
 }
 
 // awaitsReplies reports whether more output is expected soon.
