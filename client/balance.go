@@ -10,7 +10,7 @@ import (
 // GetBalance returns a balance that includes every acknowledged write.
 func (c *Client) GetBalance(ctx context.Context) (Balance, error) {
 	var balance Balance
-	timing, err := c.connection.call(ctx, &protocol.GetBalance{}, &balance, callOptions{})
+	timing, err := c.connection.call(ctx, &protocol.GetBalance{}, &balance, false)
 	if err != nil {
 		return Balance{}, err
 	}

@@ -12,27 +12,18 @@ import (
 // the request unchanged after a retryable refusal or a lost connection. The error
 // is an *Error; if ctx ends first, it has CodeUnknown and also wraps ctx.Err().
 func (c *Client) Call(ctx context.Context, request, reply Message) error {
-	_, err := c.connection.call(ctx, request, reply, callOptions{})
+	_, err := c.connection.call(ctx, request, reply, false)
 	return err
 }
 
 // CallOnce is like Call, but makes one attempt.
 func (c *Client) CallOnce(ctx context.Context, request, reply Message) error {
-	_, err := c.connection.call(ctx, request, reply, callOptions{once: true})
+	_, err := c.connection.call(ctx, request, reply, true)
 	return err
 }
-
-// CallOnceLater is like CallOnce, but waits for a frame that leaves anyway, at most 55 s.
-func (c *Client) CallOnceLater(ctx context.Context, request, reply Message) error {
-	_, err := c.connection.call(ctx, request, reply, callOptions{once: true, isDeferred: true})
-	return err
-}
-
-// callOptions sets the fields of request with the same names.
-type callOptions struct{ once, isDeferred bool }
 
 // call waits for the outcome of message. It acquires mutex.
-func (n *connection) call(ctx context.Context, message, reply Message, options callOptions) (Timing, error) {
+func (n *connection) call(ctx context.Context, message, reply Message, once bool) (Timing, error) {
 	n.env.mutex.Lock()
 	defer n.env.mutex.Unlock()
 	var refusal *Error
@@ -42,9 +33,7 @@ func (n *connection) call(ctx context.Context, message, reply Message, options c
 	if size := len(pending.encoded); size > protocol.MaxFrameSize {
 		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
 	}
-	if pending.once, pending.isDeferred = options.once, options.isDeferred; pending.isDeferred {
-		pending.attemptAt = now.Add(ExchangeInterval)
-	}
+	pending.once = once
 	n.env.schedule(now)
 	if err := n.waitUntil(ctx, func() bool { return done }); err != nil {
 		return pending.Timing, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)

@@ -55,28 +55,6 @@ func TestStandbyChainsJoinAnEarlierFrame(t *testing.T) {
 	})
 }
 
-func TestCallOnceLaterWaitsForAnotherFrameOrTheExchangeInterval(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		viewer, _ := f.startStandbyPayers(0)
-		results := make(chan error, 1)
-		startCall := func() {
-			go func() { results <- viewer.CallOnceLater(t.Context(), &protocol.GetBalance{}, new(Balance)) }()
-			advanceTime(20 * time.Second)
-			f.requireFrames("downloader")
-		}
-		startCall()
-		viewer.FindPeers(4)
-		completeExchange()
-		f.requireFrames("downloader", []protocol.Type{protocol.TypeGetBalance, protocol.TypeFindPeers})
-		testutil.RequireNoError(t, <-results)
-
-		startCall()
-		advanceTime(ExchangeInterval - 19*time.Second)
-		f.requireFrames("downloader", []protocol.Type{protocol.TypeGetBalance})
-		testutil.RequireNoError(t, <-results)
-	})
-}
-
 func TestLeavingTheSwarmWaitsBrieflyForAnotherFrame(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		viewer, _ := f.startStandbyPayers(0)

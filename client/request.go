@@ -22,8 +22,6 @@ type request struct {
 	complete func(timing Timing, refusal *Error)
 	// once completes the request after its first attempt, whatever the outcome.
 	once bool
-	// isDeferred lets the attempt join any frame that leaves before attemptAt.
-	isDeferred bool
 	// id identifies the attempt in flight, or is 0.
 	id uint32
 	// attemptAt is when the attempt in flight left, or else when the next may.
@@ -107,7 +105,7 @@ func (q *requestQueue) findOldestAttempt() (sentAt time.Time) {
 
 func (q *requestQueue) appendRequests(frame []byte, now time.Time) []byte {
 	for _, pending := range q.requests {
-		if pending.id != 0 || pending.attemptAt.After(now) && !pending.isDeferred || len(frame)+len(pending.encoded) > protocol.MaxFrameSize {
+		if pending.id != 0 || pending.attemptAt.After(now) || len(frame)+len(pending.encoded) > protocol.MaxFrameSize {
 			continue
 		}
 		if pending.AttemptCount++; pending.AttemptCount == 1 {

@@ -22,7 +22,7 @@ var (
 // and the current price.
 func (c *Client) GetEntitlement(ctx context.Context) (protocol.EntitlementState, error) {
 	var state protocol.EntitlementState
-	timing, err := c.connection.call(ctx, &protocol.GetEntitlement{}, &state, callOptions{})
+	timing, err := c.connection.call(ctx, &protocol.GetEntitlement{}, &state, false)
 	if err != nil {
 		return protocol.EntitlementState{}, err
 	}
@@ -92,7 +92,7 @@ func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, e
 	defer s.release()
 	// In a session of its own, no later open overwrites the stored result.
 	var started protocol.SessionStarted
-	if _, err := s.connection.call(ctx, &protocol.StartSession{}, &started, callOptions{}); err != nil {
+	if _, err := s.connection.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
 		if refusal, _ := errors.AsType[*Error](err); refusal.Reason != CodeUnknown {
 			return Spent{}, err
 		}
@@ -151,7 +151,7 @@ func (s *spender) savePending(spend *spendRequest) error {
 func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resumed bool) (Spent, error) {
 	var spent Spent
 	request, reply := spend.buildMessages(&spent)
-	timing, err := s.connection.call(ctx, request, reply, callOptions{})
+	timing, err := s.connection.call(ctx, request, reply, false)
 	refusal, refused := errors.AsType[*Error](err)
 	if refused && refusal.Reason.Retryable() {
 		// While the wallet holds the request, a later process would send it.

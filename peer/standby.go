@@ -21,7 +21,7 @@ const (
 	// silenceTimeout ends a standby pair that has sent no Status.
 	silenceTimeout = 4 * maxAnnounceInterval
 	// unusableTimeout is how long a standby uploader may lack spare capacity or the next chunk.
-	unusableTimeout = 45 * time.Second
+	unusableTimeout = 20 * time.Second
 )
 
 func (p *Peer) getMaxStandbySinksLocked() int { return standbySinksPerSlot * p.getMaxSinksLocked() }

@@ -117,8 +117,6 @@ type rangeOffer struct {
 	replaced *holding
 	// client is nil if no Peer is connected.
 	client *client.Client
-	// isDeferred is set for a player's client, which sends a frame each minute anyway.
-	isDeferred bool
 }
 
 func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
@@ -142,7 +140,6 @@ func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
 		OnlineSeconds: uint16(onlineTime.Seconds()), MaxChunkCount: uint16(size / manifest.ChunkSize),
 	}
 	offer.client = s.findConnectedClientLocked()
-	offer.isDeferred = offer.client != nil && s.player != nil && offer.client == s.player.Client()
 	return offer, offer.client != nil || s.config.Client != nil
 }
 
@@ -161,20 +158,15 @@ func (s *Seeder) findConnectedClientLocked() *client.Client {
 }
 
 func (s *Seeder) requestRange(ctx context.Context, offer rangeOffer) (assigned protocol.SeedRange, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	if offer.client == nil {
 		if offer.client, err = client.New(*s.config.Client); err != nil {
 			return assigned, err
 		}
 		defer offer.client.Abort()
 	}
-	call, timeout := offer.client.CallOnce, requestTimeout
-	if offer.isDeferred {
-		call, timeout = offer.client.CallOnceLater, client.ExchangeInterval+requestTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	// A Peer that closes meanwhile gets no range.
-	if err := call(ctx, &offer.FindSeedRange, &assigned); err != nil && !errors.Is(err, client.ErrClosed) {
+	if err := offer.client.CallOnce(ctx, &offer.FindSeedRange, &assigned); err != nil {
 		return assigned, fmt.Errorf("ask the tracker for a range: %w", err)
 	}
 	return assigned, nil
