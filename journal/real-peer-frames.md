@@ -42,7 +42,8 @@ in its own window. The wait that lets pairs share an open was 50 ms, and so miss
 
 The slowest opens and redemptions of a finale took 11 to 16 s. Closing an unused chain counted as a write that credits nothing, of which an account has two a second, and
 the busiest uploaders receive more standby chains than that. A chain closes only once, and its payer's limit on chains already bounds it, so closing is now free.
-The slowest redemption at scale 0.01 is now 0.2 s. The slow opens that remain are those of double-spending cheaters at their own limit.
+Runs on real machines still had redemptions of 4 to 10 s. A gateway counted a full request as 21, so an uploader that left with more than 600 chains
+was held to one request a second. It now counts as 3, and the burst takes a whole wallet. The slowest redemption at scale 0.01 is now 0.2 s. The slow opens that remain are those of double-spending cheaters at their own limit.
 
 ## A false violation
 

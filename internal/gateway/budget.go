@@ -47,8 +47,9 @@ const (
 )
 
 const (
-	// bytesPerLedgerToken makes a request with many operations count as several.
-	bytesPerLedgerToken = 512
+	// bytesPerLedgerToken makes a request with many operations count as several. The default
+	// burst still takes all 4,096 chains that a client can hold, as when a busy uploader leaves.
+	bytesPerLedgerToken = 4 << 10
 	// signatureCost is the number of swarm messages that making or checking a signature counts as.
 	signatureCost = 10
 	// reportingDeviceCount is the number of an account's devices whose reports count in full.

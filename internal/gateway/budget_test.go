@@ -31,13 +31,15 @@ func TestEveryMessageTypeIsCharged(t *testing.T) {
 func TestLedgerRequestsAreChargedByTheirSize(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")
-		for range 20 {
-			v.send(&protocol.Redeem{Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)})
+		full := &protocol.Redeem{Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
+		// A client holds at most 64 such requests. Each counts as 3 of the burst of 200.
+		for range 66 {
+			v.send(full)
+			f.answerSubmissions(new(protocol.Redeemed))
+			v.expect(new(protocol.Redeemed))
 		}
+		v.send(full)
 		v.expectRefusal(protocol.CodeRateLimited)
-		if count := len(f.submissions); count < 5 || count > 10 {
-			t.Errorf("%d full requests reached the ledger, expected 5 to 10", count)
-		}
 	})
 }
 
