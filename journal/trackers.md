@@ -54,3 +54,18 @@ arrived. The title's broker used 1.6 cores and 217 MiB, and each other broker 0.
 
 At first, a joiner's search left at once and the gateway polled for its reply. With a 40 ms round trip, a first commitment then took 225 ms at the median and
 352 ms at the p99 (scale 0.007, load average 41), and the immediate hop cost about 570 µs a join. The first open now travels with the search.
+
+## When a broker loses power
+
+At full size, a power loss stalled opens for 1.2 s and first commitments for 3.3 s. The restart then gave first commitments a p99 of 1.8 s for 2 s. The delays, read from the code:
+
+| Cause | Change |
+| --- | --- |
+| The first campaign came after 600 ms: 500 ms of silence, and 100 ms for the rank of the lost leader itself | 400 ms, and no wait for that rank |
+| Batches in flight waited up to 250 ms more, for a ping and a sweep | They end with the new leader's claim |
+| A silent tracker was dropped after 4 heartbeats, 1.2 to 1.6 s | It is dropped with that claim too. A shorter timeout was not built: one slow connection would move a gateway's titles away from all other gateways' |
+| The search was refused, its first open was lost, and the next tracker was still empty, so the viewer searched again after 1 s | The gateway repeats the search with its open, for up to 300 ms, and moves 4 uploaders of each title first |
+| A restarted broker offered its tracker while loading used all its cores | It offers it once it has caught up, or leads a shard |
+
+The changes were measured only together. At scale 0.1 on real machines, with the host also cut off so that no reset arrived, the slowest first commitment took 892 ms and the slowest open 880 ms.
+[Full-size runs](full-size-runs.md) has the rest.
