@@ -57,7 +57,8 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 		s.replyOffset = s.adjustEstimate(s.replyOffset, awaitsReplies, 8, s.window/2)
 	}
 	if s.wasHolding && !state.HoldsRequests {
-		s.searchLead = s.adjustEstimate(s.searchLead, untilEnd < 0, 32, s.window/2-lead)
+		// With a longer lead, requests would cause a round in the middle of the window.
+		s.searchLead = s.adjustEstimate(s.searchLead, untilEnd < 0, 16, s.window/5)
 	}
 	s.testsOffset, s.wasHolding = false, state.HoldsRequests
 	untilPollAll := untilEnd + s.window - lead - s.searchLead

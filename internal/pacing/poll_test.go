@@ -87,6 +87,20 @@ func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
 	}
 }
 
+func TestLongestLeadCausesNoFurtherRound(t *testing.T) {
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	broker := NewBrokerPacer(testWindow)
+	for range 1000 {
+		if broker.RecordRequests(now, 1000); poll == PollAll && broker.FindDelay(now) < FindAlignedDelay(now, testWindow) {
+			t.Fatalf("with a searchLead of %v, a round starts before the window ends", schedule.searchLead)
+		}
+		var delay time.Duration
+		poll, delay = schedule.PlanPoll(now, poll, PollState{HoldsRequests: poll == PollAll || !now.After(schedule.windowEnd)})
+		now = now.Add(delay)
+	}
+	testutil.RequireEqual(t, "searchLead", schedule.searchLead, testWindow/5)
+}
+
 func TestSlackEndsBeforeTheRound(t *testing.T) {
 	pacer := NewRouterPacer(testWindow)
 	testutil.RequireEqual(t, "slack under light load", pacer.FindSlack(testWindowEnd), 0)
