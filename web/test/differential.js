@@ -20,6 +20,7 @@ import { CLEAR_KEY, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECON
 
 const MAX_EXTRA_STALL_MS = 1000;
 const MAX_TRAFFIC_RATIO = 1.5;
+const OFFLINE_MS = 60_000;
 /** Each case plays at least this far. The faults begin at this segment, which starts at 14 s. */
 const [END_SECONDS, FAULT_SEGMENT] = [17, 8];
 const ALL_PLAYERS = Object.keys(FORMATS).map((player) => [player, FORMATS[player].at(-1)]);
@@ -47,6 +48,8 @@ async function waitForFullBuffer(viewer) {
     const video = document.querySelector("video");
     const oddSecond = 2 * Math.ceil(video.currentTime / 2) + 1;
     while (video.currentTime < oddSecond) await new Promise((resolve) => setTimeout(resolve, 10));
+    const startedAt = performance.now() - 1000 * (video.currentTime - oddSecond);
+    window.addEventListener("online", () => (window.outageMs = performance.now() - startedAt));
   });
 }
 
@@ -54,17 +57,18 @@ async function goOffline(viewer) {
   await waitForFullBuffer(viewer);
   const { currentTime } = viewer.state;
   await viewer.page.setOfflineMode(true);
-  await sleep(60_000);
-  // A player that polls resumes at its next attempt, so both sides return just after one, and that delay is deducted.
-  const startedAt = performance.now();
+  await sleep(OFFLINE_MS);
+  // A player that polls resumes at its next attempt, so both sides return just after one.
   const attempt = new Promise((resolve) =>
     viewer.page.on("requestfailed", (request) => parseSegmentNumber(request.url()) && resolve()),
   );
   await Promise.race([attempt, sleep(1500)]);
   await sleep(100);
-  viewer.deductedStallMs = viewer.config.bufferSeconds ? performance.now() - startedAt : 0;
   await viewer.page.setOfflineMode(false);
   await viewer.waitForPosition(currentTime + 15);
+  // That wait and the latency of the browser's commands lengthen each side's outage by a different amount.
+  if (viewer.config.bufferSeconds)
+    viewer.deductedStallMs = (await viewer.page.evaluate(() => window.outageMs)) - OFFLINE_MS;
 }
 
 /** Checks that the player has moved to the host "localhost", and that chunkpay has verified what came from there. */
@@ -75,8 +79,7 @@ function expectSecondCdn({ cdn, state }) {
 
 // A case has: the `players` and their formats; the `title`, by default "simple"; `config` for the page; `prepare`,
 // which runs before the page opens; `run`, which runs after; and `check`, which runs at the end for chunkpay's viewer.
-// The longest cases come first.
-const CASES = {
+const OUTAGE_CASES = {
   // Plain dash.js gives up after 3 attempts, and never resumes.
   "60 s offline": { players: ALL_PLAYERS.filter(([player]) => player !== "dash"), run: goOffline },
   "60 s offline with the default buffer": { config: { bufferSeconds: 0 }, run: goOffline, endSeconds: 70 },
@@ -90,6 +93,8 @@ const CASES = {
     },
     endSeconds: 50,
   },
+};
+const OTHER_CASES = {
   "a drop from 20 to 1 Mbit/s": {
     players: ALL_PLAYERS,
     title: "ladder",
@@ -212,7 +217,7 @@ const CASES = {
 
 const concurrency = Math.max(6, Math.round(availableParallelism() / 3));
 
-describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), concurrency }, () => {
+describe("chunkpay against the plain player", { skip: findSkipReason("chrome") }, () => {
   let site, browser, adverts;
   /** Pairs start in turn, because many browsers that start at once would stall each other. */
   let starting = Promise.resolve();
@@ -271,7 +276,7 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
     }
   }
 
-  for (const [name, testCase] of Object.entries(CASES)) {
+  function addTests([name, testCase]) {
     for (const [player, format] of testCase.players ?? HLS_JS) {
       test(`${name}: player ${player}, format ${format}`, async (t) => {
         const [plain, assisted] = await openPair(testCase, player, format);
@@ -295,4 +300,8 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome"), 
       });
     }
   }
+
+  // Both sides of an outage stall, so a pair that starts as one of them resumes would add to its stall.
+  describe("outages", { concurrency }, () => Object.entries(OUTAGE_CASES).forEach(addTests));
+  describe("other cases", { concurrency }, () => Object.entries(OTHER_CASES).forEach(addTests));
 });
