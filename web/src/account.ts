@@ -7,8 +7,8 @@ import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
 import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
 import type { Balance, Entitlement, Events, Options, Spent } from "./types.js";
 
-/** The longest that playback waits for IndexedDB. */
-const STORAGE_TIMEOUT_MS = 2000;
+/** The longest that the session waits for IndexedDB, which takes seconds on a busy device. Playback does not wait. */
+const STORAGE_TIMEOUT_MS = 10_000;
 
 /** What an {@link Account} needs from the player that owns it. */
 export interface AccountHost {
