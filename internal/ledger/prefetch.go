@@ -163,8 +163,10 @@ func (s *Shard) prefetchOperations(operations []op.Operation, number int) {
 	if window := ring.getState(number + 1); selectWindow(operations, number+1) != nil {
 		s.prefetchPayers(window)
 		for _, accountIndex := range window.sessionOwners {
-			s.prefetchSession(&s.prefetchList, s.sessionIndex.heads[accountIndex]-1)
-			s.sessionNames.prefetchRow(&s.prefetchList, s.sessionIndex.heads[accountIndex]-1)
+			// An op.StartGeneration may have emptied the index since prefetchRows.
+			row := s.sessionIndex.readHead(accountIndex) - 1
+			s.prefetchSession(&s.prefetchList, row)
+			s.sessionNames.prefetchRow(&s.prefetchList, row)
 		}
 	}
 	if selected := selectWindow(operations, number+2); selected != nil {
