@@ -79,7 +79,7 @@ var plantedBugs = []struct {
 	}, []string{"pause-all"}},
 	{planted.Bug{
 		Name: "stopping server does not drain", File: "httpserver/drain.go",
-		Original: "time.Sleep(drainDelay)", Replacement: "d.server.Close()",
+		Original: "listener.Close()", Replacement: "listener.Close(); d.server.Close()",
 	}, []string{"rolling-restart"}},
 	{planted.Bug{
 		Name: "payer finalizes a kept chain", File: "broker/request_retire.go",
@@ -105,6 +105,12 @@ var plantedBugs = []struct {
 		Name: "statement omits the closed files", File: "history/keeper.go",
 		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
 	}, []string{"spill"}},
+}
+
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.Name, func(t *testing.T) { planted.WriteOverlay(t, slowDisk, bug.Bug) })
+	}
 }
 
 // TestPlantedBugsAreCaught shows that the workload and the faults expose real
