@@ -199,17 +199,20 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		refusal             *Error
 		dropReply           bool
+		dialDelay           time.Duration
 		expectedDelay       time.Duration
 		expectedConnections int64
 	}{
-		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 3 * time.Second, 1},
-		"lost reply": {nil, true, suspicionDelay, 2},
+		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 0, 3 * time.Second, 1},
+		"lost reply": {nil, true, 0, suspicionDelay, 2},
+		"congestion": {nil, true, 2 * promptHandshakeTimeout, replyTimeout, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				var event OpenEvent
 				downloader := f.startClient("downloader", func(config *Config) { config.Observer.Open = func(e OpenEvent) { event = e } })
 				uploader := f.startClient("uploader")
+				f.setDialDelay(testCase.dialDelay)
 				f.interceptNext(1, protocol.TypeOpen, testCase.refusal, testCase.dropReply)
 				downloader.NewPayer(f.buildCandidate(uploader), nil)
 				advanceTime(2 * replyTimeout)
