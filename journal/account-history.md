@@ -32,7 +32,8 @@ including the benchmark's own cache miss). Additions are batched by 128, so that
 `bench ledger` then showed 3.9% for recording and, unexpectedly, 6.4% for encoding the rows as varints in every snapshot. They are now
 written as a memory image. Hash tags in the index, added at the same time, did not change the benchmark (67 to 78 ns). The items had the same
 fault, and as structs with strings they raised the garbage collector's share from 0.5 to 2.9%; they are now kept encoded. What remains is 3.6% for
-the totals, mostly two cache misses for each redemption or settlement.
+the totals, mostly two cache misses for each redemption or settlement. [ledger-apply-cost.md](ledger-apply-cost.md) later replaced that table
+and its benchmark, and lowered the item limit of small shards.
 
 ## Damage
 

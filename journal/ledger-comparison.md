@@ -70,3 +70,32 @@ every account; it was not tried.
 
 At c3204ff, 32 cores without AVX-512 gave 1.66 to 2.82 million operations a second, and 1.17 to 1.20 million with
 `--rate 1200000 --duration 8s --hot-fraction 0.1`.
+
+## After the work on Apply
+
+[ledger-apply-cost.md](ledger-apply-cost.md) has the changes. Each row is one fresh 32-core host of EPYC family 25, without AVX-512, on which 0.2.0 and
+0.3.0 alternated, 0.2.0 first. Runs are in order. The runs above were probably on family 26, to judge by their level.
+
+| Thousands for each core-second: 0.2.0 | 0.3.0 | Millions a second: 0.2.0 | 0.3.0 |
+| --- | --- | --- | --- |
+| 202, 213, 207 | 213, 213, 236 | 2.32, 2.64, 2.09 | 2.59, 2.29, 1.98 |
+| 220, 219, 225 | 213, 224, 229 | 2.17, 2.48, 2.47 | 1.95, 2.51, 2.15 |
+| 207, 218, 230 | 221, 230, 238 | 2.74, 2.26, 1.91 | 2.58, 1.94, 1.93 |
+| With `--routers 16 --concurrency 200000`, on the second host: 200, 217, 228 | 210, 222, 227 | 1.92, 2.27, 2.55 | 1.94, 2.53, 2.16 |
+
+The medians of the nine default runs give 1.03 for each core and 0.93 in total. The total seems to follow the disk. On the third host, each run of either
+version wrote 26 to 31 GiB, the time in writes rose from 90 s in the first run to 133 to 182 s later, and the brokers used 8 cores instead of 13.
+Always running second may have cost 0.3.0 something; the reverse order was not run.
+
+On 4 cores of a family 26 host with a load average of 45 to 95, the noise exceeded the difference, and parity was not shown. Alternating runs gave
+418, 359 and 280 thousand for 0.2.0, against 381, 250 and 303. Both at once, at 250,000 or 300,000 operations a second, gave 231, 211, 225 and 295 against
+240, 212, 208 and 204. In the last of those, both stalled for seconds, and 0.3.0 completed only 60% of the load.
+
+`scripts/compare-ledger.sh` on those 4 cores, with the same versions of the other systems:
+
+| Round | chunkpay | TigerBeetle | Ratio | PostgreSQL | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 318,200 | 85,500 | 3.7 | 51,100 | 6.2 |
+| 2 | 334,900 | 70,300 | 4.8 | 46,000 | 7.3 |
+| 3 | 335,500 | 81,000 | 4.1 | 49,300 | 6.8 |
+| Later and under more load, with `GODEBUG=cpu.avx512f=off` | 209,200, 228,500, 236,000 | 59,500, 60,100, 70,200 | 3.5, 3.8, 3.4 | | |

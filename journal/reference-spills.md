@@ -67,6 +67,27 @@ uses those of the last level only if it has at least as many keys as the shard h
 
 What remains is spread out: lookups 17%, the index's compactions and additions 24%, HTTP handlers 23%, history files 10% and `Apply` 9%.
 
+## A second pass
+
+The same imports, on 4 cores of a loaded host. Index options are one run each, in broker CPU seconds for the first to the fourth file.
+
+| Index | CPU, s |
+| --- | --- |
+| Spills through the memory table | 17.6, 21.5, 24.6, 22.2 |
+| **Every spill ingested as a table** | 16.0, 19.7, 20.0, 19.6 |
+| The same, with `L0CompactionThreshold` 12 | 15.8, 18.7, 19.1, 22.6 |
+| The same, with a base level of 512 MiB | 12.3, 21.9, 20.7, 22.9 |
+
+Smaller steps, as shares of a profile: the faster JSON library took decoding from 6.1 to 3.7%, and a wider counting sort took sorting from 2.8 to 1.5%.
+One HMAC state for a request took account IDs from 3.3 to about 1%. Remembering a reference's first word removed a match that was 27% of the command's validation.
+
+| Fourth file, three alternating rounds | Wall time, s | Broker CPU, s | Repeated file, wall time, s |
+| --- | --- | --- | --- |
+| 0.2.0 | 3.5 to 4.4 | 5.0 to 6.8 | 3.6 to 4.5 |
+| All of the above | 5.7 to 5.8 | 15.8 to 16.8 | 7.8 to 8.2 |
+
+The index is still 44% of the broker's time, half of that in lookups. 0.2.0 had none, so tuning cannot close the gap.
+
 ## Wrong guesses
 
 Rebuilding the index through the memory table seemed fast enough, but after a restore at 20 million accounts it outlasted the client's 30 s of
