@@ -52,7 +52,7 @@ gain decided. A window that depends on the processor would gain about 2% of a br
 
 | Change | Before | After |
 | --- | --- | --- |
-| Sign 128 commitments just before their replies: building them and `signBatch`, in one profile each | 2.1% | About 1.5% |
+| Sign 128 commitments just before their replies: building them and `signBatch`, in one profile each | 2.1% | 1.1%, and under 0.5% to list the grants |
 | Verify 256 redemptions at a time | Not measured by itself | |
 | Align the rate limits' slots to cache lines | 0.8% | 0.6% |
 | Close a segment at one item for 16 accounts (4,096 to 65,536), not always at 65,536 | 4,004 MiB | 3,438 to 3,475 MiB |

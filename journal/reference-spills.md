@@ -79,7 +79,7 @@ The same imports, on 4 cores of a loaded host. Index options are one run each, i
 | The same, with a base level of 512 MiB | 12.3, 21.9, 20.7, 22.9 |
 
 Smaller steps, as shares of a profile: the faster JSON library took decoding from 6.1 to 3.7%, and a wider counting sort took sorting from 2.8 to 1.5%.
-One HMAC state for a request took account IDs from 3.3 to about 1%. Remembering a reference's first word removed a match that was 27% of the command's validation.
+Account IDs, which were 3.3%, now share one HMAC state in a request; that gain was not measured by itself. Remembering a reference's first word removed a match that was 27% of the command's validation.
 
 | Fourth file, three alternating rounds | Wall time, s | Broker CPU, s | Repeated file, wall time, s |
 | --- | --- | --- | --- |
