@@ -89,3 +89,46 @@ The checker does not send purchases towards the bill, freezes, period closes, or
 downwards only an account without chains, and checks that an erasure leaves balances alone, not that names leave the disks. A chain
 lives about as long as the gateway waits before its cancellation, so a wrong cancellation would rarely be seen. Days do not change
 during a run. P4 and P9 rest on the tests that the manual names.
+
+## Repeat on the final code
+
+After commit e17ee63 came speed work in the ledger, the history, `payword` and the client, faster failure detection, the gateway's new schedule,
+and an early change of gateway. A model that had written none of it read that difference against the promises. It found no way to lose, double or
+forge credit, to read a stale balance, or to break the upgrade. The cache of signatures compares the whole key, root and signature, and stores only
+successes. The shorter election timeouts cannot affect reads, which use no lease. The one changed format, the snapshot's history trailer, was never released.
+
+| Fault | Change |
+| --- | --- |
+| The prefetch read the session index one window after checking its bounds. An entry with a new generation and then opens in a client-named session would have crashed every replica. No caller builds such an entry | The read checks the bounds. `TestOpensMayFollowANewGenerationInOneEntry` panicked before |
+| The planted bug of the drain no longer matched the source | It is repaired, and `TestPlantedBugsMatchTheSource` checks the checker's patterns in every run |
+
+At commit 1415ead, on 4 shared cores, with no seed run twice:
+
+| Run | Seeds | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| 3 replicas | 2201 | 92,309 | 40 | 0 |
+| 5 replicas, slow disk | 2202 | 67,295 | 29 | 0 |
+| Upgrade from c3204ff | 2203 | 138,751 | 57 | 0 |
+| 3 replicas, `-direct` | 2204 | 100,117 | 39 | 0 |
+| 3 replicas on 5 brokers | 2205 | 121,237 | 42 | 0 |
+| Restores | 2210 to 2215 | 26,107 | | 0 |
+| Simulation | 3,000 from 8,200,000 | | | 0 |
+
+The checker caught all 18 planted bugs, each within 3 seeds, and the simulation all 11. Before the fixes, commit 02528cd had passed an upgrade
+(seed 2101, 145,051 operations, 57 faults) and a direct run (seed 2102, 78,647 operations, 30 faults). The client's new hash chains and its change of
+gateway rest on reading and on the tests of `client`.
+
+| Changed test or checker | Verdict |
+| --- | --- |
+| `TestOpenIsRepeatedUnchanged` expects the repeat after 3 s instead of 30 | It follows the product, but had lost the full timeout. A case with a congested network restores that |
+| The rolling upgrade takes each node of 0.2.0 out of the load balancer first | Less strict, and rightly: that release's manual states its race, and the upgrade steps now do. The rolling restart tests the current drain unaided |
+| The load verifier accepts the refund of an unused chain once both parties have left | Less strict, and rightly: no client sees a gateway's cancellation. The exception also covers parties that have since returned, but no chain with a revealed token |
+| Browser tests steer hls.js before its first segments | The same assertions. Steering during those loads is no longer tested, since plain hls.js fails there too |
+| An unfunded viewer waits for its refusal instead of its offer | The same assertions. The test was wrong, since no offer need follow a refusal |
+| Browser outages are timed in the page, and run apart from other cases | The same limit. The test had counted its own delays |
+| A damaged archive | Stricter: the random byte had two correct outcomes, and each now has a test |
+| The backup test also waits for deposits; an oversized frame's refusal is read after a failed write | The same assertions. Both tests had races |
+| The cost of a large ledger request, the size of a history segment, the delay of an empty title, the outcome at a paused leader | As strict or stricter, with the product's new values |
+| A slow dial before a slow reply; a pause before a search without holders | The same assertions. The setup avoids new behaviour that has its own tests |
+| Flipped commitments, repeated redemptions | Stricter |
+| Observers, scratch memory, the polled socket, the listener's options, the Java peer's start | Renames and setup only |
