@@ -19,10 +19,10 @@ The first four were made together. With the fifth, 30 of 30 runs passed, three a
 
 ## The 300 ms were too short
 
-With six copies of the test on 8 cores, 2 of 49 runs still failed with `EOF`, and 5 of 11 runs that restarted the gateways 16 times. The failed
+With six copies of the test on 8 cores, 2 of 49 runs still failed with `EOF`, and 7 of 15 runs that restarted the gateways 16 times. The failed
 requests had used connections that were idle for 500 to 670 ms, because their callers had been waiting for the other gateway. The drain now tracks
 its connections. It waits until each has closed or has been idle for 3 s, which exceeds two timeouts of a ledger request, and it also waits for
-TLS handshakes. A server with no such connection stops after 50 ms instead of 300.
+TLS handshakes. A server with no such connection stops after 50 ms instead of 300. Afterwards, 0 of 24 of the longer runs failed.
 
 ## Options not taken
 
