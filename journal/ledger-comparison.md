@@ -91,7 +91,10 @@ On 4 cores of a family 26 host with a load average of 45 to 95, the noise exceed
 418, 359 and 280 thousand for 0.2.0, against 381, 250 and 303. Both at once, at 250,000 or 300,000 operations a second, gave 231, 211, 225 and 295 against
 240, 212, 208 and 204. In the last of those, both stalled for seconds, and 0.3.0 completed only 60% of the load.
 
-`scripts/compare-ledger.sh` on those 4 cores, with the same versions of the other systems:
+Later, on all 32 cores of that host while it was idle, and with 0.3.0 first, three pairs gave 300, 288 and 305 thousand against 315, 319 and 304 for 0.2.0, or 0.95 by the
+medians. The totals were 2.76, 2.22 and 3.18 million against 3.11, 1.65 and 3.06.
+
+`scripts/compare-ledger.sh` on the 4 busy cores, with the same versions of the other systems:
 
 | Round | chunkpay | TigerBeetle | Ratio | PostgreSQL | Ratio |
 | --- | --- | --- | --- | --- | --- |

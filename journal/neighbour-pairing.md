@@ -60,7 +60,7 @@ Pinning the processes by hand saved 28% in brokers and 16% in gateways, which le
 
 On the whole finale, commit 6b711dc took 10.28, 5.79 and 5.89 against 10.05, 8.39 and 7.64, alternately; the first three runs competed with other tenants for CPU time.
 Its slowest opens and redemptions took 11 to 16 s in every run, against at most 1.6 s. The suspects are the new limits on an account's chains and on its
-writes that credit nothing, which a top uploader's unused standby chains could reach. That was not traced.
+writes that credit nothing, which a top uploader's unused standby chains could reach. [A later trace](real-peer-frames.md) confirmed it.
 
 No variant reached half of c3204ff. The cheapest, at 0.64, gave up the latency limit. What is left is a fixed cost for each join and each window,
 so the next options are fewer, larger gateway processes, which the limit of 20,000 open files prevents on these hosts, and a cheaper TLS handshake upstream.
