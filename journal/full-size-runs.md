@@ -117,3 +117,62 @@ What went wrong in the method:
 - Funding 17.7 million idle accounts from one host took another 211 s. A broker then needed 10 to 12 GiB of disk.
 
 Not run: 64 provisioned cores, the burst with capped links, `flash-failover.json`, `reconnect.json`, and `faults.json` in three sites.
+
+## With faster failover
+
+These runs follow the changes in [trackers.md](trackers.md#when-a-broker-loses-power) and [gateway-failover.md](gateway-failover.md#a-gateway-host-that-loses-power). Each is one run with
+`--viewer-rtt 40ms`. Other tenants took up to half of a host's CPU time. Before each power loss of a finale, the host was also cut off, for 9 s (broker) or 20 s (gateway), so that it sent no reset.
+CPU times come from `/proc`.
+
+### Rehearsals at scale 0.1
+
+Brokers had 4 cores each, and three or four gateway hosts 12 or 17 in all. The code changed between these runs.
+
+| Run | Result |
+| --- | --- |
+| Burst, brokers' links capped at 160 Mbit/s | The links were full. Redemption p99 13.9 s, first commitments 795 ms, and normal 2 s after the last departure |
+| Finale with both power losses, first try | Invalid: set-up ended late, and one generator host lagged by 6.6 s |
+| The same, later | Broker: slowest open 877 ms, first commitment 986 ms. Gateway: all back in 13.7 s, the others' p99 328 ms. Each host had two addresses, so a few joiners drew the dead one twice, and waited for up to 24 s |
+| `reconnect.json`, first try | Invalid: 16,000 simultaneous handshakes on each generator host gave a lag of 56 s. A generator now makes 256 at a time |
+| The same, later | All back in 14.6 s, the others' p99 414 ms. Lag 178 ms, or 22 ms without the second of the disconnection |
+| `flash-failover.json` | p99 of first commitment, open and redemption 393, 219 and 242 ms. One generator host of six was lost beforehand |
+| `faults.json`, replicas in three sites, one 30 ms away | Slowest request 1.16 s after a power loss, 1.05 s in a pause and 1.11 s in a partition; 0.43 s for opens and redemptions around an empty or old disk; 9.6 s after all brokers lost power for 5 s. That generator host was lost during the run, so its accounts were not checked |
+| `catch-up.json`, 20 million accounts | The broker led again 8 and 9 s after its start. Worst second meanwhile: first commitments 434 ms, the others under 200 ms. The seconds of the two kills had 664 and 459 ms |
+| Finale on one gateway host of 5 cores, twice | Set-up ended 36 and 17 s late. Opens and redemptions had a p99 under 200 ms, and the host used at most 3.1 cores |
+
+None had a violation or a pending redemption. The last row suggested that 40 gateway cores might carry the full size.
+
+The slow first commitments in second 0 of earlier finales were the generator's: a garbage collection, started 8 s before the run, was still holding up the schedule on 7 of 80 hosts.
+
+### Full size
+
+These are of e434f63, with three brokers of 8 cores, gateway hosts of 4, and 50 generator hosts of 8 with `GOGC=300`. The ledger grew from 20 to 37 million accounts over the runs, which are in order.
+
+| Workload | Service cores | p99 of first commitment, open, redemption | Generator lag | Notes |
+| --- | --- | --- | --- | --- |
+| Burst | 104 | 3.2, 11.1, 13.6 s | 9 ms | Overloaded, with a backlog for 15 s; nothing pending |
+| Finale, both power losses | 136 | 320, 160, 176 ms | 4 ms | 4.30 + 1.85 cores per million; 0.045 frames per viewer-second |
+| `flash-failover.json` | 136 | 647, 500, 344 ms | 4 ms | The killed gateway's viewers were back in 12.3 s |
+| `reconnect.json` | 136 | The others' p99: 291 ms | **221 ms** | Back in 14.2 s at p99, and 21.3 s at most. The lag is 4 ms without second 20, in which a million sockets close; that second and the next delayed the others by 2 to 4 s |
+| Burst | 136 | 340, 197, 315 ms | 5 ms | No backlog 1 s after the last departure |
+| Finale | 64 | Collapsed in set-up | **189 s** | 37 of 50 generator hosts reported; 6.0 million redemptions pending |
+| Finale, both power losses | 88 | From second 35: 336, 170, 193 ms | 5 ms | Set-up ended up to 35 s late. 3.88 + 1.83 cores per million |
+| Finale, with set-up slowed to 12,000 viewers a second | 64 | Collapsed in set-up | **222 s** | 37 of 50 generator hosts reported; 6.6 million redemptions pending |
+
+No report had a violation, and no leader changed without a fault.
+
+| Power loss | 136 cores | 88 cores |
+| --- | --- | --- |
+| Broker: slowest first commitment, open, redemption | 1,107, 996, 970 ms; 5 of that second's 6,708 joiners took over 1 s | 1,038, 851, 889 ms |
+| Gateway: viewers; p99 and last return | 61,419; 13.8 and 13.9 s | 103,315; 13.8 and 34.6 s, with 12 above 15 s |
+| Gateway: the others' p99; first commitments in the worst second | 178; 406 ms | 205; 778 ms |
+
+On 136 cores, the broker's restart gave first commitments a p99 of 471 ms in one second, when its titles returned. After the gateway's loss, 339 of the others' 18.7 million requests took 1 to 30 s; they were not traced.
+Away from both faults, first commitments had a p99 of 299 ms, and no second met 250 ms. Opens and redemptions missed it in 2 seconds.
+
+**The test network sets the number of hosts.** Each host's tunnel uses at most one core, which carries about 60,000 packets a second each way. In the finale on 136 cores, the gateway processes used 8.9 cores, the tunnels 12.7,
+and the hosts 40 in all. In the first burst, one broker's host lost 3 to 4 cores to other tenants, the fullest gateway host had 1.47 times the mean, and the tunnels of several were full. That broker's host was replaced and 8 gateway hosts were added
+together, so their effects are not known apart.
+
+**Set-up is harder than the finale.** It pairs up to 50,000 viewers a second, ten times the finale's joins, and filled the tunnels on 64 and 88 cores. On 88 the service recovered within two minutes. On 64 it had not after seven, although
+some generators had given up. The guess that only set-up ruled out 64 cores was not borne out, since a quarter of that rate collapsed too. Keep-alive probes are about half of the steady packets, are repeated every 2 s while unanswered, and are not shed, so they probably prolong such an overload.
