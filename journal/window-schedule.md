@@ -97,3 +97,15 @@ every search now has its own reply, and this sample had 1.3 rounds in a window.
 
 The floor is about 45% of both. No single part above it exceeds a fifth, and most of it is paid for each window or each join. Half of c3204ff therefore needs fewer
 windows, or fewer and larger gateway processes.
+
+## Result
+
+Commit 02528cd against c3204ff on a fresh 32-core host, at scale 0.1, alternately. The figures are CPU seconds.
+
+| Workload | Gateways | Those of c3204ff | Brokers | Those of c3204ff | Ratio of the totals |
+| --- | --- | --- | --- | --- | --- |
+| `finale.json` | 155, 147, 169 | 271, 242, 279 | 77, 74, 80 | 71, 56, 66 | 0.68, 0.74, 0.72 |
+| `churn.json` | 117, 99, 101 | 252, 225, 223 | 55, 46, 46 | 58, 43, 43 | 0.56, 0.54, 0.55 |
+| `redemption-burst.json` | 56, 51, 54 | 113, 106, 106 | 41, 36, 38 | 32, 28, 28 | 0.67, 0.65, 0.69 |
+
+The finale's ratio was 0.77 before, with a driver that [skipped the offers after a seek](real-peer-frames.md). It gains least because joins, which no change to pairing removes, are its largest part.
