@@ -60,6 +60,8 @@ describe("pages behind round-robin nginx", { skip }, () => {
     await cluster?.stop();
   });
 
+  const toggleUpload = (player) => player.page.$eval("#upload", (control) => control.click());
+
   /** Adds a funded page that uploads, and plays from `seconds` on. */
   async function addPlayer(seconds) {
     const account = `viewer${players.length}`;
@@ -74,7 +76,7 @@ describe("pages behind round-robin nginx", { skip }, () => {
       }, nginx.url);
     const player = await Player.open(browser, cluster, account, { prepare });
     players.push(player);
-    await player.page.$eval("#upload", (control) => control.click());
+    await toggleUpload(player);
     await player.playFrom(seconds);
     await player.waitForConnection();
     return player;
@@ -93,17 +95,23 @@ describe("pages behind round-robin nginx", { skip }, () => {
 
   test("a pair forms through a neighbour", async () => {
     // Each page buys from those before it, which can then introduce each other.
-    let last;
-    while (players.length < 6) {
-      last = await addPlayer(20);
-      await last.waitForGrowth("spent", 1);
-    }
+    while (players.length < 5) await (await addPlayer(20)).waitForGrowth("spent", 1);
+    // The last page fills its three slots while only the first three upload, so its reserve is among the others.
+    const standbyPlayers = players.slice(3);
+    await Promise.all(standbyPlayers.map(toggleUpload));
+    const last = await addPlayer(20);
+    await last.waitForGrowth("spent", 1);
+    await last.waitUntil(
+      "it has three uploaders or a relayed one",
+      () => window.statistics.uploaderCount >= 3 || window.statistics.relayedPairCount > 0,
+    );
+    await Promise.all(standbyPlayers.map(toggleUpload));
     assert.deepEqual(await countConnections(), [3, 3]);
     await last.waitUntil("it has an uploader in reserve", () => window.statistics.standbyCount > 0);
     // The reserve replaces an uploader that stops.
-    for (const player of players.slice(0, -1)) {
+    for (const player of players.slice(0, 3)) {
       if ((await last.getStatistics()).relayedPairCount > 0) break;
-      await player.page.$eval("#upload", (control) => control.click());
+      await toggleUpload(player);
       await player.waitUntil("it has stopped uploading", () => window.statistics.downloaderCount === 0);
       await last.waitForPlayback(2);
     }
