@@ -96,7 +96,9 @@ func (p *Planner) HandleFunding(pair *Pair, now time.Time) []*payword.Commitment
 			p.funds.pausedUntil = p.funds.extendPause(now)
 		}
 		// The Payer would repeat its request for as long as the pair lasts.
-		p.disconnectIf(func(other *Pair) bool { return other == pair && pair.Payer.FundedBytes() < payword.ChunkSize })
+		if pair.Payer.FundedBytes() < payword.ChunkSize {
+			p.disconnect(pair)
+		}
 	}
 	return commitments
 }

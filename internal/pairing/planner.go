@@ -298,19 +298,19 @@ func (p *Planner) forget(pair *Pair) bool {
 	return index >= 0
 }
 
-// disconnectIf gives up the pairs that satisfy condition, which says nothing of churn.
-func (p *Planner) disconnectIf(condition func(*Pair) bool) {
-	for _, pair := range slices.Clone(p.pairs) {
-		if condition(pair) && p.forget(pair) {
-			p.host.Disconnect(pair)
-		}
+// disconnect gives up pair, which says nothing of churn.
+func (p *Planner) disconnect(pair *Pair) {
+	if p.forget(pair) {
+		p.host.Disconnect(pair)
 	}
 }
 
 // Restart follows a seek or a change of track. It ends all pairs and forgets the candidates.
 // The next Update searches.
 func (p *Planner) Restart() {
-	p.disconnectIf(func(*Pair) bool { return true })
+	for _, pair := range slices.Clone(p.pairs) {
+		p.disconnect(pair)
+	}
 	p.introductions, p.uselessCount, p.directCount = introductions{}, 0, 0
 	p.tracker.restart()
 }
