@@ -188,7 +188,7 @@ type Backlog struct {
 	Unanswered bool
 	// Paced is true if requests leave only once in each window.
 	Paced bool
-	// Held is true if FlushSearches has kept back requests that are due.
+	// Held is true if FlushWith has kept back requests that are due.
 	Held bool
 	// Urgent is true if a broker has a request that a joiner waits for.
 	Urgent bool

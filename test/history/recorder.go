@@ -23,7 +23,7 @@ const (
 	// replyTimeout is far longer than any pause, so it ends only dropped requests.
 	replyTimeout  = 30 * time.Second
 	retryInterval = 50 * time.Millisecond
-	// maxIdleTime is just below the 300 ms after which a stopping server closes idle connections.
+	// maxIdleTime is just below the 300 ms after which a stopping server of release 0.2.0 closes idle connections.
 	maxIdleTime = 250 * time.Millisecond
 )
 
