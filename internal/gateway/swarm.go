@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -59,6 +60,8 @@ func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Erro
 	switch {
 	case !v.peersEnabled:
 		return protocol.NewError(protocol.CodeDisabled)
+	case !utf8.ValidString(announce.Title):
+		return protocol.Errorf(protocol.CodeInvalidArgument, "title %q is not valid UTF-8", announce.Title)
 	case !v.allowsTitle(announce.Title):
 		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
 	case !announce.Premium:

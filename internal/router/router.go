@@ -220,6 +220,10 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if shard >= r.options.ShardCount {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, r.options.ShardCount)
 	}
+	// A broker would parse the bytes beyond the declared body size as further requests.
+	if _, rest, refusal := protocol.SplitMessage(message); refusal != nil || len(rest) > 0 {
+		return protocol.Errorf(protocol.CodeTooLarge, "message has %d bytes, which differs from the size in its header", len(message))
+	}
 	size := len(account) + len(message)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

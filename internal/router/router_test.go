@@ -331,3 +331,12 @@ func TestLoadIsSentOncePerWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestMessageWithAWrappedBodySizeIsRefused(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		message := append(protocol.AppendMessage(nil, 1, &protocol.GetBalance{}), make([]byte, 1<<16)...)
+		if failure := f.router.Submit(0, payword.AccountID{1}, message, 1); failure == nil || failure.Reason != protocol.CodeTooLarge {
+			f.Fatalf("Submit of %d bytes returned %v, expected %v", len(message), failure, protocol.CodeTooLarge)
+		}
+	})
+}
