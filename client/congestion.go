@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

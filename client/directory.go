@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

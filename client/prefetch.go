@@ -1,6 +1,6 @@
 package client
 
-import "github.com/novellastream/chunkpay/internal/sys/prefetch"
+import "github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 
 // PrefetchPayment asks the processor to load the state that a payment from payer, of
 // downloader, to payee, of uploader, will use. It changes nothing. A load generator calls it

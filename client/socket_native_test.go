@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestDialPassesOverASilentHost(t *testing.T) {

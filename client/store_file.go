@@ -12,7 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/base/durable"
 )
 
 // FileStore is a Store in one file. It also uses the same path with the suffixes

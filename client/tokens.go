@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 	"math/bits"
 
-	"github.com/novellastream/chunkpay/internal/multisha"
+	"github.com/novellastream/chunkpay/internal/base/multisha"
 	"github.com/novellastream/chunkpay/payword"
 )
 

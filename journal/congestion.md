@@ -72,7 +72,7 @@ A broker refuses a request only after the network has carried it. Nearly two mil
 traffic shared those links, leaders changed, and nothing committed in time. The earlier overload test had limited the brokers' CPU, never
 their network, and the run at a tenth of the size had passed because its brokers had the same links for a tenth of the load.
 
-Each gateway now limits a shard's unanswered bytes (`internal/router/admission.go`): halved by a slow reply or a timeout, raised by an eighth of
+Each gateway now limits a shard's unanswered bytes (`internal/rpc/router/admission.go`): halved by a slow reply or a timeout, raised by an eighth of
 each timely batch. The limit is for each shard, so that one failing leader does not slow the others, and it starts unlimited, so that a
 single failover does not reach it. `overloaded` also pauses a viewer's new pairs. The two were not measured apart.
 

@@ -15,7 +15,7 @@ system calls, was about 9% of a gateway's profile. Nearly all of that was cache 
 | Kernel TLS | Not built. The kernel at hand has no `CONFIG_TLS`, so it could be neither tested nor relied on, and a second path would remain |
 | Keep 16-byte keys, and expand them for each record | Not built. It would save 1.5 KB a viewer, but the standard library allocates 1.3 KB for each expansion |
 | Our own handshake too | Not built. The handshake is where TLS is hard to get right |
-| **crypto/tls for the handshake, and our own records** | Chosen: `internal/tlsrecord`, under 600 lines |
+| **crypto/tls for the handshake, and our own records** | Chosen: `internal/gateway/tlsrecord`, under 600 lines |
 
 ## Design
 

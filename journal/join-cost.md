@@ -25,7 +25,7 @@ inner instance for cycles. With the old frame rate a large gateway was never idl
 viewers are silent.
 
 **Affinity.** On an idle host with 16 gateways and 207,000 viewers, pinning them by hand to 2 CPUs lowered their total from 0.70–0.82 to 0.59–0.69 cores, or by 16%,
-and 8 CPUs gained as much. `internal/sys/affinity` does the latter by itself, and gives a process all CPUs back when it is busy or has to wait.
+and 8 CPUs gained as much. `internal/base/sys/affinity` does the latter by itself, and gives a process all CPUs back when it is busy or has to wait.
 
 **Our own handshake** (`experiments/directhandshake`) handled the one-round-trip case, with resumption, and passed every other ClientHello to crypto/tls. It allocated
 little, and CIRCL computed X25519 in 44 µs against 83, and ML-KEM in 21 against 70. It worked with Go's client and Chromium. But it is a second TLS state

@@ -44,4 +44,4 @@ to the start.
 A simulation needs tens of titles of 2.8 GB each. Hashing one would take about 2 s at 0.2 ms for each chunk. Windows into one
 shared random pool would allow serving without a copy, but have that same hashing cost. Each chunk is instead a shared body
 and an 8-byte suffix, and the manifest clones the hash state after the body: 12 ms for a title
-(`go test -bench . ./internal/origin/synthetic`), at the price of one copy for each chunk served. Receivers still hash every byte.
+(`go test -bench . ./internal/media/origin/synthetic`), at the price of one copy for each chunk served. Receivers still hash every byte.

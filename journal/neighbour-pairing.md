@@ -15,7 +15,7 @@ promised a quarter of the frames from relayed offers and standby pairs together,
 | Peers of c3204ff | New transport bits, so that trackers never match the two versions | Two peer protocols in one peer |
 | Heartbeat | The 57 s ping stays, and gateways send an unsolicited pong for proxies | A shorter ping would exceed the frame budget by itself |
 
-None of the rejected options was built. `internal/pairing` has no clock or I/O, so `peer` and the `bench` driver run the same policy.
+None of the rejected options was built. `internal/viewer/pairing` has no clock or I/O, so `peer` and the `bench` driver run the same policy.
 
 Tests found three faults in the first version: a released pair stayed in the planner, a viewer that only uploaded had no account in the ledger
 once the separate session request was gone, and `Abort` raced with a connection in progress.
@@ -56,7 +56,7 @@ The finale's steady state for 80 s, with 207,000 viewers and 330 joins a second.
 | On 32 cores, crypto/tls against our own handshake | 5.99, 5.18 | 104 ms | No: see [the cost of a join](join-cost.md) |
 | [First open with the search](first-open.md) | 5.27 | 111 ms | Yes, for its latency with a real round trip |
 
-Pinning the processes by hand saved 28% in brokers and 16% in gateways, which led to `internal/sys/affinity`.
+Pinning the processes by hand saved 28% in brokers and 16% in gateways, which led to `internal/base/sys/affinity`.
 
 On the whole finale, commit 6b711dc took 10.28, 5.79 and 5.89 against 10.05, 8.39 and 7.64, alternately; the first three runs competed with other tenants for CPU time.
 Its slowest opens and redemptions took 11 to 16 s in every run, against at most 1.6 s. The suspects are the new limits on an account's chains and on its

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On `finale.json`, `bench` counted 0.041 frames per viewer-second and `sim` 0.09. Both run `internal/pairing`, so either the peer wasted frames or
+On `finale.json`, `bench` counted 0.041 frames per viewer-second and `sim` 0.09. Both run `internal/viewer/pairing`, so either the peer wasted frames or
 the driver skipped work, and the key number was too low.
 
 ## Method

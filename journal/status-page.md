@@ -7,7 +7,7 @@ hour showed the mean of that hour, and an outage looked busy. A reload every 5 s
 
 ## Decisions
 
-- `internal/health` produces one report, which the command prints and the page renders, so that they cannot disagree.
+- `internal/admin/health` produces one report, which the command prints and the page renders, so that they cannot disagree.
 - The page observes every 2 s whether or not anyone looks, and a rate over more than 15 s is not shown. Rates are computed for each process, since the sum
   of a host's counters falls when one process restarts.
 - The server renders the HTML and the plots, and a small script swaps them in. Rendering in the browser would have repeated the formatting. The age of the data

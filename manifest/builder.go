@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // WriteFunc stores one file of a manifest. It may keep data.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // The root file is: magic, version (2 bytes), root, Ed25519 signature of all

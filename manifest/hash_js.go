@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"syscall/js"
 
-	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 )
 
 // minWebCryptoSize is the size from which WebCrypto is worth its asynchronous call.

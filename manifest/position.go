@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // position is one byte of one file of a title.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/manifest"
 )
 

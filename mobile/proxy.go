@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
 )
 
 const probeTimeout = 100 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestProxyListensAgainAfterItsSocketWasReclaimed(t *testing.T) {

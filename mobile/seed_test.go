@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/origin"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/origin"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/mobile"
 	"github.com/novellastream/chunkpay/payword"

@@ -4,8 +4,8 @@ import (
 	"crypto/subtle"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/multisha"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/multisha"
 )
 
 // HashJob holds the arguments of one call of [HashToken].

@@ -13,7 +13,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 
-	"github.com/novellastream/chunkpay/internal/multisha"
+	"github.com/novellastream/chunkpay/internal/base/multisha"
 )
 
 const (

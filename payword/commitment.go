@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/multisha"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/multisha"
 )
 
 const (

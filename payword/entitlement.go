@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 const entitlementDomain = "chunkpay entitlement 1"

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // AccountID is the opaque name under which the ledger and peers know an account.

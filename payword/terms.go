@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // Verification errors.

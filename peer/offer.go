@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 )
 
 // This file is the downloader's side of signalling, and answer.go the uploader's.

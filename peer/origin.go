@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/retry"
+	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/manifest"
 )
 

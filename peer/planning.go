@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/pairing"
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 )
 
 // The Peer decides how many uploaders it needs and which are usable. Package pairing

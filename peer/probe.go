@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 )
 

@@ -3,7 +3,7 @@ package peer
 import (
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 )
 

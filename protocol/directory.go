@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // Paths that every gateway serves.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 func newTestDirectory(gatewayCount int) *Directory {

@@ -17,7 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 const (

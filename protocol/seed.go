@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/novellastream/chunkpay/internal/codec"
+import "github.com/novellastream/chunkpay/internal/base/codec"
 
 // Types of the messages of directed seeding.
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 func TestTicketVerifiesOnlyUnalteredAndUnexpired(t *testing.T) {

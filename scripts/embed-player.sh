@@ -5,5 +5,5 @@ cd "$(dirname "$0")/../web"
 
 npm ci --ignore-scripts
 npm run build
-rm -f ../internal/origin/playerpage/built/*
-cp build/player/* ../internal/origin/playerpage/built/
+rm -f ../internal/media/origin/playerpage/built/*
+cp build/player/* ../internal/media/origin/playerpage/built/

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/novellastream/chunkpay/internal/bundle"
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/config/bundle"
 )
 
 func init() {

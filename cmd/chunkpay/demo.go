@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/demo"
+	"github.com/novellastream/chunkpay/internal/load/demo"
 )
 
 func init() { registerCommand(newDemoCommand) }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/depositcsv"
+	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

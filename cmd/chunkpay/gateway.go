@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/fleet"
+	"github.com/novellastream/chunkpay/internal/gateway/fleet"
 )
 
 func init() { registerCommand(newGatewayCommand) }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/billcsv"
-	"github.com/novellastream/chunkpay/internal/depositcsv"
-	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/admin/billcsv"
+	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
+	"github.com/novellastream/chunkpay/internal/base/durable"
 )
 
 func init() { registerCommand(newPayInvoicesCommand) }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/authority"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/authority"
 )
 
 // configureNodeCommand makes command take the ID of a node, call run, and print

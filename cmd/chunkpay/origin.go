@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/httpserver"
-	"github.com/novellastream/chunkpay/internal/origin"
-	"github.com/novellastream/chunkpay/internal/origin/playerpage"
-	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/media/origin"
+	"github.com/novellastream/chunkpay/internal/media/origin/playerpage"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 )
 
 func init() { registerCommand(newOriginCommand) }

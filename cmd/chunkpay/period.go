@@ -14,8 +14,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/billcsv"
-	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/admin/billcsv"
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 

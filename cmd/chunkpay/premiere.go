@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/premiere"
+	"github.com/novellastream/chunkpay/internal/media/premiere"
 )
 
 func init() { registerCommand(newPremiereCommand) }

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/novellastream/chunkpay/internal/origin"
-	"github.com/novellastream/chunkpay/internal/publish"
+	"github.com/novellastream/chunkpay/internal/media/origin"
+	"github.com/novellastream/chunkpay/internal/media/publish"
 )
 
 func init() { registerCommand(newPublishCommand) }

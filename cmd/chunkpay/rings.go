@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/archive"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/archive"
 )
 
 func init() { registerCommand(newRingsCommand) }

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/savings"
+	"github.com/novellastream/chunkpay/internal/admin/savings"
 )
 
 func init() { registerCommand(newSavingsCommand) }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/watch"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/peer/seed"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/depositcsv"
+	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
 )
 
 const spendTimeout = 15 * time.Second

@@ -14,8 +14,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/archive"
-	"github.com/novellastream/chunkpay/internal/history"
+	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 func init() { registerCommand(newStatementCommand) }

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/health"
-	"github.com/novellastream/chunkpay/internal/httpserver"
-	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/statuspage"
+	"github.com/novellastream/chunkpay/internal/admin/health"
+	"github.com/novellastream/chunkpay/internal/admin/statuspage"
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 )
 
 // waitInterval is the pause between the checks of --wait.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/httpserver"
-	"github.com/novellastream/chunkpay/internal/watch"
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/manifest"
 )
 

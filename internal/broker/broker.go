@@ -24,13 +24,13 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
+	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/mtls"
-	"github.com/novellastream/chunkpay/internal/registry"
 	"github.com/novellastream/chunkpay/internal/replica"
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/tracker"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 // ALPN names of the services for brokers. Gateways may call only the gatewayMethods.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 const (

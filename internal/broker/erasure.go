@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/durable"
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/feed"
-	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/references"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/history"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/keystore"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

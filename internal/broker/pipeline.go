@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -3,8 +3,8 @@ package broker
 import (
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/replica"
-	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 func TestBrokerIsNotReadyBetweenTheRemovalAndTheRebuildOfItsReplica(t *testing.T) {

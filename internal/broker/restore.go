@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/history"
-	"github.com/novellastream/chunkpay/internal/references"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
 )
 
 // CheckRestoreTargets returns an error if any broker of cluster has data in the

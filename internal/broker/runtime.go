@@ -9,11 +9,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/pacing"
-	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/sys/affinity"
-	"github.com/novellastream/chunkpay/internal/sys/hugepages"
-	"github.com/novellastream/chunkpay/internal/sys/timerslack"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
+	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
+	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
 const (

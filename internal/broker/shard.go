@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"github.com/novellastream/chunkpay/internal/feed"
-	"github.com/novellastream/chunkpay/internal/history"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/references"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
 )
 
 // shard is this broker's copy of one shard. It implements replica.StateMachine.

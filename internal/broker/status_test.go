@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestStatusReportsAnOutageButNoHandover(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/ratelimit"
-	"github.com/novellastream/chunkpay/internal/sleep"
-	"github.com/novellastream/chunkpay/internal/tracker"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 // A broker also runs a tracker, which shares nothing with the ledger but the connections

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/mtls"
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 // trackerCounter counts the available trackers.

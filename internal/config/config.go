@@ -15,8 +15,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"github.com/novellastream/chunkpay/internal/durable"
-	"github.com/novellastream/chunkpay/internal/keystore"
+	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/authority/authoritytest"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/config/authority/authoritytest"
 )
 
 // The file holds the cluster's ID, which a crash during an in-place write would lose.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
 )
 
 // ListNode adds node to the configuration file.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/novellastream/chunkpay/internal/auth"
-	"github.com/novellastream/chunkpay/internal/keystore"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 const adminAudience = "chunkpay-admin"

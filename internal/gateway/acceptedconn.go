@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
 const (

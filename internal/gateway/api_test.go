@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

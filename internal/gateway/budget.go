@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/ratelimit"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
 // ticketKeyPeriod is the time for which one key encrypts new session tickets.

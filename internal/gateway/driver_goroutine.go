@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/pacing"
-	"github.com/novellastream/chunkpay/internal/router"
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
-	"github.com/novellastream/chunkpay/internal/sys/timerslack"
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

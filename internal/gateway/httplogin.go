@@ -5,7 +5,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

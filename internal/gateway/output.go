@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

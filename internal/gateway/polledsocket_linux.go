@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
+	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 )
 
 // polledSocket is a net.Conn whose readiness a loopDriver reports, in place of the

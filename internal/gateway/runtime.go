@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
+	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/sys/hugepages"
-	"github.com/novellastream/chunkpay/internal/sys/timerslack"
 )
 
 const (

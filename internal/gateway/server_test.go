@@ -13,8 +13,8 @@ import (
 	"github.com/gobwas/ws"
 	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )

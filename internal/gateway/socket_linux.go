@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
 // Like package rawsocket, the next two calls bypass the scheduler, since they never block.

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
-	"github.com/novellastream/chunkpay/internal/sys/rawsocket"
-	"github.com/novellastream/chunkpay/internal/tlsrecord"
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
+	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
 // streamEvents is edge-triggered, because a level-triggered poll examines each socket

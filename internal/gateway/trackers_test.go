@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

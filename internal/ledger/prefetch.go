@@ -3,8 +3,8 @@ package ledger
 import (
 	"math"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 )
 
 // An operation needs several dependent loads that miss the cache: an index slot

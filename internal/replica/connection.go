@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/coalesce"
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/rpc/coalesce"
 )
 
 // A connection carries frames in one direction: a 4-byte little-endian length,

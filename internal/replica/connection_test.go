@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/novellastream/chunkpay/internal/pacing"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 	"github.com/novellastream/chunkpay/internal/replica/store"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 )
 
 const purgePollInterval = 100 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/publish/publishtest"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/playback"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/peer"
 )
 

@@ -18,8 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/peer"
 )
 

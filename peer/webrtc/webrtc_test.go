@@ -17,7 +17,7 @@ import (
 
 	"github.com/pion/turn/v5"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 	"github.com/novellastream/chunkpay/protocol"

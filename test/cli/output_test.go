@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestPeriodExportWritesThroughLinkInTheRequestedFormat(t *testing.T) {

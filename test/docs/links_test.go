@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 var (

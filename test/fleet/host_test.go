@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 // TestPromisesPageIsCurrent keeps the evidence that docs/promises.md cites from

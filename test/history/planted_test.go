@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/test/planted"
 )
 
@@ -78,7 +78,7 @@ var plantedBugs = []struct {
 		Original: "min(now.Sub(s.lastTick), maxTickElapsed)", Replacement: "now.Sub(s.lastTick)",
 	}, []string{"pause-all"}},
 	{planted.Bug{
-		Name: "stopping server does not drain", File: "httpserver/drain.go",
+		Name: "stopping server does not drain", File: "base/httpserver/drain.go",
 		Original: "listener.Close()", Replacement: "listener.Close(); d.server.Close()",
 	}, []string{"rolling-restart"}},
 	{planted.Bug{
@@ -102,7 +102,7 @@ var plantedBugs = []struct {
 		Original: "return settings.policy", Replacement: "return (&storedSettings{Settings: admin.Settings{Windows: b.readFileWindows()}}).buildPolicy()",
 	}, []string{"windows"}},
 	{planted.Bug{
-		Name: "statement omits the closed files", File: "history/keeper.go",
+		Name: "statement omits the closed files", File: "storage/history/keeper.go",
 		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
 	}, []string{"spill"}},
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -19,14 +19,14 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/novellastream/chunkpay/internal/auth"
-	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/admin/health"
+	"github.com/novellastream/chunkpay/internal/admin/statuspage"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/health"
-	"github.com/novellastream/chunkpay/internal/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/statuspage"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "save each state of the status page in this `directory`")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -11,11 +11,11 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/archive"
-	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/feed"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/payword"
 )
 

@@ -6,10 +6,10 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker"
-	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 )
 
 func TestBrokerRefusesARuntimeDirectoryThatRollsBackWithItsDisk(t *testing.T) {

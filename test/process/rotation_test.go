@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
-	"github.com/novellastream/chunkpay/internal/authority"
-	"github.com/novellastream/chunkpay/internal/cluster"
-	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/mtls"
-	"github.com/novellastream/chunkpay/internal/testutil"
-	"github.com/novellastream/chunkpay/internal/wire"
+	"github.com/novellastream/chunkpay/internal/config/authority"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 // copyConfiguration returns a directory with the current configuration and keys.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )

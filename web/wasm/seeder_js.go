@@ -9,7 +9,7 @@ import (
 	"syscall/js"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/seed"

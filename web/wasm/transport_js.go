@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"syscall/js"
 
-	"github.com/novellastream/chunkpay/internal/jsbridge"
+	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/httpjson"
-	"github.com/novellastream/chunkpay/internal/testutil"
+	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

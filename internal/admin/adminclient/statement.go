@@ -6,8 +6,8 @@ import (
 	"net/url"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/history"
-	"github.com/novellastream/chunkpay/internal/savings"
+	"github.com/novellastream/chunkpay/internal/admin/savings"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 // GetHistory returns what a statement is built from, so that an archive can extend it.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/retry"
-	"github.com/novellastream/chunkpay/internal/router"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/novellastream/chunkpay/internal/history"
-	"github.com/novellastream/chunkpay/internal/savings"
+	"github.com/novellastream/chunkpay/internal/admin/savings"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -3,7 +3,7 @@ package adminserver
 import (
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/httpjson"
+	"github.com/novellastream/chunkpay/internal/base/httpjson"
 )
 
 // serveTargets lists the hosts of the gateway pool in the format of Prometheus's

@@ -3,7 +3,7 @@ package op
 import (
 	"math"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // Delivery is what the viewers of one title have reported to have downloaded.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
 // Tick adds Elapsed to the serving time, which ends epochs, seals them and

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
 )
 

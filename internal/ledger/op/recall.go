@@ -1,6 +1,6 @@
 package op
 
-import "github.com/novellastream/chunkpay/internal/codec"
+import "github.com/novellastream/chunkpay/internal/base/codec"
 
 // maxRecalledRowSize is the limit on Recall.Row, in bytes.
 const maxRecalledRowSize = 64

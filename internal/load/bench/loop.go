@@ -7,7 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
-	"github.com/novellastream/chunkpay/internal/pairing"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/codec"
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/load/measure"
-	"github.com/novellastream/chunkpay/internal/pairing"
-	"github.com/novellastream/chunkpay/internal/peerwire"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 )
 
 // This file makes a viewer a pairing.Host. What the shipped peer sends through a gateway

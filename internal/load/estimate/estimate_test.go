@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 func loadScaled(name string) *workload.Workload {

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/sys/hugepages"
 )
 
 // GeneratorFlag is the flag with which a worker runs the driver's command to

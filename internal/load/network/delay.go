@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 )
 
 // DelayedWriter delivers each write one round trip later. Delaying only the

@@ -9,7 +9,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/durable"
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/seed"
 )

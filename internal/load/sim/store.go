@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/novellastream/chunkpay/internal/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )

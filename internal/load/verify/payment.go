@@ -3,8 +3,8 @@ package verify
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/load/measure"
-	"github.com/novellastream/chunkpay/internal/sys/prefetch"
 	"github.com/novellastream/chunkpay/payword"
 )
 

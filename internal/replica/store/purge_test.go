@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/replica/core"
-	"github.com/novellastream/chunkpay/internal/testutil"
 )
 
 // The text is written among random batches, so it may be in a live, a reusable or a reused file.

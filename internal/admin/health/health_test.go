@@ -1,0 +1,73 @@
+package health
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+)
+
+func parseAt(seconds int64, text string) scrape {
+	result := testutil.Must(parseScrape("host", strings.NewReader("# TYPE chunkpay_count counter\n# TYPE chunkpay_time histogram\n"+text+"\n")))
+	for name, process := range result {
+		result[name] = processMetrics{time.Unix(seconds, 0), process.values}
+	}
+	return result
+}
+
+func TestRatesIgnoreRestartedAndNewProcesses(t *testing.T) {
+	before := parseAt(0, `chunkpay_count{process="1",code="a"} 10`+"\n"+`chunkpay_count{process="2",code="a"} 900`)
+	after := parseAt(2, strings.Join([]string{
+		`chunkpay_count{process="1",code="a"} 30`, `chunkpay_count{process="1",code="b"} 4`,
+		`chunkpay_count{process="2",code="a"} 5`, `chunkpay_count{process="3",code="a"} 7000`,
+	}, "\n"))
+	testutil.RequireEqual(t, "rate", computeRates(before, after).sumRates("chunkpay_count"), 12)
+}
+
+func TestLatencyIsShownAsABound(t *testing.T) {
+	formatBuckets := func(fast, slow, total string) string {
+		return `chunkpay_time_bucket{le="0.05"} ` + fast + "\n" + `chunkpay_time_bucket{le="1"} ` + slow + "\n" + `chunkpay_time_bucket{le="+Inf"} ` + total
+	}
+	for text, expected := range map[string]string{
+		formatBuckets("0", "0", "0"): "–", formatBuckets("100", "100", "100"): "≤ 50 ms",
+		formatBuckets("90", "100", "100"): "≤ 1,000 ms", formatBuckets("90", "90", "100"): "> 1,000 ms",
+	} {
+		var r Rates
+		r.LatencyP99Seconds, r.LatencyIsAbove = computeRates(parseAt(0, formatBuckets("0", "0", "0")), parseAt(2, text)).findQuantileBound("chunkpay_time", 0.99)
+		indicators := r.ListIndicators()
+		testutil.RequireEqual(t, "latency", indicators[len(indicators)-1].Text, expected)
+	}
+}
+
+func TestJudgementOfAServingCluster(t *testing.T) {
+	unbalanced := new(admin.Audit)
+	unbalanced.Violations = []string{"shard 1 differs"}
+	for expected, change := range map[string]func(*Report, *observation, *auditOutcome){
+		"ok: Everything is serving.":                        func(*Report, *observation, *auditOutcome) {},
+		"critical: The audit is unbalanced.":                func(_ *Report, _ *observation, audit *auditOutcome) { audit.result = unbalanced },
+		"warning: The ledger is slow":                       func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.LatencyP99Seconds = new(0.5) },
+		"warning: 40 requests a second":                     func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.overloadsPerSecond = 40 },
+		"warning: Players stall for 2.0%":                   func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.RebufferShare = new(0.02) },
+		"critical: Payments have stopped on 1 of 2 shards.": func(_ *Report, o *observation, _ *auditOutcome) { o.status.Shards[1].Serving = false },
+		"warning: The certificate of edge1 expires": func(r *Report, o *observation, _ *auditOutcome) {
+			o.gateways[0].certificateExpiry = r.Time.Add(time.Hour)
+		},
+		"warning: Above 90% of the connection limit": func(_ *Report, o *observation, _ *auditOutcome) {
+			o.gateways[0].metrics["edge1"].values[series{name: "chunkpay_gateway_connections"}] = 95
+		},
+	} {
+		values := map[series]float64{{name: viewersMetric}: 1, {name: "chunkpay_gateway_connection_limit"}: 100}
+		o := &observation{
+			status:   &admin.Status{Serving: true, Shards: []admin.ShardStatus{{Serving: true}, {Serving: true}}},
+			gateways: []*probe{{name: "edge1", metrics: scrape{"edge1": {values: values}}}},
+		}
+		report, audit := &Report{Level: OK, Time: time.Now()}, &auditOutcome{result: new(admin.Audit)}
+		audit.result.Balanced = true
+		change(report, o, audit)
+		if report.judgeCluster(o, audit); !strings.HasPrefix(string(report.Level)+": "+report.Summary(), expected) {
+			t.Errorf("the report is %s: %s, expected %s", report.Level, report.Summary(), expected)
+		}
+	}
+}

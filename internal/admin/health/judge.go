@@ -1,0 +1,161 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+)
+
+// The thresholds are those of deploy/alerts.yml.
+const (
+	maxLatencySeconds     = 0.25
+	maxOverloadsPerSecond = 10
+	maxRebufferShare      = 0.01
+	maxConnectionShare    = 0.9
+
+	certificateRenewalTime = 30 * 24 * time.Hour
+	maxListedNames         = 4
+	viewersMetric          = "chunkpay_gateway_viewers"
+)
+
+// failures collects the nodes that have the same problem.
+type failures struct{ names, details []string }
+
+func (f *failures) add(name, detail string) {
+	f.names, f.details = append(f.names, name), append(f.details, name+": "+detail)
+}
+
+// report adds one problem if there is any failure. The names replace %s in summary.
+func (f *failures) report(r *Report, level Level, summary, advice string) {
+	if count := min(len(f.names), maxListedNames); count > 0 {
+		names := strings.Join(f.names[:count], ", ")
+		if len(f.names) > count {
+			names += fmt.Sprintf(" and %d more", len(f.names)-count)
+		}
+		r.addProblem(level, strings.Replace(summary, "%s", names, 1), strings.Join(f.details[:count], "; "), advice)
+	}
+}
+
+func (r *Report) judgeCluster(o *observation, audit *auditOutcome) {
+	if o.status == nil {
+		r.judgeSilentLedger(o)
+	} else {
+		r.Status = *o.status
+		r.judgeBrokers()
+		r.judgeShards()
+	}
+	r.judgeGateways(o)
+	r.judgeOrigin(o.origin)
+	r.judgeBackup(o.backup)
+	r.judgeAudit(audit)
+	r.judgeRates()
+	var expiring failures
+	for _, node := range o.listProbes() {
+		if !node.certificateExpiry.IsZero() && node.certificateExpiry.Sub(r.Time) < certificateRenewalTime && node != o.origin && node != o.pool {
+			expiring.add(node.name, "valid until "+node.certificateExpiry.Format(time.DateOnly))
+		}
+	}
+	expiring.report(r, Warning, "The certificate of %s expires within 30 days.", "Run `chunkpay renew-certificate`, and then `bundle` and `join` for each host.")
+}
+
+func (r *Report) judgeGateways(o *observation) {
+	var unreachable, unready, nearlyFull failures
+	answerCount := 0
+	for _, gateway := range o.gateways {
+		viewerCount, processCount := gateway.metrics.sumValues(viewersMetric)
+		connectionCount, _ := gateway.metrics.sumValues("chunkpay_gateway_connections")
+		connectionLimit, _ := gateway.metrics.sumValues("chunkpay_gateway_connection_limit")
+		level, state := OK, "up, "+formatCount(int(viewerCount), "viewer")
+		if answerCount += min(processCount, 1); processCount > 1 {
+			state += fmt.Sprintf(" in %d processes", processCount)
+		}
+		switch {
+		case gateway.err != nil:
+			level, state = Critical, "unreachable"
+			unreachable.add(gateway.name, gateway.err.Error())
+		case gateway.readinessErr != nil:
+			level, state = Warning, "not ready"
+			unready.add(gateway.name, gateway.readinessErr.Error())
+		case connectionCount > maxConnectionShare*connectionLimit:
+			level, state = Warning, state+", nearly full"
+			nearlyFull.add(gateway.name, fmt.Sprintf("%.0f of %.0f connections", connectionCount, connectionLimit))
+		}
+		r.addComponent(config.RoleGateway, gateway.name, gateway.address, level, state)
+	}
+	switch {
+	case answerCount > 0:
+		unreachable.report(r, Warning, "No answer from %s.", fmt.Sprintf(
+			"Restart the gateway; its viewers have moved to others. A host of the pool that never returns leaves this list after %.0f minutes.", registry.Retention.Minutes()))
+	case len(o.hosts) == 0 && o.status != nil:
+		// A cluster that is being set up has brokers first.
+		r.addProblem(Warning, "No gateway has registered with the brokers.", strings.Join(unreachable.details, "; "), "Start `chunkpay gateway` on the gateway hosts.")
+	default:
+		r.addProblem(Critical, "No gateway is serving.", strings.Join(unreachable.details[:min(len(unreachable.details), maxListedNames)], "; "),
+			"Start the gateways. Until then no viewer finds peers or pays, and the origin carries all new traffic.")
+	}
+	unready.report(r, Warning, "Not ready for viewers: %s.", "A gateway needs a broker and the login keys. A host restarts a failed process by itself.")
+	nearlyFull.report(r, Warning, "Above 90% of the connection limit: %s.", "Add a gateway host.")
+	if o.pool != nil && r.addProbe(config.RoleGateway, o.pool) && answerCount > 0 {
+		r.addProblem(Warning, "The public address does not answer from here.", o.pool.err.Error(),
+			"Check its DNS record, the load balancer, and that keys/public.crt covers it and has not expired.")
+	}
+}
+
+// addProbe adds the component of a probe, and reports whether the probe has failed.
+func (r *Report) addProbe(role config.Role, node *probe) (failed bool) {
+	if node.err != nil {
+		r.addComponent(role, node.name, node.address, Critical, "unreachable")
+	} else {
+		r.addComponent(role, node.name, node.address, OK, "up")
+	}
+	return node.err != nil
+}
+
+func (r *Report) judgeOrigin(origin *probe) {
+	if origin == nil {
+		r.addComponent(config.RoleOrigin, "origin", "", Unknown, "not checked: set monitoring.origin_url")
+	} else if r.addProbe(config.RoleOrigin, origin) {
+		level := Warning
+		if r.Rates.ViewerCount != nil && *r.Rates.ViewerCount > 0 {
+			level = Critical
+		}
+		r.addProblem(level, "The origin does not answer.", origin.err.Error(),
+			"Restart it, since viewers stall on whatever no peer holds. If a CDN serves the titles instead, set monitoring.origin_url.")
+	}
+}
+
+func (r *Report) judgeBackup(backup *probe) {
+	const advice = "Read its log. The usual causes are an expired token, a full disk and an outdated chunkpay.toml."
+	if backup != nil {
+		if damagedCount, _ := backup.metrics.sumValues("chunkpay_archive_damaged_files"); damagedCount > 0 {
+			r.addProblem(Warning, fmt.Sprintf("The archive has %s.", formatCount(int(damagedCount), "damaged file")), "",
+				"Run `chunkpay audit --offline`, which names each file and what is lost.")
+		}
+	}
+	switch {
+	case backup == nil:
+		r.addComponent(config.RoleBackup, "backup", "", Unknown, "not checked: set monitoring.backup_address")
+	case backup.err == nil && backup.readinessErr != nil:
+		r.addComponent(config.RoleBackup, backup.name, backup.address, Warning, "behind")
+		r.addProblem(Warning, "The backup is not current.", backup.readinessErr.Error(), advice)
+	case r.addProbe(config.RoleBackup, backup):
+		r.addProblem(Warning, "The backup does not answer.", backup.err.Error(), advice)
+	}
+}
+
+func (r *Report) judgeRates() {
+	if latency := r.Rates.LatencyP99Seconds; latency != nil && *latency > maxLatencySeconds {
+		r.addProblem(Warning, "The ledger is slow: its p99 latency is above 250 ms.", "", "If it lasts, check the brokers' disks and CPUs. Replace a slow disk, or add a broker.")
+	}
+	if r.Rates.overloadsPerSecond > maxOverloadsPerSecond {
+		r.addProblem(Warning, fmt.Sprintf("%.0f requests a second are refused as overloaded.", r.Rates.overloadsPerSecond), "",
+			"Clients retry and lose nothing. If it lasts, add brokers, or lower `chunkpay settings --rollout`.")
+	}
+	if share := r.Rates.RebufferShare; share != nil && *share > maxRebufferShare {
+		r.addProblem(Warning, fmt.Sprintf("Players stall for %.1f%% of their watch time.", 100**share), "",
+			"Check the CDN first. To rule peers out, run `chunkpay settings --rollout 0`.")
+	}
+}

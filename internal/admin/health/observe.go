@@ -1,0 +1,113 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// statusTimeout lets the query pass a few paused brokers.
+const statusTimeout = 6 * time.Second
+
+// observation is what the cluster has answered at one time.
+type observation struct {
+	clusterID string
+	startTime time.Time
+	// status is nil if statusErr is set.
+	status    *admin.Status
+	statusErr error
+	// hosts holds the latest registrations that a broker has listed.
+	hosts             []registry.Host
+	brokers, gateways []*probe
+	// These are nil if the configuration names no such thing.
+	pool, origin, backup *probe
+}
+
+// observeCluster asks every node. knownHosts applies if no broker answers.
+func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminclient.Client, knownHosts []registry.Host) (*observation, error) {
+	adminTLS, adminErr := cluster.LoadAdminTLS()
+	viewerTLS, viewerErr := cluster.LoadViewerTLS()
+	if err := errors.Join(adminErr, viewerErr); err != nil {
+		return nil, err
+	}
+	o := &observation{clusterID: cluster.ID, startTime: time.Now(), hosts: knownHosts}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	startProbe := func(name, address string, settings *tls.Config, send func(prober) error) *probe {
+		result := &probe{name: name, address: address}
+		probes.Go(func() { runProbe(ctx, result, settings, send) })
+		return result
+	}
+	startNodeProbe := func(name string, identity config.Identity, address string) *probe {
+		settings := adminTLS.Clone()
+		settings.ServerName = identity.FormatServerName()
+		return startProbe(name, address, settings, func(p prober) error { return p.scrapeNode("https://" + address) })
+	}
+	for role, results := range map[config.Role]*[]*probe{config.RoleBroker: &o.brokers, config.RoleGateway: &o.gateways} {
+		for _, node := range cluster.Nodes(role) {
+			identity := config.Identity{Role: role, ID: node.ID}
+			*results = append(*results, startNodeProbe(identity.String(), identity, node.AdminAddress))
+		}
+	}
+	// Browsers accept TLS 1.2, and so may a CDN or a proxy.
+	viewerTLS.MinVersion = tls.VersionTLS12
+	if address := cluster.GatewayPool.Address; address != "" {
+		o.pool = startProbe("public address", address, viewerTLS, func(p prober) error {
+			return p.checkURL("https://"+address+protocol.DirectoryPath, http.StatusMultipleChoices)
+		})
+	}
+	if url := findOriginURL(cluster); url != "" {
+		o.origin = startProbe("origin", url, viewerTLS, func(p prober) error { return p.checkURL(url, http.StatusInternalServerError) })
+	}
+	if address := cluster.Monitoring.BackupAddress; address != "" {
+		o.backup = startProbe("backup", address, nil, func(p prober) error { return p.scrapeNode("http://" + address) })
+	}
+
+	query, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if o.status, o.statusErr = client.GetStatus(query); o.statusErr == nil {
+		o.hosts = slices.Clone(o.status.Gateways)
+	}
+	slices.SortStableFunc(o.hosts, func(a, b registry.Host) int { return cmp.Compare(a.Name, b.Name) })
+	for _, host := range o.hosts {
+		identity := config.Identity{Role: config.RoleGateway, ID: host.ID}
+		if _, err := cluster.FindNode(identity); !host.Stopped && (identity == config.PoolIdentity || err != nil) {
+			o.gateways = append(o.gateways, startNodeProbe(cmp.Or(host.Name, identity.String()), identity, host.AdminAddress))
+		}
+	}
+	return o, nil
+}
+
+// findOriginURL returns "" for a deployed cluster that has left the bundled origin on loopback.
+func findOriginURL(cluster *config.Cluster) string {
+	if cluster.Monitoring.OriginURL != "" || !cluster.IsLocal() && httpserver.IsLoopback(cluster.Origin.Address) {
+		return cluster.Monitoring.OriginURL
+	}
+	return cluster.OriginURL()
+}
+
+// mergeScrapes returns the metrics of all processes of probes.
+func mergeScrapes(probes []*probe) scrape {
+	merged := scrape{}
+	for _, result := range probes {
+		maps.Copy(merged, result.metrics)
+	}
+	return merged
+}
+
+func (o *observation) listProbes() []*probe {
+	return slices.DeleteFunc(slices.Concat(o.brokers, o.gateways, []*probe{o.pool, o.origin, o.backup}), func(p *probe) bool { return p == nil })
+}

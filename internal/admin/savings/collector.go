@@ -1,0 +1,94 @@
+package savings
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// A gateway sends one title in each titleInterval on average, which bounds the load
+	// on the ledger. A catalogue of 10,000 titles takes about four minutes. Each batch
+	// costs a TLS handshake, so it is as large as an operation allows.
+	titleInterval   = 25 * time.Millisecond
+	minSendInterval = 5 * time.Second
+	// rowOverhead exceeds the encoded size of an op.Delivery without its title, and its
+	// share of the operation's header.
+	rowOverhead = 32
+	// stopTimeout limits the sending of the remaining titles at the end.
+	stopTimeout = time.Second
+)
+
+// Collector sums the reports of a gateway's viewers by title. The zero value is
+// ready, and its methods are safe for concurrent use.
+type Collector struct {
+	mutex   sync.Mutex
+	pending history.DeliveryTable
+}
+
+// Add adds the bytes of report to title.
+func (c *Collector) Add(title string, report *protocol.Report) {
+	if report.PeerKiB > 0 || report.OriginKiB > 0 {
+		c.addDeliveries(op.Delivery{Title: title, PeerKiB: uint64(report.PeerKiB), OriginKiB: uint64(report.OriginKiB)})
+	}
+}
+
+func (c *Collector) addDeliveries(deliveries ...op.Delivery) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pending.Add(deliveries...)
+}
+
+func (c *Collector) takeDeliveries() []op.Delivery {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rows := c.pending.Rows
+	c.pending = history.DeliveryTable{}
+	return rows
+}
+
+// selectBatch returns the start of queue that fits one operation.
+func selectBatch(queue []op.Delivery) []op.Delivery {
+	size := 0
+	for index, delivery := range queue {
+		if size += len(delivery.Title) + rowOverhead; size > op.MaxPayloadSize {
+			return queue[:index]
+		}
+	}
+	return queue
+}
+
+// Run passes the sums to send until ctx ends, and then the remaining ones. It repeats
+// a refused batch, but not one whose outcome is unknown, so nothing counts twice.
+func (c *Collector) Run(ctx context.Context, send func(context.Context, []op.Delivery) *protocol.Error) {
+	var queue []op.Delivery
+	delay := minSendInterval
+	sendBatch := func(ctx context.Context) (hasMore bool) {
+		if len(queue) == 0 {
+			queue = c.takeDeliveries()
+		}
+		batch := selectBatch(queue)
+		if delay = minSendInterval; len(batch) == 0 {
+			return false
+		}
+		failure := send(ctx, batch)
+		if failure == nil || failure.Reason == protocol.CodeUnknown {
+			queue, delay = queue[len(batch):], max(delay, time.Duration(len(batch))*titleInterval)
+		}
+		return failure == nil
+	}
+	// A batch in transit at the end of ctx is completed, since its outcome would be unknown.
+	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
+	for sleep.For(ctx, delay) == nil {
+		sendBatch(sending)
+	}
+	for sendBatch(sending) {
+	}
+}

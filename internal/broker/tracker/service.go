@@ -1,0 +1,153 @@
+package tracker
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	sweepPeriod = time.Second
+	// sweepsPerCycle is the number of sweeps that refresh every member once.
+	sweepsPerCycle = int(RefreshInterval / sweepPeriod)
+	// maxSilentSweeps ends the session of a gateway that has lost power, and with it the
+	// introductions to its viewers. Gateways send a packet at least once a second.
+	maxSilentSweeps = 3
+	// maxAccountUploaders keeps an account that connects to many gateways from crowding
+	// the other uploaders out of a swarm.
+	maxAccountUploaders = 16
+	// prefetchDistance is the number of members by which a sweep's memory requests lead.
+	prefetchDistance = 8
+)
+
+// Service is the tracker of one broker. It matches the viewers of the titles that
+// gateways assign to it, and passes signals between gateways. It is safe for concurrent
+// use. See journal/trackers.md.
+type Service struct {
+	startTime  time.Time
+	offerLimit ratelimit.Limit
+	flushDelay time.Duration
+	flushTimer *time.Timer
+
+	// mutex is locked before the outputMutex of a Session.
+	mutex    sync.Mutex
+	tracker  *Tracker
+	sessions map[*Session]struct{}
+	// routes holds the sessions that have registered.
+	routes map[wire.Route]*Session
+	// offerBuckets holds only the buckets that were not full at the last sweep.
+	offerBuckets map[payword.AccountID]ratelimit.Bucket
+	// uploaderCounts holds the number of admitted members of each account that has any.
+	uploaderCounts map[payword.AccountID]uint8
+	// unflushed holds the sessions whose output waits for flushTimer.
+	unflushed   []*Session
+	pacer       pacing.Pacer
+	memberCount int
+	// candidates and scratch are reused between items.
+	candidates []protocol.Candidate
+	scratch    []byte
+}
+
+// NewService returns a Service that allows each account offerLimit. Under load, output
+// waits for up to half of the batch window, to share a write with the ledger's replies.
+func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
+	s := &Service{
+		startTime: time.Now(), offerLimit: offerLimit, flushDelay: window / 2, pacer: pacing.NewRouterPacer(window),
+		tracker: New(rand.Uint64()), sessions: make(map[*Session]struct{}), routes: make(map[wire.Route]*Session),
+		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket), uploaderCounts: make(map[payword.AccountID]uint8),
+	}
+	s.flushTimer = pacing.NewStoppedTimer(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.flushLocked()
+	})
+	return s
+}
+
+func (s *Service) flushLocked() {
+	for _, session := range s.unflushed {
+		session.unflushed = false
+		session.connection.Flush()
+	}
+	clear(s.unflushed)
+	s.unflushed = s.unflushed[:0]
+}
+
+// admitUploader reports whether member is, or may become, one of its account's uploaders.
+func (s *Service) admitUploader(member *Member) bool {
+	if account := member.Handle.Account; !member.admitted && s.uploaderCounts[account] < maxAccountUploaders {
+		member.admitted = true
+		s.uploaderCounts[account]++
+	}
+	return member.admitted
+}
+
+func (s *Service) releaseUploader(member *Member) {
+	if account := member.Handle.Account; member.admitted {
+		if s.uploaderCounts[account]--; s.uploaderCounts[account] == 0 {
+			delete(s.uploaderCounts, account)
+		}
+	}
+}
+
+// Run keeps the index current until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	for phase := 0; sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), sweepPeriod)) == nil; phase = (phase + 1) % sweepsPerCycle {
+		s.mutex.Lock()
+		sessions := slices.Collect(maps.Keys(s.sessions))
+		if now := time.Since(s.startTime); phase == 0 {
+			maps.DeleteFunc(s.offerBuckets, func(_ payword.AccountID, bucket ratelimit.Bucket) bool { return bucket.IsFull(now) })
+		}
+		s.mutex.Unlock()
+		for _, session := range sessions {
+			s.sweepSession(session, phase)
+		}
+	}
+}
+
+func (s *Service) sweepSession(session *Session, phase int) {
+	if session.silentSweeps.Add(1) > maxSilentSweeps {
+		session.connection.Close()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, members := time.Since(s.startTime), session.members
+	for slot := phase; slot < len(members); slot += sweepsPerCycle {
+		if next := slot + prefetchDistance*sweepsPerCycle; next < len(members) {
+			prefetch.Value(members[next])
+		}
+		if member := members[slot]; member != nil {
+			s.tracker.Refresh(member, now)
+		}
+	}
+}
+
+// Collectors returns the metrics of s.
+func (s *Service) Collectors() []prometheus.Collector {
+	newGauge := func(name, help string, read func() int) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunkpay_tracker_" + name, Help: help}, func() float64 {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return float64(read())
+		})
+	}
+	return []prometheus.Collector{
+		newGauge("gateways", "Gateway processes that have registered.", func() int { return len(s.routes) }),
+		newGauge("viewers", "Viewers of the titles that this tracker has.", func() int { return s.memberCount }),
+		newGauge("swarms", "Swarms with at least one member.", s.tracker.SwarmCount),
+		newGauge("uploaders", "Viewers that the tracker can introduce.", s.tracker.UploaderCount),
+	}
+}

@@ -1,0 +1,127 @@
+package tracker
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const testWindow = 50 * time.Millisecond
+
+// fakeGateway is a Connection that counts its calls.
+type fakeGateway struct {
+	*Session
+	t          *testing.T
+	flushCount atomic.Int32
+	closed     atomic.Bool
+}
+
+func (g *fakeGateway) Flush() { g.flushCount.Add(1) }
+func (g *fakeGateway) Close() { g.closed.Store(true) }
+
+func newTestService() *Service { return NewService(ratelimit.NewLimit(1e6, 1e6), testWindow) }
+
+func connectGateway(t *testing.T, service *Service, route wire.Route) *fakeGateway {
+	g := &fakeGateway{t: t}
+	g.Session = service.Connect(g)
+	g.send(0, &wire.Register{Route: route}, false)
+	return g
+}
+
+func encodeItem(peer protocol.PeerID, message protocol.Message) []byte {
+	return protocol.AppendMessage(wire.BeginItem(nil, peer), 1, message)
+}
+
+func (g *fakeGateway) send(peer protocol.PeerID, message protocol.Message, urgent bool) {
+	testutil.RequireNoError(g.t, g.HandleItems(encodeItem(peer, message), urgent))
+}
+
+func TestSilentGatewayIsDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newTestService()
+		go service.Run(t.Context())
+		silent, active := connectGateway(t, service, 1), connectGateway(t, service, 2)
+		for range 2 * (maxSilentSweeps + 2) {
+			time.Sleep(sweepPeriod / 2)
+			active.RecordPacket()
+		}
+		if !silent.closed.Load() || active.closed.Load() {
+			t.Errorf("closed = %t for the silent and %t for the active gateway, expected true and false", silent.closed.Load(), active.closed.Load())
+		}
+	})
+}
+
+func TestNewConnectionOfAGatewayReplacesItsOldOne(t *testing.T) {
+	service := newTestService()
+	old := connectGateway(t, service, 1)
+	old.send(wire.BuildPeerID(1, 5, 0), &wire.Member{Announce: newAnnounce(0, 1000)}, false)
+	replacement := connectGateway(t, service, 1)
+	testutil.RequireEqual(t, "old connection is closed", old.closed.Load(), true)
+	testutil.RequireEqual(t, "uploaders", service.tracker.UploaderCount(), 0)
+	old.Session.Close()
+	testutil.RequireEqual(t, "owner of the route", service.routes[1], replacement.Session)
+}
+
+func TestUploadersOfAnAccountAreLimitedAcrossGateways(t *testing.T) {
+	service := newTestService()
+	var gateways []*fakeGateway
+	announce := func(g *fakeGateway) { g.send(1, &wire.Member{Announce: newAnnounce(0, 1000)}, false) }
+	for route := range wire.Route(2 * maxAccountUploaders) {
+		gateways = append(gateways, connectGateway(t, service, route))
+		announce(gateways[route])
+	}
+	testutil.RequireEqual(t, "uploaders", service.tracker.UploaderCount(), maxAccountUploaders)
+	gateways[0].Session.Close()
+	announce(gateways[maxAccountUploaders])
+	testutil.RequireEqual(t, "uploaders after one has replaced another", service.tracker.UploaderCount(), maxAccountUploaders)
+	for _, g := range gateways {
+		g.Session.Close()
+	}
+	testutil.RequireEqual(t, "remaining accounts", len(service.uploaderCounts), 0)
+}
+
+func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newTestService()
+		sender, receiver := connectGateway(t, service, 1), connectGateway(t, service, 2)
+		sendSignal := func(urgent bool) {
+			sender.send(wire.BuildPeerID(2, 0, 0), &wire.Relay{Signal: protocol.Signal{Payload: make([]byte, protocol.MaxSignalSize)}}, urgent)
+		}
+		sendSignal(false)
+		testutil.RequireEqual(t, "flushes under light load", receiver.flushCount.Load(), 1)
+		for range 100 {
+			sender.send(0, &protocol.FindPeers{}, false)
+		}
+		sender.flushCount.Store(0)
+		sendSignal(true)
+		testutil.RequireEqual(t, "flushes before the window", [2]int32{sender.flushCount.Load(), receiver.flushCount.Load()}, [2]int32{1, 1})
+		time.Sleep(testWindow)
+		testutil.RequireEqual(t, "flushes after the window", receiver.flushCount.Load(), 2)
+
+		for range 2 * maxRelayBacklog / protocol.MaxSignalSize {
+			sendSignal(false)
+		}
+		if size := len(receiver.AppendOutput(nil)); size > maxRelayBacklog+2*protocol.MaxSignalSize {
+			t.Errorf("a gateway that does not read has %d bytes of output, expected about %d", size, maxRelayBacklog)
+		}
+	})
+}
+
+func FuzzHandleItems(f *testing.F) {
+	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.FindPeers{Count: 200})...))
+	f.Add(append(encodeItem(0, &wire.Relay{}), encodeItem(0, &protocol.FindSeedRange{})...))
+	f.Fuzz(func(t *testing.T, items []byte) {
+		service := newTestService()
+		g := connectGateway(t, service, 0)
+		// Invalid input may be refused.
+		_ = g.HandleItems(items, false)
+		g.Session.Close()
+		testutil.RequireEqual(t, "remaining state", service.memberCount+service.tracker.SwarmCount()+len(service.routes), 0)
+	})
+}

@@ -1,0 +1,226 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/MicahParks/keyfunc/v3"
+	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/novellastream/chunkpay/internal/base/reload"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+)
+
+const (
+	fetchTimeout    = 20 * time.Second
+	refreshInterval = time.Minute
+	// minFetchInterval limits the load that retries and unknown key IDs put on the issuer.
+	minFetchInterval = 2 * time.Second
+	// maxFetchWait is how long a token with an unknown key ID waits for the next fetch.
+	maxFetchWait  = 3 * time.Second
+	maxKeySetSize = 1 << 20
+)
+
+// errKeysUnavailable marks a failure that says nothing about the token.
+var errKeysUnavailable = errors.New("the key set is unavailable")
+
+// KeySet is a JSON Web Key Set that follows the changes of its source.
+type KeySet interface {
+	findKey(token *jwt.Token) (any, error)
+	// CheckLoaded returns an error until the set has keys.
+	CheckLoaded() error
+}
+
+// parseKeySet returns the signature keys of a JWKS document. It skips a key that it
+// cannot use, as RFC 7517, section 5 asks, and fails if none remains.
+func parseKeySet(document []byte) (keyfunc.Keyfunc, error) {
+	var set struct{ Keys []json.RawMessage }
+	document, err := unicode.UTF8BOM.NewDecoder().Bytes(document)
+	if err = errors.Join(err, json.Unmarshal(document, &set)); err != nil {
+		return nil, err
+	}
+	storage, keyCount := jwkset.NewMemoryStorage(), 0
+	for index, encoded := range set.Keys {
+		key, keyErr := parseKey(encoded)
+		if keyErr == nil {
+			keyErr = storage.KeyWrite(context.Background(), key)
+		}
+		if keyErr != nil {
+			err = errors.Join(err, fmt.Errorf("key %d: %w", index, keyErr))
+		} else {
+			keyCount++
+		}
+	}
+	if keyCount == 0 {
+		return nil, errors.Join(fmt.Errorf("none of its %d keys is usable", len(set.Keys)), err)
+	}
+	return keyfunc.New(keyfunc.Options{Storage: storage})
+}
+
+func parseKey(encoded json.RawMessage) (jwkset.JWK, error) {
+	var key jwkset.JWKMarshal
+	if err := json.Unmarshal(encoded, &key); err != nil {
+		return jwkset.JWK{}, err
+	}
+	if key.USE == jwkset.UseEnc {
+		return jwkset.JWK{}, errors.New("the key is for encryption")
+	}
+	// The source of the set is what is trusted, so certificates add nothing. Some
+	// issuers publish thumbprints that do not match them.
+	key.X5C, key.X5T, key.X5TS256, key.X5U = nil, "", "", ""
+	return jwkset.NewJWKFromMarshal(key, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+}
+
+type fileKeySet struct {
+	keys *reload.Value[keyfunc.Keyfunc]
+}
+
+// LoadKeySet returns the key set in the file at path.
+func LoadKeySet(path string) (KeySet, error) {
+	keys, err := reload.New(func() (keyfunc.Keyfunc, error) {
+		document, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		keys, err := parseKeySet(document)
+		if err != nil {
+			return nil, fmt.Errorf("key set %s: %w", path, err)
+		}
+		return keys, nil
+	})
+	return fileKeySet{keys}, err
+}
+
+func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get().Keyfunc(token) }
+
+func (s fileKeySet) CheckLoaded() error { return nil }
+
+// remoteKeySet keeps its last keys while their source fails.
+type remoteKeySet struct {
+	client *http.Client
+	url    string
+	// fetchRequests asks for a fetch before refreshInterval has passed.
+	fetchRequests chan struct{}
+
+	mutex sync.Mutex
+	// keys is nil before the first successful fetch.
+	keys keyfunc.Keyfunc
+	// fetchErr is the result of the last fetch.
+	fetchErr error
+	// nextFetchDone is closed at the end of the next fetch that has not yet started.
+	nextFetchDone chan struct{}
+}
+
+// FollowKeySet returns the key set at url, and refreshes it in the background until ctx ends.
+func FollowKeySet(ctx context.Context, client *http.Client, url string) KeySet {
+	s := &remoteKeySet{
+		client: client, url: url, fetchRequests: make(chan struct{}, 1),
+		fetchErr: errors.New("the first fetch has not ended"), nextFetchDone: make(chan struct{}),
+	}
+	go s.refreshPeriodically(ctx)
+	return s
+}
+
+func (s *remoteKeySet) refreshPeriodically(ctx context.Context) {
+	for {
+		err := s.refreshKeys(ctx)
+		if sleep.For(ctx, minFetchInterval) != nil {
+			return
+		}
+		if err == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.fetchRequests:
+			case <-time.After(refreshInterval - minFetchInterval):
+			}
+		}
+	}
+}
+
+func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
+	s.mutex.Lock()
+	defer close(s.nextFetchDone)
+	s.nextFetchDone = make(chan struct{})
+	s.mutex.Unlock()
+
+	keys, err := s.fetchKeys(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.keys = keys
+	} else if ctx.Err() == nil && (s.fetchErr == nil || s.fetchErr.Error() != err.Error()) {
+		slog.Warn("cannot fetch the login key set", "url", s.url, "error", err)
+	}
+	s.fetchErr = err
+	return err
+}
+
+func (s *remoteKeySet) fetchKeys(ctx context.Context) (keyfunc.Keyfunc, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status is %d, expected 200", response.StatusCode)
+	}
+	document, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetSize))
+	if err != nil {
+		return nil, err
+	}
+	return parseKeySet(document)
+}
+
+func (s *remoteKeySet) readState() (keys keyfunc.Keyfunc, nextFetchDone <-chan struct{}, fetchErr error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.keys, s.nextFetchDone, s.fetchErr
+}
+
+// findKey calls a key ID unknown only after a fetch that started later than the call,
+// so a token of a newly rotated key is never reported as invalid.
+func (s *remoteKeySet) findKey(token *jwt.Token) (any, error) {
+	keys, nextFetchDone, _ := s.readState()
+	if keys == nil {
+		return nil, errKeysUnavailable
+	}
+	if key, err := keys.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
+		return key, err
+	}
+	select {
+	case s.fetchRequests <- struct{}{}:
+	default:
+	}
+	select {
+	case <-nextFetchDone:
+		if keys, _, fetchErr := s.readState(); fetchErr == nil {
+			return keys.Keyfunc(token)
+		}
+	case <-time.After(maxFetchWait):
+	}
+	return nil, errKeysUnavailable
+}
+
+func (s *remoteKeySet) CheckLoaded() error {
+	if keys, _, fetchErr := s.readState(); keys == nil {
+		return fmt.Errorf("no login keys from %s: %w", s.url, fetchErr)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+// Package authority is a cluster's certificate authority. It creates a cluster
+// directory, and issues, renews and rotates its certificates. Only the operator's
+// copy of the directory has its key.
+package authority
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
+)
+
+// CreateCluster gives cluster an ID and writes its keys, certificates and
+// configuration to directory, which must not hold a cluster.
+func CreateCluster(cluster *config.Cluster, directory string) (err error) {
+	cluster.ID = rand.Text()[:16]
+	if err := cluster.Validate(); err != nil {
+		return err
+	}
+	if cluster.Directory, err = filepath.Abs(directory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(cluster.OriginDirectory(), 0o755); err != nil {
+		return err
+	}
+	if err := cluster.CreateKeys(); err != nil {
+		return fmt.Errorf("create a cluster in %s: %w", directory, err)
+	}
+	errs := []error{createAuthority(cluster, keystore.AuthorityName), issuePublicCertificate(cluster)}
+	for _, identity := range cluster.ListIdentities() {
+		errs = append(errs, issueNodeCertificate(cluster, identity))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return cluster.Save()
+}
+
+// AddNode lists node in the configuration file and issues its certificate.
+// Repeating it with the same node has no further effect.
+func AddNode(cluster *config.Cluster, role config.Role, node config.Node) error {
+	if err := cluster.ListNode(role, node); err != nil {
+		return err
+	}
+	return EnsureNodeCertificate(cluster, config.Identity{Role: role, ID: node.ID})
+}
+
+// EnsureNodeCertificate issues the certificate of a node, unless it has one.
+func EnsureNodeCertificate(cluster *config.Cluster, identity config.Identity) error {
+	if _, err := os.Stat(cluster.KeyFiles().ResolvePath(identity.String() + ".key")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return issueNodeCertificate(cluster, identity)
+}
+
+// RenewCertificate replaces the key and certificate of a node, such as
+// "broker-2", or with the name "public" those that gateways show to viewers. The
+// name "ticket" replaces the secret of their TLS session tickets. The previous
+// files stay, with the suffix ".old".
+func RenewCertificate(cluster *config.Cluster, name string) error {
+	var issue func() error
+	switch name {
+	case keystore.PublicName:
+		issue = func() error { return issuePublicCertificate(cluster) }
+	case keystore.TicketName:
+		issue = cluster.CreateTicketKey
+	default:
+		identity, err := config.ParseIdentity(name)
+		if err == nil {
+			_, err = cluster.FindNode(identity)
+		}
+		if err != nil {
+			return err
+		}
+		issue = func() error { return issueNodeCertificate(cluster, identity) }
+	}
+	// Without the authority's key, the files must stay where they are.
+	if _, _, err := loadIssuingAuthority(cluster); err != nil {
+		return err
+	}
+	for _, extension := range []string{".key", ".crt"} {
+		path := cluster.KeyFiles().ResolvePath(name + extension)
+		if err := os.Rename(path, path+".old"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return issue()
+}

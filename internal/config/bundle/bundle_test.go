@@ -1,0 +1,109 @@
+package bundle_test
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/authority"
+	"github.com/novellastream/chunkpay/internal/config/bundle"
+)
+
+const logPath = "data/broker-1/log/1"
+
+func createCluster(t *testing.T) *config.Cluster {
+	cluster := config.NewCluster()
+	cluster.ReplicaCount, cluster.Origin.Address, cluster.GatewayPool.Address = 1, "cdn.example:80", "peers.example:443"
+	cluster.Brokers = []config.Node{{ID: 1, Address: "db1.example:7100", AdminAddress: "db1.example:7101"}}
+	testutil.RequireNoError(t, authority.CreateCluster(cluster, t.TempDir()))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(cluster.ResolvePath(logPath)), 0o700))
+	testutil.RequireNoError(t, os.WriteFile(cluster.ResolvePath(logPath), []byte("initial"), 0o600))
+	return cluster
+}
+
+func writeBundle(t *testing.T, cluster *config.Cluster, name string) []byte {
+	var data bytes.Buffer
+	testutil.RequireNoError(t, bundle.Write(&data, cluster, testutil.Must(bundle.ParseName(name))))
+	return data.Bytes()
+}
+
+func installBundle(data []byte, directory string) error {
+	reader, err := bundle.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	return reader.Install(directory)
+}
+
+func listFiles(t *testing.T, directory string) string {
+	var names []string
+	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, strings.TrimPrefix(name, "keys/"))
+		}
+		return err
+	}))
+	return strings.Join(names, " ")
+}
+
+func requireError(t *testing.T, err error, expectedMessage string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedMessage) {
+		t.Errorf("error is %v, expected one with %q", err, expectedMessage)
+	}
+}
+
+func TestEachRoleGetsOnlyItsOwnFiles(t *testing.T) {
+	cluster := createCluster(t)
+	for name, expected := range map[string]string{
+		"broker-1": "chunkpay.toml " + logPath + " account.key admin.jwks broker-1.crt broker-1.key ca.crt ledger-1.key",
+		"gateway":  "chunkpay.toml account.key ca.crt gateway-0.crt gateway-0.key login.jwks public.crt public.key ticket.key",
+		"origin":   "chunkpay.toml ca.crt ledger-1.pub publisher.pub",
+		"backup":   "backup.env chunkpay.toml ca.crt",
+	} {
+		directory := t.TempDir()
+		testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, name), directory))
+		testutil.RequireEqual(t, "files of "+name, listFiles(t, directory), expected)
+	}
+}
+
+func TestPublicRolesStayApartFromPrivilegedKeys(t *testing.T) {
+	cluster, brokerDirectory, gatewayDirectory := createCluster(t), t.TempDir(), t.TempDir()
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), brokerDirectory))
+	requireError(t, installBundle(writeBundle(t, cluster, "gateway"), brokerDirectory), "keys/ledger-1.key")
+	requireError(t, bundle.CheckPublicRole(testutil.Must(config.Load(brokerDirectory)), config.RoleGateway), "keys/ledger-1.key")
+
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "gateway"), gatewayDirectory))
+	testutil.RequireNoError(t, bundle.CheckPublicRole(testutil.Must(config.Load(gatewayDirectory)), config.RoleGateway))
+	requireError(t, installBundle(writeBundle(t, createCluster(t), "gateway"), gatewayDirectory), "belongs to cluster")
+	if gateway, broker := bundle.DescribeService(config.PoolIdentity), bundle.DescribeService(config.Identity{Role: config.RoleBroker, ID: 1}); gateway.User == broker.User {
+		t.Errorf("the gateway and the broker share the user %s", broker.User)
+	}
+}
+
+func TestSecondJoinUpdatesKeysAndKeepsData(t *testing.T) {
+	cluster, directory := createCluster(t), t.TempDir()
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), directory))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, logPath), []byte("acknowledged"), 0o600))
+	testutil.RequireNoError(t, cluster.CreateLedgerKey(2))
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), directory))
+	testutil.RequireEqual(t, "log", string(testutil.Must(os.ReadFile(filepath.Join(directory, logPath)))), "acknowledged")
+	testutil.RequireEqual(t, "key count", len(testutil.Must(testutil.Must(config.Load(directory)).LoadLedgerKeys())), 2)
+}
+
+func TestDamagedBundleInstallsNothing(t *testing.T) {
+	intact := writeBundle(t, createCluster(t), "broker-1")
+	flipped := bytes.Clone(intact)
+	flipped[len(flipped)/2] ^= 1
+	for name, data := range map[string][]byte{"empty": nil, "text": []byte("Welcome\n"), "truncated": intact[:len(intact)-4], "flipped": flipped} {
+		directory := t.TempDir()
+		if err := installBundle(data, directory); err == nil || listFiles(t, directory) != "" {
+			t.Errorf("%s: Install = %v with files %q, expected an error and none", name, err, listFiles(t, directory))
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package bundle
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+)
+
+// A bundle is a tar file in gzip. Its first entry, nameEntry, holds the name of the
+// node, and the others are files of a cluster directory.
+const (
+	nameEntry = "chunkpay-bundle-1"
+	// backupTokenLifetime matches that of node certificates.
+	backupTokenLifetime = 825 * 24 * time.Hour
+)
+
+func formatDataPath(node config.Identity) string { return path.Join("data", node.String()) }
+
+// Write writes the bundle of node. That of a broker includes its data directory,
+// if the cluster directory has one, as it does after `init` and `restore`.
+func Write(output io.Writer, cluster *config.Cluster, node config.Identity) error {
+	paths, err := listPaths(cluster, node)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
+	writer := tar.NewWriter(compressor)
+	name := string(node.Role)
+	if node.ID != 0 {
+		name = node.String()
+	}
+	err = writeText(writer, nameEntry, name)
+	if node.Role == config.RoleBackup {
+		err = errors.Join(err, writeBackupToken(writer, cluster))
+	}
+	for index := 0; err == nil && index < len(paths); index++ {
+		err = writeFile(writer, cluster, paths[index])
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Close(), compressor.Close())
+}
+
+func listPaths(cluster *config.Cluster, node config.Identity) (paths []string, err error) {
+	if node.Role == config.RoleBroker || node.Role == config.RoleGateway {
+		if _, err := cluster.FindNode(node); err != nil {
+			return nil, err
+		}
+	}
+	files := os.DirFS(cluster.Directory)
+	for _, pattern := range listPatterns(cluster, node) {
+		matches, err := fs.Glob(files, pattern)
+		if len(matches) == 0 {
+			return nil, errors.Join(fmt.Errorf("%s lacks %s, which the %s needs", cluster.Directory, pattern, node.Role), err)
+		}
+		paths = append(paths, matches...)
+	}
+	if _, err := fs.Stat(files, formatDataPath(node)); errors.Is(err, fs.ErrNotExist) {
+		return paths, nil
+	}
+	err = fs.WalkDir(files, formatDataPath(node), func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths = append(paths, name)
+		}
+		return err
+	})
+	return paths, err
+}
+
+func writeBackupToken(writer *tar.Writer, cluster *config.Cluster) error {
+	issuer, err := cluster.LoadAdminIssuer()
+	if err != nil {
+		return err
+	}
+	token, err := issuer.IssueToken("backup", backupTokenLifetime, auth.Claims{Roles: []auth.Role{auth.RoleBackup}})
+	if err != nil {
+		return err
+	}
+	return writeText(writer, backupEnvironmentName, "CHUNKPAY_ADMIN_TOKEN="+token+"\n")
+}
+
+func writeText(writer *tar.Writer, name, text string) error {
+	if err := writer.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(text))}); err != nil {
+		return err
+	}
+	_, err := io.WriteString(writer, text)
+	return err
+}
+
+func writeFile(writer *tar.Writer, cluster *config.Cluster, name string) error {
+	file, err := os.Open(cluster.ResolvePath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		err = writer.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: info.Size(), ModTime: info.ModTime()})
+	}
+	if err == nil {
+		_, err = io.Copy(writer, file)
+	}
+	return err
+}

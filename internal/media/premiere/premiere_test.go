@@ -1,0 +1,69 @@
+package premiere
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/peer/seed"
+)
+
+const remoteKey = `#EXT-X-KEY:METHOD=AES-128,URI="https://keys.example.com/finale?token=secret"` + "\n"
+
+// publishTitle publishes three segments of 4 s, with the given tags before the first and the second.
+func publishTitle(t *testing.T, firstTags, secondTags string) (originDirectory string) {
+	originDirectory = t.TempDir()
+	publishtest.Publish(t, publishtest.WriteFiles(t, map[string]string{
+		"index.m3u8": "#EXTM3U\n#EXT-X-VERSION:5\n#EXT-X-TARGETDURATION:4\n" + firstTags + "#EXTINF:4,\n0.ts\n" + secondTags + "#EXTINF:4,\n1.ts\n#EXTINF:4,\n2.ts\n#EXT-X-ENDLIST\n",
+		"0.ts":       publishtest.GenerateBytes(0, 1000), "1.ts": publishtest.GenerateBytes(1, 1000), "2.ts": publishtest.GenerateBytes(2, 1000),
+		"key.bin": publishtest.GenerateBytes(3, 16),
+	}), "finale", originDirectory)
+	return originDirectory
+}
+
+func newRequest() Request {
+	return Request{Title: "finale", ReleaseAt: time.Now().Add(time.Hour), Opening: 5 * time.Second, Share: 0.5}
+}
+
+func TestAddAndRemove(t *testing.T) {
+	directory := publishTitle(t, remoteKey, "")
+	readList := func() []seed.Premiere {
+		return testutil.Must(seed.ReadPremieres(t.Context(), manifest.FileSource{FS: os.DirFS(directory)}))
+	}
+	for range 2 {
+		placement := testutil.Must(Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest()))
+		if placement.ChunkCount != 2 || !slices.Equal(placement.Keys, []string{"https://keys.example.com/finale"}) {
+			t.Errorf("placement is %+v, expected 2 chunks and the key's URL without its query", placement)
+		}
+		if listed := readList(); !slices.Equal(listed, []seed.Premiere{placement.Premiere}) {
+			t.Errorf("the list is %+v, expected only %+v", listed, placement.Premiere)
+		}
+	}
+	if err := Remove(t.Context(), directory, "finale"); err != nil || len(readList()) > 0 || Remove(t.Context(), directory, "finale") == nil {
+		t.Errorf("Remove returned %v and left %+v; expected it to succeed exactly once", err, readList())
+	}
+}
+
+func TestOnlyCiphertextIsPlaced(t *testing.T) {
+	for _, testCase := range []struct{ firstTags, secondTags, expectedError string }{
+		{"", "", "line 5 is not encrypted"},
+		{"", remoteKey, "line 5 is not encrypted"},
+		{remoteKey, "#EXT-X-KEY:METHOD=NONE\n", "switches encryption off"},
+		{remoteKey, `#EXT-X-KEY:METHOD=AES-128,URI="key.bin"` + "\n", "serves the key finale/key.bin"},
+		{`#EXT-X-KEY:METHOD=AES-128,URI="data:text/plain;base64,AAAAAAAAAAAAAAAAAAAAAA=="` + "\n", "", "holds the key itself"},
+		{`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="data:text/plain;base64,AAAA",KEYFORMAT="com.example.drm"` + "\n", "", ""},
+	} {
+		directory := publishTitle(t, testCase.firstTags, testCase.secondTags)
+		_, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest())
+		_, statErr := os.Stat(filepath.Join(directory, manifest.PremieresPath))
+		if isAccepted := testCase.expectedError == ""; isAccepted != (err == nil) || isAccepted != (statErr == nil) || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("tags %q and %q: error is %v, and that of the list %v; expected %q", testCase.firstTags, testCase.secondTags, err, statErr, testCase.expectedError)
+		}
+	}
+}

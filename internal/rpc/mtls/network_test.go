@@ -1,0 +1,72 @@
+package mtls_test
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/authority/authoritytest"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+)
+
+func loadNetwork(t *testing.T, cluster *config.Cluster, role config.Role) *mtls.Network {
+	t.Helper()
+	network, err := mtls.LoadNetwork(cluster, config.Identity{Role: role, ID: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network
+}
+
+func TestMutualTLS(t *testing.T) {
+	cluster := authoritytest.CreateCluster(t)
+	broker, gateway := loadNetwork(t, cluster, config.RoleBroker), loadNetwork(t, cluster, config.RoleGateway)
+	publicCertificate, err := cluster.LoadPublicCertificate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dialAs := func(network *mtls.Network, brokerID uint16) func(string) (*tls.Conn, error) {
+		return func(address string) (*tls.Conn, error) {
+			return network.DialBroker(t.Context(), config.Node{ID: brokerID, Address: address}, "test")
+		}
+	}
+	dialWith := func(certificates ...tls.Certificate) func(string) (*tls.Conn, error) {
+		return func(address string) (*tls.Conn, error) {
+			return tls.Dial("tcp", address, &tls.Config{Certificates: certificates, InsecureSkipVerify: true})
+		}
+	}
+	for _, testCase := range []struct {
+		name     string
+		dial     func(address string) (*tls.Conn, error)
+		accepted bool
+	}{
+		{"gateway of the cluster", dialAs(gateway, 1), true},
+		{"dial for another broker ID", dialAs(gateway, 2), false},
+		{"gateway of another cluster", dialAs(loadNetwork(t, authoritytest.CreateCluster(t), config.RoleGateway), 1), false},
+		{"no certificate", dialWith(), false},
+		{"public certificate", dialWith(publicCertificate), false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			go func() {
+				if connection, err := testCase.dial(listener.Addr().String()); err == nil {
+					connection.Close()
+				}
+			}()
+			raw, err := listener.Accept()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer raw.Close()
+			_, identity, err := broker.AcceptNode(t.Context(), raw, "test")
+			if (err == nil) != testCase.accepted || (err == nil && identity != gateway.Identity) {
+				t.Errorf("AcceptNode = (%v, %v), expected accepted = %t", identity, err, testCase.accepted)
+			}
+		})
+	}
+}

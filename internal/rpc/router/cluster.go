@@ -1,0 +1,50 @@
+package router
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+)
+
+// Connect starts a Router for the brokers of cluster, over the mutual TLS of
+// network. It sets ShardCount, Addresses, Window and Dial of options, and follows
+// the brokers that are later added to or removed from the metadata.
+func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *Router {
+	// brokerIDs maps each address to the ID that its certificate must name.
+	var brokerIDs sync.Map
+	options.ShardCount, options.Addresses = cluster.ShardCount, nil
+	options.Window = cluster.Broker.BatchWindow
+	for _, broker := range cluster.Brokers {
+		brokerIDs.Store(broker.Address, broker.ID)
+		options.Addresses = append(options.Addresses, broker.Address)
+	}
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		id, _ := brokerIDs.Load(address)
+		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
+	}
+	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
+		var addresses []string
+		for _, broker := range brokers {
+			node := ResolveBroker(cluster, broker)
+			brokerIDs.Store(node.Address, node.ID)
+			addresses = append(addresses, node.Address)
+		}
+		if len(addresses) > 0 {
+			r.SetAddresses(addresses)
+		}
+	}
+	return New(options)
+}
+
+// ResolveBroker returns the node to dial for broker. The configuration file
+// takes precedence, so an operator can move brokers while no shard serves.
+func ResolveBroker(cluster *config.Cluster, broker wire.BrokerAddress) config.Node {
+	if node, err := cluster.FindNode(config.Identity{Role: config.RoleBroker, ID: broker.ID}); err == nil {
+		return node
+	}
+	return config.Node{ID: broker.ID, Address: broker.Address}
+}

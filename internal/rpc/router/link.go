@@ -1,0 +1,318 @@
+package router
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/retry"
+	"github.com/novellastream/chunkpay/internal/rpc/coalesce"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	dialTimeout    = 3 * time.Second
+	minRedialDelay = 25 * time.Millisecond
+	maxRedialDelay = 400 * time.Millisecond
+	readBufferSize = 64 << 10
+	// Packing needs a batch of minPackedSize, and unanswered requests of minPackedBacklog.
+	// These exceed steady load, whose bytes cost less than packing them.
+	minPackedSize    = 4 << 10
+	minPackedBacklog = 64 << 10
+)
+
+// link is the router's connection to one broker, across reconnections.
+type link struct {
+	router  *Router
+	address string
+	// cancel ends the link for good.
+	cancel context.CancelFunc
+	// writeSignal tells the writer that output is not empty.
+	writeSignal chan struct{}
+
+	// Router.mutex guards the remaining fields.
+
+	// disconnect ends the current connection.
+	disconnect context.CancelFunc
+	// claims[shard] is 0 unless the broker has said that it serves the shard.
+	// A later claim, by any broker, has a higher value.
+	claims   []uint64
+	inFlight map[uint32]*batch
+	// output holds the packets that the writer has not taken yet.
+	output []byte
+	// silentSince is when the broker last sent a packet, or began to owe one.
+	silentSince time.Time
+	// suspected is true from a ping, sent at suspectedAt, until the next
+	// wire.PacketLeadership.
+	suspected   bool
+	suspectedAt time.Time
+	// superseded is true if, during the suspicion, another broker has claimed one of the shards.
+	superseded bool
+	// tracker is nil unless the broker has offered one on the current connection.
+	tracker *trackerChannel
+	// hasWritten is true if the writer has taken output since the last heartbeat.
+	hasWritten bool
+}
+
+func (r *Router) startLink(address string) *link {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	l := &link{
+		router: r, address: address, cancel: cancel, writeSignal: make(chan struct{}, 1),
+		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch),
+	}
+	r.goroutines.Go(func() { l.maintainConnection(ctx) })
+	return l
+}
+
+// reportedFailureCount is the failure in a row that is logged, once for each outage.
+const reportedFailureCount = 4
+
+func (l *link) maintainConnection(ctx context.Context) {
+	for ctx.Err() == nil {
+		failureCount := 0
+		// Each call covers one outage, and ends after a connection that has lasted.
+		_, _ = retry.Do(ctx, retry.Policy{InitialDelay: minRedialDelay, MaxDelay: maxRedialDelay * 3 / 4, Timeout: retry.NoTimeout}, func() (struct{}, error) {
+			start := time.Now()
+			err := l.serveConnection(ctx)
+			if time.Since(start) > dialTimeout+maxRedialDelay || ctx.Err() != nil {
+				return struct{}{}, nil
+			}
+			if failureCount++; failureCount == reportedFailureCount {
+				l.router.options.Logger.Warn("broker is unreachable", "address", l.address, "error", err)
+			}
+			return struct{}{}, fmt.Errorf("connection to %s ended: %w", l.address, err)
+		})
+	}
+}
+
+// serveConnection dials the broker and returns when the connection has ended.
+func (l *link) serveConnection(ctx context.Context) error {
+	r := l.router
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	connection, err := r.options.Dial(dialContext, l.address)
+	cancelDial()
+	if err != nil {
+		return err
+	}
+	ctx, disconnect := context.WithCancel(ctx)
+	// An expired deadline interrupts the reader and the writer at once, whereas
+	// closing a TLS connection first tries to write to it.
+	context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
+
+	r.mutex.Lock()
+	l.disconnect = disconnect
+	hello := wire.EncodeBatchHello(r.options.ShardCount)
+	if r.options.Trackers != nil {
+		hello = append(hello, wire.HelloWantsTracker)
+	}
+	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, hello)
+	l.suspectLocked(time.Now())
+	r.mutex.Unlock()
+
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		defer disconnect()
+		l.writePackets(ctx, connection)
+	})
+	err = l.readPackets(bufio.NewReaderSize(connection, readBufferSize))
+	disconnect()
+	writer.Wait()
+
+	r.mutex.Lock()
+	clear(l.claims)
+	l.suspected, l.superseded = false, false
+	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
+	r.mutex.Unlock()
+	r.failBatches(unanswered, protocol.CodeUnknown)
+	_ = connection.Close()
+	return err
+}
+
+func (l *link) writePackets(ctx context.Context, connection net.Conn) {
+	var packets []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.writeSignal:
+		}
+		l.router.mutex.Lock()
+		packets, l.output = l.output, packets[:0]
+		l.hasWritten = l.hasWritten || len(packets) > 0
+		l.router.mutex.Unlock()
+		if len(packets) == 0 {
+			continue
+		}
+		if connection.SetWriteDeadline(time.Now().Add(silenceTimeout)) != nil || ctx.Err() != nil {
+			return
+		}
+		if coalesce.Write(connection, packets) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) sendLocked(b *batch) {
+	b.sentAt = time.Now()
+	if len(l.inFlight) == 0 {
+		l.silentSince = b.sentAt
+	}
+	l.inFlight[b.id] = b
+	if l.tracker != nil && len(b.packet) >= minPackedSize && l.router.queuedBytes >= minPackedBacklog {
+		l.output = wire.AppendPackedRequests(l.output, b.packet)
+	} else {
+		l.output = append(l.output, b.packet...)
+	}
+	l.wakeWriter()
+}
+
+func (l *link) wakeWriter() {
+	select {
+	case l.writeSignal <- struct{}{}:
+	default:
+	}
+}
+
+// suspectLocked pings the broker and stops sending to it until it answers.
+func (l *link) suspectLocked(now time.Time) {
+	if !l.suspected {
+		l.suspected, l.suspectedAt = true, now
+		l.output = wire.AppendPacket(l.output, wire.PacketPing, nil)
+		l.wakeWriter()
+		l.router.startSweepingLocked()
+	}
+}
+
+// removeInFlightLocked moves the batches that match to removed.
+func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool) []*batch {
+	for id, b := range l.inFlight {
+		if matches(b) {
+			delete(l.inFlight, id)
+			l.router.addQueuedBytesLocked(b.shard, -b.requestBytes())
+			removed = append(removed, b)
+		}
+	}
+	return removed
+}
+
+func (l *link) readPackets(reader io.Reader) error {
+	var buffer []byte
+	var tracker *trackerChannel
+	defer func() {
+		if tracker != nil {
+			tracker.close()
+		}
+	}()
+	for {
+		kind, payload, err := wire.ReadPacket(reader, buffer, wire.MaxRepliesSize)
+		if err != nil {
+			return err
+		}
+		if buffer = payload; tracker != nil {
+			tracker.recordPacket()
+		}
+		switch kind {
+		case wire.PacketTrackerReady, wire.PacketTracker:
+			tracker, err = l.handleTrackerPacket(tracker, kind, payload)
+		case wire.PacketReplies:
+			err = l.handleReplies(payload)
+		case wire.PacketLeadership:
+			err = l.handleLeadership(payload)
+		case wire.PacketMetadata:
+			metadata := new(wire.Metadata)
+			if err = codec.Decode(payload, metadata); err == nil {
+				l.router.updateMetadata(metadata)
+			}
+		case wire.PacketRefusal:
+			err = fmt.Errorf("broker refused the connection: %q", payload)
+		default:
+			err = fmt.Errorf("broker sent a packet of unknown kind %d", kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) handleLeadership(serving []byte) error {
+	r := l.router
+	if len(serving) != len(l.claims) {
+		return fmt.Errorf("broker reports %d shards, expected %d", len(serving), len(l.claims))
+	}
+	if now := time.Now(); l.updateClaims(serving, now) {
+		r.sweep(now)
+	}
+	return nil
+}
+
+// updateClaims reports whether a new claim has superseded another broker.
+func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) {
+	r := l.router
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	wasSuspected := l.suspected
+	l.suspected, l.superseded, l.silentSince = false, false, now
+	for shard := range r.options.ShardCount {
+		isNewClaim := serving[shard] != 0 && l.claims[shard] == 0
+		if serving[shard] == 0 {
+			l.claims[shard] = 0
+		}
+		if isNewClaim {
+			for _, other := range r.links {
+				if other.claims[shard] != 0 {
+					other.suspectLocked(now)
+					other.superseded, hasSuperseded = true, true
+				}
+			}
+			r.lastClaim++
+			l.claims[shard] = r.lastClaim
+		}
+		// An unchanged claim sends nothing, or a broker that redirects batches
+		// while it hands a shard over would receive them again without delay.
+		if isNewClaim || wasSuspected || r.findLeaderLocked(shard) != l {
+			r.sendHeldLocked(shard)
+		}
+	}
+	return hasSuperseded
+}
+
+func (l *link) handleReplies(payload []byte) error {
+	r := l.router
+	batchID, code, replies, err := wire.SplitReplies(payload)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	l.silentSince = time.Now()
+	b := l.inFlight[batchID]
+	delete(l.inFlight, batchID)
+	if b != nil && code == protocol.CodeNotLeader {
+		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
+		if r.findLeaderLocked(b.shard) != l {
+			r.sendHeldLocked(b.shard)
+		}
+		b = nil
+	}
+	if b != nil {
+		r.shards[b.shard].admission.recordOutcome(b, code == protocol.CodeOverloaded, l.silentSince)
+		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
+	}
+	r.mutex.Unlock()
+
+	switch {
+	case b == nil: // Redirected, or already answered as unknown.
+	case code != protocol.CodeOK:
+		r.failBatches([]*batch{b}, code)
+	default:
+		if err = r.deliverReplies(b, replies); err != nil {
+			r.failBatches([]*batch{b}, protocol.CodeUnknown)
+		}
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// buildBurstPacket returns a batch in which each of 20 payees finalizes 8 chains, 2 of them unused.
+func buildBurstPacket() []byte {
+	random := rand.NewChaCha8([32]byte{})
+	fill := func(fields ...[]byte) {
+		for _, field := range fields {
+			testutil.Must(random.Read(field))
+		}
+	}
+	packet := BeginRequests(nil, 1, 5)
+	for range 20 {
+		var payee payword.Handle
+		fill(payee.Account[:], payee.Nonce[:])
+		redeem := protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, 8)}
+		for index := range redeem.Redemptions {
+			r, number := &redeem.Redemptions[index], random.Uint64()
+			r.Terms = payword.Terms{
+				Chain:  payword.ChainID{PayerShard: uint16(number % 16), PayeeShard: 5, Sequence: number >> 36},
+				Length: uint16(number >> 8 % 512), Price: 100, Fee: 10, Class: payword.Allowance, Payee: payee, KeyID: 1,
+			}
+			fill(r.Terms.Salt[:], r.Terms.Payer[:], r.Anchor.Token[:], r.Anchor.Tag[:], r.Token[:])
+			if r.Index, r.Final = 40, true; index < 2 {
+				r.Index, r.Token = r.Anchor.Index, r.Anchor.Token
+			}
+		}
+		packet = protocol.AppendMessage(append(packet, payee.Account[:]...), 7, &redeem)
+	}
+	return FinishPacket(packet, 0)
+}
+
+func requireRoundTrip(t *testing.T, packet []byte) (packedSize int) {
+	packed := AppendPackedRequests(nil, packet)
+	if len(packed) > len(packet) {
+		t.Fatalf("%d bytes packed to %d", len(packet), len(packed))
+	} else if bytes.Equal(packed, packet) {
+		return len(packed)
+	}
+	if unpacked, err := UnpackRequests(nil, packed[PacketHeaderSize:]); err != nil || !bytes.Equal(unpacked, packet[PacketHeaderSize:]) {
+		t.Fatalf("unpacking returned %x (%v), expected %x", unpacked, err, packet[PacketHeaderSize:])
+	}
+	return len(packed)
+}
+
+func TestPackingSavesAQuarterOfABurst(t *testing.T) {
+	packet := buildBurstPacket()
+	packedSize := requireRoundTrip(t, packet)
+	if t.Logf("%d bytes pack to %d", len(packet), packedSize); 4*packedSize > 3*len(packet) {
+		t.Error("expected at most three quarters")
+	}
+	if _, err := UnpackRequests(nil, AppendPackedRequests(nil, packet)[PacketHeaderSize:packedSize-1]); err == nil {
+		t.Error("a truncated packet was accepted")
+	}
+}
+
+func TestHasFinalRedemption(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		message := protocol.AppendMessage(nil, 1, &protocol.Redeem{Redemptions: []payword.Redemption{{}, {Final: expected}, {}}})
+		testutil.RequireEqual(t, "result", HasFinalRedemption(message), expected)
+	}
+}
+
+func FuzzPackRequests(f *testing.F) {
+	f.Add(byte(protocol.TypeRedeem), bytes.Repeat([]byte{1, 2, 3}, 1+2*redemptionSize/3))
+	f.Add(byte(protocol.TypeRedeem), []byte{1})
+	f.Add(byte(protocol.TypeRedeem), bytes.Repeat([]byte{1, 2, 3, 4, 5}, 300)[:3+8*redemptionSize])
+	f.Add(byte(protocol.TypeOpen), make([]byte, 3+redemptionSize))
+	f.Fuzz(func(t *testing.T, messageType byte, body []byte) {
+		// Input that no router has packed may be refused.
+		_, _ = UnpackRequests(nil, body)
+		body = body[:min(len(body), protocol.MaxFrameSize)]
+		message := protocol.FinishMessage(append(protocol.BeginMessage(nil, protocol.Type(messageType), 1), body...), 0)
+		request := append(make([]byte, len(payword.AccountID{})), message...)
+		requireRoundTrip(t, FinishPacket(append(append(BeginRequests(nil, 1, 0), request...), request...), 0))
+	})
+}
+
+func BenchmarkPackAndUnpack(b *testing.B) {
+	packet := buildBurstPacket()
+	var packed, unpacked []byte
+	for b.Loop() {
+		packed = AppendPackedRequests(packed[:0], packet)
+		unpacked = testutil.Must(UnpackRequests(unpacked[:0], packed[PacketHeaderSize:]))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(packet)/redemptionSize), "ns/redemption")
+}

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/novellastream/chunkpay/internal/storage/history"
+)
+
+const catalogName = "catalog.json"
+
+// catalog records the history of a shard, which is kept without a time limit.
+type catalog struct {
+	Owner    owner            `json:"owner"`
+	Segments []catalogSegment `json:"segments"`
+	// Indexed is the state up to which every closed segment is listed.
+	Indexed Cursor `json:"indexed"`
+	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.
+	FileRevisions map[string]uint64 `json:"file_revisions"`
+	// NameRevision is that of the ledger when the file namesName was fetched, or 0 if there is none.
+	NameRevision uint64 `json:"name_revision"`
+	// NameTimeline is the timeline of that revision. A restore may repeat revisions.
+	NameTimeline uint64 `json:"name_timeline"`
+	// Summaries precede the segments, up to the state Summarized.
+	Summaries  []summaryRecord `json:"summaries"`
+	Summarized Cursor          `json:"summarized"`
+}
+
+type catalogSegment struct {
+	history.Segment
+	// AwaitsNotes marks a file that was derived from entries, which carry no
+	// notes, until a broker's copy replaces it.
+	AwaitsNotes bool `json:"awaits_notes,omitempty"`
+}
+
+func (s *shardArchive) getCatalogPath() string { return filepath.Join(s.directory, catalogName) }
+
+func (s *shardArchive) getCatalog() *catalog {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.catalog
+}
+
+func (s *shardArchive) storeCatalog(content *catalog) error {
+	stored := *content
+	stored.Owner = s.getOwner()
+	if err := writeCheckedFile(s.getCatalogPath(), stored); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.catalog = content
+	return nil
+}
+
+// loadCatalog derives the catalog from the directory if it cannot read it.
+func (s *shardArchive) loadCatalog() {
+	s.catalog = new(catalog)
+	err := readCheckedFile(s.getCatalogPath(), s.catalog)
+	if err == nil && s.catalog.Owner != s.getOwner() {
+		err = fmt.Errorf("it belongs to %v", s.catalog.Owner)
+	}
+	if err == nil {
+		return
+	}
+	if s.manifest.HasInventories || !errors.Is(err, fs.ErrNotExist) {
+		s.catalogErr = fmt.Errorf("%s is damaged or missing, so statements of shard %d may be lost unnoticed: %w", s.getCatalogPath(), s.id, err)
+	}
+	s.catalog = new(catalog)
+	s.catalog.Summaries, s.catalog.Summarized, err = s.findSummaries()
+	s.catalog.Indexed, s.catalogErr = s.catalog.Summarized, errors.Join(s.catalogErr, err)
+	for _, segment := range s.store.ListSegments() {
+		s.catalog.Segments = history.Merge(s.catalog.Segments, []catalogSegment{{Segment: segment}})
+	}
+}
+
+func (c *catalog) listSegments() (segments []history.Segment) {
+	for _, segment := range c.Segments {
+		segments = append(segments, segment.Segment)
+	}
+	return segments
+}
+
+// listGaps returns the times for which neither a summary nor a segment is listed.
+func (c *catalog) listGaps(open history.Segment) (gaps []history.Gap) {
+	segments := history.Merge(c.listSummarySegments(), append(c.listSegments(), open))
+	for index := range segments {
+		if gap, found := history.FindGapBefore(segments, index); found {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// verifyHistory reads the files of the catalog that isSelected accepts, and
+// returns their damage. Summaries have the zero segment.
+func (s *shardArchive) verifyHistory(isSelected func(history.Segment) bool) (damage []error) {
+	content := s.getCatalog()
+	for _, segment := range content.listSegments() {
+		if isSelected(segment) {
+			_, err := s.store.Read(segment)
+			damage = appendError(damage, err)
+		}
+	}
+	for _, summary := range content.Summaries {
+		if isSelected(history.Segment{}) {
+			damage = appendError(damage, s.verifySummary(summary))
+		}
+	}
+	return damage
+}
+
+func appendError(list []error, more ...error) []error {
+	for _, err := range more {
+		if err != nil {
+			list = append(list, err)
+		}
+	}
+	return list
+}

@@ -1,0 +1,204 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/novellastream/chunkpay/internal/base/retry"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// fetchInterval is how far Follow lets the archive lag.
+	fetchInterval = time.Second
+	// shortRoundDuration is about the time from an open to its first redemption.
+	shortRoundDuration = 100 * time.Millisecond
+	// Follow updates the history at most a tenth of the time, within these intervals.
+	minSummaryInterval, maxSummaryInterval = 5 * time.Second, time.Minute
+	// fetchRetryTimeout is long enough for an election.
+	fetchRetryTimeout = 10 * time.Second
+	fetchRetryDelay   = 200 * time.Millisecond
+)
+
+// Source is a running cluster. adminclient.FeedClient implements it and documents the methods.
+type Source interface {
+	ReadEntries(ctx context.Context, shard uint16, after ledger.Position) (records []byte, current *ledger.Position, err error)
+	ReadSnapshot(ctx context.Context, shard uint16, consume func(ledger.Position, io.Reader) error) error
+	ReadHistoryFile(ctx context.Context, shard uint16, segment history.Segment) ([]byte, error)
+	ReadSpill(ctx context.Context, shard uint16, name string) ([]byte, error)
+	ReadNames(ctx context.Context, shard uint16) ([]byte, error)
+	ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error)
+}
+
+// Fetch archives, durably, every entry that was committed before the call.
+func (w *Writer) Fetch(ctx context.Context, source Source) error {
+	// A downloaded snapshot needs one more round, for the entries of other shards
+	// that it depends on. The shards end up to a round apart, so rounds also
+	// repeat for as long as they are slow and become faster.
+	previousDuration := time.Duration(math.MaxInt64)
+	for complete, converged := false, false; !complete || !converged; {
+		start := time.Now()
+		var startCount int
+		_ = w.editManifest(func(*manifest) { startCount = w.downloadEventCount }) // changes nothing, so it cannot fail
+		if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.fetchShard(ctx, source, shard) }); err != nil {
+			return err
+		}
+		err := w.editManifest(func(content *manifest) {
+			complete = w.downloadEventCount == startCount
+			content.Incomplete = content.Incomplete && !complete
+		})
+		if err != nil {
+			return err
+		}
+		duration := time.Since(start)
+		converged, previousDuration = duration <= shortRoundDuration || duration > previousDuration/2, duration
+	}
+	return w.storeShardEnds()
+}
+
+// forEachShard calls run concurrently, and returns the first error.
+func forEachShard[Shard any](shards []Shard, run func(Shard) error) error {
+	var group errgroup.Group
+	for _, shard := range shards {
+		group.Go(func() error { return run(shard) })
+	}
+	return group.Wait()
+}
+
+func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArchive) error {
+	if err := w.storeInventories(); err != nil {
+		return err
+	}
+	shard.fetchMutex.Lock()
+	defer shard.fetchMutex.Unlock()
+	var target *ledger.Position
+	start := time.Now()
+	deadline := start.Add(fetchRetryTimeout)
+	for {
+		policy := retry.Policy{InitialDelay: fetchRetryDelay, MaxDelay: fetchRetryDelay, Timeout: time.Until(deadline)}
+		current, err := retry.Do(ctx, policy, func() (*ledger.Position, error) {
+			current, err := shard.fetchEntries(ctx, source)
+			if hasCode(err, protocol.CodeNotFound) {
+				current, err = w.startTimeline(ctx, source, shard)
+				target = nil
+			}
+			if !hasCode(err, protocol.CodeUnavailable) {
+				err = retry.Permanent(err)
+			}
+			return current, err
+		})
+		if err != nil {
+			return fmt.Errorf("archive shard %d: %w", shard.id, err)
+		} else if current != nil {
+			// Followers do not extend the deadline: ticks give them new entries for ever.
+			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
+		}
+		if _, end := shard.findReadableEnd(); target != nil && end.EntryCount >= target.EntryCount {
+			shard.currentAsOf.Store(start.UnixNano())
+			return nil
+		}
+	}
+}
+
+func hasCode(err error, codes ...protocol.Code) bool {
+	failure, isFailure := errors.AsType[*protocol.Error](err)
+	return isFailure && slices.Contains(codes, failure.Reason)
+}
+
+// fetchEntries makes one request, and returns the shard's position if the leader answered.
+func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
+	timeline, end := s.findReadableEnd()
+	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
+	if err != nil || len(records) == 0 {
+		return current, err
+	}
+	if err := errors.Join(timeline.log.Append(records), timeline.log.Sync()); err != nil {
+		return nil, err
+	}
+	return current, s.editInventory(func() { timeline.extend(timeline.log.End()) })
+}
+
+// readVerifiedEntries is source.ReadEntries, but fails unless all records continue the hash chain from after.
+func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
+	records, current, err := source.ReadEntries(ctx, shard, after)
+	if size, _ := feed.MeasureRun(records, after); err == nil && size != len(records) {
+		return nil, nil, fmt.Errorf("only %d of %d received bytes are valid records after entry %d", size, len(records), after.EntryCount)
+	}
+	return records, current, err
+}
+
+// startTimeline downloads a snapshot, and returns its position.
+func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (start *ledger.Position, err error) {
+	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
+	if err := w.editManifest(markIncomplete); err != nil {
+		return nil, err
+	}
+	last, end := shard.findReadableEnd()
+	next, err := shard.openTimeline(last.number + 1)
+	if err == nil {
+		// An interrupted download may have left a snapshot that is not listed.
+		err = os.RemoveAll(next.directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
+		start = &position
+		return shard.addSnapshot(next, position, func(output io.Writer) error {
+			_, err := io.Copy(output, input)
+			return err
+		})
+	})
+	if err == nil {
+		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
+			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)
+	}
+	return start, errors.Join(err, w.editManifest(markIncomplete))
+}
+
+// Follow keeps the archive current until ctx ends. It logs failures and retries,
+// but returns the error if the brokers refuse its token, which no retry changes.
+func (w *Writer) Follow(ctx context.Context, source Source) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	repeatTask := func(findDelay func(lastDuration time.Duration) time.Duration, task func() error) {
+		tasks.Go(func() error {
+			for delay := findDelay(0); sleep.For(ctx, delay) == nil; {
+				start := time.Now()
+				err := task()
+				if hasCode(err, protocol.CodeLoginExpired, protocol.CodeUnauthenticated, protocol.CodeForbidden) {
+					return err
+				}
+				if err != nil && ctx.Err() == nil {
+					w.Logger.Error("archive is falling behind", "error", err)
+				}
+				delay = findDelay(time.Since(start))
+			}
+			return nil
+		})
+	}
+	// No shard waits for another, but all are fetched at the same times, so that
+	// they almost always end at a consistent cut.
+	findFetchDelay := func(time.Duration) time.Duration { return pacing.FindAlignedDelay(time.Now(), fetchInterval) }
+	for _, shard := range w.shards {
+		repeatTask(findFetchDelay, func() error { return w.fetchShard(ctx, source, shard) })
+	}
+	findSummaryDelay := func(lastDuration time.Duration) time.Duration {
+		return min(max(10*lastDuration, minSummaryInterval), maxSummaryInterval)
+	}
+	repeatTask(findSummaryDelay, func() error { return w.Summarize(ctx, source) })
+	return tasks.Wait()
+}

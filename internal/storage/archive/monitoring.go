@@ -1,0 +1,53 @@
+package archive
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
+)
+
+// maxReadyLag is the lag beyond which /readyz fails.
+const maxReadyLag = 5 * time.Second
+
+// measureLag returns an upper bound on the age of the oldest committed entry that
+// is not archived. It is meaningful once [Writer.Fetch] has succeeded.
+func (w *Writer) measureLag() (lag time.Duration) {
+	for _, shard := range w.shards {
+		lag = max(lag, time.Since(time.Unix(0, shard.currentAsOf.Load())))
+	}
+	return lag
+}
+
+// NewMonitoringHandler returns the handler of /metrics, /healthz and /readyz.
+func (w *Writer) NewMonitoringHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "chunkpay_archive_lag_seconds", Help: "Every entry that was committed this long ago is archived."},
+		func() float64 { return w.measureLag().Seconds() }))
+	addCount := func(name, help string, labels prometheus.Labels, count func(*ShardReport) int) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() (sum float64) {
+			for _, report := range w.ListReports() {
+				sum += float64(count(&report))
+			}
+			return sum
+		}))
+	}
+	const gapsName, gapsHelp = "chunkpay_archive_gaps", "Spans that the archive lacks, of entries or of the history that statements need."
+	addCount(gapsName, gapsHelp, prometheus.Labels{"kind": "entries"}, func(report *ShardReport) int { return report.EntryGapCount })
+	addCount(gapsName, gapsHelp, prometheus.Labels{"kind": "history"}, func(report *ShardReport) int { return len(report.HistoryGaps) })
+	addCount("chunkpay_archive_damaged_files", "Files that this backup has found damaged or missing, and has not replaced.", nil,
+		func(report *ShardReport) int { return len(report.Damage) })
+	mux := http.NewServeMux()
+	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
+		if lag := w.measureLag(); lag > maxReadyLag {
+			return "", fmt.Errorf("the archive is %v behind, expected at most %v", lag.Round(time.Second), maxReadyLag)
+		}
+		return "ok", nil
+	})
+	return mux
+}

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestFirstChainAppearsInEvents(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.openChain(testPayer, testPayer)
+	c.backUp(directory)
+	var lines []byte
+	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) {
+		lines = append(lines, testutil.Must(json.Marshal(event))...)
+	}))
+	testutil.RequireEqual(t, "events with a chain", bytes.Count(lines, []byte(`"chain":{"payer_shard":0,`)), 1)
+}
+
+func TestRingIsFoundWithoutEntries(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.now = time.Now().Add(-10 * time.Hour)
+	members := map[payword.AccountID]payword.AccountID{{0, 9}: {1, 9}, {1, 9}: {2, 9}, {2, 9}: {0, 9}}
+	for account := range members {
+		c.applyBatch(account.Shard(testShardCount), func(b *ledger.Batch) {
+			b.Append(&op.Deposit{Account: account, Reference: ledger.Reference(account), Amount: 100_000 * payerFunds, Class: payword.Promo})
+		})
+	}
+	const roundCount, chainCount = 4, 5
+	for round := range roundCount {
+		// Chains are redeemed in a later backup than their open, and are settled in some rounds only.
+		var chains []payword.Terms
+		for payer, payee := range members {
+			for range chainCount {
+				terms, _ := c.openChain(payer, payee)
+				chains = append(chains, terms)
+			}
+		}
+		c.backUp(directory)
+		for _, terms := range chains {
+			c.redeemChain(terms, terms.Length, round%3 != 0)
+		}
+		c.deliverAllSettlement()
+		c.now = c.now.Add(45 * time.Minute)
+	}
+	c.backUp(directory)
+	for _, path := range listFiles(t, directory, "timeline-*/*.entries") {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	found := testutil.Must(c.openArchive(directory).ReadPayments(t.Context(), time.Now().Add(-24*time.Hour))).FindRings(100)
+	if len(found) != 1 || len(found[0].Accounts) != 3 || found[0].Internal.Promo != roundCount*chainCount*3*50*100 {
+		t.Fatalf("rings are %+v, expected one of %v with all its payments", found, slices.Collect(maps.Keys(members)))
+	}
+}

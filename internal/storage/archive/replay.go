@@ -1,0 +1,258 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+)
+
+// replayer applies the archived entries of one shard. Where they end before a
+// later snapshot, it crosses the gap by loading that snapshot. It continues past
+// damage as far as it can, and its user must report that damage.
+type replayer struct {
+	archive  *shardArchive
+	recorder *history.Recorder
+	// state is the ledger of recorder.
+	state    *ledger.Shard
+	timeline *timeline
+	// cursor is that of the entry or snapshot being applied, or else of the last one.
+	cursor Cursor
+	// pending holds verified records that are not applied yet.
+	pending []byte
+	// replayedSize counts the bytes of applied entries.
+	replayedSize int64
+	// damage has one error for each damaged file, and damagedAt what they refer to.
+	damage    []error
+	damagedAt map[any]bool
+	// newSpills holds, by index, the files of the entry being applied.
+	newSpills map[int][]byte
+	// beforeGap and onGap, if set, are called on both sides of each gap, and
+	// afterEntry after each entry.
+	beforeGap  func()
+	onGap      func(before, after *ledger.Snapshot)
+	afterEntry func() error
+}
+
+// newReplayer starts at the last intact snapshot that accept accepts, or else at the empty shard.
+func (s *shardArchive) newReplayer(accept func(snapshotFile) bool) *replayer {
+	r := &replayer{archive: s, recorder: history.NewRecorder(s.id, s.shardCount), damagedAt: map[any]bool{}}
+	s.mutex.Lock()
+	r.state, r.timeline = r.recorder.Ledger, s.timelines[0]
+	s.mutex.Unlock()
+	r.damage = appendError(nil, s.inventoryErr)
+	for _, file := range slices.Backward(s.listSnapshots()) {
+		if accept(file) && r.loadSnapshot(file) {
+			break
+		}
+	}
+	return r
+}
+
+func acceptAny(snapshotFile) bool { return true }
+
+func acceptNone(snapshotFile) bool { return false }
+
+// addDamage records the result of describe, once for each key.
+func (r *replayer) addDamage(key any, describe func() error) {
+	if !r.damagedAt[key] {
+		r.damagedAt[key], r.damage = true, append(r.damage, describe())
+	}
+}
+
+// loadSnapshot reports whether file was intact.
+func (r *replayer) loadSnapshot(file snapshotFile) bool {
+	if r.damagedAt[file] {
+		return false
+	}
+	if err := file.read(r.recorder.Restore); err != nil {
+		r.addDamage(file, func() error { return err })
+		return false
+	}
+	r.timeline, r.cursor = file.timeline, file.getCursor()
+	return true
+}
+
+// advance applies entries until the archive ends or, unless frontiers is nil, an
+// entry depends on more than frontiers include.
+func (r *replayer) advance(ctx context.Context, frontiers []ledger.Frontier) error {
+	for {
+		if err := r.applyPending(ctx, frontiers); err != nil || r.isBlocked() {
+			return err
+		}
+		if more, err := r.readMore(); err != nil || !more {
+			return err
+		}
+	}
+}
+
+// applyPending is advance on r.pending alone.
+func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier) error {
+	for ctx.Err() == nil && len(r.pending) > 0 {
+		record, rest, err := feed.ParseRecord(r.pending)
+		ready := frontiers == nil
+		if err == nil && !ready {
+			ready, err = r.state.HasDependencies(record.Entry, frontiers)
+		}
+		if err == nil && ready {
+			err = r.applyRecord(&record)
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d in %s: %w", record.Position.EntryCount, r.timeline.directory, err)
+		}
+		if !ready {
+			return nil
+		}
+		r.pending, r.replayedSize = rest, r.replayedSize+int64(len(record.Entry))
+	}
+	return ctx.Err()
+}
+
+func (r *replayer) applyRecord(record *feed.Record) error {
+	r.cursor.EntryCount = record.Position.EntryCount
+	if err := r.recorder.Apply(record.Entry, nil); err != nil {
+		return err
+	}
+	if record.Position != r.state.Position() {
+		// No checksum covers a record's generation, on which a replay does not depend.
+		r.addDamage(record.Position, func() error {
+			return fmt.Errorf("%s at entry %d, but nothing is lost", r.timeline.log.Locate(r.cursor.EntryCount-1), r.cursor.EntryCount)
+		})
+	}
+	if err := r.writeSpills(); err != nil {
+		return err
+	}
+	if r.cursor == r.archive.getCatalog().Summarized {
+		// The history continues exactly where the summaries end.
+		r.recorder.CloseSegment()
+	}
+	if r.afterEntry != nil {
+		return r.afterEntry()
+	}
+	return nil
+}
+
+// isBlocked reports, after advance, whether the next entry lacks its dependencies.
+func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
+
+// applyUnmatched applies the next entry of a blocked replayer.
+func (r *replayer) applyUnmatched(reconciler *ledger.Reconciler) error {
+	record, rest, err := feed.ParseRecord(r.pending)
+	if err != nil {
+		return err
+	}
+	r.pending = rest
+	return reconciler.ApplyUnmatched(r.state, func() error { return r.applyRecord(&record) })
+}
+
+// readMore fills pending or crosses a gap, and reports whether it did either.
+func (r *replayer) readMore() (more bool, err error) {
+	// These are read before the log, which a concurrent fetch may extend.
+	s := r.archive
+	s.mutex.Lock()
+	snapshots, endCount, isDeleted := slices.Clone(s.snapshots), r.timeline.end.EntryCount, s.retainedFrom.isAfter(r.cursor)
+	s.mutex.Unlock()
+	if r.pending, err = r.timeline.log.Read(r.state.Position()); err != nil || len(r.pending) > 0 {
+		return true, err
+	}
+	stop, log := r.cursor, r.timeline.log
+	for _, file := range snapshots {
+		if file.getCursor().isAfter(stop) && r.crossGap(file) {
+			break
+		}
+	}
+	if r.cursor.Timeline == stop.Timeline && r.cursor != stop {
+		endCount = r.cursor.EntryCount
+	}
+	if endCount > stop.EntryCount && !isDeleted {
+		r.addDamage(stop, func() error {
+			return fmt.Errorf("%s, so entries %d to %d of shard %d cannot be replayed", log.Locate(stop.EntryCount), stop.EntryCount+1, endCount, s.id)
+		})
+	}
+	return r.cursor != stop, nil
+}
+
+// crossGap reports whether file was intact.
+func (r *replayer) crossGap(file snapshotFile) bool {
+	if r.damagedAt[file] {
+		return false
+	}
+	if r.beforeGap != nil {
+		r.beforeGap()
+	}
+	before := r.state.Snapshot()
+	defer before.Release()
+	if !r.loadSnapshot(file) {
+		return false
+	}
+	if r.onGap != nil {
+		after := r.state.Snapshot()
+		defer after.Release()
+		r.onGap(before, after)
+	}
+	return true
+}
+
+// hasReachedEnd reports, after advance, whether no damage has ended the replay early.
+func (r *replayer) hasReachedEnd(end Cursor) bool { return r.isBlocked() || !end.isAfter(r.cursor) }
+
+func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
+	replayers := make([]*replayer, len(a.shards))
+	var loads sync.WaitGroup
+	for _, shard := range a.shards {
+		loads.Go(func() { replayers[shard.id] = shard.newReplayer(accept) })
+	}
+	loads.Wait()
+	return replayers
+}
+
+// advanceToCut advances the replayers of all shards, concurrently, to the last
+// consistent cut: no shard has then applied an entry whose cause another lacks.
+func advanceToCut(ctx context.Context, replayers []*replayer) error {
+	frontiers := make([]ledger.Frontier, len(replayers))
+	for {
+		for id, r := range replayers {
+			frontiers[id] = r.state.Frontier()
+		}
+		var advanced atomic.Bool
+		err := forEachShard(replayers, func(r *replayer) error {
+			start := r.cursor
+			err := r.advance(ctx, frontiers)
+			if r.cursor != start {
+				advanced.Store(true)
+			}
+			return err
+		})
+		if err != nil || !advanced.Load() {
+			return err
+		}
+	}
+}
+
+// replayCluster passes to observe the events of all shards from since on, one
+// at a time, each after the events that caused it. It reports damage at the end.
+func (a *Archive) replayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
+	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
+	var mutex sync.Mutex
+	for _, r := range replayers {
+		r.recorder.SetObserver(func(event *ledger.Event) {
+			if event.TimeMillis >= since.UnixMilli() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				observe(event)
+			}
+		})
+	}
+	err := advanceToCut(ctx, replayers)
+	for _, r := range replayers {
+		err = errors.Join(err, errors.Join(r.damage...))
+	}
+	return err
+}

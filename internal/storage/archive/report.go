@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/storage/history"
+)
+
+// ShardReport says where the archive of one shard ends, and what it lacks.
+type ShardReport struct {
+	Shard  uint16 `json:"shard"`
+	Cursor Cursor `json:"cursor"`
+	// EntryGapCount is the number of times, within the retention, that the archive
+	// had to continue from a snapshot. Single chunk payments are unknown there.
+	EntryGapCount int `json:"entry_gap_count"`
+	// HistoryGaps lists the times for which the archive has no statements.
+	HistoryGaps []history.Gap `json:"history_gaps"`
+	// Damage describes the damaged and missing files that the backup has met.
+	Damage []string `json:"damage"`
+}
+
+// ListReports returns the report of each shard. HistoryGaps and Damage are those
+// of the last [Writer.Summarize].
+func (a *Archive) ListReports() (reports []ShardReport) {
+	for _, s := range a.shards {
+		report := ShardReport{Shard: s.id}
+		report.Cursor, _ = s.findEnd()
+		s.mutex.Lock()
+		report.EntryGapCount = int(report.Cursor.Timeline - s.retainedFrom.Timeline)
+		report.HistoryGaps, report.Damage = append([]history.Gap{}, s.historyGaps...), append([]string{}, s.damage...)
+		s.mutex.Unlock()
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// publishFindings updates the shard's report, and logs what is new in it.
+func (i *indexer) publishFindings(logger *slog.Logger) {
+	s, content := i.archive, i.archive.getCatalog()
+	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.catalogErr)
+	for _, segment := range content.listSegments() {
+		problems = appendError(problems, i.fileErrors[segment])
+	}
+	for _, index := range slices.Sorted(maps.Keys(i.spillErrors)) {
+		problems = append(problems, i.spillErrors[index])
+	}
+	var damage []string
+	for _, err := range problems {
+		damage = append(damage, err.Error())
+	}
+	s.mutex.Lock()
+	knownGaps, knownDamage := s.historyGaps, s.damage
+	s.historyGaps, s.damage = gaps, damage
+	s.mutex.Unlock()
+	for _, gap := range gaps {
+		if !slices.Contains(knownGaps, gap) {
+			logger.Warn("archive has a gap in its statements", "shard", s.id, "gap", gap.String())
+		}
+	}
+	for _, text := range damage {
+		if !slices.Contains(knownDamage, text) {
+			logger.Error("archive is damaged", "error", text)
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
+)
+
+// ErrDamaged reports an archive that has lost data.
+var ErrDamaged = errors.New("the archive is damaged")
+
+// RestoreOptions configures [Writer.Restore].
+type RestoreOptions struct {
+	// StopAtCut skips the entries after the last consistent cut, although they
+	// were acknowledged. No credit is then left without escrow.
+	StopAtCut bool
+	// MinGeneration raises the new generation.
+	MinGeneration uint16
+	// AcceptDataLoss restores what is readable of a damaged archive.
+	AcceptDataLoss bool
+}
+
+// Restored is the state from which a restored cluster starts.
+type Restored struct {
+	Shards []*history.Recorder `json:"-"`
+	// Stores has the files that the catalog of each shard lists.
+	Stores []history.Store `json:"-"`
+	// Spills has the spills of each shard.
+	Spills     []references.Store `json:"-"`
+	Generation uint16             `json:"generation"`
+	// Time is that of the last restored entry of the shard that ends first. Writes
+	// that were acknowledged after it may be lost, and their amount is unknown.
+	Time time.Time `json:"time"`
+	// LostAfter equals Time.
+	LostAfter time.Time `json:"lost_after"`
+	// Damage describes the damaged files that the restore needed.
+	Damage []string `json:"damage"`
+	// Consistent is false if a snapshot may depend on entries that
+	// the archive lacks. Such differences between shards cannot be reconciled.
+	Consistent bool `json:"consistent"`
+	// UnmatchedEntryCount is the number of archived entries after the last
+	// consistent cut. They are applied unless RestoreOptions.StopAtCut is set.
+	UnmatchedEntryCount uint64 `json:"unmatched_entry_count"`
+	ledger.Reconciliation
+	Audit ledger.AuditResult `json:"audit"`
+}
+
+// Restore rebuilds every shard from its last snapshot and all entries after it,
+// reconciles the shards, and starts a new generation, in which no lost chain can
+// be redeemed.
+func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
+	replayers := w.newReplayers(acceptAny)
+	restored := &Restored{Consistent: !w.manifest.Incomplete, Damage: []string{}}
+	var ledgers []*ledger.Shard
+	writeErrors := make([]error, len(replayers))
+	for id, r := range replayers {
+		restored.Shards, restored.Stores, ledgers = append(restored.Shards, r.recorder), append(restored.Stores, r.archive.store), append(ledgers, r.state)
+		restored.Spills = append(restored.Spills, r.archive.spills)
+		r.storeSpills()
+		r.recorder.OnClose = func(closed *history.ClosedSegment) {
+			_, err := r.archive.deriveFile(closed)
+			writeErrors[id] = errors.Join(writeErrors[id], err)
+		}
+	}
+	if err := advanceToCut(ctx, replayers); err != nil {
+		return nil, err
+	}
+	newestGeneration := w.manifest.RestoredGeneration
+	for _, r := range replayers {
+		end, generation := r.archive.findEnd()
+		if r.isBlocked() && end.Timeline == r.cursor.Timeline {
+			restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
+		}
+		newestGeneration = max(newestGeneration, generation)
+	}
+	if !options.StopAtCut {
+		if err := restored.applyUnmatchedEntries(ctx, replayers, ledgers); err != nil {
+			return nil, err
+		}
+	}
+	restored.Time = findEarliestTime(ledgers)
+	restored.LostAfter = restored.Time
+	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
+		return nil, err
+	}
+	for _, r := range replayers {
+		ledger.ReclaimReferences(ledgers, r.state, r.readSpillsSince(restored.Time))
+	}
+	for _, shard := range ledgers {
+		newestGeneration = max(newestGeneration, slices.Max(shard.Status().CounterpartGenerations))
+	}
+	if newestGeneration == math.MaxUint16 {
+		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)
+	}
+	restored.Generation = max(newestGeneration+1, options.MinGeneration)
+	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
+		return nil, err
+	}
+	if restored.Audit = auditShards(replayers); !restored.Audit.Balanced {
+		return nil, fmt.Errorf("the restored ledger fails its audit: %q", restored.Audit.Violations)
+	}
+	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
+}
+
+// checkDamage refuses damage that costs entries or history, unless isAccepted.
+// Damage that other files made up for is only listed.
+func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
+	var mutex sync.Mutex
+	var losesEntries, losesHistory bool
+	_ = forEachShard(replayers, func(shard *replayer) error { // cannot fail
+		s := shard.archive
+		_, historyErr := s.readOpenNotes()
+		historyErr = errors.Join(historyErr, shard.restoreNames())
+		shard.verifySpills(func(index int, err error) {
+			shard.state.MarkSpillLost(index)
+			historyErr = errors.Join(historyErr, err)
+		})
+		for _, segment := range shard.recorder.GetCatalog().Closed {
+			_, err := s.store.Read(segment)
+			historyErr = errors.Join(historyErr, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		end, _ := s.findEnd()
+		losesEntries = losesEntries || !shard.hasReachedEnd(end) || s.inventoryErr != nil
+		losesHistory = losesHistory || historyErr != nil
+		for _, err := range appendError(shard.damage, historyErr) {
+			r.Damage = append(r.Damage, err.Error())
+		}
+		return nil
+	})
+	r.Consistent = r.Consistent && !losesEntries
+	if isAccepted || !losesEntries && !losesHistory {
+		return nil
+	}
+	loss := "A restore would keep every balance, but not that history"
+	if losesEntries {
+		loss = "A restore could lose any write after " + r.Time.Format(time.RFC3339)
+	}
+	return fmt.Errorf("%w:\n%s\n%s. Use another copy of the archive, or repeat with --accept-data-loss", ErrDamaged, strings.Join(r.Damage, "\n"), loss)
+}
+
+// applyUnmatchedEntries advances every replayer from the cut to its end, and
+// reconciles the shards. It keeps them as close to a cut as it can, so that the
+// reconciler holds only the differences, even if one archive ends hours early.
+func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer, ledgers []*ledger.Shard) error {
+	reconciler := ledger.NewReconciler(ledgers)
+	for slices.ContainsFunc(replayers, (*replayer).isBlocked) {
+		for _, blocked := range replayers {
+			if !blocked.isBlocked() {
+				continue
+			}
+			if err := blocked.applyUnmatched(reconciler); err != nil {
+				return err
+			}
+		}
+		if err := advanceToCut(ctx, replayers); err != nil {
+			return err
+		}
+	}
+	r.Reconciliation = reconciler.Reconcile()
+	return nil
+}
+
+func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
+	for id, shard := range shards {
+		snapshot := shard.Snapshot()
+		if id == 0 || snapshot.Time().Before(earliest) {
+			earliest = snapshot.Time()
+		}
+		snapshot.Release()
+	}
+	return earliest
+}
+
+// startGeneration also delivers all settlement, so that every shard knows which
+// chains survived before any shard serves.
+func (r *Restored) startGeneration() error {
+	batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
+	applyBatch := func(shard *history.Recorder) error {
+		defer batch.Reset()
+		return shard.Apply(batch.Finish(time.Now(), ledger.DefaultTariff()), results)
+	}
+	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
+	for _, shard := range r.Shards {
+		if r.Consistent {
+			batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: true})
+		} else {
+			batch.Append(&op.StartGeneration{Generation: r.Generation})
+		}
+		if err := applyBatch(shard); err != nil {
+			return err
+		}
+		shard.Ledger.SetIncarnation(incarnation)
+	}
+	for _, source := range r.Shards {
+		for id, destination := range r.Shards {
+			for {
+				message, itemCount := source.Ledger.AppendSettlement(nil, uint16(id), ledger.Cursor{})
+				if itemCount == 0 {
+					break
+				}
+				batch.Append(&op.Deliver{Message: message})
+				if err := applyBatch(destination); err != nil {
+					return err
+				}
+				batch.Append(results.Operations[0].Cursor.BuildAcknowledge(uint16(id)))
+				if err := applyBatch(source); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

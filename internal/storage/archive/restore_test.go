@@ -1,0 +1,249 @@
+package archive
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// testPayer is on shard 0, and testPayee on shard 1.
+var testPayer, testPayee = payword.AccountID{0}, payword.AccountID{1}
+
+const payerFunds = 1_000_000
+
+func newFundedCluster(t *testing.T) (c *testCluster, directory string) {
+	c = newTestCluster(t, 0)
+	c.applyBatch(0, func(b *ledger.Batch) {
+		b.Append(&op.Deposit{Account: testPayer, Amount: payerFunds, Class: payword.Cash})
+	})
+	return c, t.TempDir()
+}
+
+// fetchOneShard makes the archive of shard end later than those of the others.
+func (c *testCluster) fetchOneShard(directory string, shard int) {
+	c.updateArchive(directory, func(writer *Writer) {
+		testutil.RequireNoError(c.t, writer.fetchShard(c.t.Context(), c, writer.shards[shard]))
+	})
+}
+
+func (c *testCluster) deliverAllSettlement() {
+	for source := range uint16(testShardCount) {
+		for destination := range uint16(testShardCount) {
+			c.deliverSettlement(source, destination)
+		}
+	}
+}
+
+// expectExactConservation closes all chains at their last token, and checks that
+// the deposits then equal what accounts and the platform hold or have spent.
+func (c *testCluster) expectExactConservation() {
+	c.t.Helper()
+	for _, terms := range c.chains {
+		c.redeemChain(terms, terms.Length, true)
+	}
+	c.deliverAllSettlement()
+	var reports []ledger.Report
+	for _, shard := range c.shards {
+		snapshot := shard.Snapshot()
+		reports = append(reports, snapshot.Report())
+		snapshot.Release()
+		testutil.RequireEqual(c.t, "MayHaveLostEntries", reports[len(reports)-1].MayHaveLostEntries, false)
+	}
+	audit := ledger.Audit(reports, reports)
+	totals := audit.Totals
+	funded := totals.Deposited.Sum() - totals.ChargedBack.Sum() - totals.DebtRepaid.Sum()
+	held := audit.Available.Sum() + audit.Escrow.Sum() + totals.Fees + totals.SpentQuality
+	if !audit.Balanced || funded != held {
+		c.t.Fatalf("%d is funded and %d is held, expected them equal and balanced: %+v", funded, held, audit)
+	}
+}
+
+func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
+	for seed := range uint64(6) {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		if c.runSteps(500); seed%2 == 0 {
+			c.dropRecords()
+		}
+		var earnedBefore []int64
+		for _, account := range c.accounts {
+			earnedBefore = append(earnedBefore, c.getBalance(account).Earned)
+		}
+		c.stepsPerRead = 40
+		c.backUp(directory)
+		c.stepsPerRead = 0
+
+		// Restore fails unless the exact audit passes.
+		if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); !restored.Consistent || restored.Generation != 1 {
+			t.Fatalf("Restore = %+v, expected a consistent generation 1", restored)
+		}
+		for index, account := range c.accounts {
+			if earned := c.getBalance(account).Earned; earned < earnedBefore[index] {
+				t.Fatalf("account %v has earned %d, expected at least the %d from before the backup", account, earned, earnedBefore[index])
+			}
+		}
+		// This also redeems chains from the lost entries.
+		c.runSteps(500)
+		c.backUp(directory)
+		c.runSteps(100)
+		c.backUp(directory)
+		c.expectStatements(directory)
+		c.expectAudit(directory, testShardCount*int(2-seed%2))
+	}
+}
+
+func TestRestoreWritesOffARedemptionWithoutItsOpen(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.backUp(directory)
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.redeemChain(terms, 7, false)
+	c.fetchOneShard(directory, 1)
+
+	if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); restored.UnmatchedEntryCount != 1 || c.getBalance(testPayee).Cash != 0 {
+		t.Errorf("Restore = %+v, expected it to skip the redemption", restored)
+	}
+	restored := c.restore(directory, RestoreOptions{})
+	testutil.RequireEqual(t, "generation", restored.Generation, 2)
+	testutil.RequireEqual(t, "reconciliation", restored.Reconciliation, ledger.Reconciliation{UnfundedCredit: 700})
+	testutil.RequireEqual(t, "payee's cash", c.getBalance(testPayee).Cash, 630)
+	testutil.RequireEqual(t, "fees", restored.Audit.Totals.Fees, -630)
+	testutil.RequireEqual(t, "liability", restored.Audit.Totals.Liability().Cash, payerFunds+630)
+	testutil.RequireEqual(t, "code of the lost chain", c.redeemChain(terms, 8, false).Code, protocol.CodeChainLost)
+	c.expectExactConservation()
+}
+
+func TestRestoreRefundsASettlementWithoutItsRedemption(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.redeemChain(terms, 3, false)
+	c.backUp(directory)
+	c.redeemChain(terms, 7, true)
+	c.deliverSettlement(1, 0)
+	c.fetchOneShard(directory, 0)
+
+	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{RefundedCredit: 400})
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 300})
+	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 8, false).Code, protocol.CodeAlreadyFinal)
+	c.expectExactConservation()
+}
+
+func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	policy := ledger.DefaultPolicy()
+	policy.EpochDuration, policy.SpendWindow, policy.RedemptionWindow = time.Second, time.Second, time.Second
+	c.applyBatch(0, func(b *ledger.Batch) { b.SetPolicy(policy) })
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.backUp(directory)
+	for range 3 {
+		for shard := range uint16(2) {
+			c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: ledger.MaxTick}) })
+			c.deliverAllSettlement()
+		}
+	}
+	testutil.RequireEqual(t, "payer's balance after the seal", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds})
+	c.fetchOneShard(directory, 0)
+
+	c.restore(directory, RestoreOptions{})
+	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 1, false).Code, protocol.CodeAlreadyFinal)
+	c.expectExactConservation()
+}
+
+func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.backUp(directory)
+	c.redeemChain(terms, 7, true)
+	c.deliverSettlement(1, 0)
+	c.fetchOneShard(directory, 1)
+
+	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{})
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 700})
+}
+
+func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
+	c, directory := newTestCluster(t, 0), t.TempDir()
+	reference := op.HashReference("invoice-1")
+	c.applyBatch(0, func(b *ledger.Batch) {
+		b.Append(&op.Deposit{Account: testPayer, Reference: reference, Amount: 1, Class: payword.Cash})
+	})
+	c.backUp(directory)
+	c.restore(directory, RestoreOptions{})
+	claim := c.applyBatch(reference.Shard(testShardCount), func(b *ledger.Batch) { b.Append(&op.ClaimReference{Account: c.accounts[0], Reference: reference}) })
+	testutil.RequireEqual(t, "code of another account's claim", claim.Code, protocol.CodeConflict)
+}
+
+func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
+	var sum ledger.Reconciliation
+	for seed := range uint64(30) {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		c.runSteps(300)
+		c.backUp(directory)
+		// Each shard's archive ends 100 steps after that of the previous one.
+		var archived [testShardCount]ledger.Totals
+		for id := range testShardCount {
+			c.runSteps(100)
+			c.fetchOneShard(directory, id)
+			archived[id] = c.shards[id].Status().Totals
+		}
+		restored := c.restore(directory, RestoreOptions{})
+		sum.UnfundedCredit += restored.UnfundedCredit
+		sum.RefundedCredit += restored.RefundedCredit
+		for id, expected := range archived {
+			totals := c.shards[id].Status().Totals
+			if totals.Deposited != expected.Deposited || totals.Earned != expected.Earned || totals.SpentQuality != expected.SpentQuality {
+				t.Fatalf("shard %d has the totals %+v, expected the deposits, earnings and spends of %+v", id, totals, expected)
+			}
+		}
+		c.runSteps(300)
+		c.expectExactConservation()
+		c.backUp(directory)
+		c.expectStatements(directory)
+		c.expectAudit(directory, testShardCount)
+	}
+	if sum.UnfundedCredit == 0 || sum.RefundedCredit == 0 {
+		t.Errorf("the restores reconciled %+v, expected both kinds of difference", sum)
+	}
+}
+
+func TestRestoresFromTwoCopiesShareNoChain(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.backUp(directory)
+	copied := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+
+	c.restore(directory, RestoreOptions{})
+	afterRestore, _ := c.openChain(testPayer, testPayee)
+	c.applyBatch(0, func(b *ledger.Batch) { b.Append(&op.StartGeneration{Generation: 2}) })
+	afterOverride, _ := c.openChain(testPayer, testPayee)
+	testutil.RequireEqual(t, "tokens credited after an override", c.redeemChain(afterOverride, 3, false).TokenCount, 3)
+
+	c.restore(copied, RestoreOptions{})
+	funded, _ := c.openChain(testPayer, testPayee)
+	for _, lost := range []payword.Terms{afterRestore, afterOverride} {
+		testutil.RequireEqual(t, "code of a chain of the first restore", c.redeemChain(lost, 50, false).Code, protocol.CodeChainLost)
+	}
+	testutil.RequireEqual(t, "tokens credited from a new chain", c.redeemChain(funded, 7, true).TokenCount, 7)
+	c.expectExactConservation()
+}
+
+func TestRestoreStatesItsLoss(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runDays(1, 100)
+	c.backUp(directory)
+	lastBackup := c.now
+	c.runDays(1, 100)
+	restored := c.restore(directory, RestoreOptions{})
+	if !restored.LostAfter.Equal(lastBackup) || restored.Audit.LostCredit != ledger.UnknownAmount || len(restored.Audit.Losses) != testShardCount {
+		t.Errorf("Restore = %+v, expected a loss of unknown amount on each shard after %v", restored, lastBackup)
+	}
+	gaps := c.buildStatement("", c.accounts[0]).Gaps
+	if len(gaps) != 1 || gaps[0].Cause != history.CauseLostWrites || !gaps[0].After.Equal(lastBackup) {
+		t.Errorf("statement has the gaps %+v, expected lost writes after %v", gaps, lastBackup)
+	}
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// fillSpill applies enough deposits to testPayer for one spill, without their claims.
+func (c *testCluster) fillSpill(prefix string) {
+	spills := c.shards[0].ListSpills()
+	c.applyBatch(0, func(b *ledger.Batch) {
+		for number := range ledger.SpillRowCount {
+			deposit := &op.Deposit{Account: testPayer, Reference: op.HashReference(fmt.Sprint(prefix, number)), Amount: 1, Class: payword.Cash}
+			recall := &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}, SpillCount: uint32(len(spills))}
+			if len(spills) > 0 {
+				recall.Checksum = spills[len(spills)-1].Checksum
+			}
+			b.AppendRequest(&op.Request{Operation: deposit, Recall: recall})
+		}
+	})
+}
+
+func TestArchiveKeepsEverySpill(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	c.fillSpill("replayed")
+	c.backUp(directory)
+	c.fillSpill("in a gap")
+	c.dropRecords()
+	c.backUp(directory)
+	paths := listFiles(t, directory, "references/*")
+	testutil.RequireEqual(t, "archived spills", len(paths), 2)
+
+	for _, path := range paths {
+		data := testutil.Must(os.ReadFile(path))
+		testutil.RequireNoError(t, os.WriteFile(path, data[:len(data)-40], 0o600))
+		_, restoreErr := c.tryRestore(t, directory, RestoreOptions{})
+		if auditErr := tryAudit(t, directory); !errors.Is(restoreErr, ErrDamaged) || !strings.Contains(fmt.Sprint(restoreErr), path) || !strings.Contains(fmt.Sprint(auditErr), path) {
+			t.Errorf("restore returned %v and audit %v, expected both to name %s", restoreErr, auditErr, path)
+		}
+		testutil.RequireNoError(t, os.Remove(path))
+		c.backUp(directory)
+		testutil.RequireNoError(t, tryAudit(t, directory))
+	}
+
+	testutil.RequireNoError(t, os.Remove(paths[1]))
+	c.restore(directory, RestoreOptions{AcceptDataLoss: true})
+	testutil.RequireEqual(t, "IsLost", c.shards[0].ListSpills()[1].IsLost, true)
+	for number := range 10 {
+		// This deposit had left memory, and no shard had its claim.
+		if reference := op.HashReference(fmt.Sprint("replayed", number)); reference.Shard(testShardCount) != 0 {
+			claim := c.applyBatch(reference.Shard(testShardCount), func(b *ledger.Batch) { b.Append(&op.ClaimReference{Account: c.accounts[0], Reference: reference}) })
+			testutil.RequireEqual(t, "code of another account's claim", claim.Code, protocol.CodeConflict)
+		}
+	}
+}

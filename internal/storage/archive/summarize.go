@@ -1,0 +1,285 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// A snapshot is due after snapshotSpacing times its own size in entries,
+	// which bounds both the disk space of snapshots and the time of a restore.
+	snapshotSpacing     = 4
+	minSnapshotDistance = 1 << 20
+)
+
+// indexer replays one shard to maintain its history and snapshots.
+type indexer struct {
+	*replayer
+	// segments is the next value of the catalog's list.
+	segments []catalogSegment
+	// awaitsNotes and fileErrors hold what is known about single files.
+	awaitsNotes map[history.Segment]bool
+	fileErrors  map[history.Segment]error
+	// notesVersion identifies the items for which the open notes were fetched.
+	notesVersion   notesVersion
+	hasIntactNames bool
+	// snapshotDistance is the replayedSize at which the next snapshot is due.
+	snapshotDistance int64
+	// spillErrors holds, by index, the spills that the archive lacks.
+	spillErrors map[int]error
+	payments    paymentLog
+	// startTime is when payments began to be summed, or zero if that was at the empty shard.
+	startTime time.Time
+	// err is the first failure to write a file during a replay.
+	err error
+}
+
+type notesVersion struct {
+	startCount              uint64
+	itemCount, erasureCount int
+}
+
+// Summarize brings the history up to the archived entries, adds snapshots where
+// they are due, and applies w.Retention. Calls must not be concurrent.
+func (w *Writer) Summarize(ctx context.Context, source Source) error {
+	if err := w.storeInventories(); err != nil {
+		return err
+	}
+	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexOrRestart(ctx, source, shard) }); err != nil {
+		return err
+	}
+	// A restore starts from the last snapshots, so the entries of other shards
+	// that they depend on are archived first.
+	if err := w.Fetch(ctx, source); err != nil {
+		return err
+	}
+	for _, shard := range w.shards {
+		if shard.indexer.replayedSize >= shard.indexer.snapshotDistance {
+			if err := shard.indexer.writeSnapshot(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexEntries(ctx, shard) }); err != nil {
+		return err
+	}
+	if err := w.updateGraphs(); err != nil {
+		return err
+	}
+	return forEachShard(w.shards, func(shard *shardArchive) error {
+		err := shard.indexer.updateHistory(ctx, source)
+		err = errors.Join(err, shard.deletePlainNames(w.Logger))
+		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
+			return err
+		}
+		return shard.deleteFilesBefore(time.Now().Add(-w.Retention))
+	})
+}
+
+// indexOrRestart starts a new timeline if damage keeps a replay from the end,
+// since no restore could reach the entries after it either.
+func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shardArchive) error {
+	end, _ := shard.findEnd()
+	if err := w.indexEntries(ctx, shard); err != nil {
+		return err
+	}
+	if shard.indexer.hasReachedEnd(end) {
+		return w.prepareDeletionOfPlainNames(ctx, shard)
+	}
+	shard.fetchMutex.Lock()
+	defer shard.fetchMutex.Unlock()
+	_, err := w.startTimeline(ctx, source, shard)
+	return err
+}
+
+// indexEntries replays the new entries, and lists the segments that they close.
+func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
+	if s.indexer == nil {
+		s.indexer = s.newIndexer()
+		if w.graphs.cursors != nil {
+			s.indexer.payments.after = w.graphs.cursors[s.id]
+		} else if cursors := w.getGraphCatalog().Cursors; cursors != nil {
+			s.indexer.payments.after = cursors[s.id]
+		} else {
+			// An archive without graphs may have hours of entries since its snapshots.
+			s.indexer.payments.after = s.getCatalog().Indexed
+			if s.indexer.payments.after != (Cursor{}) {
+				s.indexer.startTime = time.Now()
+			}
+		}
+	}
+	i := s.indexer
+	err := errors.Join(i.advance(ctx, nil), i.err)
+	if i.mergeSegments(); err == nil {
+		err = i.storeCatalog()
+	}
+	if err != nil {
+		s.indexer = nil
+	}
+	return err
+}
+
+func (s *shardArchive) newIndexer() *indexer {
+	stored := s.getCatalog()
+	i := &indexer{
+		segments: stored.Segments, snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
+		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
+	}
+	for _, segment := range stored.Segments {
+		i.awaitsNotes[segment.Segment] = segment.AwaitsNotes
+	}
+	// A downloaded snapshot may be ahead of the catalog.
+	i.replayer = s.newReplayer(func(file snapshotFile) bool {
+		if file.getCursor().isAfter(stored.Indexed) {
+			return false
+		}
+		if info, err := os.Stat(file.getPath()); err == nil {
+			i.snapshotDistance += snapshotSpacing * info.Size()
+		}
+		return true
+	})
+	if len(i.damage) > 0 {
+		i.snapshotDistance = 0
+	}
+	i.storeSpills()
+	i.recorder.SetObserver(func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) })
+	i.recorder.OnClose = func(closed *history.ClosedSegment) {
+		awaitsNotes, err := s.deriveFile(closed)
+		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)
+	}
+	// The brokers' history usually supersedes the segment that this closes.
+	i.beforeGap = func() {
+		if !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+			i.recorder.CloseSegment()
+			i.mergeSegments()
+		}
+	}
+	return i
+}
+
+// mergeSegments adds the recorder's closed segments to those of earlier days.
+func (i *indexer) mergeSegments() {
+	if i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+		return // damage has ended the replay before the catalog's end
+	}
+	current := i.recorder.GetCatalog()
+	var recent []catalogSegment
+	for _, segment := range append(slices.Clip(current.Closed), current.Open) {
+		recent = append(recent, catalogSegment{Segment: segment})
+	}
+	i.segments = slices.DeleteFunc(history.Merge(i.segments, recent), func(segment catalogSegment) bool { return segment.Segment == current.Open })
+}
+
+func (i *indexer) storeCatalog() error {
+	content := *i.archive.getCatalog()
+	content.Segments = slices.Clone(i.segments)
+	if i.cursor.isAfter(content.Indexed) {
+		content.Indexed = i.cursor
+	}
+	for index := range content.Segments {
+		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]
+	}
+	return i.archive.storeCatalog(&content)
+}
+
+// updateHistory fetches the files and notes that entries do not yield, and applies erasures.
+func (i *indexer) updateHistory(ctx context.Context, source Source) error {
+	s, current := i.archive, i.recorder.GetCatalog()
+	segments := s.getCatalog().listSegments()
+	if len(segments) > 0 {
+		// Reading one file in each round finds damage while the brokers still have a copy.
+		segment := segments[rand.IntN(len(segments))]
+		_, i.fileErrors[segment] = s.store.Read(segment)
+	}
+	var fetchErr error
+	for _, segment := range segments {
+		if !s.store.HasFile(segment) {
+			_, i.fileErrors[segment] = s.store.Read(segment)
+		}
+		if (i.awaitsNotes[segment] || i.fileErrors[segment] != nil) && slices.Contains(current.Closed, segment) {
+			fetchErr = errors.Join(fetchErr, i.fetchFile(ctx, source, segment, current.Erasures))
+		}
+	}
+	if fetchErr == nil {
+		fetchErr = i.fetchOpenNotes(ctx, source, &current)
+	}
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(),
+		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
+}
+
+func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.Segment, erasures []history.Erasure) error {
+	data, err := source.ReadHistoryFile(ctx, i.archive.id, segment)
+	if hasCode(err, protocol.CodeNotFound) {
+		delete(i.awaitsNotes, segment)
+		return nil
+	}
+	if err == nil {
+		err = i.archive.store.Install(segment, data, erasures)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch %s: %w", i.archive.store.GetPath(segment), err)
+	}
+	delete(i.awaitsNotes, segment)
+	delete(i.fileErrors, segment)
+	return nil
+}
+
+func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *history.Catalog) error {
+	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
+	if version == i.notesVersion {
+		return nil
+	}
+	segment, records := current.Open, []history.Record(nil)
+	if version.itemCount > 0 {
+		data, err := source.ReadOpenItems(ctx, i.archive.id)
+		if err == nil {
+			segment, records, err = history.DecodeFile(data)
+		}
+		// Brokers without a history have no notes.
+		if err != nil && !hasCode(err, protocol.CodeNotFound) {
+			return fmt.Errorf("fetch the notes of shard %d: %w", i.archive.id, err)
+		}
+		if segment.Start.EntryCount >= current.Open.End.EntryCount {
+			return nil // the brokers have closed the segment, and the next round fetches its file
+		}
+	}
+	err := i.archive.writeOpenNotes(segment, records)
+	if err == nil {
+		i.notesVersion = version
+	}
+	return err
+}
+
+// writeSnapshot also deletes the previous snapshot, unless that is the first of
+// its timeline or the last of an earlier day.
+func (i *indexer) writeSnapshot() error {
+	snapshot := i.recorder.Snapshot()
+	defer snapshot.Release()
+	snapshot.RemoveTexts()
+	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool {
+		return file.timeline != i.timeline || !i.cursor.isAfter(file.getCursor())
+	})
+	err := i.archive.addSnapshot(i.timeline, snapshot.Position(), func(output io.Writer) error {
+		size, err := snapshot.WriteTo(output)
+		i.replayedSize, i.snapshotDistance = 0, minSnapshotDistance+snapshotSpacing*size
+		return err
+	})
+	if err != nil || len(earlier) < 2 {
+		return err
+	}
+	previous := earlier[len(earlier)-1]
+	if previous.isWrittenBefore(time.Now().UTC().Truncate(24 * time.Hour)) {
+		return nil
+	}
+	return i.archive.removeSnapshot(previous)
+}

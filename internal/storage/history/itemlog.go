@@ -1,0 +1,71 @@
+package history
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// itemLog holds the items of the open segment in their encoding, because every
+// snapshot of the day writes them. A copy is an immutable view: data is only
+// appended to or replaced.
+type itemLog struct {
+	// data has an account and the length and encoding of an Item, count times.
+	data  []byte
+	count uint32
+}
+
+func (l *itemLog) add(account payword.AccountID, item *Item) {
+	var buffer [256]byte
+	encoder := codec.NewEncoder(buffer[:0])
+	item.transcode(&encoder)
+	if cap(l.data)-len(l.data) < len(buffer) {
+		// append grows a large slice by a quarter, which would copy each item five times.
+		l.data = slices.Grow(l.data, len(l.data))
+	}
+	encoded, c := encoder.Buffer(), codec.NewEncoder(append(l.data, account[:]...))
+	c.Bytes("item", &encoded, math.MaxInt32)
+	l.data, l.count = c.Buffer(), l.count+1
+}
+
+func selectAll(payword.AccountID) bool { return true }
+
+// listItems yields the items of the accounts that isSelected accepts, in order. Notes alias the log.
+func (l itemLog) listItems(isSelected func(payword.AccountID) bool) iter.Seq2[payword.AccountID, Item] {
+	return func(yield func(payword.AccountID, Item) bool) {
+		// Decoding into the previous item shares its kind and operator if they are equal.
+		var item Item
+		for c := codec.NewDecoder(l.data); len(c.Buffer()) > 0; {
+			var account payword.AccountID
+			var encoded []byte
+			c.Array(account[:])
+			if c.Bytes("item", &encoded, math.MaxInt32); isSelected(account) {
+				decoder := codec.NewDecoder(encoded)
+				if item.transcode(&decoder); !yield(account, item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// removeNotes returns the log without the notes of the accounts that isSelected accepts.
+func (l itemLog) removeNotes(isSelected func(payword.AccountID) bool) (result itemLog) {
+	hasNotes := false
+	for _, item := range l.listItems(isSelected) {
+		hasNotes = hasNotes || len(item.Note) > 0
+	}
+	if !hasNotes {
+		return l
+	}
+	for account, item := range l.listItems(selectAll) {
+		if isSelected(account) {
+			item.Note = nil
+		}
+		result.add(account, &item)
+	}
+	return result
+}

@@ -1,0 +1,237 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// erasedName is the file that holds the last erasure that all files reflect.
+// Without it, every erasure is applied again.
+const erasedName = "erased"
+
+// Store is the directory with the files of one shard's closed segments. Reads may
+// be concurrent with anything, but writes not with each other.
+type Store struct{ Directory string }
+
+// GetPath returns the path of the file of segment.
+func (s Store) GetPath(segment Segment) string {
+	return filepath.Join(s.Directory, segment.FormatName())
+}
+
+// Exists reports whether the directory exists.
+func (s Store) Exists() bool {
+	_, err := os.Stat(s.Directory)
+	return err == nil
+}
+
+// HasFile reports whether the file of segment exists.
+func (s Store) HasFile(segment Segment) bool {
+	_, err := os.Stat(s.GetPath(segment))
+	return err == nil
+}
+
+// Write replaces the file of segment, durably, without the notes that erasures remove.
+func (s Store) Write(segment Segment, records []Record, erasures []Erasure) error {
+	EraseNotes(records, erasures)
+	return s.replaceFile(s.GetPath(segment), EncodeFile(segment, records))
+}
+
+func (s Store) replaceFile(path string, data []byte) error {
+	if err := durable.MakeDirectory(s.Directory); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// Install is Write with the content of a file from another store.
+func (s Store) Install(segment Segment, data []byte, erasures []Erasure) error {
+	records, err := decodeSegment(segment, data)
+	if err != nil {
+		return fmt.Errorf("received copy of %s: %w", segment.FormatName(), err)
+	}
+	return s.Write(segment, records, erasures)
+}
+
+// CopyTo writes the intact files of catalog to destination.
+func (s Store) CopyTo(destination Store, catalog Catalog) error {
+	for _, segment := range catalog.Closed {
+		if records, err := s.Read(segment); err == nil {
+			if err := destination.Write(segment, records, catalog.Erasures); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func decodeSegment(expected Segment, data []byte) ([]Record, error) {
+	segment, records, err := DecodeFile(data)
+	if err == nil && segment != expected {
+		err = fmt.Errorf("it holds the segment %s", segment.FormatName())
+	}
+	return records, err
+}
+
+// describeFailure names the file of segment and what is lost with it.
+func (s Store) describeFailure(segment Segment, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s is damaged or missing, so the statements of %s are incomplete: %w", s.GetPath(segment), formatDate(segment.StartMillis), err)
+}
+
+// Read verifies the whole file of segment, and returns its records.
+func (s Store) Read(segment Segment) (records []Record, err error) {
+	data, err := os.ReadFile(s.GetPath(segment))
+	if err == nil {
+		records, err = decodeSegment(segment, data)
+	}
+	return records, s.describeFailure(segment, err)
+}
+
+// FindRecord returns the record of account in the file of segment, or nil.
+func (s Store) FindRecord(segment Segment, account payword.AccountID) (record *Record, err error) {
+	err = s.openFile(segment, func(file *fileReader) (err error) {
+		record, err = file.findRecord(account)
+		return err
+	})
+	return record, err
+}
+
+func (s Store) openFile(segment Segment, read func(*fileReader) error) error {
+	return s.describeFailure(segment, openPath(s.GetPath(segment), read))
+}
+
+func openPath(path string, read func(*fileReader) error) error {
+	input, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return err
+	}
+	file, err := newFileReader(input, info.Size())
+	if err != nil {
+		return err
+	}
+	return read(&file)
+}
+
+// ListSegments returns the segments of the files with a valid header, in order.
+func (s Store) ListSegments() (segments []Segment) {
+	files, _ := os.ReadDir(s.Directory) // an unreadable directory has no valid file
+	for _, file := range files {
+		_ = openPath(filepath.Join(s.Directory, file.Name()), func(reader *fileReader) error {
+			if reader.segment.FormatName() == file.Name() {
+				segments = append(segments, reader.segment)
+			}
+			return nil
+		})
+	}
+	slices.SortFunc(segments, func(a, b Segment) int { return cmp.Compare(a.End.EntryCount, b.End.EntryCount) })
+	return segments
+}
+
+// DeleteOthers deletes the files that belong to none of segments and whose last
+// entry is at most entryCount.
+func (s Store) DeleteOthers(segments []Segment, entryCount uint64) error {
+	files, err := os.ReadDir(s.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	isKept := map[string]bool{}
+	for _, segment := range segments {
+		isKept[segment.FormatName()] = true
+	}
+	for _, file := range files {
+		// The fields are year, month, day, start, end and hash.
+		fields := strings.Split(file.Name(), "-")
+		if len(fields) != 6 || !strings.HasSuffix(file.Name(), fileSuffix) || isKept[file.Name()] {
+			continue
+		}
+		if end, parseErr := strconv.ParseUint(fields[4], 10, 64); parseErr == nil && end <= entryCount {
+			err = errors.Join(err, os.Remove(filepath.Join(s.Directory, file.Name())))
+		}
+	}
+	return err
+}
+
+// ApplyErasures removes the erased notes from the files of segments, and skips the
+// erasures of earlier calls. It deletes a damaged file, which may hold such notes.
+func (s Store) ApplyErasures(segments []Segment, erasures []Erasure) error {
+	path := filepath.Join(s.Directory, erasedName)
+	formatErasure := func(erasure Erasure) string { return fmt.Sprintln(erasure.EntryCount, erasure.Account) }
+	last, _ := os.ReadFile(path) // an unreadable file only causes more work
+	pending := erasures
+	for index, erasure := range slices.Backward(erasures) {
+		if formatErasure(erasure) == string(last) {
+			pending = erasures[index+1:]
+			break
+		}
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	for _, segment := range segments {
+		if err := s.eraseInFile(segment, pending); err != nil {
+			return err
+		}
+	}
+	return s.replaceFile(path, []byte(formatErasure(erasures[len(erasures)-1])))
+}
+
+func (s Store) eraseInFile(segment Segment, erasures []Erasure) error {
+	hasNotes := false
+	err := s.openFile(segment, func(file *fileReader) error {
+		for index := 0; index < len(erasures) && !hasNotes; index++ {
+			record, err := file.findRecord(erasures[index].Account)
+			if err != nil {
+				return err
+			}
+			hasNotes = record != nil && EraseNotes([]Record{*record}, erasures[index:index+1])
+		}
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !hasNotes {
+		return nil
+	}
+	records, err := s.Read(segment)
+	if _, isSystemError := errors.AsType[*fs.PathError](err); isSystemError {
+		return err
+	} else if err != nil {
+		return errors.Join(err, os.Remove(s.GetPath(segment)))
+	}
+	return s.Write(segment, records, erasures)
+}
+
+// EraseNotes removes the notes that erasures cover, and reports whether there were any.
+func EraseNotes(records []Record, erasures []Erasure) (changed bool) {
+	erasedThrough := map[payword.AccountID]uint64{}
+	for _, erasure := range erasures {
+		erasedThrough[erasure.Account] = erasure.EntryCount
+	}
+	for _, record := range records {
+		for index := range record.Items {
+			if item := &record.Items[index]; len(item.Note) > 0 && item.EntryCount <= erasedThrough[record.Account] {
+				item.Note, changed = nil, true
+			}
+		}
+	}
+	return changed
+}

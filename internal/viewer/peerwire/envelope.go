@@ -1,0 +1,73 @@
+package peerwire
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/nacl/box"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// ErrEnvelope reports an Envelope that was altered, or sealed with other keys.
+var ErrEnvelope = errors.New("envelope is not authentic")
+
+// Nonce is random, and used for one Envelope.
+type Nonce [24]byte
+
+// Envelope is a NaCl box (X25519, XSalsa20 and Poly1305) between the keys of two tickets.
+type Envelope struct {
+	Nonce Nonce
+	Box   []byte
+}
+
+// Transcode implements the binary encoding.
+func (e *Envelope) Transcode(c *codec.Codec) {
+	c.Array(e.Nonce[:])
+	c.Bytes("box", &e.Box, maxBoxSize)
+}
+
+// KeyPair is the identity of one Peer. It is never stored.
+type KeyPair struct {
+	Public  protocol.PeerKey
+	private [32]byte
+}
+
+// GenerateKeyPair returns a random KeyPair.
+func GenerateKeyPair() (*KeyPair, error) {
+	public, private, err := box.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("generate peer key: %w", err)
+	}
+	return &KeyPair{Public: *public, private: *private}, nil
+}
+
+// SharedKey seals and opens the envelopes between two viewers, in both directions. The
+// content must therefore show its direction: an Offer names its sender, and an Answer
+// the offer.
+type SharedKey [32]byte
+
+// DeriveSharedKey returns the key that k shares with the holder of remote.
+func (k *KeyPair) DeriveSharedKey(remote protocol.PeerKey) *SharedKey {
+	shared := new([32]byte)
+	box.Precompute(shared, (*[32]byte)(&remote), &k.private)
+	return (*SharedKey)(shared)
+}
+
+// Seal returns content in an Envelope with a new nonce.
+func (k *SharedKey) Seal(content codec.Value) (envelope Envelope) {
+	rand.Read(envelope.Nonce[:])
+	envelope.Box = box.SealAfterPrecomputation(nil, codec.Append(nil, content), (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
+	return envelope
+}
+
+// Open decodes envelope into content, which does not alias it.
+func (k *SharedKey) Open(envelope *Envelope, content codec.Value) error {
+	encoded, isAuthentic := box.OpenAfterPrecomputation(nil, envelope.Box, (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
+	if !isAuthentic {
+		return ErrEnvelope
+	}
+	return codec.Decode(encoded, content)
+}

@@ -1,0 +1,197 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/media/origin"
+	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+	"github.com/novellastream/chunkpay/peer/playback"
+)
+
+// outageTimeout is how long a player's request waits for an unavailable origin.
+// Many players skip a segment, or stop, at the first error status.
+const outageTimeout = 5 * time.Minute
+
+// exchange is one request of the player.
+type exchange struct {
+	resource
+	writer  *deferredResponse
+	request *http.Request
+	// requested is the URL that the player would request without chunkpay, and
+	// upstream is that URL with the title's query and the host of a pathway clone.
+	requested, upstream *url.URL
+	// localRoot is the URL, without a final slash, at which the player has reached the Viewer.
+	localRoot string
+	// titlePath is "" for a URL outside the title.
+	titlePath string
+}
+
+// NewHandler returns the handler that serves the title's files at their own paths.
+func (v *Viewer) NewHandler() http.Handler {
+	// A ServeMux would clean the path, and so change a signed URL.
+	return httpserver.RestrictToLoopback(http.HandlerFunc(v.handleRequest))
+}
+
+func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	uri := request.RequestURI
+	if !strings.HasPrefix(uri, "/") {
+		uri = request.URL.RequestURI()
+	}
+	uri, hasPrefix := strings.CutPrefix(uri, v.pathPrefix+"/")
+	target := v.routes.parseLocalURI("/" + uri)
+	switch {
+	case !hasPrefix:
+		http.NotFound(writer, request)
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+		http.Error(writer, fmt.Sprintf("method is %s, expected GET or HEAD", request.Method), http.StatusMethodNotAllowed)
+	case request.URL.Path == v.pathPrefix+"/" && v.entryURL != nil:
+		http.Redirect(writer, request, v.FormatEntryURL(""), http.StatusFound)
+	case target == nil:
+		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
+	default:
+		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
+		current.localRoot = "http://" + request.Host + v.pathPrefix
+		current.upstream, current.titlePath = v.routes.addTitleQuery(v.routes.applyClonedHost(target)), v.routes.findPath(current.logicalURL)
+		v.finishResponse(current, v.serveResource(current))
+	}
+}
+
+func (v *Viewer) serveResource(current *exchange) error {
+	switch {
+	case current.role == playlist.Steering:
+		return v.serveSteering(current)
+	case current.role == playlist.Rendition || playlist.IsPath(current.titlePath):
+		return v.servePlaylist(current)
+	case !v.isVerifying():
+		return v.servePlain(current)
+	}
+	err := v.serveVerified(current)
+	// A gateway may have switched peers off since the check above.
+	if mayBypass := errors.Is(err, manifest.ErrNotListed) && current.mayBeUnlisted || err != nil && !v.isVerifying(); mayBypass && !current.writer.isHeaderSent {
+		clear(current.writer.Header())
+		return v.servePlain(current)
+	}
+	return err
+}
+
+func (v *Viewer) finishResponse(current *exchange, err error) {
+	if err == nil || current.request.Context().Err() != nil {
+		current.writer.sendHeader()
+		return
+	}
+	status := http.StatusBadGateway
+	switch {
+	case errors.Is(err, manifest.ErrForbidden):
+		status = http.StatusForbidden
+	case errors.Is(err, manifest.ErrNotListed), errors.Is(err, fs.ErrNotExist):
+		status = http.StatusNotFound
+	default:
+		v.logger.Warn("cannot serve a file", "url", httpsource.DescribeURL(current.upstream), "error", err)
+	}
+	if current.writer.isHeaderSent {
+		// Only a broken connection tells the player that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	current.writer.Header().Del("Content-Range")
+	http.Error(current.writer.ResponseWriter, err.Error(), status)
+}
+
+func (v *Viewer) serveVerified(current *exchange) error {
+	ctx := current.request.Context()
+	if current.titlePath == "" {
+		return fmt.Errorf("%s is %w", httpsource.DescribeURL(current.upstream), manifest.ErrNotListed)
+	}
+	var file *playback.File
+	err := retryWhileUnavailable(ctx, outageTimeout, func() (err error) {
+		file, err = v.Open(ctx, current.titlePath, 0)
+		return err
+	})
+	if errors.Is(err, manifest.ErrNotListed) && !current.mayBeUnlisted {
+		return v.serveKey(current, err)
+	}
+	if err != nil {
+		return err
+	}
+	v.routes.setRequestedURL(current.titlePath, current.upstream)
+	reader := &retryingReader{ReadSeeker: file, ctx: ctx}
+	current.serveContent(origin.FindContentType(current.titlePath), reader)
+	return reader.err
+}
+
+// serveKey serves an unlisted file if it has the size of an AES-128 key, and
+// otherwise returns notListedErr. The player may have its playlist from an earlier run.
+func (v *Viewer) serveKey(current *exchange, notListedErr error) error {
+	const keySize = 16
+	key := make([]byte, keySize+1)
+	if size, _ := v.source.ReadRange(current.request.Context(), current.titlePath, 0, key); size != keySize {
+		return notListedErr
+	}
+	current.serveContent("application/octet-stream", bytes.NewReader(key[:keySize]))
+	return nil
+}
+
+func (e *exchange) serveContent(contentType string, content io.ReadSeeker) {
+	// ServeContent reads several ranges in a goroutine that may outlive it. No
+	// player asks for several, and a server may ignore the header.
+	if strings.Contains(e.request.Header.Get("Range"), ",") {
+		e.request.Header.Del("Range")
+	}
+	e.writer.Header().Set("Content-Type", contentType)
+	http.ServeContent(e.writer, e.request, "", time.Time{}, content)
+}
+
+// retryingReader waits for the end of an outage, and keeps the read error that http.ServeContent discards.
+type retryingReader struct {
+	io.ReadSeeker
+	ctx context.Context
+	err error
+}
+
+func (r *retryingReader) Read(buffer []byte) (size int, err error) {
+	read := func() (err error) {
+		size, err = r.ReadSeeker.Read(buffer)
+		return err
+	}
+	// The read may have joined a prefetch, whose URL can differ from the player's.
+	if err = retryWhileUnavailable(r.ctx, outageTimeout, read); errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
+		err = retryWhileUnavailable(r.ctx, outageTimeout, read)
+	}
+	if err != nil && err != io.EOF { //nolint:errorlint // The error of a closed connection wraps io.EOF.
+		r.err = err
+	}
+	return size, err
+}
+
+// deferredResponse holds the status back until the first byte of the body, so
+// that a failure of the first chunk can still become an error status.
+type deferredResponse struct {
+	http.ResponseWriter
+	status       int
+	isHeaderSent bool
+}
+
+func (r *deferredResponse) WriteHeader(status int) { r.status = status }
+
+func (r *deferredResponse) Write(data []byte) (int, error) {
+	r.sendHeader()
+	return r.ResponseWriter.Write(data)
+}
+
+func (r *deferredResponse) sendHeader() {
+	if !r.isHeaderSent && r.status != 0 {
+		r.ResponseWriter.WriteHeader(r.status)
+	}
+	r.isHeaderSent = true
+}

@@ -1,0 +1,215 @@
+package watch
+
+import (
+	"cmp"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+)
+
+// The player sees a file in the title's directory as /PATH, and any other upstream
+// URL as mirrorPrefix + SCHEME/HOST/PATH. Its request thus says which CDN it has
+// chosen, and carries the query as the playlist wrote it.
+const mirrorPrefix = "/.chunkpay/"
+
+// resource is what a playlist has said about an upstream URL.
+type resource struct {
+	role playlist.Role
+	// logicalURL is the URL that it would have without redirects and steering. It
+	// determines the manifest path, so that a CDN cannot move a file out of the title.
+	logicalURL *url.URL
+	// imports holds the variables of the parent playlist.
+	imports map[string]string
+	// mayBeUnlisted lets the file reach the player unverified if the manifest does not list it.
+	mayBeUnlisted bool
+}
+
+// routeTable maps between the player's URLs, upstream URLs and manifest paths.
+type routeTable struct {
+	titleURL *url.URL
+	// bases holds the title's directory and the signed bases, the longest first.
+	// It and basePatterns do not change once the Viewer has started.
+	bases, basePatterns []string
+
+	mutex sync.Mutex
+	// origins holds the scheme and host of each URL that the player has been given.
+	origins map[url.URL]bool
+	// resources is indexed by httpsource.DescribeURL.
+	resources map[string]resource
+	// fileURLs holds the latest upstream URL of each manifest path, for the read-ahead.
+	fileURLs map[string]*url.URL
+	// movedBases redirects the read-ahead after the player has changed to another base.
+	movedBases map[string]string
+}
+
+func newRouteTable(titleURL *url.URL) *routeTable {
+	return &routeTable{
+		titleURL: titleURL, bases: []string{httpsource.DescribeURL(titleURL)},
+		origins: map[url.URL]bool{}, resources: map[string]resource{}, fileURLs: map[string]*url.URL{}, movedBases: map[string]string{},
+	}
+}
+
+func (r *routeTable) addSignedBases(references []string) {
+	for _, text := range references {
+		if reference, err := httpsource.ParseURL(text); err == nil {
+			base := r.titleURL.ResolveReference(reference)
+			r.bases = append(r.bases, httpsource.DescribeURL(base))
+			// A player may keep its playlists across a restart of the Viewer.
+			r.origins[url.URL{Scheme: base.Scheme, Host: base.Host}] = true
+		}
+	}
+	slices.SortStableFunc(r.bases, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+}
+
+// findPath returns the manifest path that a logical URL would have, or "" if it is under no base.
+func (r *routeTable) findPath(logicalURL *url.URL) string {
+	for _, base := range r.bases {
+		if titlePath, found := playlist.CutBase(logicalURL, base); found {
+			return titlePath
+		}
+	}
+	for _, pattern := range r.basePatterns {
+		for base, titlePath := range playlist.ListSplits(logicalURL) {
+			if isMatch, _ := path.Match(pattern, base); isMatch || base == pattern {
+				return titlePath
+			}
+		}
+	}
+	return ""
+}
+
+func (r *routeTable) isInTitleDirectory(target *url.URL) bool {
+	return strings.HasPrefix(httpsource.DescribeURL(target), httpsource.DescribeURL(r.titleURL))
+}
+
+// addTitleQuery gives the query of the title's URL to a file of its directory that has none.
+func (r *routeTable) addTitleQuery(target *url.URL) *url.URL {
+	if target.RawQuery != "" || !r.isInTitleDirectory(target) {
+		return target
+	}
+	signed := *target
+	signed.RawQuery, signed.User = r.titleURL.RawQuery, r.titleURL.User
+	return &signed
+}
+
+// formatMirrorPath returns the local path of the root of target's host, and admits requests for that host.
+func (r *routeTable) formatMirrorPath(target *url.URL) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.origins[url.URL{Scheme: target.Scheme, Host: target.Host}] = true
+	return mirrorPrefix + target.Scheme + "/" + url.PathEscape(target.Host)
+}
+
+// formatLocalURI returns the path and query under which the player requests target.
+func (r *routeTable) formatLocalURI(target *url.URL) string {
+	if r.isInTitleDirectory(target) {
+		return target.RequestURI()[len(r.titleURL.EscapedPath())-1:]
+	}
+	return r.formatMirrorPath(target) + target.RequestURI()
+}
+
+// parseLocalURI is the inverse of formatLocalURI. It returns nil for a host that no playlist has named.
+func (r *routeTable) parseLocalURI(uri string) *url.URL {
+	text := strings.TrimSuffix(httpsource.DescribeURL(r.titleURL), "/") + uri
+	rest, isMirrored := strings.CutPrefix(uri, mirrorPrefix)
+	if isMirrored {
+		scheme, rest, _ := strings.Cut(rest, "/")
+		escapedHost, rest, _ := strings.Cut(rest, "/")
+		host, _ := url.PathUnescape(escapedHost)
+		text = scheme + "://" + host + "/" + rest
+	}
+	target, err := httpsource.ParseURL(text)
+	if err != nil || isMirrored && !r.hasOrigin(target) {
+		return nil
+	}
+	// This removes dot segments, which could leave the title's directory.
+	if target = target.ResolveReference(target); !isMirrored && !r.isInTitleDirectory(target) {
+		return nil
+	}
+	return target
+}
+
+func (r *routeTable) hasOrigin(target *url.URL) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.origins[url.URL{Scheme: target.Scheme, Host: target.Host}]
+}
+
+func (r *routeTable) addResource(target *url.URL, added resource) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.resources[httpsource.DescribeURL(target)] = added
+}
+
+// findResource describes a URL that no playlist has named as a Segment.
+func (r *routeTable) findResource(target *url.URL) resource {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if found, exists := r.resources[httpsource.DescribeURL(target)]; exists {
+		return found
+	}
+	return resource{role: playlist.Segment, logicalURL: target}
+}
+
+// setListedURLs records the URLs that a playlist gives to manifest paths.
+func (r *routeTable) setListedURLs(fileURLs map[string]*url.URL) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.Copy(r.fileURLs, fileURLs)
+	clear(r.movedBases)
+}
+
+// setRequestedURL records the URL under which the player has asked for a manifest path.
+func (r *routeTable) setRequestedURL(titlePath string, target *url.URL) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	listedBase, _ := playlist.CutPath(r.findURLLocked(titlePath), titlePath)
+	base, found := playlist.CutPath(target, titlePath)
+	if delete(r.movedBases, base); found && base != listedBase && !playlist.IsPath(titlePath) {
+		r.movedBases[listedBase] = base
+	}
+	r.fileURLs[titlePath] = target
+}
+
+// findURLLocked returns the URL of a manifest path, without the title's query.
+func (r *routeTable) findURLLocked(titlePath string) *url.URL {
+	if target := r.fileURLs[titlePath]; target != nil {
+		return target
+	}
+	target := httpsource.JoinPath(r.titleURL, titlePath)
+	target.RawQuery = ""
+	return target
+}
+
+// listCandidates returns the URL of a manifest path, and then the same file under
+// every other base, for use while the first host is unavailable.
+func (r *routeTable) listCandidates(titlePath string) []*url.URL {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	target := r.findURLLocked(titlePath)
+	base, found := playlist.CutPath(target, titlePath)
+	if !found {
+		return []*url.URL{r.addTitleQuery(target)}
+	}
+	// A CDN of segments need not have the manifest or the playlists.
+	preferredBase := base
+	if !strings.HasPrefix(titlePath, manifest.PageDirectory+"/") && !playlist.IsPath(titlePath) {
+		preferredBase = cmp.Or(r.movedBases[base], base)
+	}
+	var candidates []*url.URL
+	for _, other := range append([]string{preferredBase}, r.bases...) {
+		candidate, err := httpsource.ParseURL(other + httpsource.DescribeURL(target)[len(base):])
+		if err == nil && (candidates == nil || candidate.Host != candidates[0].Host) {
+			candidate.RawQuery = target.RawQuery
+			candidates = append(candidates, r.addTitleQuery(candidate))
+		}
+	}
+	return candidates
+}

@@ -1,0 +1,129 @@
+package watch
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+)
+
+// clonedHostParameter replaces the HOST of a pathway clone. A player would apply
+// HOST to the Viewer's own URLs, and so bypass it.
+const clonedHostParameter = "chunkpay-host"
+
+// serveSteering relays a content steering manifest, with its URLs directed at the Viewer.
+func (v *Viewer) serveSteering(current *exchange) error {
+	// A player continues without its steering server, so it gets an error at once.
+	data, finalURL, err := v.fetchText(current, []*url.URL{current.upstream}, time.Nanosecond)
+	if err != nil {
+		return err
+	}
+	var steering map[string]any
+	if err := json.Unmarshal(manifest.TrimByteOrderMark(data), &steering); err != nil {
+		return fmt.Errorf("steering manifest %s: %w", httpsource.DescribeURL(finalURL), err)
+	}
+	if text, found := steering["RELOAD-URI"].(string); found {
+		reference, err := httpsource.ParseURL(text)
+		if err != nil {
+			return err
+		}
+		target := finalURL.ResolveReference(reference)
+		v.routes.addResource(target, resource{role: playlist.Steering, logicalURL: target})
+		steering["RELOAD-URI"] = current.localRoot + v.routes.formatLocalURI(target)
+	}
+	clones, _ := steering["PATHWAY-CLONES"].([]any)
+	for _, clone := range clones {
+		clone, _ := clone.(map[string]any)
+		if replacement, found := clone["URI-REPLACEMENT"].(map[string]any); found {
+			v.rewriteReplacement(replacement, current.localRoot)
+		}
+	}
+	if data, err = json.Marshal(steering); err == nil {
+		current.serveContent("application/json", bytes.NewReader(data))
+	}
+	return err
+}
+
+func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string) {
+	if host, found := replacement["HOST"].(string); found {
+		parameters, _ := replacement["PARAMS"].(map[string]any)
+		if parameters == nil {
+			parameters = map[string]any{}
+		}
+		v.routes.addClonedHost(host)
+		parameters[clonedHostParameter], replacement["PARAMS"] = host, parameters
+		delete(replacement, "HOST")
+	}
+	for _, name := range []string{"PER-VARIANT-URIS", "PER-RENDITION-URIS"} {
+		uris, _ := replacement[name].(map[string]any)
+		for id, uri := range uris {
+			text, _ := uri.(string)
+			// Without its entry, the player keeps the playlist of the original pathway.
+			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.learnClonedPlaylist(target) {
+				uris[id] = localRoot + v.routes.formatLocalURI(target)
+			} else if v.isVerifying() {
+				delete(uris, id)
+			}
+		}
+	}
+}
+
+// learnClonedPlaylist reports whether target ends with the path of a media playlist, and records it as a copy.
+func (v *Viewer) learnClonedPlaylist(target *url.URL) bool {
+	if v.stitching != nil {
+		v.routes.addResource(target, resource{role: playlist.Rendition, logicalURL: target})
+		return true
+	}
+	for _, titlePath := range playlist.ListSplits(target) {
+		if original, found := v.routes.findRendition(titlePath); found {
+			v.routes.addResource(target, original)
+			return true
+		}
+	}
+	return false
+}
+
+// findRendition returns a media playlist that a served playlist has named.
+func (r *routeTable) findRendition(titlePath string) (resource, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, candidate := range r.resources {
+		if candidate.role == playlist.Rendition && r.findPath(candidate.logicalURL) == titlePath {
+			return candidate, true
+		}
+	}
+	return resource{}, false
+}
+
+func (r *routeTable) addClonedHost(host string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.origins[url.URL{Host: host}] = true
+}
+
+// applyClonedHost replaces clonedHostParameter in target with the host that it names.
+func (r *routeTable) applyClonedHost(target *url.URL) *url.URL {
+	if !strings.Contains(target.RawQuery, clonedHostParameter+"=") {
+		return target
+	}
+	host := target.Query().Get(clonedHostParameter)
+	if !r.hasOrigin(&url.URL{Host: host}) {
+		return target
+	}
+	cloned := *target
+	cloned.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(target.RawQuery, "&"), func(parameter string) bool {
+		return strings.HasPrefix(parameter, clonedHostParameter+"=")
+	}), "&")
+	// HOST normally has no port, and the URL then keeps its own.
+	if cloned.Host = host; target.Port() != "" && cloned.Port() == "" {
+		cloned.Host += ":" + target.Port()
+	}
+	return &cloned
+}

@@ -1,0 +1,346 @@
+// Package watch runs a native peer behind a loopback HTTP server, so that any
+// HLS or DASH player can play a title through it.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"os"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/publicsuffix"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/base/retry"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/manifest/httpsource"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/peer/diskstore"
+	"github.com/novellastream/chunkpay/peer/playback"
+)
+
+const (
+	manifestTimeout = 30 * time.Second
+	// optionalTimeout bounds the requests at the start that playback can do without.
+	optionalTimeout = 3 * time.Second
+	// responseHeaderTimeout ends a request on a connection that an outage has broken.
+	responseHeaderTimeout = 15 * time.Second
+	// retryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
+	retryDelay = 100 * time.Millisecond
+	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
+	originConnectionCount = 8
+)
+
+// Options configures a Viewer.
+type Options struct {
+	Name string
+	// TitleURL is the title's directory on the origin, or a playlist or MPD in that directory.
+	TitleURL      string
+	PublisherKeys []ed25519.PublicKey
+	// Stitching is nil unless the playlists are rewritten for each viewer.
+	Stitching *Stitching
+	// CacheDirectory must not be shared with another title or process.
+	CacheDirectory string
+	// Entitlement may be nil. The Viewer also reads the account's own from the ledger.
+	Entitlement *payword.Entitlement
+	// EntitlementCarrier defaults to CarrierQuery.
+	EntitlementCarrier Carrier
+	// PathPrefix, such as "/secret", starts the path of every URL that the handler serves.
+	PathPrefix string
+	// Seeder, which may be nil, lends the chunks of the title that it holds.
+	Seeder *Seeder
+	// Peer configures the peer, except for its Title and Store.
+	Peer peer.Config
+}
+
+// Stitching describes playlists that the publisher did not sign, because a server
+// writes them for each viewer. Each segment that they list must be a file of the
+// title, which is verified, or be on an advert host.
+type Stitching struct {
+	// PlaylistURL is this viewer's top playlist or MPD.
+	PlaylistURL string
+	// BaseURLs lists further URLs of the title's directory. "*" matches any text without a slash.
+	BaseURLs []string
+	// AdvertHosts lists host names, in which "*" matches any text.
+	AdvertHosts []string
+}
+
+// Viewer is a running peer. The caller must call Close.
+type Viewer struct {
+	// Title and Peer are nil if peers were switched off and the title has no usable manifest.
+	playback.Files
+	source       *httpsource.Source
+	routes       *routeTable
+	stitching    *Stitching
+	entryURL     *url.URL
+	pathPrefix   string
+	entitlements *entitlementHolder
+	logger       *slog.Logger
+	// plainBytes counts the origin's bytes while there is no Peer to count them.
+	plainBytes atomic.Int64
+	stop       func()
+}
+
+// Start verifies the title's manifest and starts the peer. With a valid manifest,
+// it does not wait for a gateway.
+func Start(ctx context.Context, options Options) (*Viewer, error) {
+	titleURL, entryURL, err := parseTitleURL(options.TitleURL)
+	if err != nil {
+		return nil, err
+	}
+	viewer := &Viewer{
+		routes: newRouteTable(titleURL), stitching: options.Stitching, entryURL: entryURL, pathPrefix: options.PathPrefix,
+		logger: cmp.Or(options.Peer.Logger, slog.Default()),
+	}
+	if viewer.entitlements, err = newEntitlementHolder(options.Entitlement, options.EntitlementCarrier); err != nil {
+		return nil, err
+	}
+	if err := viewer.applyStitching(); err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = originConnectionCount, responseHeaderTimeout
+	// Some CDNs answer the first signed URL with a cookie that admits the others.
+	jar, _ := cookiejar.New(&cookiejar.Options{PublicSuffixList: publicsuffix.List}) // It cannot fail.
+	if viewer.source, err = httpsource.New(&http.Client{Transport: transport, Jar: jar}, titleURL.String(), nil); err != nil {
+		return nil, err
+	}
+	viewer.source.Locate, viewer.source.Authorize = viewer.routes.listCandidates, viewer.authorizeRequest
+	backgroundCtx, cancel := context.WithCancel(context.Background())
+	viewer.stop = func() {
+		cancel()
+		viewer.source.Close()
+		transport.CloseIdleConnections()
+	}
+	if err := viewer.startPeer(ctx, options); err != nil {
+		viewer.stop()
+		return nil, err
+	}
+	if viewer.Peer != nil {
+		go viewer.refreshEntitlement(backgroundCtx)
+	}
+	if viewer.entryURL != nil {
+		viewer.routes.addResource(viewer.entryURL, resource{role: playlist.Rendition, logicalURL: viewer.entryURL})
+	}
+	return viewer, nil
+}
+
+// parseTitleURL returns the title's directory, and the playlist if text names one.
+func parseTitleURL(text string) (directory, entry *url.URL, err error) {
+	if entry, err = httpsource.ParseURL(text); err == nil && playlist.IsPath(entry.Path) {
+		text = entry.ResolveReference(&url.URL{Path: "./", RawQuery: entry.RawQuery}).String()
+	} else {
+		entry = nil
+	}
+	if directory, err = httpsource.ParseDirectoryURL(text); err != nil {
+		return nil, nil, fmt.Errorf("title URL: %w", err)
+	}
+	return directory, entry, nil
+}
+
+func (v *Viewer) applyStitching() (err error) {
+	if v.stitching == nil {
+		return nil
+	}
+	if _, err := httpsource.ParseDirectoryURL(v.stitching.PlaylistURL); err != nil {
+		return fmt.Errorf("stitched playlist: %w", err)
+	}
+	v.entryURL, _ = httpsource.ParseURL(v.stitching.PlaylistURL) // It has just been parsed.
+	for _, text := range v.stitching.BaseURLs {
+		base, err := httpsource.ParseDirectoryURL(text)
+		if err != nil {
+			return fmt.Errorf("base URL: %w", err)
+		}
+		v.routes.basePatterns = append(v.routes.basePatterns, httpsource.DescribeURL(base))
+	}
+	for _, pattern := range v.stitching.AdvertHosts {
+		if _, err := path.Match(pattern, ""); err != nil || pattern != path.Base(pattern) {
+			return fmt.Errorf("advert host %q is not a host name such as ads.example.com or *.example.com", pattern)
+		}
+	}
+	return nil
+}
+
+func (v *Viewer) startPeer(ctx context.Context, options Options) error {
+	if os.MkdirAll(options.CacheDirectory, 0o700) == nil {
+		v.source.SpoolDirectory = options.CacheDirectory
+	}
+	title, err := v.openTitle(ctx, options)
+	if err != nil {
+		if ctx.Err() != nil || !options.Peer.Settings.OriginOnly && !isOutsideRollout(ctx, options.Peer.Client) {
+			return err
+		}
+		v.logger.Warn("peers are switched off, so the title plays without its manifest", "error", err)
+		return nil
+	}
+	v.routes.addSignedBases(title.ListBaseURLs())
+	if v.Title = title; v.entryURL == nil {
+		v.entryURL = httpsource.JoinPath(v.routes.titleURL, title.Entry())
+	}
+	config := options.Peer
+	config.Title = title
+	if store, err := diskstore.Open(options.CacheDirectory, title.ID()); err != nil {
+		v.logger.Warn("the cache directory is unusable, so the cache is in memory", "error", err)
+	} else if config.Store = store; options.Seeder != nil {
+		config.Store = options.Seeder.OverlayStore(title, store)
+	}
+	if v.Peer, err = v.createPeer(config); err != nil {
+		return err
+	}
+	if entitlement := v.entitlements.getValid(); entitlement != nil {
+		v.Peer.SetEntitlement(*entitlement)
+	}
+	return nil
+}
+
+// createPeer uses a wallet in memory if the stored one cannot be read, and leaves that one unchanged.
+// A locked wallet stays an error, because its holder also uses the cache directory.
+func (v *Viewer) createPeer(config peer.Config) (*peer.Peer, error) {
+	created, walletErr := peer.New(config)
+	if walletErr == nil || config.Client == nil || errors.Is(walletErr, client.ErrWalletLocked) {
+		return created, walletErr
+	}
+	config.Client = new(*config.Client)
+	config.Client.Wallet = nil
+	created, err := peer.New(config)
+	if err == nil {
+		v.logger.Warn("the stored wallet is unusable, so the wallet is in memory", "error", walletErr)
+	}
+	return created, err
+}
+
+// openTitle repeats its request for a few seconds only, since a mistyped URL looks like an outage.
+func (v *Viewer) openTitle(ctx context.Context, options Options) (title *manifest.Title, err error) {
+	timeout := manifestTimeout
+	if options.Peer.Settings.OriginOnly {
+		timeout = optionalTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = retryWhileUnavailable(ctx, optionalTimeout, func() (err error) {
+		title, err = manifest.Open(ctx, v.source, options.Name, options.PublisherKeys)
+		return err
+	})
+	return title, err
+}
+
+// isOutsideRollout asks a gateway whether the operator has switched peers off for the account.
+func isOutsideRollout(ctx context.Context, config *client.Config) bool {
+	if config == nil {
+		return false
+	}
+	var isOff atomic.Bool
+	ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
+	defer cancel()
+	probe, err := client.New(client.Config{
+		Directory: config.Directory, Login: config.Login, Dialer: config.Dialer,
+		Handlers: client.Handlers{Connected: func(welcome client.Welcome) {
+			isOff.Store(!welcome.PeersEnabled)
+			cancel()
+		}},
+	})
+	if err != nil {
+		return false
+	}
+	defer probe.Abort()
+	<-ctx.Done()
+	return isOff.Load()
+}
+
+// isVerifying is false while peers are switched off. The Viewer is then a plain proxy.
+func (v *Viewer) isVerifying() bool { return v.Peer != nil && v.Peer.IsEnabled() }
+
+// FormatEntryURL returns the URL of the top playlist on the server at baseURL. If
+// neither a manifest nor Options names one, it returns that of the title's directory.
+func (v *Viewer) FormatEntryURL(baseURL string) string {
+	if v.entryURL == nil {
+		return baseURL + v.pathPrefix + "/"
+	}
+	entry := *v.entryURL
+	// The handler adds the title's query again, so that no signature is printed.
+	if entry.RawQuery == v.routes.titleURL.RawQuery && v.routes.isInTitleDirectory(&entry) {
+		entry.RawQuery = ""
+	}
+	return baseURL + v.pathPrefix + v.routes.formatLocalURI(&entry)
+}
+
+// Client returns the gateway client, or nil if there is none.
+func (v *Viewer) Client() *client.Client {
+	if v.Peer == nil {
+		return nil
+	}
+	return v.Peer.Client()
+}
+
+// Status is a snapshot of a Viewer. Spent, Earned and Lost are in micro-credits.
+type Status struct {
+	Connected     bool   `json:"connected"`
+	PeerCount     int    `json:"peers"`
+	PeerBytes     int64  `json:"peer_bytes"`
+	OriginBytes   int64  `json:"origin_bytes"`
+	UploadedBytes int64  `json:"uploaded_bytes"`
+	Spent         uint64 `json:"spent"`
+	Earned        uint64 `json:"earned"`
+	Lost          uint64 `json:"lost"`
+}
+
+// GetStatus returns the current status. It also works after Close.
+func (v *Viewer) GetStatus() Status {
+	if v.Peer == nil {
+		return Status{OriginBytes: v.plainBytes.Load()}
+	}
+	statistics := v.Peer.Statistics()
+	return Status{
+		Connected: v.Client() != nil && v.Client().Connected(), PeerCount: statistics.UploaderCount + statistics.DownloaderCount,
+		PeerBytes: statistics.PeerBytes, OriginBytes: statistics.OriginBytes, UploadedBytes: statistics.UploadedBytes,
+		Spent: statistics.Spent, Earned: statistics.Earned, Lost: statistics.Lost,
+	}
+}
+
+// Close closes the Peer, which redeems the earnings, and releases the Viewer's resources.
+func (v *Viewer) Close(ctx context.Context) error {
+	defer v.stop()
+	if v.Peer == nil {
+		return nil
+	}
+	return v.Peer.Close(ctx)
+}
+
+// retryWhileUnavailable repeats operation during an outage of the network or the
+// origin, for at most timeout. The Source spaces the requests.
+func retryWhileUnavailable(ctx context.Context, timeout time.Duration, operation func() error) error {
+	_, err := retry.Do(ctx, retry.Policy{InitialDelay: retryDelay, MaxDelay: retryDelay, Timeout: timeout}, func() (struct{}, error) {
+		err := operation()
+		if err != nil && !errors.Is(err, manifest.ErrUnavailable) {
+			err = retry.Permanent(err)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// waitForSwitchOff reports whether peers are switched off, once a gateway has had
+// time to say so. A player's first request may come before the gateway's welcome.
+func (v *Viewer) waitForSwitchOff(ctx context.Context) bool {
+	if v.Client() != nil {
+		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
+		defer cancel()
+		if v.Client().WaitConnected(ctx) == nil {
+			// The Peer learns the setting from a handler that runs after the login.
+			_ = sleep.For(ctx, 100*time.Millisecond)
+		}
+	}
+	return !v.isVerifying()
+}
