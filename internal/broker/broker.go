@@ -77,8 +77,10 @@ type broker struct {
 	// gateways holds the hosts that have registered, for status.
 	gateways registry.Table
 
-	// canUpgrade is set once every member is known to support op.LatestVersion.
+	// canUpgrade is set once every member is known to support op.Version2.
 	canUpgrade atomic.Bool
+	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
+	supportsLatestVersion atomic.Bool
 
 	erasures erasureProgress
 

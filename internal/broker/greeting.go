@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/rpc"
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -44,7 +43,18 @@ func (b *broker) followMembers(ctx context.Context) {
 // isSettled reports whether a greeting can bring nothing but a more recent time.
 func (b *broker) isSettled() bool {
 	_, isAgreed := b.clock.read()
-	return isAgreed && b.canUpgrade.Load()
+	return isAgreed && b.supportsLatestVersion.Load()
+}
+
+// getSupportedVersion returns the highest ledger version that every member is known to support.
+func (b *broker) getSupportedVersion() uint16 {
+	switch {
+	case b.supportsLatestVersion.Load():
+		return op.LatestVersion
+	case b.canUpgrade.Load():
+		return op.Version2
+	}
+	return op.Version1
 }
 
 func (b *broker) greetMembers(ctx context.Context) {
@@ -52,14 +62,12 @@ func (b *broker) greetMembers(ctx context.Context) {
 	defer cancel()
 	status, start := b.node.Status(), b.clock.readLocal().Round(0)
 	var offsets []time.Duration
-	upgradedIDs, minClockCount := []uint16{b.id}, min(2, b.cluster.ReplicaCount)
+	versions, minClockCount := map[uint16]uint16{b.id: op.LatestVersion}, min(2, b.cluster.ReplicaCount)
 	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
 		if answer.err == nil {
 			b.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
-			if answer.result.LatestVersion >= op.LatestVersion {
-				upgradedIDs = append(upgradedIDs, answer.node.ID)
-			}
+			versions[answer.node.ID] = answer.result.LatestVersion
 		} else if _, lacksMethod := errors.AsType[rpc.ServerError](answer.err); lacksMethod {
 			minClockCount = 1 // A broker of an earlier release cannot confirm the time.
 		}
@@ -72,9 +80,26 @@ func (b *broker) greetMembers(ctx context.Context) {
 	if elapsed := b.clock.readLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
 		b.recordClockOffsets(offsets, minClockCount)
 	}
-	lacksSupport := func(member replica.Member) bool { return !slices.Contains(upgradedIDs, uint16(member.ID)) }
-	if len(status.Members) > 0 && !slices.ContainsFunc(status.Members, lacksSupport) {
+	b.recordMemberVersions(status.Members, versions)
+}
+
+// recordMemberVersions takes the latest version of each broker that answered, by ID. A local
+// shard at some version also proves that every member supports it.
+func (b *broker) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
+	var supported uint16
+	for index, member := range members {
+		if version := versions[uint16(member.ID)]; index == 0 || version < supported {
+			supported = version
+		}
+	}
+	for _, shard := range b.shards {
+		supported = max(supported, shard.ledger.Version())
+	}
+	if supported >= op.Version2 {
 		b.canUpgrade.Store(true)
+	}
+	if supported >= op.LatestVersion {
+		b.supportsLatestVersion.Store(true)
 	}
 }
 

@@ -71,8 +71,8 @@ func (p *proposal) reset() {
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
 	b, state := p.pipeline.broker, p.shard.ledger
-	if p.version = state.Version(); p.version < op.LatestVersion && b.canUpgrade.Load() {
-		p.version = op.LatestVersion
+	storedVersion := state.Version()
+	if p.version = max(storedVersion, b.getSupportedVersion()); p.version > storedVersion {
 		p.batch.Append(&op.Upgrade{Version: p.version})
 	}
 	if policy := b.selectPolicy(state); policy != state.Policy() {

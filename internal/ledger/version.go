@@ -5,20 +5,23 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// A shard at op.Version1 applies entries and writes snapshots exactly as the
-// releases that know no other version, so their replicas can share a group. Every
+// A shard at an earlier version applies entries and writes snapshots exactly as the
+// releases that know no later version, so their replicas can share a group. Every
 // change to the state's behaviour or format must depend on a later version.
 
 func init() { registerHandler((*Shard).upgrade) }
 
 func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
-	if result.Duplicate = upgrade.Version <= s.version; !result.Duplicate {
-		s.version = upgrade.Version
+	if result.Duplicate = upgrade.Version <= s.version; result.Duplicate {
+		return protocol.CodeOK
+	}
+	if s.version < op.Version2 {
 		s.createEscrowFunds()
 		if s.names.rowCount > 0 {
 			s.plainNamesEnd, s.nameRevision = s.entryCount, 1
 		}
 	}
+	s.version = upgrade.Version
 	return protocol.CodeOK
 }
 

@@ -118,3 +118,20 @@ func TestDelayedCopiesInAClientNamedSessionNeverSpendTwice(t *testing.T) {
 	balance := f.getBalance(payer)
 	expectEqual(t, "cash and escrow", balance.Cash+balance.Escrow, 1e9)
 }
+
+func TestUpgradeThroughVersion2EqualsADirectUpgrade(t *testing.T) {
+	direct, stepwise := replayVersion1Log(t), replayVersion1Log(t)
+	for _, f := range []*fixture{direct, stepwise} {
+		f.fundAccount(makeAccountID(50), payword.Promo, 1e6)
+		f.startDevice(makeAccountID(50)).openChain(payee, 10)
+	}
+	for shard := range stepwise.shardCount() {
+		stepwise.applyBatch(shard, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version2}) })
+	}
+	direct.upgradeShards()
+	stepwise.upgradeShards()
+	stepwise.expectBalanced()
+	for index, shard := range stepwise.shards {
+		expectEqual(t, "row count of funds", shard.funds.rowCount, direct.shards[index].funds.rowCount)
+	}
+}

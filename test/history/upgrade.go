@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -71,10 +72,10 @@ func (n *injector) injectMixedFaults(options Options) {
 	n.holdsUpgrade.Store(false)
 	n.restartAllInTurn()
 	n.killRepeatedly()
-	n.waitUntil("every shard is at ledger version 2", func(ctx context.Context) error {
+	n.waitUntil("every shard is at the latest ledger version", func(ctx context.Context) error {
 		status, err := n.admin.GetStatus(ctx)
 		for index := 0; err == nil && index < len(status.Shards); index++ {
-			if version := status.Shards[index].LedgerVersion; version != 2 {
+			if version := status.Shards[index].LedgerVersion; version != op.LatestVersion {
 				err = fmt.Errorf("shard %d is at version %d", index, version)
 			}
 		}

@@ -18,8 +18,9 @@ import (
 const (
 	Version1 uint16 = 1
 	Version2 uint16 = 2
+	Version3 uint16 = 3
 	// LatestVersion is the highest version that this release supports.
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // ErrUnsupportedVersion reports an operation, an entry or a snapshot from a newer release.
