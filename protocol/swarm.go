@@ -192,6 +192,7 @@ type Candidate struct {
 	// HoldsNext is true if the uploader holds the asker's next chunk, or plays
 	// just ahead of it. Other candidates only fill a reply that would be short.
 	HoldsNext bool
+	Standing  Standing
 }
 
 // Peers answers FindPeers, best candidate first.
@@ -208,7 +209,10 @@ func (m *Peers) Transcode(c *codec.Codec) {
 		candidate.Handle.Transcode(c)
 		c.Uint32(&candidate.Position)
 		c.Uint32(&candidate.SpareKbps)
-		c.Uint8(&candidate.Transports)
+		flags := candidate.Transports&TransportMask | uint8(candidate.Standing)<<standingShift
+		if c.Uint8(&flags); c.Decoding() {
+			candidate.Transports, candidate.Standing = flags&TransportMask, Standing(flags>>standingShift)
+		}
 		c.Bool(&candidate.HoldsNext)
 	}
 }
