@@ -40,6 +40,8 @@ type Options struct {
 	Executable string
 	// BrokerCount and GatewayCount default to 3 and 2.
 	BrokerCount, GatewayCount int
+	// ProcessesPerGateway defaults to 1. The processes of a gateway share its port.
+	ProcessesPerGateway int
 	// Partitionable routes connections to brokers through a proxy in this
 	// process, which Isolate and Block need.
 	Partitionable bool

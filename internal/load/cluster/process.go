@@ -53,6 +53,9 @@ func (c *Cluster) RestartWith(identity config.Identity, executable string) error
 	if identity != Origin {
 		command.Args = append(command.Args, "--id", strconv.Itoa(int(identity.ID)))
 	}
+	if identity.Role == config.RoleGateway && c.options.ProcessesPerGateway > 1 {
+		command.Args = append(command.Args, "--processes", strconv.Itoa(c.options.ProcessesPerGateway))
+	}
 	// The launcher runs every role from one directory. Unlike a flag, a variable
 	// does not stop an older binary.
 	command.Env = append(os.Environ(), "CHUNKPAY_SHARED_DIRECTORY=true")
@@ -115,7 +118,7 @@ func (p *process) isRunning() bool {
 // kill ends the process at once. It returns an error if the process had crashed.
 func (p *process) kill() error {
 	p.killed.Store(true)
-	if err := p.command.Process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
+	if err := killNode(p.command.Process); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
 	<-p.exited

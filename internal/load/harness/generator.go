@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/verify"
 )
@@ -41,7 +41,7 @@ type generator struct {
 	admin        *adminclient.Client
 	issuer       *auth.Issuer
 	viewerTLS    *tls.Config
-	directory    client.DirectorySource
+	segments     network.SegmentCounter
 	clientLogger *slog.Logger
 
 	// accounts and sessions are indexed like Part.Viewers. A session is nil while
@@ -78,7 +78,6 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 	}
 	audience := schedule.Build(work.Workload)
 	g.Workload, g.Part, g.PartCount = work.Workload, audience.ExtractPart(work.PartIndex, work.PartCount), work.PartCount
-	g.directory = g.buildDirectory()
 	g.Recorder, g.Logger = measure.NewRecorder(g.Workload.SecondCount()), logger
 	g.Book = verify.NewBook(g.Recorder, g.Cluster.Payments.SpendWindow)
 	g.FormatSwarm = g.getSwarmName
@@ -136,6 +135,7 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 	g.driver.BeginRun()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.sampleViewers(ctx, start, reportSecond) })
+	tasks.Go(func() { g.sampleSegments(ctx, start) })
 	tasks.Go(func() { g.recordUploaderPayments(runContext) })
 	tasks.Go(func() { g.runCheaters(runContext, start) })
 	if err := g.playActions(drainContext, start); err != nil {

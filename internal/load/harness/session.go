@@ -25,6 +25,8 @@ const (
 	balanceReadInterval = 128
 	// returnPeriod is the time after a disconnect event or a gateway fault that UndisturbedLatency covers.
 	returnPeriod = 15 * time.Second
+	// matchTimeout is the time after which a joiner without a commitment counts as unmatched.
+	matchTimeout = 5 * time.Second
 )
 
 // session is one running Session. It observes the session's client.
@@ -32,6 +34,7 @@ type session struct {
 	generator *generator
 	account   *account
 	dueAt     time.Time
+	directory client.DirectorySource
 	// viewer is set before isStarted, and before the session is published in generator.sessions.
 	viewer    Viewer
 	isStarted atomic.Bool
@@ -41,20 +44,19 @@ type session struct {
 	// loss is set once a fault has taken the session's gateway.
 	loss atomic.Pointer[gatewayLoss]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
-	otherPendingCount int
-	// Only the client's callbacks, which are serial, use the remaining fields.
-	isFirstCommitmentDue bool
-	isRefusedByEscrow    bool
+	otherPendingCount    int
+	isFirstCommitmentDue atomic.Bool
+	// Only the client's callbacks, which are serial, use isRefusedByEscrow.
+	isRefusedByEscrow bool
 }
 
 // newClientConfig returns the configuration that all clients of an account share.
 func (g *generator) newClientConfig(a *account) client.Config {
 	return client.Config{
-		Directory: g.directory,
 		Login: func(context.Context) (string, error) {
 			return g.issuer.IssueToken(a.subject, loginLifetime, auth.Claims{})
 		},
-		Dialer: &client.TLSDialer{TLS: g.viewerTLS},
+		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: g.dialService},
 		Logger: g.clientLogger,
 	}
 }
@@ -69,7 +71,18 @@ func (g *generator) startSession(action schedule.Action, dueAt time.Time) (*sess
 	}
 	s.isStarted.Store(true)
 	g.sessions[action.Viewer].Store(s)
+	isJoiner := action.Kind == schedule.Arrive && action.At+matchTimeout < g.Workload.Duration.Duration()
+	if isJoiner && s.account.isFunded && s.account.Behavior == workload.Honest {
+		time.AfterFunc(time.Until(dueAt.Add(matchTimeout)), s.recordMatch)
+	}
 	return s, nil
+}
+
+func (s *session) recordMatch() {
+	s.generator.Recorder.AddCountAt(s.dueAt, measure.FundedJoiners, 1)
+	if s.isFirstCommitmentDue.Load() {
+		s.generator.Recorder.AddCountAt(s.dueAt, measure.UnmatchedJoiners, 1)
+	}
 }
 
 func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*session, *Session) {
@@ -77,14 +90,15 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	if a.wallet == nil {
 		a.wallet = new(client.MemoryStore)
 	}
-	s := &session{generator: g, account: a, dueAt: dueAt, isFirstCommitmentDue: action.Kind == schedule.Arrive}
+	s := &session{generator: g, account: a, dueAt: dueAt}
+	s.isFirstCommitmentDue.Store(action.Kind == schedule.Arrive)
 	configuration := g.newClientConfig(a)
 	configuration.Wallet, configuration.Directory = a.wallet, s.getDirectory
 	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
 	}
-	configuration.Dialer = dialer
+	configuration.Dialer, s.directory = dialer, g.newDirectorySource(dialer)
 	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
 	if !a.reloadsWallet {
 		// Background saves are invisible unless the wallet is read again.
@@ -100,9 +114,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 
 func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
 	s.recordDial(time.Now())
-	dialer := client.NewTCPDialer()
-	spreadSourceAddress(dialer, address)
-	return dialer.DialContext(ctx, networkName, address)
+	return s.generator.dialService(ctx, networkName, address)
 }
 
 // leave ends the session in order, and records what remains in its wallet.
@@ -146,7 +158,7 @@ func (s *session) getDirectory(ctx context.Context) (*client.Directory, error) {
 			<-s.generator.returnPermits
 		}()
 	}
-	return s.generator.directory(ctx)
+	return s.directory(ctx)
 }
 
 func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {
@@ -156,6 +168,9 @@ func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt
 		distribution = measure.DeferredLatency
 	}
 	s.generator.Recorder.AddSample(dueAt, distribution, doneAt.Sub(dueAt))
+	if s.account.Behavior == workload.Honest && (distribution == measure.OpenLatency || distribution == measure.RedeemLatency) {
+		s.generator.Recorder.AddSample(dueAt, measure.HonestLatency, doneAt.Sub(dueAt))
+	}
 	if s.isUndisturbed(dueAt) || s.isSparedByFault(dueAt) {
 		s.generator.Recorder.AddSample(dueAt, measure.UndisturbedLatency, doneAt.Sub(dueAt))
 	}
@@ -183,8 +198,7 @@ func (s *session) observeOpen(event client.OpenEvent) {
 	}
 	s.generator.Book.RecordOpened(&event.Terms)
 	recorder.AddCountAt(event.DoneAt, measure.ChainsOpened, 1)
-	if s.isFirstCommitmentDue {
-		s.isFirstCommitmentDue = false
+	if s.isFirstCommitmentDue.Swap(false) {
 		s.recordLatency(measure.FirstCommitmentLatency, s.dueAt, event.DoneAt)
 	}
 }

@@ -9,3 +9,7 @@ func ParseSwarmTitle(swarm string) (title int, err error) {
 	}
 	return title, nil
 }
+
+func (g *generator) getSwarmName(title int32) string {
+	return fmt.Sprintf("title-%d-%d-%s", title, g.job.PartIndex, g.job.RunID)
+}

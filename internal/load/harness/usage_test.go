@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -34,14 +33,5 @@ func TestProcessesOfOnePoolHostAreOneNode(t *testing.T) {
 	run := describeService(config.NewCluster(), map[int]config.Identity{10: config.PoolIdentity, 11: config.PoolIdentity})
 	if len(run.ServiceNodes) != 1 || !strings.HasPrefix(run.ServiceNodes[0], "gateway-0@") {
 		t.Errorf("service nodes are %q, expected one gateway-0 with its host name", run.ServiceNodes)
-	}
-}
-
-func TestDirectoryListsThePool(t *testing.T) {
-	g := new(generator)
-	g.Cluster = &config.Cluster{GatewayPool: config.GatewayPool{Address: "peers.example.com:443"}}
-	directory, err := g.buildDirectory()(t.Context())
-	if err != nil || !slices.Equal(directory.Gateways, []string{"peers.example.com:443"}) {
-		t.Errorf("directory is %v with error %v, expected the pool's address", directory, err)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxFilesPerProcess = 20_000
 	// fileUsePercent leaves files for uneven parts, cheaters' devices and exits in progress.
 	fileUsePercent = 75
+	// maxProcessesPerGateway is the size of a host's pool in a full-size run.
+	maxProcessesPerGateway = 8
 	// startDelay lets every generator learn the start time before it arrives.
 	startDelay = 200 * time.Millisecond
 )
@@ -88,7 +90,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		return nil, err
 	}
 	if w.Cluster == nil {
-		w.announcef("starting a cluster with %d gateways", w.Launch.GatewayCount)
+		w.announcef("starting a cluster with %d gateways of %d processes", w.Launch.GatewayCount, w.Launch.ProcessesPerGateway)
 		if w.launched, err = cluster.Start(ctx, w.Launch); err != nil {
 			return nil, err
 		}
@@ -144,8 +146,10 @@ func (w *worker) applyDefaults() (err error) {
 	}
 	filesPerProcess := max(min(fileLimit, maxFilesPerProcess)*fileUsePercent/100, 1)
 	peakCount := schedule.Build(w.Workload).PeakCount
+	processCount := 1 + peakCount/filesPerProcess
 	// Two gateways let viewers survive the loss of one.
-	w.Launch.GatewayCount = cmp.Or(w.Launch.GatewayCount, max(1+peakCount/filesPerProcess, 2))
+	w.Launch.GatewayCount = cmp.Or(w.Launch.GatewayCount, max(1+(processCount-1)/maxProcessesPerGateway, 2))
+	w.Launch.ProcessesPerGateway = cmp.Or(w.Launch.ProcessesPerGateway, 1+(processCount-1)/w.Launch.GatewayCount)
 	w.GeneratorCount = cmp.Or(w.GeneratorCount, 1+peakCount*w.Driver.FilesPerViewer/w.WorkerCount/filesPerProcess)
 	for _, event := range w.Workload.Events {
 		w.Launch.Partitionable = w.Launch.Partitionable || event.Action == workload.Isolate
@@ -162,15 +166,10 @@ func (w *worker) announcef(format string, arguments ...any) {
 // listServiceProcesses returns none if there are several workers, which could
 // share a host. SampleService measures the service then.
 func (w *worker) listServiceProcesses() map[int]config.Identity {
-	nodes := map[int]config.Identity{}
-	if w.launched != nil {
-		for identity, processID := range w.launched.ProcessIDs() {
-			nodes[processID] = identity
-		}
-	} else if w.WorkerCount == 1 {
-		nodes = findServiceProcesses(w.Cluster.Directory)
+	if w.WorkerCount > 1 {
+		return map[int]config.Identity{}
 	}
-	return nodes
+	return findServiceProcesses(w.Cluster.Directory)
 }
 
 // runGenerators runs the generator processes to their end, with the faults and

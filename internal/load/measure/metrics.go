@@ -39,6 +39,11 @@ const (
 	// GatewayFrames counts the WebSocket frames that gateways received. It is exact
 	// for the whole run, but not for each second.
 	GatewayFrames Counter = "gateway_frames"
+	// ViewerPackets counts the TCP segments that viewers sent to the service, with the same precision.
+	ViewerPackets Counter = "viewer_packets"
+	// UnmatchedJoiners is the part of FundedJoiners that had no commitment after 5 s.
+	FundedJoiners    Counter = "funded_joiners"
+	UnmatchedJoiners Counter = "unmatched_joiners"
 )
 
 // Counters of both drivers.
@@ -105,6 +110,8 @@ const (
 	OpenLatency            Distribution = "open"
 	RedeemLatency          Distribution = "redeem"
 	BalanceLatency         Distribution = "balance"
+	// HonestLatency repeats the opens and redemptions of the viewers that do not cheat.
+	HonestLatency Distribution = "honest"
 	// ReconnectLatency runs from the end of a disconnect event, or from the start of a
 	// gateway fault, to the new login.
 	ReconnectLatency Distribution = "reconnect"
@@ -125,5 +132,5 @@ const (
 // Latencies lists the distributions of request latency.
 var Latencies = []Distribution{
 	FirstCommitmentLatency, OpenLatency, RedeemLatency, BalanceLatency, ReconnectLatency, DeferredLatency, UndisturbedLatency,
-	ReplacementLatency,
+	ReplacementLatency, HonestLatency,
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// peerShareStartSecond is the first second that counts towards the peer share.
-	peerShareStartSecond = 30
+	// steadyStartSecond is the first second that counts towards the peer share and the steady frames.
+	steadyStartSecond = 30
 	// offloadStartSecond is the first second whose playback counts towards the offload.
 	offloadStartSecond = 60
 	// faultRecoverySeconds extends the span of a Fault, to cover the node's return.
@@ -24,6 +24,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r := &Report{Version: Version, Run: run, Measurements: measurements, Faults: []Fault{}}
 	seconds := measurements.Seconds
 	during := measure.SumIntervals(seconds...)
+	steady := measure.SumIntervals(seconds[min(steadyStartSecond, len(seconds)):]...)
 	withDrain := measure.SumIntervals(during, measurements.Drain)
 	whole := measure.SumIntervals(measurements.SetUp, withDrain)
 
@@ -33,6 +34,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Accounts.Checked = findCount(whole, measure.CheckedAccounts)
 	r.Load.PaymentFraction = computeRatio(during, measure.PaymentsMade, measure.PaymentsDue)
 	r.Load.PairFraction = computeRatio(during, measure.PairsFormed, measure.PairsDue)
+	r.Load.UnmatchedFraction = computeRatio(during, measure.UnmatchedJoiners, measure.FundedJoiners)
 	r.Load.RelayedFraction = divideCount(during, measure.PairsRelayed, float64(during.Counters[measure.PairsFormed]))
 	r.Load.TopUploaderShare = computeTopShare(measurements.UploaderCounts)
 
@@ -43,6 +45,8 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Service.GatewayCPUSeconds = divideCount(during, measure.GatewayCPU, 1e6)
 	r.Service.GatewayPeakRSSBytes = findPeak(seconds, measure.GatewayRSSBytes)
 	r.Service.FramesPerViewerSecond = divideCount(during, measure.GatewayFrames, float64(during.Counters[measure.ConnectedViewers]))
+	r.Service.SteadyFramesPerViewerSecond = divideCount(steady, measure.GatewayFrames, float64(steady.Counters[measure.ConnectedViewers]))
+	r.Service.PacketsPerViewerSecond = divideCount(during, measure.ViewerPackets, float64(during.Counters[measure.ConnectedViewers]))
 	r.Service.GatewayImbalance = computeImbalance(measurements.GatewayConnections)
 	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
 	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
@@ -66,7 +70,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		RefusedWhileEscrowedFraction: computeRatio(whole, measure.EscrowRefusedViewers, measure.FundedViewers),
 		Cheaters:                     measurements.Cheaters,
 	}
-	r.Playback = buildPlayback(seconds, during, withDrain)
+	r.Playback = buildPlayback(steady, during, withDrain)
 	r.Playback.SeedReturn = computeRatio(whole, measure.SeedBytesServed, measure.SeedBytes)
 	r.Playback.ServingConnectionsPerViewer = divideCount(during, measure.ServingConnections, float64(during.Counters[measure.WatchingViewers]))
 	r.Playback.Offload = computeOffload(seconds, whole)
@@ -108,8 +112,7 @@ func BuildSecond(index int, second measure.Interval) Second {
 	return row
 }
 
-func buildPlayback(seconds []measure.Interval, during, withDrain measure.Interval) Playback {
-	steady := measure.SumIntervals(seconds[min(peerShareStartSecond, len(seconds)):]...)
+func buildPlayback(steady, during, withDrain measure.Interval) Playback {
 	playback := Playback{
 		PeerShare:               computeRatio(steady, measure.PeerBytes, measure.PlayedBytes),
 		StartupP95Seconds:       findQuantile(withDrain.Histograms[measure.StartupTime], 0.95, time.Second),

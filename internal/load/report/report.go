@@ -43,19 +43,22 @@ type Report struct {
 		Checked *int64 `json:"checked"`
 	} `json:"accounts"`
 	Load struct {
-		PaymentFraction  *float64 `json:"payment_fraction"`
-		PairFraction     *float64 `json:"pair_fraction"`
-		RelayedFraction  *float64 `json:"relayed_fraction"`
-		TopUploaderShare *float64 `json:"top_uploader_share"`
+		PaymentFraction   *float64 `json:"payment_fraction"`
+		PairFraction      *float64 `json:"pair_fraction"`
+		UnmatchedFraction *float64 `json:"unmatched_fraction"`
+		RelayedFraction   *float64 `json:"relayed_fraction"`
+		TopUploaderShare  *float64 `json:"top_uploader_share"`
 	} `json:"load"`
 	Service struct {
-		CPUSeconds             *float64 `json:"cpu_s"`
-		PeakRSSBytes           *int64   `json:"peak_rss_bytes"`
-		CoresPerMillionViewers *float64 `json:"cores_per_million_viewers"`
-		GatewayCPUSeconds      *float64 `json:"gateway_cpu_s"`
-		GatewayPeakRSSBytes    *int64   `json:"gateway_peak_rss_bytes"`
-		FramesPerViewerSecond  *float64 `json:"frames_per_viewer_s"`
-		GatewayImbalance       *float64 `json:"gateway_imbalance"`
+		CPUSeconds                  *float64 `json:"cpu_s"`
+		PeakRSSBytes                *int64   `json:"peak_rss_bytes"`
+		CoresPerMillionViewers      *float64 `json:"cores_per_million_viewers"`
+		GatewayCPUSeconds           *float64 `json:"gateway_cpu_s"`
+		GatewayPeakRSSBytes         *int64   `json:"gateway_peak_rss_bytes"`
+		FramesPerViewerSecond       *float64 `json:"frames_per_viewer_s"`
+		SteadyFramesPerViewerSecond *float64 `json:"steady_frames_per_viewer_s"`
+		PacketsPerViewerSecond      *float64 `json:"packets_per_viewer_s"`
+		GatewayImbalance            *float64 `json:"gateway_imbalance"`
 	} `json:"service"`
 	Generator struct {
 		CPUSeconds   *float64 `json:"cpu_s"`

@@ -46,15 +46,16 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.Run.Workload == nil {
 		return
 	}
-	printRow("gateways", "%s frames per viewer-second, imbalance %s",
-		formatValue("%.3f", r.Service.FramesPerViewerSecond, 1), formatValue("%.2f", r.Service.GatewayImbalance, 1))
+	printRow("gateways", "%s frames (%s steady) and %s packets per viewer-second, imbalance %s",
+		formatValue("%.3f", r.Service.FramesPerViewerSecond, 1), formatValue("%.3f", r.Service.SteadyFramesPerViewerSecond, 1),
+		formatValue("%.3f", r.Service.PacketsPerViewerSecond, 1), formatValue("%.2f", r.Service.GatewayImbalance, 1))
 	printRow("generator", "CPU %s, memory %s, lag p99 %s",
 		formatSeconds(r.Generator.CPUSeconds), formatMemory(r.Generator.PeakRSSBytes), formatMillis(r.Generator.LagP99Millis))
 	if r.Load.PairFraction != nil {
 		printRow("load carried", "%s of payments, %s of pairs", formatPercent(r.Load.PaymentFraction), formatPercent(r.Load.PairFraction))
 	}
-	printRow("pairing", "%s of pairs relayed; the top 1%% of uploaders took %s of payments",
-		formatPercent(r.Load.RelayedFraction), formatPercent(r.Load.TopUploaderShare))
+	printRow("pairing", "%s of joiners unmatched; %s of pairs relayed; the top 1%% of uploaders took %s of payments",
+		formatPercent(r.Load.UnmatchedFraction), formatPercent(r.Load.RelayedFraction), formatPercent(r.Load.TopUploaderShare))
 	if playback := r.Playback; playback.RebufferFraction != nil {
 		printRow("playback", "peer share %s (bound %s), start-up p95 %s, rebuffering %s, waste %s",
 			formatPercent(playback.PeerShare), formatPercent(playback.PeerShareBound), formatValue("%.2f s", playback.StartupP95Seconds, 1),
