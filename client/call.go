@@ -30,6 +30,9 @@ func (n *connection) call(ctx context.Context, message, reply Message, once bool
 	now, done := time.Now(), false
 	pending := n.env.requests.startRequest(now, message, reply, func(_ Timing, result *Error) { refusal, done = result, true })
 	defer n.env.requests.removeRequest(pending)
+	if refusal := protocol.RawMessage(pending.encoded).CheckRequest(); refusal != nil {
+		return Timing{}, refusal
+	}
 	if size := len(pending.encoded); size > protocol.MaxFrameSize {
 		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
 	}

@@ -14,8 +14,10 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 )
@@ -27,6 +29,8 @@ const (
 	HeaderSize = 7
 	// MaxFrameSize is the limit on a frame to or from a viewer, in bytes.
 	MaxFrameSize = 32 << 10
+	// MaxBodySize is the largest body size that a header can express.
+	MaxBodySize = math.MaxUint16
 )
 
 // Type identifies the body of a message.
@@ -41,8 +45,7 @@ type Message interface {
 	Type() Type
 }
 
-// AppendMessage appends message to frame. The limits on the lists of every
-// message keep its body within the 65,535 bytes that the header can express.
+// AppendMessage appends message to frame, or an Error if its body exceeds MaxBodySize.
 func AppendMessage(frame []byte, requestID uint32, message Message) []byte {
 	start := len(frame)
 	return FinishMessage(codec.Append(BeginMessage(frame, message.Type(), requestID), message), start)
@@ -54,10 +57,22 @@ func BeginMessage(frame []byte, messageType Type, requestID uint32) []byte {
 	return append(binary.LittleEndian.AppendUint32(append(frame, byte(messageType)), requestID), 0, 0)
 }
 
-// FinishMessage sets the body size of the message that begins at frame[start].
+// FinishMessage sets the body size of the message that begins at frame[start]. If the
+// body exceeds MaxBodySize, it replaces the message with an Error that has CodeTooLarge
+// and the same request ID, so the result is always exactly one message.
 func FinishMessage(frame []byte, start int) []byte {
-	binary.LittleEndian.PutUint16(frame[start+5:], uint16(len(frame)-start-HeaderSize))
+	bodySize := len(frame) - start - HeaderSize
+	if bodySize > MaxBodySize {
+		return replaceOversizeMessage(frame, start)
+	}
+	binary.LittleEndian.PutUint16(frame[start+5:], uint16(bodySize))
 	return frame
+}
+
+func replaceOversizeMessage(frame []byte, start int) []byte {
+	message := RawMessage(frame[start:])
+	refusal := Errorf(CodeTooLarge, "message of type %d has a body of %d bytes, maximum %d", message.Type(), len(message.Body()), MaxBodySize)
+	return append(frame[:start], AppendMessage(nil, message.RequestID(), refusal)...)
 }
 
 // RawMessage is one encoded message with a complete header.
@@ -83,6 +98,19 @@ func (m RawMessage) RequestID() uint32 { return binary.LittleEndian.Uint32(m[1:]
 
 // Body returns the encoded body.
 func (m RawMessage) Body() []byte { return m[HeaderSize:] }
+
+// CheckRequest returns nil if m is exactly one message and not an Error. A sender thus
+// learns that FinishMessage has replaced its request.
+func (m RawMessage) CheckRequest() *Error {
+	if _, rest, refusal := SplitMessage(m); refusal != nil || len(rest) > 0 {
+		return Errorf(CodeTooLarge, "message has %d bytes, which differs from the size in its header", len(m))
+	}
+	if m.Type() != TypeError {
+		return nil
+	}
+	refusal := new(Error)
+	return cmp.Or(m.Decode(refusal), refusal)
+}
 
 // Decode decodes the body into message. If m is an Error and message is not,
 // Decode returns that Error. Byte slices in message alias m.
