@@ -141,8 +141,8 @@ func (c *Config) applyDefaults() error {
 var discardLogger = slog.New(slog.DiscardHandler)
 
 func checkTitle(title string) error {
-	if len(title) > protocol.MaxTitleLength {
-		return protocol.Errorf(protocol.CodeTooLarge, "title has %d bytes, maximum %d", len(title), protocol.MaxTitleLength)
+	if refusal := protocol.ValidateTitle(title); refusal != nil {
+		return refusal
 	}
 	return nil
 }

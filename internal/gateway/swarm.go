@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -40,6 +39,9 @@ func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.E
 	decoder := codec.NewDecoder(message.Body())
 	announce.Transcode(&decoder)
 	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
+	if refusal == nil && announce.Title != m.announce.Title {
+		refusal = protocol.ValidateTitle(announce.Title)
+	}
 	if refusal == nil && announce.Title != "" {
 		refusal = h.checkAccess(v, &announce)
 	}
@@ -60,8 +62,6 @@ func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Erro
 	switch {
 	case !v.peersEnabled:
 		return protocol.NewError(protocol.CodeDisabled)
-	case !utf8.ValidString(announce.Title):
-		return protocol.Errorf(protocol.CodeInvalidArgument, "title %q is not valid UTF-8", announce.Title)
 	case !v.allowsTitle(announce.Title):
 		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
 	case !announce.Premium:

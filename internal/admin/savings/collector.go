@@ -2,9 +2,11 @@ package savings
 
 import (
 	"context"
+	"sort"
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -17,9 +19,6 @@ const (
 	// costs a TLS handshake, so it is as large as an operation allows.
 	titleInterval   = 25 * time.Millisecond
 	minSendInterval = 5 * time.Second
-	// rowOverhead exceeds the encoded size of an op.Delivery without its title, and its
-	// share of the operation's header.
-	rowOverhead = 32
 	// stopTimeout limits the sending of the remaining titles at the end.
 	stopTimeout = time.Second
 )
@@ -52,19 +51,17 @@ func (c *Collector) takeDeliveries() []op.Delivery {
 	return rows
 }
 
-// selectBatch returns the start of queue that fits one operation.
-func selectBatch(queue []op.Delivery) []op.Delivery {
-	size := 0
-	for index, delivery := range queue {
-		if size += len(delivery.Title) + rowOverhead; size > op.MaxPayloadSize {
-			return queue[:index]
-		}
-	}
-	return queue
+// SelectBatch returns the longest prefix of queue whose encoding fits one op.ReportDeliveries.
+func SelectBatch(queue []op.Delivery) []op.Delivery {
+	var encoded []byte
+	return queue[:sort.Search(len(queue), func(index int) bool {
+		encoded = codec.Append(encoded[:0], &op.ReportDeliveries{Deliveries: queue[:index+1]})
+		return len(encoded) > op.MaxPayloadSize
+	})]
 }
 
 // Run passes the sums to send until ctx ends, and then the remaining ones. It repeats
-// a refused batch, but not one whose outcome is unknown, so nothing counts twice.
+// a batch after a retryable refusal, but not after an unknown outcome, so nothing counts twice.
 func (c *Collector) Run(ctx context.Context, send func(context.Context, []op.Delivery) *protocol.Error) {
 	var queue []op.Delivery
 	delay := minSendInterval
@@ -72,12 +69,12 @@ func (c *Collector) Run(ctx context.Context, send func(context.Context, []op.Del
 		if len(queue) == 0 {
 			queue = c.takeDeliveries()
 		}
-		batch := selectBatch(queue)
+		batch := SelectBatch(queue)
 		if delay = minSendInterval; len(batch) == 0 {
 			return false
 		}
 		failure := send(ctx, batch)
-		if failure == nil || failure.Reason == protocol.CodeUnknown {
+		if failure == nil || failure.Reason == protocol.CodeUnknown || !failure.Reason.Retryable() {
 			queue, delay = queue[len(batch):], max(delay, time.Duration(len(batch))*titleInterval)
 		}
 		return failure == nil

@@ -90,7 +90,7 @@ func TestCollectorCountsEachReportAtMostOnce(t *testing.T) {
 }
 
 func TestBatchOfTheLongestTitlesFitsAnOperation(t *testing.T) {
-	batch := selectBatch(slices.Repeat([]op.Delivery{{Title: strings.Repeat("a", protocol.MaxTitleLength)}}, 1000))
+	batch := SelectBatch(slices.Repeat([]op.Delivery{{Title: strings.Repeat("a", protocol.MaxTitleLength)}}, 1000))
 	if size := len(encodeDeliveries(batch...)); size > op.MaxPayloadSize || size < op.MaxPayloadSize/2 {
 		t.Errorf("batch has %d bytes, expected %d to %d", size, op.MaxPayloadSize/2, op.MaxPayloadSize)
 	}
