@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/rpc"
 	"net/rpc/jsonrpc"
@@ -17,14 +18,13 @@ import (
 )
 
 const (
-	// controlDialTimeout is how long a paused or partitioned broker delays an admin request.
-	controlDialTimeout = 700 * time.Millisecond
-	controlTimeout     = 10 * time.Second
-	controlPrefix      = wire.ControlPrefix
+	controlTimeout = 10 * time.Second
+	controlPrefix  = wire.ControlPrefix
+	// maxGatewayCallSize exceeds the JSON of the largest report, in bytes.
+	maxGatewayCallSize = 1 << 20
 )
 
-// controlMethod is a call from one broker to another. The protocol is JSON-RPC
-// 1.0, with one call on each connection.
+// controlMethod is a call from one broker to another.
 type controlMethod[Argument, Result any] struct{ name string }
 
 // controlHandlers maps the name of each method to its untyped handler.
@@ -45,7 +45,14 @@ func defineControlMethod[Argument, Result any](name string, handle func(context.
 
 func (b *broker) serveControl(ctx context.Context, stream net.Conn, isBroker bool) {
 	_ = stream.SetDeadline(time.Now().Add(controlTimeout))
-	server := jsonrpc.NewServerCodec(stream)
+	var input io.Reader = stream
+	if !isBroker {
+		input = io.LimitReader(stream, maxGatewayCallSize)
+	}
+	server := jsonrpc.NewServerCodec(struct {
+		io.Reader
+		io.WriteCloser
+	}{input, stream})
 	var request rpc.Request
 	var argument json.RawMessage
 	if server.ReadRequestHeader(&request) != nil || server.ReadRequestBody(&argument) != nil {
@@ -103,16 +110,9 @@ func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, b *brok
 }
 
 func (m controlMethod[Argument, Result]) callNode(ctx context.Context, b *broker, node config.Node, argument Argument) (result Result, err error) {
-	dialContext, cancelDial := context.WithTimeout(ctx, controlDialTimeout)
-	defer cancelDial()
-	stream, err := b.network.DialBroker(dialContext, node, controlProtocol)
-	if err != nil {
-		return result, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	context.AfterFunc(ctx, func() { stream.NetConn().Close() })
-	err = jsonrpc.NewClient(stream).Call(controlPrefix+m.name, argument, &result)
+	err = b.network.CallBroker(ctx, node, m.name, argument, &result)
 	return result, err
 }
 

@@ -2,8 +2,10 @@ package broker
 
 import (
 	"context"
+	"strconv"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
@@ -30,10 +32,13 @@ const maxViewerStatements = 4
 var viewerStatementSlots = make(chan struct{}, maxViewerStatements)
 
 var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *broker, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
+	if _, failure := history.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
+		return nil, failure
+	}
 	select {
 	case viewerStatementSlots <- struct{}{}:
 		defer func() { <-viewerStatementSlots }()
-	case <-time.After(controlDialTimeout):
+	case <-time.After(mtls.ControlDialTimeout):
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
 	accountHistory, failure := b.ReadAccountHistory(ctx, query.Account)

@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/http"
-	"net/rpc/jsonrpc"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	controlDialTimeout = 700 * time.Millisecond
-	controlTimeout     = 5 * time.Second
+	controlTimeout = 5 * time.Second
 	// statementCost is the number of ledger requests that a statement counts as.
 	statementCost = 20
 )
@@ -44,14 +43,12 @@ func callBroker[Result any](ctx context.Context, s *Server, method string, argum
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	for _, index := range rand.Perm(len(metadata.Brokers)) {
-		dialContext, cancelDial := context.WithTimeout(ctx, controlDialTimeout)
-		stream, err := s.control.network.DialBroker(dialContext, router.ResolveBroker(s.control.cluster, metadata.Brokers[index]), wire.ControlProtocol)
-		if cancelDial(); err != nil {
+		var answer wire.ControlAnswer[Result]
+		err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, metadata.Brokers[index]), method, argument, &answer)
+		if errors.Is(err, mtls.ErrNotSent) {
 			continue
 		}
-		context.AfterFunc(ctx, func() { stream.NetConn().Close() })
-		var answer wire.ControlAnswer[Result]
-		if err := jsonrpc.NewClient(stream).Call(wire.ControlPrefix+method, argument, &answer); err != nil {
+		if err != nil {
 			return result, protocol.Errorf(protocol.CodeUnknown, "broker %d did not answer %s", metadata.Brokers[index].ID, method)
 		}
 		return answer.Result, answer.Failure
