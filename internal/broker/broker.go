@@ -26,6 +26,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -70,10 +71,12 @@ type broker struct {
 	shards   []*shard
 	node     *replica.Node
 	pipeline *pipeline
-	// router reaches the leaders of all shards, this broker included.
-	router  *router.Router
-	settler *settler
-	tracker *tracker.Service
+	// router reaches the leaders of all shards, this broker included. It must carry no
+	// data of a viewer or a gateway; reportRouter does that.
+	router, reportRouter *router.Router
+	adminVerifier        *auth.Verifier
+	settler              *settler
+	tracker              *tracker.Service
 	// gateways holds the hosts that have registered, for status.
 	gateways registry.Table
 
@@ -88,6 +91,8 @@ type broker struct {
 	settingsMutex sync.Mutex
 	// settings is nil until shard 0 has been read.
 	settings atomic.Pointer[activeSettings]
+	// windowsRecord is the settings record that maintainWindows is storing, or nil.
+	windowsRecord atomic.Pointer[[]byte]
 	// acceptsGateways is set once the first read of the settings has ended, with
 	// or without success. Until then, gateways hold their requests, because the
 	// broker would refuse opens.
@@ -156,13 +161,16 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	b.router = router.Connect(b.cluster, b.network, router.Options{
-		Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
+		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
 	})
 	defer b.router.Close()
+	// b.router logs the same outages.
+	b.reportRouter = router.Connect(b.cluster, b.network, router.Options{HelloFlags: wire.HelloReports, Logger: slog.New(slog.DiscardHandler)})
+	defer b.reportRouter.Close()
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	adminServer, err := adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Backend: b, Metrics: registry, Logger: b.logger,
+		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b, Metrics: registry, Logger: b.logger,
 	})
 	if err != nil {
 		return errors.Join(err, b.node.Close())
@@ -218,6 +226,10 @@ func newBroker(options Options) (*broker, error) {
 	if b.keys, err = loadKeyring(cluster); err != nil {
 		return nil, err
 	}
+	if b.adminVerifier, err = cluster.LoadAdminVerifier(); err != nil {
+		return nil, err
+	}
+	b.adminVerifier.ReadClock = b.ReadClock
 	if err := b.checkSettings(b.buildDefaultSettings()); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.FileName, err)
 	}

@@ -34,9 +34,11 @@ const (
 type connection struct {
 	broker *broker
 	stream net.Conn
-	// trusted is true for a broker. Only brokers may send an op.Request, and
-	// per-account limits do not apply to them.
+	// trusted is true for a broker, to which per-account limits do not apply.
 	trusted bool
+	// kind is constant after the hello.
+	kind           connectionKind
+	lastCredential *credential
 	// writeSignal tells the writer that output is not empty.
 	writeSignal chan struct{}
 	// stop ends the connection.
@@ -108,6 +110,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 		return err
 	}
 	c.wantsTracker = wire.HasHelloFlag(payload, wire.HelloWantsTracker)
+	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()
 	for packed := []byte(nil); ; {
 		batch := newInboundBatch(c)
@@ -138,6 +141,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 			if err := batch.parse(c.broker.cluster.ShardCount); err != nil {
 				return err
 			}
+			batch.credential = c.verifyCredential(batch)
 			c.broker.pipeline.enqueue(batch)
 		default:
 			return fmt.Errorf("packet has unknown kind %d", kind)
@@ -237,6 +241,8 @@ type inboundBatch struct {
 	requests     []byte
 	requestCount int
 	arrival      time.Time
+	// credential is nil unless the batch has an admin token.
+	credential *credential
 }
 
 var inboundBatchPool = sync.Pool{New: func() any { return new(inboundBatch) }}

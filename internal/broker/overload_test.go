@@ -141,7 +141,7 @@ func FuzzBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
 		b := newOfflineBroker()
 		b.settings.Store(&activeSettings{storedSettings: storedSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}}})
-		c := &connection{broker: b, trusted: trusted}
+		c := &connection{broker: b, trusted: trusted, kind: classifyConnection(trusted, nil)}
 		batch, err := parseBatch(c, requests)
 		if err != nil {
 			return

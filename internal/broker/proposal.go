@@ -35,6 +35,8 @@ type proposal struct {
 	// accepted is scratch space for the redemptions of one request that enter the log.
 	accepted []payword.Redemption
 	decoder  codec.Codec
+	// decodedBatch is the batch that decoder reads from.
+	decodedBatch *inboundBatch
 
 	// version and tariff are those under which the entry is applied.
 	version uint16

@@ -49,7 +49,7 @@ type requestHandler struct {
 	// name is the label in metrics.
 	name      string
 	replyType protocol.Type
-	// isBrokerOnly refuses the message from a gateway.
+	// isBrokerOnly is false for a viewer's request.
 	isBrokerOnly bool
 	// needsTariff refuses the message while the broker lacks the prices or the key.
 	needsTariff bool
@@ -117,6 +117,7 @@ type demand struct {
 func (p *proposal) decode(limits *accountLimits, now time.Time) {
 	for _, batch := range p.batches {
 		queueDelay, trusted := now.Sub(batch.arrival), batch.connection.trusted
+		p.decodedBatch = batch
 		for rest := batch.requests; len(rest) > 0; {
 			account, message, following, _ := wire.SplitRequest(rest) // parse has checked the framing.
 			rest = following
@@ -125,7 +126,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 			})
 			r := &p.requests[len(p.requests)-1]
 			var demand demand
-			if demand, r.failure = p.decodeRequest(r, message.Body(), trusted); r.failure != nil {
+			if demand, r.failure = p.decodeRequest(r, message.Body()); r.failure != nil {
 				continue
 			}
 			if queueDelay > demand.priority.maxQueueDelay() {
@@ -138,12 +139,12 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 	limits.admitRequests(p.requests, now)
 }
 
-func (p *proposal) decodeRequest(r *request, body []byte, trusted bool) (demand, *protocol.Error) {
+func (p *proposal) decodeRequest(r *request, body []byte) (demand, *protocol.Error) {
 	switch {
 	case r.handler == nil:
 		return demand{}, protocol.Errorf(protocol.CodeMalformed, "message type %d is not a ledger request", r.messageType)
-	case r.handler.isBrokerOnly && !trusted:
-		return demand{}, protocol.Errorf(protocol.CodeForbidden, "only brokers may send messages of type %d", r.messageType)
+	case !p.decodedBatch.connection.kind.permitsMessage(r):
+		return demand{}, protocol.Errorf(protocol.CodeForbidden, "message type %d is not permitted on this connection", r.messageType)
 	}
 	p.decoder = codec.NewDecoder(body)
 	return r.handler.decode(p, r, &p.decoder)

@@ -68,12 +68,12 @@ func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.R
 	if failure := p.finishDecoding(r, c, request.Operation.RoutingKey()); failure != nil {
 		return demand{}, failure
 	}
-	switch {
-	case definition.Sender != op.SenderBroker:
-		return demand{}, protocol.Errorf(protocol.CodeForbidden, "operation %s cannot be requested by a broker", definition.Name)
-	case definition.IsRead:
+	if failure := p.authorizeRequest(&request); failure != nil {
+		return demand{}, failure
+	}
+	if definition.IsRead {
 		p.addRead(r, request.Operation)
-	default:
+	} else {
 		p.addOperation(r, request)
 	}
 	if definition.IsBulk {

@@ -3,9 +3,11 @@ package broker
 import (
 	"context"
 
+	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -13,9 +15,26 @@ import (
 const deliveryShard = 0
 
 var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []op.Delivery) (struct{}, *protocol.Error) {
-	_, failure := b.callShard(ctx, deliveryShard, &op.ReportDeliveries{Deliveries: deliveries})
-	return struct{}{}, failure
+	if failure := validateDeliveries(deliveries); failure != nil {
+		return struct{}{}, failure
+	}
+	request := &op.Request{Operation: &op.ReportDeliveries{Deliveries: deliveries}}
+	return struct{}{}, b.reportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
+
+// validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
+// A gateway of 0.3.0 forwards invalid titles, and would repeat a refused batch forever.
+func validateDeliveries(deliveries []op.Delivery) *protocol.Error {
+	for index := range deliveries {
+		if protocol.ValidateTitle(deliveries[index].Title) != nil {
+			deliveries[index].Title = ""
+		}
+	}
+	if count := len(savings.SelectBatch(deliveries)); count < len(deliveries) {
+		return protocol.Errorf(protocol.CodeTooLarge, "only %d of %d deliveries fit in %d bytes", count, len(deliveries), op.MaxPayloadSize)
+	}
+	return nil
+}
 
 type usageQuery struct {
 	Shard             uint16

@@ -28,7 +28,7 @@ func TestOpensThatSpanSignaturesReceiveTheirOwnCommitments(t *testing.T) {
 	}
 	replies := make([]protocol.Opened, payerCount)
 	f.waitUntil("one batch of all opens is acknowledged", func() bool {
-		for index, reply := range f.router.CallAll(requests) {
+		for index, reply := range f.router.CallAll(t.Context(), requests) {
 			if reply.Decode(&replies[index]) != nil {
 				return false
 			}

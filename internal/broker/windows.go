@@ -88,5 +88,7 @@ func (b *broker) maintainWindows(ctx context.Context) {
 	default:
 		return
 	}
+	b.windowsRecord.Store(new(encodeSettings(&next)))
+	defer b.windowsRecord.Store(nil)
 	_ = b.storeSettings(ctx, current, &next) // The next poll repeats it.
 }

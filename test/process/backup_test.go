@@ -8,16 +8,19 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -143,10 +146,11 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 	// The close reaches only shard 0 before all brokers crash.
 	network, err := mtls.LoadNetwork(h.Config, h.ListRole(config.RoleBroker)[0])
 	testutil.RequireNoError(t, err)
-	brokers := router.Connect(h.Config, network, router.Options{Logger: slog.New(slog.DiscardHandler)})
+	brokers := router.Connect(h.Config, network, router.Options{HelloFlags: wire.HelloPrivileged, Logger: slog.New(slog.DiscardHandler)})
 	defer brokers.Close()
+	ctx := router.WithAdminToken(h.ctx, testutil.Must(testutil.Must(h.Config.LoadAdminIssuer()).IssueToken("billing", time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleBilling}})))
 	h.waitUntil("shard 0 has closed the period", func() bool {
-		return brokers.Call(h.ctx, 0, payword.AccountID{}, &op.Request{Operation: &op.ClosePeriod{Period: 1}}, new(op.Outcome)) == nil
+		return brokers.Call(ctx, 0, payword.AccountID{}, &op.Request{Operation: &op.ClosePeriod{Period: 1}}, new(op.Outcome)) == nil
 	})
 	h.applyToBrokers(h.Kill)
 	h.restartBrokers()

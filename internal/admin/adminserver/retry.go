@@ -37,7 +37,7 @@ func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) 
 		}
 		var retries []router.Request
 		var retryPositions []int
-		for index, reply := range s.options.Router.CallAll(requests) {
+		for index, reply := range s.options.Router.CallAll(ctx, requests) {
 			if replies[positions[index]] = reply; reply.Type() != protocol.TypeError {
 				continue
 			}

@@ -4,7 +4,6 @@ package adminserver
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -57,10 +56,12 @@ type Backend interface {
 // Options configures a Server.
 type Options struct {
 	Cluster *config.Cluster
-	// Router must hold a broker's certificate.
-	Router  *router.Router
-	Backend Backend
-	Metrics prometheus.Gatherer
+	// Router must hold a broker's certificate, and send wire.HelloPrivileged.
+	Router *router.Router
+	// Verifier checks admin tokens.
+	Verifier *auth.Verifier
+	Backend  Backend
+	Metrics  prometheus.Gatherer
 	// Logger receives one record for each write, with its actor.
 	Logger *slog.Logger
 }
@@ -68,7 +69,6 @@ type Options struct {
 // Server serves the admin API, for all shards, and the broker's monitoring endpoints.
 type Server struct {
 	options    Options
-	verifier   *auth.Verifier
 	accountKey []byte
 	mux        *http.ServeMux
 	// slots holds one element for each request in progress.
@@ -115,16 +115,14 @@ func (s *Server) listRoutes() []route {
 	return routes
 }
 
-// New reads the cluster's admin and account keys.
+// New reads the cluster's account key.
 func New(options Options) (*Server, error) {
-	verifier, verifierErr := options.Cluster.LoadAdminVerifier()
-	accountKey, keyErr := options.Cluster.LoadAccountKey()
-	if err := errors.Join(verifierErr, keyErr); err != nil {
+	accountKey, err := options.Cluster.LoadAccountKey()
+	if err != nil {
 		return nil, err
 	}
-	verifier.ReadClock = options.Backend.ReadClock
 	s := &Server{
-		options: options, verifier: verifier, accountKey: accountKey,
+		options: options, accountKey: accountKey,
 		mux: http.NewServeMux(), slots: make(chan struct{}, maxConcurrentRequests),
 	}
 	for _, next := range s.listRoutes() {
@@ -177,7 +175,7 @@ func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Clai
 	if failure != nil {
 		return nil, failure
 	}
-	claims, failure := s.verifier.VerifyToken(token)
+	claims, failure := s.options.Verifier.VerifyToken(token)
 	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
 	}
@@ -196,7 +194,9 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
 	log := writeLog{actor: claims.Subject, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
-	response, failure := next.handle(request, &log)
+	// The leader of each shard verifies the token again.
+	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
+	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
 	log.recordOutcome(failure)
 	return response, failure
 }

@@ -103,7 +103,7 @@ func (w *worker) tryStartSessions(indexes []int32) (failed []int32, lastFailure 
 		account := w.benchmark.accountIDs[w.payers[index].account]
 		requests[position] = router.Request{Shard: account.Shard(w.benchmark.cluster.ShardCount), Account: account, Message: &protocol.StartSession{}}
 	}
-	for position, reply := range w.router.CallAll(requests) {
+	for position, reply := range w.router.CallAll(context.Background(), requests) {
 		var started protocol.SessionStarted
 		if failure := reply.Decode(&started); failure != nil {
 			failed, lastFailure = append(failed, indexes[position]), failure

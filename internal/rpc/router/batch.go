@@ -31,6 +31,8 @@ type batch struct {
 	sentAt time.Time
 	// urgent is true if a joiner waits for one of the replies.
 	urgent bool
+	// adminToken is that of all its requests, or "".
+	adminToken string
 	// replies is scratch space for Options.Deliver.
 	replies []Reply
 }

@@ -20,7 +20,14 @@ type call struct {
 	replies      []protocol.RawMessage
 	pendingCount atomic.Int64
 	// done is closed when pendingCount reaches 0.
-	done chan struct{}
+	done       chan struct{}
+	adminToken string
+}
+
+func newCall(requestCount int) *call {
+	c := &call{replies: make([]protocol.RawMessage, requestCount), done: make(chan struct{})}
+	c.pendingCount.Store(int64(requestCount))
+	return c
 }
 
 func (c *call) setReply(index uint64, reply protocol.RawMessage) {
@@ -33,7 +40,7 @@ func (c *call) setReply(index uint64, reply protocol.RawMessage) {
 // Call sends one request without waiting for Flush, and decodes the answer into
 // reply. If ctx ends first, the outcome is unknown.
 func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply protocol.Message) *protocol.Error {
-	c := r.startCall([]Request{{shard, account, request}})
+	c := r.startCall(ctx, []Request{{shard, account, request}})
 	select {
 	case <-c.done:
 		return c.replies[0].Decode(reply)
@@ -43,19 +50,19 @@ func (r *Router) Call(ctx context.Context, shard uint16, account payword.Account
 }
 
 // CallAll sends requests without waiting for Flush, and returns one reply for
-// each within the timeout.
-func (r *Router) CallAll(requests []Request) []protocol.RawMessage {
+// each within the timeout, even if ctx ends.
+func (r *Router) CallAll(ctx context.Context, requests []Request) []protocol.RawMessage {
 	if len(requests) == 0 {
 		return nil
 	}
-	c := r.startCall(requests)
+	c := r.startCall(ctx, requests)
 	<-c.done
 	return c.replies
 }
 
-func (r *Router) startCall(requests []Request) *call {
-	c := &call{replies: make([]protocol.RawMessage, len(requests)), done: make(chan struct{})}
-	c.pendingCount.Store(int64(len(requests)))
+func (r *Router) startCall(ctx context.Context, requests []Request) *call {
+	c := newCall(len(requests))
+	c.adminToken, _ = ctx.Value(adminTokenKey{}).(string)
 	var message []byte
 	for index, request := range requests {
 		message = protocol.AppendMessage(message[:0], 1, request.Message)

@@ -107,11 +107,11 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	l.disconnect = disconnect
-	hello := wire.EncodeBatchHello(r.options.ShardCount)
+	flags := r.options.HelloFlags
 	if r.options.Trackers != nil {
-		hello = append(hello, wire.HelloWantsTracker)
+		flags |= wire.HelloWantsTracker
 	}
-	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, hello)
+	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, append(wire.EncodeBatchHello(r.options.ShardCount), flags))
 	l.suspectLocked(time.Now())
 	r.mutex.Unlock()
 

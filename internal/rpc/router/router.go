@@ -46,6 +46,8 @@ type Options struct {
 	Deliver func(replies []Reply)
 	// OnMetadata, if set, receives each newer revision of the metadata, in order.
 	OnMetadata func(*wire.Metadata)
+	// HelloFlags are sent in the hello of each connection, such as wire.HelloPrivileged.
+	HelloFlags byte
 	// Trackers, if set, receives the tracker of each broker.
 	Trackers TrackerHandler
 	// FlushDelay is the longest time that a request waits for others to join
@@ -220,9 +222,8 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if shard >= r.options.ShardCount {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", shard, r.options.ShardCount)
 	}
-	// A broker would parse the bytes beyond the declared body size as further requests.
-	if _, rest, refusal := protocol.SplitMessage(message); refusal != nil || len(rest) > 0 {
-		return protocol.Errorf(protocol.CodeTooLarge, "message has %d bytes, which differs from the size in its header", len(message))
+	if refusal := message.CheckRequest(); refusal != nil {
+		return refusal
 	}
 	size := len(account) + len(message)
 	r.mutex.Lock()
@@ -234,11 +235,12 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && !state.admission.admits(message) {
 		return newFailure(protocol.CodeOverloaded)
 	}
-	if state.open != nil && !state.open.hasCapacity(size) {
+	if state.open != nil && (!state.open.hasCapacity(size) || state.open.adminToken != to.getAdminToken()) {
 		r.dispatchLocked(shard)
 	}
 	if state.open == nil {
 		state.open = r.newBatchLocked(shard)
+		r.addCredentialLocked(state.open, to.getAdminToken())
 		r.startSweepingLocked()
 		r.scheduleFlushLocked(false)
 	}
