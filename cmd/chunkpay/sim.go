@@ -1,9 +1,12 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/novellastream/chunkpay/internal/load/liar"
 	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/sim"
 )
@@ -19,6 +22,7 @@ func newSimCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IPVar(&options.PeerIP, "peer-ip", nil, "IP on which this host accepts peers; swarms then span all workers")
 	addPairFlags(flags, &options.Pairs)
+	flags.StringVar(&options.LiarStrategy, "liar-strategy", liar.DefaultStrategy, "behavior of false_supply cheaters: "+strings.Join(liar.ListStrategies(), ", "))
 	flags.BoolVar(&options.NoSeeding, "no-seeding", false, "uploaders serve only what they have played")
 	flags.DurationVar(&options.PlacedTime, "place-premieres", 0, "play time that seeders fetch in advance of each joined title beyond the catalog")
 	flags.DurationVar(&options.ReadAhead, "read-ahead", 0, "play time bought ahead from peers (0: the peer's default, as for the flags below)")

@@ -20,6 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/load/harness"
+	"github.com/novellastream/chunkpay/internal/load/liar"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/media/origin"
@@ -54,6 +55,8 @@ type Options struct {
 	NoSeeding bool
 	// PlacedTime is the opening of each premiere that seeders fetch in advance.
 	PlacedTime time.Duration
+	// LiarStrategy names the liar.Strategy of false_supply cheaters, or is empty for the default.
+	LiarStrategy string
 	// PeerIP, if set, is where this host accepts peers. Swarms then span all
 	// generators and hosts, at the cost of weaker checks: see
 	// verify.Book.AllowRemoteParties. Bans of honest peers are not measured.
@@ -78,6 +81,8 @@ type driver struct {
 	transport   *tlstcp.Transport
 	originURL   string
 	httpClient  *http.Client
+	// liars is nil if the workload has no false_supply cheaters.
+	liars *liar.Population
 	// begun is closed at second 0, and finished after the last second.
 	begun, finished chan struct{}
 	// begunAt is set before begun is closed.
@@ -144,6 +149,10 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	})
 	for _, counter := range []measure.Counter{measure.BadChunksPlayed, measure.PeerBytes, measure.StallMillis} {
 		environment.Recorder.AddCount(counter, 0)
+	}
+	if err := d.startLiars(ctx); err != nil {
+		d.Close()
+		return nil, err
 	}
 	return d, nil
 }
@@ -254,6 +263,7 @@ func (d *driver) EndRun() {
 		viewers.Go(v.endRun)
 	}
 	viewers.Wait()
+	d.stopLiars()
 	close(d.finished)
 }
 

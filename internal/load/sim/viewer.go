@@ -73,6 +73,7 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		return nil, err
 	}
 	clientConfig := session.Client
+	d.observeFirstChains(session, &clientConfig.Observer)
 	var transport peer.Transport = shapedTransport{d.transport, &d.options, session.Index, link}
 	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
 	config := peer.Config{

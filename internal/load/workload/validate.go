@@ -106,7 +106,8 @@ func (c Cheaters) validate(v *validator) {
 	if sum > 1+fractionTolerance {
 		v.failf("the fractions of cheaters sum to %.4g, expected at most 1", sum)
 	}
-	if c.Ring > 0 {
+	checkRange(v, "cheaters."+string(FalseSupply), c.FalseSupply, 0, 1)
+	if c.Ring > 0 || c.FalseSupply > 0 {
 		checkRange(v, "cheaters.ring_size", c.RingSize, 2, maxRingSize)
 	}
 }

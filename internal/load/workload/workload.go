@@ -86,6 +86,7 @@ const (
 	Ring          Behavior = "ring"
 	CorruptChunk  Behavior = "corrupt_chunk"
 	Nonpayer      Behavior = "nonpayer"
+	FalseSupply   Behavior = "false_supply"
 )
 
 // Cheaters holds the fraction of viewers with each dishonest Behavior.
@@ -96,7 +97,9 @@ type Cheaters struct {
 	Ring          float64 `json:"ring"`
 	CorruptChunk  float64 `json:"corrupt_chunk"`
 	Nonpayer      float64 `json:"nonpayer"`
-	RingSize      int     `json:"ring_size"`
+	// FalseSupply is the number of lying accounts for each viewer. They are not viewers.
+	FalseSupply float64 `json:"false_supply,omitempty"`
+	RingSize    int     `json:"ring_size"`
 }
 
 // Quota is the fraction of viewers with one Behavior.
@@ -105,7 +108,7 @@ type Quota struct {
 	Fraction float64
 }
 
-// ListQuotas returns the quota of every dishonest Behavior, in a fixed order.
+// ListQuotas returns the quota of every dishonest Behavior of viewers, in a fixed order.
 func (c Cheaters) ListQuotas() []Quota {
 	return []Quota{
 		{Ring, c.Ring}, {PhantomUpload, c.PhantomUpload}, {Replay, c.Replay},
