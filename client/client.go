@@ -66,7 +66,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.welcome.Account = contents.account
 	c.connection = connection{env: env, host: c, gatewaySeed: rand.Uint64()}
-	c.swarm = swarm{env: env, tickets: ticketKeeper{env: env}, observePeers: c.opener.assignFirstPayees}
+	c.swarm = swarm{env: env, tickets: ticketKeeper{env: env}}
 	c.redeemer = newRedeemer(env, &c.wallet)
 	c.redeemer.addStoredClaims(contents.claims, contents.account, now)
 	c.opener = opener{env: env, redeemer: &c.redeemer, swarm: &c.swarm, session: payword.NewClientSession()}

@@ -61,10 +61,11 @@ func (c *Client) handleSignal(signal Signal, now time.Time) {
 
 func (c *Client) findMessageDeadline(now time.Time) time.Time {
 	redeemAt := c.redeemer.findDeadline()
-	return findEarliest(c.swarm.findDeadline(now), c.opener.findDeadline(), c.opener.findAbandonDeadline(), redeemAt, c.findExchangeDeadline(redeemAt))
+	return findEarliest(c.swarm.findDeadline(now), c.opener.findDeadline(), redeemAt, c.findExchangeDeadline(redeemAt))
 }
 
 func (c *Client) appendMessages(frame []byte, now time.Time) []byte {
+	c.opener.releaseUnadopted(now)
 	frame = c.swarm.appendMessages(frame, c.earner.getHandle().Nonce, now)
 	c.startDeferredWork(now)
 	return frame
@@ -74,7 +75,7 @@ func (c *Client) appendMessages(frame []byte, now time.Time) []byte {
 // deadline of the next redemption.
 func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
 	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.swarm.deferredCandidateCount > 0 ||
-		c.swarm.tickets.isRenewalDue(c.exchangeAt) || c.opener.hasDeferredChain()
+		c.swarm.tickets.isRenewalDue(c.exchangeAt) || c.opener.hasDeferredChain() || len(c.opener.join.unadopted) > 0
 	if !hasWork || c.closing {
 		return time.Time{}
 	}

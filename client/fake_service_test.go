@@ -223,12 +223,8 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 			return &protocol.Peers{Candidates: s.candidates}
 		}
 		return &protocol.Peers{Candidates: []Candidate{{Peer: 1}}}
-	case protocol.TypeOpenForPeers:
-		open := decodeMessage[protocol.OpenForPeers](message)
-		if len(open.AssignPayees(s.candidates)) == 0 {
-			return protocol.NewError(protocol.CodeNotFound)
-		}
-		return c.applyMessage(protocol.AppendMessage(nil, 0, &open.Open))
+	case protocol.TypeJoin:
+		return c.applyJoin(decodeMessage[protocol.Join](message))
 	case protocol.TypeIssueTicket:
 		now := time.Now()
 		return &protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.id, Ticket: protocol.Ticket{

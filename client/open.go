@@ -38,15 +38,16 @@ type opener struct {
 	sessionNotBefore    time.Time
 	sessionRefusalCount int
 	startingSession     bool
-	// Invariant: a session has at most one Open in flight.
+	// Invariant: a session has at most one Open or Join in flight.
 	openInFlight bool
-	// unanswered is that Open, until it is answered or releaseUnansweredOpen has taken it.
-	unanswered *protocol.ReleaseOpen
+	// release gives up the chains of that request. It is nil once the reply has arrived, or
+	// releaseUnansweredOpen has sent it.
+	release Message
 	// refusedOpenCount is the number of consecutive Opens with a refused chain.
 	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
 	abandonedPayees []payword.AccountID
-	first           firstOpen
+	join            joinState
 }
 
 // chainOrder is one chain of an Open in flight.
@@ -67,6 +68,7 @@ func (o *opener) findDeadline() (deadline time.Time) {
 	if o.openInFlight || o.startingSession {
 		return deadline
 	}
+	deadline = o.join.dueAt
 	for _, payer := range o.payers {
 		deadline = findEarliest(deadline, payer.openDueAt)
 	}
@@ -81,11 +83,9 @@ func (o *opener) hasDeferredChain() bool {
 	return !o.openInFlight && o.hasSession() && slices.ContainsFunc(o.payers, func(payer *Payer) bool { return payer.isDeferred })
 }
 
-// startOpen queues an Open if a chain is due or deferred, and reports whether it did. Without
+// startOpen queues a Join or an Open if a chain is due or deferred, and reports whether it did. Without
 // a session it requests one.
 func (o *opener) startOpen(now time.Time) bool {
-	o.releaseUnadopted(now)
-	o.startFirstOpen(now)
 	if !o.hasSession() {
 		o.startSession(now)
 		return false
@@ -93,22 +93,34 @@ func (o *opener) startOpen(now time.Time) bool {
 	if !isDue(o.findDeadline(), now) && !o.hasDeferredChain() {
 		return false
 	}
-	o.sequence++
-	open := &protocol.Open{Session: o.session, Sequence: o.sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment}
+	if isDue(o.join.dueAt, now) {
+		o.startJoin(now)
+		return true
+	}
 	payers := o.selectPayers(now)
 	orders := make([]chainOrder, len(payers))
 	for index, payer := range payers {
 		orders[index] = chainOrder{payer: payer, dueAt: findEarliest(payer.openDueAt, now), payee: payer.payee}
 		payer.opening, payer.isDeferred, payer.openDueAt = true, false, time.Time{}
 	}
-	open.Chains = o.buildChainRequests(orders, now)
-	o.openInFlight, o.unanswered = true, &protocol.ReleaseOpen{Open: *open}
+	release := &protocol.ReleaseOpen{Open: o.beginOpen(orders, now)}
 	for _, order := range orders {
-		o.unanswered.Peers = append(o.unanswered.Peers, order.payer.peer)
+		release.Peers = append(release.Peers, order.payer.peer)
 	}
+	o.release = release
 	reply := new(protocol.Opened)
-	o.env.requests.startRequest(now, open, reply, func(timing Timing, refusal *Error) { o.completeOpen(orders, reply, timing, refusal) })
+	o.env.requests.startRequest(now, &release.Open, reply, func(timing Timing, refusal *Error) { o.completeOpen(orders, reply, timing, refusal) })
 	return true
+}
+
+// beginOpen takes the session's next sequence for orders. The caller sends the result.
+func (o *opener) beginOpen(orders []chainOrder, now time.Time) protocol.Open {
+	o.sequence++
+	o.openInFlight = true
+	return protocol.Open{
+		Session: o.session, Sequence: o.sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment,
+		Chains: o.buildChainRequests(orders, now),
+	}
 }
 
 // buildChainRequests generates the chains of orders, for the current session and sequence.
@@ -129,11 +141,10 @@ func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protoc
 // releaseUnansweredOpen asks the gateway to release the chains of the Open in flight,
 // whose reply may come too late for this process. All payers must be closed.
 func (o *opener) releaseUnansweredOpen(now time.Time) {
-	// A reply that arrives after Resume must not start pairs with the released chains.
-	o.first.assign = nil
-	if o.unanswered != nil {
-		o.env.requests.startRequest(now, o.unanswered, new(protocol.Opened), func(Timing, *Error) {}).once = true
-		o.unanswered = nil
+	if o.release != nil {
+		// The reply is ignored, whatever its type.
+		o.env.requests.startRequest(now, o.release, new(protocol.Opened), func(Timing, *Error) {}).once = true
+		o.release = nil
 	}
 }
 
@@ -202,7 +213,7 @@ func (o *opener) chooseChainLength(payer *Payer, now time.Time) (length, idealLe
 }
 
 func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timing Timing, refusal *Error) {
-	o.openInFlight, o.unanswered = false, nil
+	o.openInFlight, o.release = false, nil
 	if refusal == nil && len(reply.Results) != len(orders) {
 		refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d chains", len(reply.Results), len(orders))
 	}

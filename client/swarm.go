@@ -20,8 +20,6 @@ const (
 // swarm is the exchange with the tracker and, through the gateway, with other viewers.
 type swarm struct {
 	env *environment
-	// observePeers sees each reply to a search before the application.
-	observePeers func([]Candidate)
 	// announce is the latest announcement, and published the one that the tracker has.
 	announce, published timedAnnounce
 	announceChanged     bool
@@ -139,7 +137,6 @@ func (s *swarm) findPeers(count int, now time.Time) {
 		if refusal != nil {
 			reply.Candidates = nil
 		}
-		s.observePeers(reply.Candidates)
 		queueCallback(s.env, s.env.config.Handlers.Peers, reply.Candidates)
 	})
 	search.attemptAt = s.env.pairing.postpone(now)

@@ -79,12 +79,16 @@ type ChainRequest struct {
 // Type implements Message.
 func (*Open) Type() Type { return TypeOpen }
 
-// Transcode implements Message.
-func (m *Open) Transcode(c *codec.Codec) {
+func (m *Open) transcodeHeader(c *codec.Codec) {
 	m.Session.Transcode(c)
 	c.Uint32(&m.Sequence)
 	c.Bool(&m.UseCash)
 	c.Bool(&m.Urgent)
+}
+
+// Transcode implements Message.
+func (m *Open) Transcode(c *codec.Codec) {
+	m.transcodeHeader(c)
 	for index := range codec.List(c, "chains", &m.Chains, MaxChainsPerOpen) {
 		chain := &m.Chains[index]
 		chain.Payee.Transcode(c)

@@ -56,8 +56,7 @@ const TypeReleaseOpen Type = 28
 // Open, sends each commitment to its payee in a SignalRelease, and answers with Opened.
 type ReleaseOpen struct {
 	Open Open
-	// Peers holds the address of the payee of each chain of Open. It is empty if Open is
-	// that of an OpenForPeers on this connection, whose payees only the gateway knows yet.
+	// Peers holds the address of the payee of each chain of Open.
 	Peers []PeerID
 }
 
@@ -67,7 +66,5 @@ func (*ReleaseOpen) Type() Type { return TypeReleaseOpen }
 // Transcode implements Message.
 func (m *ReleaseOpen) Transcode(c *codec.Codec) {
 	m.Open.Transcode(c)
-	for index := range codec.List(c, "peers", &m.Peers, MaxChainsPerOpen) {
-		c.Uint64((*uint64)(&m.Peers[index]))
-	}
+	TranscodePeerIDs(c, &m.Peers, MaxChainsPerOpen)
 }

@@ -71,7 +71,7 @@ func (l *accountLimits) admitLocked(r *request, clock time.Duration) (refusal *p
 	}
 	switch r.definition {
 	case nil:
-	case openDefinition:
+	case openDefinition, openAssignedDefinition:
 		if refusal = l.chains.check(&slot.chains, key, clock); refusal == nil {
 			l.chains.charge(&slot.chains, key, int(r.count), clock)
 		}

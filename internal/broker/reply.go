@@ -31,7 +31,7 @@ func (w *worker) buildReplies(proposals []*proposal) {
 func (w *worker) collectGrants(p *proposal) {
 	for index := range p.requests {
 		r := &p.requests[index]
-		if r.definition != openDefinition || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
+		if !r.opensChains() || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
 			continue
 		}
 		result := &p.results.Operations[r.operation]

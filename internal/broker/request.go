@@ -33,6 +33,8 @@ type request struct {
 	useCash  bool
 	session  payword.SessionID
 	sequence uint32
+	// decoded is the message, if its handler needs more of it than the proposal's slices hold.
+	decoded protocol.Message
 	// first and count select the request's items in one slice of the proposal.
 	first, count int32
 	// operation is an index into results.Operations, or noIndex.
@@ -70,8 +72,11 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypeOpen: {
 		name: "open", replyType: protocol.TypeOpened, needsTariff: true,
-		decode: decodeOpen, propose: proposeOpen, encodeReply: encodeOpened,
-		countUnpaid: func(*proposal, *request, *ledger.Result) int { return 0 }, // The limit on chains covers opens.
+		decode: decodeOpen, propose: proposeOpen, encodeReply: encodeOpened, countUnpaid: countNoUnpaidWrites,
+	},
+	wire.TypeOpenAssigned: {
+		name: "open", replyType: wire.TypeAssignedOpened, needsTariff: true,
+		decode: decodeOpenAssigned, propose: proposeOpenAssigned, encodeReply: encodeAssignedOpened, countUnpaid: countNoUnpaidWrites,
 	},
 	protocol.TypeRedeem: {
 		name: "redeem", replyType: protocol.TypeRedeemed,

@@ -19,12 +19,25 @@ func decodeOpen(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Erro
 	if failure := p.finishDecoding(r, c, &r.account); failure != nil {
 		return demand{}, failure
 	}
+	r.definition = openDefinition
+	return p.addChains(r, &open)
+}
+
+func (r *request) opensChains() bool {
+	return r.definition == openDefinition || r.definition == openAssignedDefinition
+}
+
+// countNoUnpaidWrites is the countUnpaid of opens, which the limit on chains covers.
+func countNoUnpaidWrites(*proposal, *request, *ledger.Result) int { return 0 }
+
+// addChains makes the chains of open the items of r.
+func (p *proposal) addChains(r *request, open *protocol.Open) (demand, *protocol.Error) {
 	if len(open.Chains) == 0 {
 		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "open has no chains")
 	}
-	r.definition, r.session, r.sequence, r.useCash = openDefinition, open.Session, open.Sequence, open.UseCash
+	r.session, r.sequence, r.useCash = open.Session, open.Sequence, open.UseCash
 	r.first, r.count = int32(len(p.chains)), int32(len(open.Chains))
-	p.chains = p.chains[:r.first+r.count]
+	p.chains = append(p.chains, open.Chains...)
 	if open.Urgent {
 		return urgentDemand, nil
 	}
@@ -37,8 +50,13 @@ func proposeOpen(p *proposal, r *request) {
 	})
 }
 
-// encodeOpened takes commitments in the order in which collectGrants listed them.
 func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
+	w.buildOpened(result).Transcode(c)
+	return nil
+}
+
+// buildOpened takes commitments in the order in which collectGrants listed them.
+func (w *worker) buildOpened(result *ledger.Result) *protocol.Opened {
 	work := w.findKeyWork(result.Tariff.KeyID)
 	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
 	for position := range result.Grants {
@@ -48,6 +66,5 @@ func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *
 		}
 		w.counts.chains[opened.Code]++
 	}
-	w.opened.Transcode(c)
-	return nil
+	return &w.opened
 }

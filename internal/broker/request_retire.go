@@ -66,19 +66,19 @@ func (t *retirementTable) permitsPayerFinal(terms *payword.Terms) bool {
 	return slices.ContainsFunc(t.current[terms.Payee.Account], permits) || slices.ContainsFunc(t.previous[terms.Payee.Account], permits)
 }
 
-// decodeRetireHandles records the retirement at once, so that it precedes the payers'
-// redemptions of the same proposal. It is answered as a read.
+// decodeRetireHandles treats the request as a read, which proves that this broker leads the shard.
 func decodeRetireHandles(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
-	var retirement protocol.RetireHandles
-	retirement.Transcode(c)
+	r.decoded = new(protocol.RetireHandles)
+	r.decoded.Transcode(c)
 	if failure := p.finishDecoding(r, c, &r.account); failure != nil {
 		return demand{}, failure
 	}
-	p.shard.retirements.addRetirement(r.account, retirement, time.Now())
 	p.addRead(r, nil)
 	return normalDemand, nil
 }
 
-func encodeHandlesRetired(*worker, *proposal, *request, *ledger.Result, *codec.Codec) *protocol.Error {
+// encodeHandlesRetired records the retirement, since nothing can refuse it any more.
+func encodeHandlesRetired(_ *worker, p *proposal, r *request, _ *ledger.Result, _ *codec.Codec) *protocol.Error {
+	p.shard.retirements.addRetirement(r.account, *r.decoded.(*protocol.RetireHandles), time.Now())
 	return nil
 }

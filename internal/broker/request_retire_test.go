@@ -34,3 +34,15 @@ func TestRetirementTableIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedRetirementHasNoEffect(t *testing.T) {
+	terms := payword.Terms{Payee: payword.Handle{Nonce: payword.Nonce{1}}}
+	requests := encodeRequests(&protocol.RetireHandles{Nonces: []payword.Nonce{terms.Payee.Nonce}})
+	// Without a queue delay the request passes decoding, and its proposal may still be refused as a whole.
+	for _, queueDelay := range []time.Duration{0, time.Minute} {
+		p := decodeBatch(newOfflineBroker(), testutil.Must(parseBatch(new(connection), requests)), queueDelay)
+		testutil.RequireEqual(t, "refused", p.requests[0].failure != nil, queueDelay > 0)
+		terms.Payee.Account = p.requests[0].account
+		testutil.RequireEqual(t, "permission", p.shard.retirements.permitsPayerFinal(&terms), false)
+	}
+}

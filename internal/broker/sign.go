@@ -30,6 +30,9 @@ func (k *keyWork) signGrants(grants []grantLocation, commitments []payword.Commi
 		p := location.proposal
 		r := &p.requests[location.requestIndex]
 		result, chain := &p.results.Operations[r.operation], &p.chains[r.first+location.position]
+		if result.Assignment != nil {
+			chain.Payee = result.Assignment.Payees[location.position]
+		}
 		grant := &result.Grants[location.position]
 		k.saltSources[index] = payword.SaltSource{Session: r.session, Sequence: r.sequence, Position: uint8(location.position)}
 		commitments[index].Anchor = payword.Anchor{Token: chain.Root}

@@ -163,7 +163,7 @@ func (h *hub) chargeInput(v *viewer, cost int) bool {
 // chargeMessage charges sender for a request of any type, over WebSocket or HTTP.
 func (h *hub) chargeMessage(sender *account, message protocol.RawMessage) *protocol.Error {
 	switch {
-	case isLedgerRequest(message), message.Type() == protocol.TypeOpenForPeers:
+	case isLedgerRequest(message):
 		return h.charge(sender, ledgerResource, 1+len(message)/bytesPerLedgerToken)
 	case message.Type() == protocol.TypeHello, message.Type() == protocol.TypeIssueTicket:
 		return h.charge(sender, swarmResource, signatureCost)

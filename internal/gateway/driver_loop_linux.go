@@ -158,7 +158,7 @@ func (d *loopDriver) runLoop() {
 		d.hub.lock()
 		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
 		closed := d.hub.closed
-		state := pacing.PollState{HoldsRequests: backlog.Held, ExpectsOpen: d.hub.now < d.hub.openExpectedUntil, LongestWait: backlog.LongestWait}
+		state := pacing.PollState{HoldsRequests: backlog.Held, LongestWait: backlog.LongestWait}
 		d.blocked = idle && !closed
 		d.hub.flushOutput()
 		d.hub.unlock()

@@ -67,8 +67,7 @@ type hub struct {
 	deliveries savings.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
 	releasedOpens map[requestKey][]protocol.PeerID
-	// openExpectedUntil is openWaitTime after the last first search that had candidates but no payee.
-	openExpectedUntil time.Duration
+	joins         joinTable
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.
@@ -89,6 +88,7 @@ func newHub(options hubOptions) *hub {
 		viewers:       viewerTable{route: drawRoute()},
 		instance:      rand.Uint64(),
 		releasedOpens: make(map[requestKey][]protocol.PeerID),
+		joins:         joinTable{byRequestID: make(map[uint32]*join)},
 	}
 }
 
@@ -244,6 +244,10 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 			h.viewers.prefetchViewer(protocol.PeerID(reply.Tag))
 		}
 		for _, reply := range replies {
+			if reply.Tag == gatewayTag {
+				h.handleJoinOpened(reply.Message)
+				continue
+			}
 			if len(h.releasedOpens) > 0 {
 				h.releaseOpened(protocol.PeerID(reply.Tag), reply.Message)
 			}

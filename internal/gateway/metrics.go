@@ -31,7 +31,7 @@ var (
 		protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
-		protocol.TypeReleaseOpen: "release_open",
+		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join",
 	}
 )
 

@@ -16,6 +16,9 @@ import (
 // release was on its way to it.
 const cancellationDelay = 3 * time.Second
 
+// gatewayTag is the router's tag of a request that the gateway makes for an account.
+const gatewayTag = 0
+
 // requestKey identifies a request at the brokers, also after its viewer has left.
 type requestKey struct {
 	peer      protocol.PeerID
@@ -28,8 +31,8 @@ func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protoco
 	if refusal := message.Decode(&request); refusal != nil {
 		return refusal
 	}
-	if len(request.Peers) == 0 && !v.releaseFirstOpen(&request) {
-		return newNoPayeeError()
+	if len(request.Peers) == 0 {
+		return protocol.Errorf(protocol.CodeNotFound, "the request names no peer for its %d chains", len(request.Open.Chains))
 	}
 	open := protocol.AppendMessage(nil, message.RequestID(), &request.Open)
 	refusal := h.chargeMessage(v.account, open)
@@ -51,10 +54,14 @@ func (h *hub) releaseOpened(payer protocol.PeerID, reply protocol.RawMessage) {
 	payees, found := h.releasedOpens[key]
 	delete(h.releasedOpens, key)
 	var opened protocol.Opened
-	if !found || reply.Decode(&opened) != nil {
-		return
+	if found && reply.Decode(&opened) == nil {
+		h.releaseCommitments(payer, payees, opened.Results)
 	}
-	for index, result := range opened.Results[:min(len(opened.Results), len(payees))] {
+}
+
+// releaseCommitments sends the commitment of each result to the payee with the same index.
+func (h *hub) releaseCommitments(payer protocol.PeerID, payees []protocol.PeerID, results []protocol.OpenResult) {
+	for index, result := range results[:min(len(results), len(payees))] {
 		if result.Code != protocol.CodeOK {
 			continue
 		}
@@ -82,15 +89,24 @@ func (h *hub) scheduleCancellation(commitment *payword.Commitment) {
 	if terms.Chain.PayeeShard >= h.shardCount {
 		return
 	}
-	redeem := protocol.AppendMessage(nil, 1, &protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
+	redeem := protocol.AppendMessage(nil, 0, &protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token, Final: true},
 	}})
 	time.AfterFunc(cancellationDelay, func() {
 		h.update(func() {
-			if !h.closed {
-				// No viewer has this tag. After a refusal, the escrow waits for the seal.
-				_ = h.submitRequest(terms.Chain.PayeeShard, terms.Payer, redeem, 0)
-			}
+			// After a refusal, the escrow waits for the seal.
+			_ = h.submitForAccount(terms.Payer, terms.Chain.PayeeShard, redeem)
 		})
 	})
+}
+
+// submitForAccount sends a ledger request with gatewayTag, and charges account for it.
+func (h *hub) submitForAccount(account payword.AccountID, shard uint16, message protocol.RawMessage) *protocol.Error {
+	if h.closed {
+		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is stopping")
+	}
+	if refusal := h.chargeMessage(h.accounts.findAccount(account), message); refusal != nil {
+		return refusal
+	}
+	return h.submitRequest(shard, account, message, gatewayTag)
 }

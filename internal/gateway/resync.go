@@ -64,25 +64,16 @@ func (h *hub) resyncViewers(epoch uint32, peers []protocol.PeerID, stepSize int)
 	}
 }
 
-// repeatSearch sends a FindPeers that v has had no reply to again, with its held open.
-func (h *hub) repeatSearch(v *viewer, search trackerRequest) {
-	message := protocol.AppendMessage(nil, search.requestID, &protocol.FindPeers{Count: search.candidateCount})
-	if refusal := h.forwardSearch(v, message, search, true); refusal != nil {
-		h.sendRefusal(v, search.requestID, refusal)
-		h.submitHeldOpen(v, search.open, nil)
-	}
-}
-
 // postponeFirstSearch reports whether reply gives a joiner no payee while its title is still
 // moving to tracker. It then repeats the search after the next step, whereas the viewer
-// would do so only after a second.
+// would do so only seconds later.
 func (h *hub) postponeFirstSearch(v *viewer, tracker *trackerLink, search trackerRequest, reply protocol.RawMessage) bool {
 	change := h.lastTrackerChange
-	if search.open == nil || h.now >= change.searchableAt {
+	if search.join == nil || h.now >= change.searchableAt {
 		return false
 	}
 	var peers protocol.Peers
-	if reply.Decode(&peers) != nil || slices.ContainsFunc(peers.Candidates, func(candidate protocol.Candidate) bool { return candidate.HoldsNext }) {
+	if reply.Decode(&peers) != nil || slices.ContainsFunc(peers.Candidates, holdsNext) {
 		return false
 	}
 	if title := []byte(v.membership.announce.Title); computeTrackerScore(title, change.brokerID) < computeTrackerScore(title, tracker.BrokerID()) {
@@ -94,7 +85,7 @@ func (h *hub) postponeFirstSearch(v *viewer, tracker *trackerLink, search tracke
 		h.update(func() {
 			if v := h.viewers.findViewer(search.peer); v != nil {
 				v.pendingCount--
-				h.repeatSearch(v, search)
+				h.sendSearch(v, search)
 			}
 		})
 	})

@@ -17,8 +17,8 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleAnnounce(v, message)
 	case protocol.TypeFindPeers:
 		return h.handleFindPeers(v, message)
-	case protocol.TypeOpenForPeers:
-		return h.handleOpenForPeers(v, message)
+	case protocol.TypeJoin:
+		return h.handleJoin(v, message)
 	case protocol.TypeIssueTicket:
 		return h.handleIssueTicket(v, message)
 	case protocol.TypeFindSeedRange:
@@ -113,20 +113,23 @@ func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.
 	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
 		return refusal
 	}
-	urgent := !v.hasSearched
-	v.hasSearched = true
-	return h.forwardSearch(v, message, trackerRequest{peer: v.peer, requestID: message.RequestID(), candidateCount: request.Count}, urgent)
+	h.sendSearch(v, trackerRequest{peer: v.peer, requestID: message.RequestID(), candidateCount: request.Count})
+	return nil
 }
 
-// forwardSearch passes message, the FindPeers of search, to the tracker of v's title.
-func (h *hub) forwardSearch(v *viewer, message protocol.RawMessage, search trackerRequest, urgent bool) *protocol.Error {
+// sendSearch passes search to the tracker of v's title, or else refuses it.
+func (h *hub) sendSearch(v *viewer, search trackerRequest) {
 	h.syncMember(v)
 	tracker := v.membership.tracker
-	refusal := h.forwardTrackerRequest(v, tracker, message, urgent)
-	if refusal == nil {
+	message := protocol.AppendMessage(nil, search.requestID, &protocol.FindPeers{Count: search.candidateCount})
+	switch refusal := h.forwardTrackerRequest(v, tracker, message, search.join != nil); {
+	case refusal == nil:
 		tracker.requests[len(tracker.requests)-1] = search
+	case search.join != nil:
+		h.failJoin(search.join, refusal)
+	default:
+		h.sendRefusal(v, search.requestID, refusal)
 	}
-	return refusal
 }
 
 func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {

@@ -45,9 +45,6 @@ func (h *hub) sweepViewers() (viewerCount int) {
 
 func (h *hub) checkViewer(v *viewer) {
 	v.signals.removeExpired(h.now)
-	if v.firstOpen != nil && h.now-v.firstOpen.receivedAt >= firstOpenRetention {
-		v.firstOpen = nil
-	}
 	silence := h.now - v.lastReceivedAt
 	switch {
 	case v.account == nil:

@@ -27,8 +27,8 @@ type trackerRequest struct {
 	requestID uint32
 	// candidateCount is protocol.FindPeers.Count.
 	candidateCount uint8
-	// open is nil unless an OpenForPeers has followed the request.
-	open *heldOpen
+	// join is nil unless the request is the search of a Join.
+	join *join
 	// seed is nil unless the request is a FindSeedRange.
 	seed *seedSearch
 }
@@ -102,7 +102,7 @@ func (h *hub) RemoveTracker(tracker router.Tracker) {
 			case request.seed != nil:
 				h.sendRefusal(v, request.requestID, newNoTrackerError())
 			default:
-				h.repeatSearch(v, request)
+				h.sendSearch(v, request)
 			}
 		}
 	})
@@ -208,10 +208,12 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 	case len(link.requests) == 0 || link.requests[0].peer != peer || link.requests[0].requestID != message.RequestID():
 		// The request was refused or repeated while the tracker was unavailable.
 	default:
-		if v, request := h.completeRequest(link); v != nil && !h.continueSeedSearch(v, request.seed, message) && !h.postponeFirstSearch(v, link, request, message) {
+		switch v, request := h.completeRequest(link); {
+		case v == nil || h.continueSeedSearch(v, request.seed, message) || h.postponeFirstSearch(v, link, request, message):
+		case request.join != nil:
+			h.handleJoinCandidates(request.join, message)
+		default:
 			h.deliverTrackerReply(v, message)
-			h.submitHeldOpen(v, request.open, message)
-			// The reply to a joiner's search waits for that to its Open, which its offers need anyway.
 			h.writeCompleteOutput(v)
 		}
 	}
@@ -242,6 +244,6 @@ func (h *hub) awaitsFirstSearch() bool {
 	h.lock()
 	defer h.unlock()
 	return slices.ContainsFunc(h.trackers, func(link *trackerLink) bool {
-		return slices.ContainsFunc(link.requests, func(request trackerRequest) bool { return request.open != nil })
+		return slices.ContainsFunc(link.requests, func(request trackerRequest) bool { return request.join != nil })
 	})
 }

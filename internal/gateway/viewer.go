@@ -51,9 +51,7 @@ type viewer struct {
 	anonymousCost int32
 	// pendingCount is the number of requests that brokers and trackers have not answered.
 	pendingCount uint8
-	// hasSearched is false until the first FindPeers, which a joiner waits for.
-	hasSearched bool
-	closed      bool
+	closed       bool
 	// dirty is true while the viewer is in hub.dirtyViewers.
 	dirty bool
 	// held is true if a flush has skipped output.
@@ -73,8 +71,6 @@ type viewer struct {
 	earlyLogin *loginResult
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
-	// firstOpen is the last OpenForPeers, for at least firstOpenRetention, or nil.
-	firstOpen *heldOpen
 }
 
 // awaitsReplies reports whether more output is expected soon.

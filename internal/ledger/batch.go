@@ -139,11 +139,7 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 		chain.Payee.Transcode(&c)
 		c.Array(chain.Root[:])
 		c.Uint16(&chain.Length)
-		open.Chains = append(open.Chains, op.Chain{
-			PayeeShard:  chain.Payee.Account.Shard(b.shardCount),
-			PayeeBucket: chain.Payee.Account[len(payer)-1] % payeeBucketCount,
-			Length:      chain.Length,
-		})
+		open.Chains = append(open.Chains, buildChain(chain.Payee.Account, chain.Length, b.shardCount))
 	}
 	if len(request.Chains) == 1 {
 		b.scratch = c.Buffer()
@@ -152,6 +148,10 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 		open.Digest = b.finishDigest(&c)
 	}
 	b.Append(open)
+}
+
+func buildChain(payee payword.AccountID, length, shardCount uint16) op.Chain {
+	return op.Chain{PayeeShard: payee.Shard(shardCount), PayeeBucket: payee[len(payee)-1] % payeeBucketCount, Length: length}
 }
 
 // Redeem appends the op.Redeem for redemptions. The caller must have verified each

@@ -39,20 +39,30 @@ func (s *Shard) openChains(open *op.Open, result *Result) protocol.Code {
 	if len(open.Chains) == 0 || len(open.Chains) > protocol.MaxChainsPerOpen {
 		return protocol.CodeInvalidArgument
 	}
-	if open.Sequence == 1 {
-		s.ensureClientSession(&open.RequestIdentity)
+	session, row, code := s.beginOpen(&open.RequestIdentity, result)
+	if code == protocol.CodeOK {
+		s.grantChains(session, row, open.Chains, open.UseCash, result)
 	}
-	session, row, code := s.beginRequest(&open.RequestIdentity, result)
-	if code != protocol.CodeOK {
-		return code
+	return code
+}
+
+// beginOpen is beginRequest for a request that may start its session.
+func (s *Shard) beginOpen(request *op.RequestIdentity, result *Result) (*session, *accountRow, protocol.Code) {
+	if request.Sequence == 1 {
+		s.ensureClientSession(request)
 	}
-	result.Grants = extendArena(&s.results.grants, len(open.Chains))
+	return s.beginRequest(request, result)
+}
+
+// grantChains opens chains or, for a retry, repeats their recorded outcomes.
+func (s *Shard) grantChains(session *session, row *accountRow, chains []op.Chain, useCash bool, result *Result) {
+	result.Grants = extendArena(&s.results.grants, len(chains))
 	for index := range result.Grants {
-		grant, request := &result.Grants[index], &open.Chains[index]
+		grant, request := &result.Grants[index], &chains[index]
 		if result.Duplicate {
 			grant.unpack(session.outcomes[index])
 		} else {
-			grant.Code = s.escrowChain(session, row, request, open.UseCash, grant)
+			grant.Code = s.escrowChain(session, row, request, useCash, grant)
 			session.outcomes[index] = grant.pack()
 		}
 		if grant.Code == protocol.CodeOK {
@@ -60,7 +70,6 @@ func (s *Shard) openChains(open *op.Open, result *Result) protocol.Code {
 		}
 	}
 	s.copyBalance(&result.Balance, &row.value)
-	return protocol.CodeOK
 }
 
 // pack returns a refusal as its negated code, and a granted chain as 48 bits of

@@ -22,6 +22,8 @@ type Result struct {
 	Balance protocol.Balance
 	Grants  []Grant
 	Credits []Credit
+	// Assignment is that of the first attempt.
+	Assignment *Assignment
 	// Amount is in micro-credits.
 	Amount int64
 	// ExpiresAt is the end of the quality entitlement, in Unix seconds.

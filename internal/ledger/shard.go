@@ -120,6 +120,9 @@ type state struct {
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	sessionIndex  sessionIndex
+	assignments   table[assignmentRow]
+	// assignmentCursor is the next assignment row to examine for reuse.
+	assignmentCursor uint32
 	// counterparts is indexed by shard, and includes this one.
 	counterparts []counterpart
 }

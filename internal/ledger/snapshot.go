@@ -33,6 +33,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
 	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
+	snapshot.assignments = s.assignments.clone()
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

@@ -65,6 +65,9 @@ func (s *state) Transcode(c *codec.Codec) {
 			c.String("operator", &s.operators[index], math.MaxInt32)
 		}
 	}
+	if s.version >= op.Version3 {
+		c.Uint32(&s.assignmentCursor)
+	}
 }
 
 func (p *counterpart) transcode(c *codec.Codec) {
@@ -116,6 +119,9 @@ func (s *state) listSections() []section {
 	sections := []section{&s.accounts.table, &s.extensions, &s.names, &s.billCredits, &s.deposits.current.table, &s.claims.current.table, &s.sessions}
 	if s.version >= op.Version2 {
 		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table, &s.deposits.previous.table, &s.claims.previous.table)
+	}
+	if s.version >= op.Version3 {
+		sections = append(sections, &s.assignments)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -332,6 +338,11 @@ func (s *state) checkStructure() error {
 	for index := range s.billCredits.rowCount {
 		if row := s.billCredits.readRow(index); row.extensionIndex >= s.extensions.rowCount {
 			return fmt.Errorf("bill credit %d refers to extension %d of %d", index, row.extensionIndex, s.extensions.rowCount)
+		}
+	}
+	for index := range s.assignments.rowCount {
+		if row := s.assignments.readRow(index); row.sessionIndex >= s.sessions.rowCount || int(row.chainCount) > len(row.Payees) {
+			return fmt.Errorf("assignment %d has %d chains, and refers to session %d of %d", index, row.chainCount, row.sessionIndex, s.sessions.rowCount)
 		}
 	}
 	var requiredCount uint64

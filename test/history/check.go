@@ -92,6 +92,8 @@ func (c *checker) permitsRefusal(o *Operation, code protocol.Code) bool {
 	switch code {
 	case protocol.CodeAlreadyPurchased:
 		return o.Quote != nil // checkPurchase checks the cause.
+	case protocol.CodeNotFound:
+		return o.JoinPayee != nil // A tracker that failed has lost the uploader.
 	case protocol.CodeUnknownSession:
 		return o.startsNamedSession() && c.countPossibleSessions(o.Account, o.findDefiniteAttempt().Return) >= maxSessionCount
 	default:

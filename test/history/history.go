@@ -92,6 +92,8 @@ type Operation struct {
 	Retire  *protocol.RetireHandles `json:",omitempty"`
 	// Quote makes a spend a purchase from that state.
 	Quote *protocol.EntitlementState `json:",omitempty"`
+	// JoinPayee, if not nil, sends an open of one chain to that account as a protocol.Join.
+	JoinPayee *int `json:",omitempty"`
 	// IsReleased sends an open as a protocol.ReleaseOpen, if the endpoint is a WebSocket.
 	IsReleased bool `json:",omitempty"`
 	// IsProbe marks an invalid request that is sent once, so its outcome may stay unknown.

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/coder/websocket"
@@ -12,8 +11,9 @@ import (
 
 const joinSuffix = "/join"
 
-// joinEndpoint sends an open of one chain as a protocol.OpenForPeers. The payee is the only
+// joinEndpoint sends an open of one chain as a protocol.Join. The payee is the only
 // uploader of a new title, so the open that the gateway submits is known even if no reply arrives.
+// After an acknowledgement the uploader has another handle, which the ledger must ignore.
 type joinEndpoint struct {
 	payerGateway, payeeGateway *socketEndpoint
 	payee                      *login
@@ -30,21 +30,23 @@ func (e *joinEndpoint) send(ctx context.Context, sender *login, o *Operation, at
 	viewer := protocol.Announce{Title: fmt.Sprint("title-", o.ID), Transports: 1}
 	uploader := viewer
 	uploader.HeldAhead, uploader.SpareKbps, uploader.Nonce = 100, 10_000, chain.Payee.Nonce
+	if o.isAcknowledged() {
+		uploader.Nonce[0]++
+	}
 	// The reply to the search shows that the tracker has the announcement.
 	if err := e.payeeGateway.exchangeOnNewSocket(ctx, e.payee, new(protocol.Peers), &uploader, &protocol.FindPeers{Count: 1}); err != nil {
 		return protocol.Errorf(protocol.CodeUnavailable, "the open was not sent: %v", err)
 	}
 	// The gateway drops the second chain, for which there is no uploader.
-	request, unassigned := &protocol.OpenForPeers{Open: *o.Open}, protocol.ChainRequest{Root: chain.Root, Length: chain.Length}
-	request.Chains = []protocol.ChainRequest{unassigned, unassigned}
-	exchange := buildExchange(o)
-	err := e.payerGateway.exchangeOnNewSocket(ctx, sender, exchange.reply, &viewer, &protocol.FindPeers{Count: 4}, request)
-	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Reason == protocol.CodeNotFound {
-		return protocol.Errorf(protocol.CodeUnavailable, "the tracker has lost the uploader: %v", err)
-	}
-	if err != nil {
+	request, joined := &protocol.Join{CandidateCount: 1, Open: *o.Open}, new(protocol.Joined)
+	request.Open.Chains = []protocol.ChainRequest{chain, chain}
+	if err := e.payerGateway.exchangeOnNewSocket(ctx, sender, joined, &viewer, request); err != nil {
 		return err
 	}
+	if len(joined.Payees) == 0 {
+		joined.Opened.Results = append(joined.Opened.Results, protocol.OpenResult{Code: protocol.CodeNotFound})
+	}
+	exchange := exchange{reply: &joined.Opened}
 	return exchange.storeReply(o, attempt)
 }
 

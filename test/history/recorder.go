@@ -191,7 +191,11 @@ func (r *recorder) sendUntilDefinite(ctx context.Context, random *rand.Rand, o *
 		if drawPercent(random, 10) {
 			timeout = drawDuration(random, 0, 40*time.Millisecond)
 		}
-		attempt := r.sendOnce(ctx, o, drawElement(random, endpoints), timeout)
+		target := drawElement(random, endpoints)
+		if o.JoinPayee != nil {
+			target = &joinEndpoint{drawElement(random, r.sockets).(*socketEndpoint), drawElement(random, r.sockets).(*socketEndpoint), r.logins[*o.JoinPayee]}
+		}
+		attempt := r.sendOnce(ctx, o, target, timeout)
 		if attempt.isDefinite() {
 			return attempt
 		}

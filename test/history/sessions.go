@@ -22,17 +22,16 @@ func (d *device) drawSequence() (payword.SessionID, uint32) {
 	return d.namedSession, d.namedSequence
 }
 
-// sendOpen sends open to payee as an Open, a ReleaseOpen or an OpenForPeers.
+// sendOpen sends open to payee as an Open, a ReleaseOpen or a Join.
 func (d *device) sendOpen(ctx context.Context, open *protocol.Open, payee int) *Operation {
 	isMixed, isNamed := d.isMixed.Load(), open.Session.IsClientSession()
 	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open, IsReleased: !isMixed && drawPercent(d.random, 15)})
-	isAnswered := false
 	if o.startsNamedSession() && !isMixed && len(open.Chains) == 1 {
-		target := &joinEndpoint{drawElement(d.random, d.sockets).(*socketEndpoint), drawElement(d.random, d.sockets).(*socketEndpoint), d.logins[payee]}
-		isAnswered = d.sendOnce(ctx, o, target, probeTimeout).isDefinite()
+		// A gateway releases the chain of a join whose connection ends before the reply.
+		o.JoinPayee, o.IsReleased = &payee, true
 	}
-	if !isAnswered || drawPercent(d.random, 50) {
-		d.sendWrite(ctx, o)
+	if d.sendWrite(ctx, o); o.JoinPayee != nil && o.isAcknowledged() {
+		d.sendUntilDefinite(ctx, d.random, o, 0)
 	}
 	switch {
 	case !isNamed:

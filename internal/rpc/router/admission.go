@@ -51,8 +51,8 @@ func (a *admissionLimit) admits(message protocol.RawMessage) bool {
 func isUrgent(message protocol.RawMessage) bool {
 	// protocol.Open.Urgent follows the session, the sequence and UseCash.
 	const urgentOffset = 17
-	body := message.Body()
-	return message.Type() == protocol.TypeStartSession || message.Type() == protocol.TypeOpen && len(body) > urgentOffset && body[urgentOffset] != 0
+	body, isOpen := message.Body(), message.Type() == protocol.TypeOpen || message.Type() == wire.TypeOpenAssigned
+	return message.Type() == protocol.TypeStartSession || isOpen && len(body) > urgentOffset && body[urgentOffset] != 0
 }
 
 // recordOutcome adjusts the limit when b, which queuedBytes still includes, has been

@@ -145,9 +145,7 @@ type trackerSearch struct {
 	// lackedAt is when a slot last lacked a candidate.
 	lackedAt    time.Time
 	isSearching bool
-	// chainCount is that of the pending search.
-	chainCount int
-	refreshAt  time.Time
+	refreshAt   time.Time
 	// isPairDue is set from a refresh until one of its candidates has had an offer.
 	isPairDue bool
 }
@@ -179,7 +177,6 @@ func (t *trackerSearch) search(service Service, chainCount int, now time.Time) {
 		service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
 		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, minSearchInterval)
-		t.chainCount = chainCount
 		service.FindAndFundPeers(trackerCandidateCount, chainCount)
 	}
 }
@@ -196,12 +193,9 @@ func (t *trackerSearch) refreshIfDue(service Service, now time.Time) {
 func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, now time.Time) {
 	list := candidateList{make([]Candidate, len(candidates)), now}
 	for index, candidate := range candidates {
-		if list.candidates[index].Candidate = candidate; candidate.HoldsNext && p.tracker.chainCount > 0 {
-			list.candidates[index].isPrefunded = true
-			p.tracker.chainCount--
-		}
+		list.candidates[index] = Candidate{Candidate: candidate, isPrefunded: p.service.IsFunded(candidate)}
 	}
-	p.tracker.candidates, p.tracker.isSearching, p.tracker.chainCount = list, false, 0
+	p.tracker.candidates, p.tracker.isSearching = list, false
 }
 
 // ResetSearch allows a search at once, as after a new connection to a gateway.

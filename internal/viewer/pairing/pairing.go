@@ -59,6 +59,7 @@ type Host interface {
 type Service interface {
 	FindAndFundPeers(count, chainCount int)
 	FindPeersLater(count int)
+	IsFunded(candidate client.Candidate) bool
 	Offer(candidate client.Candidate, payload []byte, nextCandidateCount int, notify func()) (*client.Payer, error)
 	SendSignal(peer client.PeerID, kind client.SignalKind, payload []byte) error
 	NewStandbyPayer(candidate client.Candidate, notify func()) *client.Payer

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// adoptionTimeout is how long a chain of FindAndFundPeers waits for its Offer.
+const adoptionTimeout = 10 * time.Second
+
+// joinState is the state of FindAndFundPeers.
+type joinState struct {
+	// dueAt is the time of the call until its Join is queued, and isPending is set until the outcome.
+	dueAt                      time.Time
+	isPending                  bool
+	candidateCount, chainCount int
+	// unadopted holds the payers for which no Offer has come. The first frame after abandonAt releases them.
+	unadopted []*Payer
+	abandonAt time.Time
+}
+
+// FindAndFundPeers is FindPeers, and also opens a chain for each of the best chainCount (at
+// most 4) candidates, one round trip sooner than Offer could. An Offer to such a candidate
+// within 10 s takes its chain over, and the other chains are released.
+func (c *Client) FindAndFundPeers(count, chainCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if join := &c.opener.join; count <= 0 || chainCount <= 0 {
+		c.swarm.findPeers(count, now)
+	} else if !join.isPending {
+		join.dueAt, join.isPending = c.pairing.postpone(now), true
+		join.candidateCount, join.chainCount = min(count, protocol.MaxPeersPerReply), min(chainCount, protocol.MaxChainsPerJoin)
+	}
+	c.schedule(now)
+}
+
+// IsFunded reports whether FindAndFundPeers has opened a chain that an Offer to candidate would take over.
+func (c *Client) IsFunded(candidate Candidate) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.opener.join.findUnadopted(candidate) >= 0
+}
+
+// startJoin queues the Join that is due. The session must have no request in flight.
+func (o *opener) startJoin(now time.Time) {
+	orders := make([]chainOrder, o.join.chainCount)
+	for index := range orders {
+		orders[index].dueAt = o.join.dueAt
+	}
+	if o.join.dueAt = (time.Time{}); o.env.closing {
+		o.join.isPending = false
+		return
+	}
+	request, reply := &protocol.Join{CandidateCount: uint8(o.join.candidateCount), Open: o.beginOpen(orders, now)}, new(protocol.Joined)
+	o.release = &protocol.Join{Release: true, Open: request.Open}
+	o.env.requests.startRequest(now, request, reply, func(timing Timing, refusal *Error) { o.completeJoin(orders, reply, timing, refusal) })
+}
+
+func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timing Timing, refusal *Error) {
+	now, isUsable := timing.DoneAt, o.release != nil && !reply.Recovered
+	if o.join.isPending = false; refusal != nil || len(reply.Payees) > len(orders) || len(reply.Payees) != len(reply.Opened.Results) {
+		// The session has ended, or the service is being upgraded. Each Offer then opens its own chain.
+		o.openInFlight, o.release = false, nil
+		o.session, o.sequence = payword.NewClientSession(), 0
+		o.swarm.findPeers(o.join.candidateCount, now)
+		return
+	}
+	orders = orders[:len(reply.Payees)]
+	for index, result := range reply.Opened.Results {
+		order := &orders[index]
+		order.payee = result.Commitment.Terms.Payee
+		order.payer = o.newPayer(Candidate{Peer: reply.Payees[index], Handle: order.payee}, nil)
+		if isUsable && result.Code == CodeOK {
+			o.join.unadopted, o.join.abandonAt = append(o.join.unadopted, order.payer), now.Add(adoptionTimeout)
+		} else {
+			order.payer.close(now, false)
+		}
+	}
+	o.completeOpen(orders, &reply.Opened, timing, nil)
+	queueCallback(o.env, o.env.config.Handlers.Peers, reply.Peers.Candidates)
+}
+
+func (j *joinState) findUnadopted(candidate Candidate) int {
+	return slices.IndexFunc(j.unadopted, func(payer *Payer) bool { return payer.payee == candidate.Handle && !payer.closed })
+}
+
+// adoptPayer returns the payer that FindAndFundPeers has started for candidate, or nil.
+func (o *opener) adoptPayer(candidate Candidate, notify func()) *Payer {
+	index := o.join.findUnadopted(candidate)
+	if index < 0 {
+		return nil
+	}
+	payer := o.join.unadopted[index]
+	o.join.unadopted, payer.notify = slices.Delete(o.join.unadopted, index, index+1), notify
+	payer.setRefusal(payer.refusal) // The outcome has preceded notify.
+	return payer
+}
+
+func (o *opener) releaseUnadopted(now time.Time) {
+	if isDue(o.join.abandonAt, now) {
+		for _, payer := range o.join.unadopted {
+			payer.close(now, false)
+		}
+		o.join.unadopted = nil
+	}
+}

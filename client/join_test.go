@@ -1,0 +1,125 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// applyJoin funds the candidates that hold the next chunk. It treats every repeat as one from another connection.
+func (c *fakeConn) applyJoin(join *protocol.Join) Message {
+	s, open, isFirst := c.service, &join.Open, false
+	reply := s.applyOnce(open.Session, open.Sequence, protocol.AppendMessage(nil, 0, open), func() Message {
+		isFirst = true
+		joined := &protocol.Joined{Peers: protocol.Peers{Candidates: s.candidates}}
+		for _, candidate := range s.candidates {
+			if candidate.HoldsNext && len(joined.Payees) < len(open.Chains) {
+				open.Chains[len(joined.Payees)].Payee, joined.Payees = candidate.Handle, append(joined.Payees, candidate.Peer)
+			}
+		}
+		open.Chains = open.Chains[:len(joined.Payees)]
+		joined.Opened = *s.applyOpen(c.account, open).(*protocol.Opened)
+		return joined
+	})
+	if joined, isJoined := reply.(*protocol.Joined); isJoined {
+		joined.Recovered = !isFirst
+	}
+	return reply
+}
+
+// startJoiner has the tracker list a filler and then two holders, and asks to fund three.
+func (f *fixture) startJoiner() (joiner *Client, holders []Candidate) {
+	for _, name := range []string{"filler", "first", "second"} {
+		candidate := f.buildCandidate(f.startClient(name))
+		candidate.HoldsNext = name != "filler"
+		f.update(func() { f.candidates = append(f.candidates, candidate) })
+	}
+	joiner = f.startClient("joiner")
+	f.takeFrames("joiner")
+	testutil.RequireNoError(f.t, joiner.Announce(Announce{Title: "title"}))
+	joiner.FindAndFundPeers(12, 3)
+	return joiner, f.candidates[1:]
+}
+
+func TestSearchFundsTheFirstHoldersAndReleasesThoseWithoutAnOffer(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		joiner, holders := f.startJoiner()
+		completeExchange()
+		testutil.RequireEqual(t, "escrow", f.readBalance("joiner").Escrow, 2*256*testPrice)
+		notifyCount := 0
+		payer := testutil.Must(joiner.Offer(holders[1], nil, 0, func() { notifyCount++ }))
+		completeExchange()
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeAnnounce, protocol.TypeJoin}, []protocol.Type{protocol.TypeSignal})
+		testutil.RequireEqual(t, "notifications", notifyCount, 1)
+		testutil.RequireEqual(t, "payee", payer.TakeCommitments()[0].Terms.Payee, holders[1].Handle)
+		advanceTime(ExchangeInterval + 2*time.Minute)
+		testutil.RequireEqual(t, "escrow after the release", f.readBalance("joiner").Escrow, 256*testPrice)
+	})
+}
+
+func TestJoinWithALostReplyIsRepeatedAndReleased(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.interceptNext(1, protocol.TypeJoin, nil, true)
+		joiner, holders := f.startJoiner()
+		completeExchange()
+		testutil.RequireEqual(t, "escrow", f.readBalance("joiner").Escrow, 2*256*testPrice)
+		joiner.Disconnect(time.Second)
+		advanceTime(2 * time.Second)
+		testutil.RequireEqual(t, "funded", joiner.IsFunded(holders[0]), false)
+		advanceTime(ExchangeInterval + time.Minute)
+		testutil.RequireEqual(t, "escrow after the release", f.readBalance("joiner").Escrow, 0)
+	})
+}
+
+func TestSeekIsFundedWithItsSearch(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		joiner, holders := f.startJoiner()
+		completeExchange()
+		testutil.Must(joiner.Offer(holders[0], nil, 0, nil))
+		completeExchange()
+		testutil.RequireEqual(t, "funded after the offer", joiner.IsFunded(holders[0]), false)
+		f.takeFrames("joiner")
+		joiner.FindAndFundPeers(12, 3)
+		completeExchange()
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeJoin})
+		testutil.RequireEqual(t, "funded", joiner.IsFunded(holders[0]), true)
+	})
+}
+
+func TestRefusedJoinBecomesASearch(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.interceptNext(1, protocol.TypeJoin, protocol.NewError(protocol.CodeUnsupportedVersion), false)
+		joiner, holders := f.startJoiner()
+		completeExchange()
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeAnnounce, protocol.TypeJoin}, []protocol.Type{protocol.TypeFindPeers})
+		payer := testutil.Must(joiner.Offer(holders[0], nil, 0, nil))
+		completeExchange()
+		testutil.RequireEqual(t, "commitments", len(payer.TakeCommitments()), 1)
+	})
+}
+
+func TestSearchWithoutHoldersLeavesLaterOpensUnaffected(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		joiner := f.startClient("joiner")
+		testutil.RequireNoError(t, joiner.Announce(Announce{Title: "title"}))
+		joiner.FindAndFundPeers(12, 3)
+		completeExchange()
+		testutil.RequireEqual(t, "escrow", f.readBalance("joiner").Escrow, 0)
+		f.takeFrames("joiner")
+		f.openChain(joiner, f.startClient("uploader"))
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeOpen})
+	})
+}
+
+func TestSuspendReleasesAnUnansweredJoin(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.interceptNext(1, protocol.TypeJoin, nil, true)
+		joiner, _ := f.startJoiner()
+		completeExchange()
+		f.takeFrames("joiner")
+		joiner.Suspend()
+		testutil.RequireEqual(t, "release", decodeMessage[protocol.Join](f.takeFrames("joiner")[0].messages[0]).Release, true)
+	})
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// joinHoldFactor lengthens the hub's holdTime for a joiner, whose login and ticket are of
+	// no use before the tracker and then the ledger have answered.
+	joinHoldFactor = 3
+	// A join in joinReleasing asks the ledger up to maxReleaseAttempts times, which outlasts an election.
+	maxReleaseAttempts = 8
+	releaseRetryDelay  = 2 * time.Second
+)
+
+// joinState says which reply a join awaits, and what that reply causes.
+type joinState uint8
+
+const (
+	// joinSearching awaits the tracker, whose candidates become the payees. No chain is open yet.
+	joinSearching joinState = iota
+	// joinOpening awaits the ledger, whose commitments go to the viewer.
+	joinOpening
+	// joinReleasing awaits the ledger for a viewer that has left. The commitments go to their payees.
+	joinReleasing
+)
+
+// join owns one protocol.Join from its arrival to its outcome, whether or not the connection
+// lasts that long. If the gateway itself fails, the viewer repeats the message elsewhere.
+type join struct {
+	state     joinState
+	account   payword.AccountID
+	peer      protocol.PeerID
+	requestID uint32
+	request   protocol.Join
+	// peers is the tracker's reply.
+	peers        protocol.Peers
+	attemptCount int
+}
+
+// joinTable holds the joins that await the ledger, by the ID of that request. Those requests
+// have gatewayTag, so no viewer can choose a conflicting ID.
+type joinTable struct {
+	byRequestID   map[uint32]*join
+	lastRequestID uint32
+}
+
+func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
+	j := &join{account: v.account.id, peer: v.peer, requestID: message.RequestID()}
+	if refusal := message.Decode(&j.request); refusal != nil {
+		return refusal
+	}
+	if refusal := v.checkPendingCount(); refusal != nil {
+		return refusal
+	}
+	h.beginRequest(v)
+	switch {
+	case j.request.Release:
+		h.submitJoin(j, joinReleasing, nil)
+	case v.checkMembership() != nil:
+		// The viewer may have left its swarm since an earlier attempt, whose chains it still needs.
+		h.submitJoin(j, joinOpening, nil)
+	default:
+		h.sendSearch(v, trackerRequest{peer: v.peer, requestID: j.requestID, candidateCount: j.request.CandidateCount, join: j})
+	}
+	if !v.held {
+		v.holdUntil = h.now + joinHoldFactor*h.holdTime
+	}
+	return nil
+}
+
+// handleJoinCandidates receives the tracker's reply in joinSearching.
+func (h *hub) handleJoinCandidates(j *join, reply protocol.RawMessage) {
+	if refusal := reply.Decode(&j.peers); refusal != nil {
+		h.failJoin(j, refusal)
+		return
+	}
+	h.metrics.candidates.Add(float64(len(j.peers.Candidates)))
+	h.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
+}
+
+func holdsNext(candidate protocol.Candidate) bool { return candidate.HoldsNext }
+
+// assignPayees gives chains, in order, to the candidates that hold the next chunk, or else to
+// the best one, which in a crowd soon will. It returns the addresses of those payees.
+func assignPayees(chains []protocol.ChainRequest, candidates []protocol.Candidate) (payees []protocol.PeerID) {
+	hasHolder := slices.ContainsFunc(candidates, holdsNext)
+	for index, candidate := range candidates {
+		if len(payees) == len(chains) || !candidate.HoldsNext && (hasHolder || index > 0) {
+			continue
+		}
+		chain := &chains[len(payees)]
+		if chain.Payee = candidate.Handle; candidate.Standing != protocol.StandingProven {
+			chain.Length = min(chain.Length, protocol.UnprovenChainLength)
+		}
+		payees = append(payees, candidate.Peer)
+	}
+	return payees
+}
+
+// submitJoin moves j to state and asks the ledger. Without payees, the request only obtains
+// the chains of an earlier attempt, or keeps a delayed one from opening any.
+func (h *hub) submitJoin(j *join, state joinState, payees []protocol.PeerID) {
+	j.state = state
+	j.attemptCount++
+	h.joins.lastRequestID = max(h.joins.lastRequestID+1, 1)
+	open := &wire.OpenAssigned{Open: j.request.Open, Assignment: wire.Assignment{Payer: j.peer, Payees: payees}}
+	h.scratch = protocol.AppendMessage(h.scratch[:0], h.joins.lastRequestID, open)
+	if refusal := h.submitForAccount(j.account, j.account.Shard(h.shardCount), h.scratch); refusal != nil {
+		h.failJoin(j, refusal)
+		return
+	}
+	h.joins.byRequestID[h.joins.lastRequestID] = j
+}
+
+// handleJoinOpened receives the ledger's reply to a request with gatewayTag, which may be that of a join.
+func (h *hub) handleJoinOpened(reply protocol.RawMessage) {
+	j := h.joins.byRequestID[reply.RequestID()]
+	if j == nil {
+		return
+	}
+	delete(h.joins.byRequestID, reply.RequestID())
+	if h.viewers.findViewer(j.peer) == nil {
+		j.state = joinReleasing
+	}
+	var assigned wire.AssignedOpened
+	if refusal := reply.Decode(&assigned); refusal != nil {
+		h.failJoin(j, refusal)
+		return
+	}
+	// The viewer may be paying with chains that a later connection has opened.
+	isRecovered := assigned.Payer != j.peer
+	if j.state == joinReleasing && (j.request.Release || !isRecovered) {
+		h.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
+	}
+	h.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})
+}
+
+// failJoin ends j in any state, unless the gateway has to retry for a viewer that has left.
+func (h *hub) failJoin(j *join, refusal *protocol.Error) {
+	if j.state == joinReleasing && refusal.Reason.Retryable() && j.attemptCount < maxReleaseAttempts && !h.closed {
+		time.AfterFunc(releaseRetryDelay, func() { h.update(func() { h.submitJoin(j, joinReleasing, nil) }) })
+		return
+	}
+	h.metrics.countRefusal(refusal.Reason)
+	h.answerJoin(j, refusal)
+}
+
+// answerJoin sends the outcome of j, if its viewer is still connected.
+func (h *hub) answerJoin(j *join, reply protocol.Message) {
+	if v := h.viewers.findViewer(j.peer); v != nil {
+		v.pendingCount--
+		h.sendMessage(v, j.requestID, reply)
+		h.writeCompleteOutput(v)
+	}
+}
