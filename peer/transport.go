@@ -9,11 +9,11 @@ import (
 // peer announces to the tracker.
 type TransportKind uint8
 
-// The transport kinds. Peers of protocol version 1 announce the two lower bits, so the
+// The transport kinds. The other bits up to 8 belong to earlier formats, so the
 // tracker never matches viewers that could not pair.
 const (
-	TransportTLS TransportKind = 4 << iota
-	TransportWebRTC
+	TransportTLS    TransportKind = 4
+	TransportWebRTC TransportKind = 16
 )
 
 // Conn is an ordered, reliable, encrypted byte stream to another peer. One

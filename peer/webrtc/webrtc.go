@@ -1,8 +1,8 @@
 // Package webrtc connects peers over WebRTC data channels. Native programs use
 // pion, and js/wasm programs use the browser's RTCPeerConnection; the two interoperate.
 //
-// An offer or answer is one SDP description with all its ICE candidates, so a
-// pair costs the gateway two messages. The DTLS fingerprint in the description
+// An offer or answer holds the varying fields of one SDP description, with all its ICE
+// candidates, so a pair costs the gateway two messages. The DTLS fingerprint in the description
 // ties the connection to the account whose signal carried it.
 package webrtc
 
@@ -95,12 +95,12 @@ func (t *Transport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn,
 	if err != nil {
 		return nil, nil, err
 	}
-	offer, err := attempt.createDescription(ctx, descriptionOffer)
+	offer, err := attempt.createPayload(ctx, descriptionOffer)
 	if err != nil {
 		return nil, nil, attempt.abort("create offer", err)
 	}
-	return []byte(offer), func(answer []byte) (peer.Conn, error) {
-		if err := attempt.setRemoteDescription(ctx, descriptionAnswer, string(answer)); err != nil {
+	return offer, func(answer []byte) (peer.Conn, error) {
+		if err := attempt.applyPayload(ctx, descriptionAnswer, answer); err != nil {
 			return nil, attempt.abort("apply answer", err)
 		}
 		return attempt.complete(ctx)
@@ -113,14 +113,14 @@ func (t *Transport) Answer(ctx context.Context, offer []byte) ([]byte, func() (p
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := attempt.setRemoteDescription(ctx, descriptionOffer, string(offer)); err != nil {
+	if err := attempt.applyPayload(ctx, descriptionOffer, offer); err != nil {
 		return nil, nil, attempt.abort("apply offer", err)
 	}
-	answer, err := attempt.createDescription(ctx, descriptionAnswer)
+	answer, err := attempt.createPayload(ctx, descriptionAnswer)
 	if err != nil {
 		return nil, nil, attempt.abort("create answer", err)
 	}
-	return []byte(answer), func() (peer.Conn, error) { return attempt.complete(ctx) }, nil
+	return answer, func() (peer.Conn, error) { return attempt.complete(ctx) }, nil
 }
 
 // descriptionType is the type of an SDP description, as the W3C API spells it.
@@ -143,6 +143,22 @@ func (t *Transport) startAttempt(ctx context.Context) (*attempt, error) {
 		return nil, fmt.Errorf("WebRTC: create connection: %w", err)
 	}
 	return &attempt{connection, context.AfterFunc(ctx, func() { connection.Close() })}, nil
+}
+
+func (a *attempt) createPayload(ctx context.Context, kind descriptionType) ([]byte, error) {
+	sdp, err := a.createDescription(ctx, kind)
+	if err != nil {
+		return nil, err
+	}
+	return compressDescription(sdp)
+}
+
+func (a *attempt) applyPayload(ctx context.Context, kind descriptionType, payload []byte) error {
+	sdp, err := expandDescription(payload)
+	if err != nil {
+		return err
+	}
+	return a.setRemoteDescription(ctx, kind, sdp)
 }
 
 func (a *attempt) abort(step string, err error) error {

@@ -51,7 +51,7 @@ func connectPair(t testing.TB, transport *webrtc.Transport) (downloader, uploade
 		downloader.Close()
 		uploader.Close()
 	})
-	return downloader, uploader, string(offerBytes)
+	return downloader, uploader, testutil.Must(webrtc.ExpandDescription(offerBytes))
 }
 
 func checkTransfer(t testing.TB, sender, receiver peer.Conn, size int) {
@@ -143,7 +143,8 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	answer, _, err := transport.Answer(ctx, offer)
 	testutil.RequireNoError(t, err)
-	answer = regexp.MustCompile(`sha-256 \S+`).ReplaceAll(answer, []byte("sha-256 00"+strings.Repeat(":00", 31)))
+	sdp := testutil.Must(webrtc.ExpandDescription(answer))
+	answer = testutil.Must(webrtc.CompressDescription(regexp.MustCompile(`sha-256 \S+`).ReplaceAllString(sdp, "sha-256 00"+strings.Repeat(":00", 31))))
 	if _, err := connect(answer); err == nil || ctx.Err() != nil {
 		t.Errorf("an answer with another fingerprint returned %v, expected a failure before the timeout", err)
 	}

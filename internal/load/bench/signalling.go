@@ -15,8 +15,8 @@ import (
 // This file makes a viewer a pairing.Host. What the shipped peer sends through a gateway
 // is sent; what it sends to neighbours passes in memory, after the same number of hops.
 
-// sessionDescriptionSize is the size of Chromium's data-channel SDP with two ICE candidates.
-const sessionDescriptionSize = 715
+// sessionDescriptionSize is the size of what peer/webrtc sends for Chromium's SDP with two ICE candidates.
+const sessionDescriptionSize = 102
 
 // ScoreCandidate makes the best of any list a draw by Zipf rank: the largest of weights
 // divided by exponential variates is each one in proportion to its weight.
