@@ -2,20 +2,42 @@ package harness
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // dialService opens every connection from a viewer to the service.
 func (g *generator) dialService(ctx context.Context, _, address string) (net.Conn, error) {
 	dialer := client.NewTCPDialer()
 	spreadSourceAddress(dialer, address)
-	return g.segments.Dial(ctx, dialer, address)
+	socket, err := g.segments.Dial(ctx, dialer, address)
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		g.abort(fmt.Errorf("this host has no ephemeral port left for %s: widen net.ipv4.ip_local_port_range, "+
+			"add gateway addresses, or add workers: %w", address, err))
+	}
+	return socket, err
+}
+
+// checkCertificate fails if viewers would not trust the gateway at address. They would
+// retry without a message. An unreachable gateway is no error, since others may serve.
+func checkCertificate(ctx context.Context, address string, settings *tls.Config) error {
+	socket, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: protocol.LoginTimeout}, Config: settings}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = socket.Close()
+	} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return fmt.Errorf("viewers do not trust the certificate of %s: add its authority to the system's, or set SSL_CERT_FILE: %w", address, err)
+	}
+	return nil
 }
 
 // sampleSegments records the segments that viewers have sent, in each scrapeSeconds from start.

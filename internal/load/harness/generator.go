@@ -43,6 +43,8 @@ type generator struct {
 	viewerTLS    *tls.Config
 	segments     network.SegmentCounter
 	clientLogger *slog.Logger
+	// abort ends the run with an error that makes its figures meaningless.
+	abort context.CancelCauseFunc
 
 	// accounts and sessions are indexed like Part.Viewers. A session is nil while
 	// its viewer is not watching.

@@ -85,17 +85,22 @@ func ServeGenerator(ctx context.Context, definition Definition, input io.Reader,
 			cancel(err)
 		}
 	}
-	err := runJob(ctx, definition, work, starts, send)
+	err := runJob(ctx, cancel, definition, work, starts, send)
 	if cause := context.Cause(ctx); cause != nil {
 		return cause
 	}
 	return err
 }
 
-func runJob(ctx context.Context, definition Definition, work *job, starts <-chan time.Time, send func(update)) error {
+func runJob(ctx context.Context, abort context.CancelCauseFunc, definition Definition, work *job, starts <-chan time.Time, send func(update)) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: work.LogLevel})).With("part", work.PartIndex)
 	g, viewerCount, err := newGenerator(work, logger)
 	if err != nil {
+		return err
+	}
+	g.abort = abort
+	addresses := g.Cluster.ListPublicAddresses()
+	if err := checkCertificate(ctx, addresses[work.PartIndex%len(addresses)], g.viewerTLS); err != nil {
 		return err
 	}
 	configureHeap(definition, len(g.Part.Viewers), work.HeapBytes)
