@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -26,6 +27,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/media/origin"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/mobile"
 	"github.com/novellastream/chunkpay/payword"
@@ -169,7 +171,7 @@ func TestMobile(t *testing.T) {
 	t.Run("purchase has one effect on every device", f.testPurchase)
 	t.Run("watch needs no cluster directory and rereads its token", f.testWatchWithoutCluster)
 	// This changes a setting of the whole cluster, so it is last.
-	t.Run("rollout of zero leaves the plain player", f.testRolloutOfZero)
+	t.Run("rollout of zero keeps verification", f.testRolloutOfZero)
 }
 
 func (f *fixture) testJavaBinding(t *testing.T) {
@@ -259,11 +261,20 @@ func (f *fixture) testRolloutOfZero(t *testing.T) {
 		t.Fatal("a title without a manifest opened with peers on")
 	}
 	testutil.Must(f.admin.UpdateSettings(t.Context(), func(settings *admin.Settings) { settings.RolloutPercent = 0 }))
-	var playlistURL string
-	testutil.WaitUntil(t, waitTimeout, "the gateway has the setting", func() bool {
-		playlistURL, _ = session.Open(unsigned)
-		return playlistURL != ""
-	})
-	testutil.RequireEqual(t, "playlist without a manifest", fetchFile(t, playlistURL, "master.m3u8"), "#EXTM3U\n")
-	testutil.RequireEqual(t, "changed playlist", fetchFile(t, testutil.Must(session.Open(title)), "sd.m3u8"), "#EXTM3U\n")
+	testutil.WaitUntil(t, waitTimeout, "the gateway has the setting", func() bool { return !f.readWelcome(t, "viewer").PeersEnabled })
+	playlistURL := testutil.Must(session.Open(title))
+	testutil.RequireEqual(t, "changed playlist with peers off", fetchFile(t, playlistURL, "sd.m3u8"), "502 Bad Gateway")
+	playSegments(t, playlistURL, 0, 1)
+	if _, err := session.Open(unsigned); err == nil {
+		t.Fatal("a title without a manifest opened with peers off")
+	}
+}
+
+// readWelcome logs in on a new connection.
+func (f *fixture) readWelcome(t *testing.T, account string) client.Welcome {
+	sessionConfig, welcomes := f.buildConfig(t, account), make(chan client.Welcome, 8)
+	config := testutil.Must(watch.NewClientConfig(sessionConfig.GatewayURL, []byte(sessionConfig.CertificateAuthority)))
+	config.Login, config.Handlers.Connected = client.StaticLogin(f.issueToken(account)), func(welcome client.Welcome) { welcomes <- welcome }
+	defer testutil.Must(client.New(config)).Abort()
+	return <-welcomes
 }

@@ -50,7 +50,7 @@ func (s *Session) getSeeder() *watch.Seeder {
 // nextName will use it.
 func (s *Session) handOverTitle(closed *watch.Viewer, nextName string) {
 	seeder := s.getSeeder()
-	if seeder == nil || closed == nil || closed.Peer == nil {
+	if seeder == nil || closed == nil {
 		return
 	}
 	seeder.SetPlayer(nil)

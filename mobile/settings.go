@@ -23,7 +23,7 @@ type Settings struct {
 	CacheBytes          int64
 	// SpendingLimit caps the micro-credits paid to peers for each title; 0 is no limit.
 	SpendingLimit int64
-	// OriginOnly switches peers off. The proxy then relays the CDN without verifying it.
+	// OriginOnly switches peers off. The title is still verified.
 	OriginOnly bool
 }
 
@@ -78,7 +78,7 @@ func (s *Session) updateState(change func()) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	wasBackground := s.isBackground
-	if change(); s.viewer == nil || s.viewer.Peer == nil {
+	if change(); s.viewer == nil {
 		return s.updateSeederLocked()
 	}
 	if s.isBackground {
@@ -111,7 +111,7 @@ func (s *Session) getViewer() *watch.Viewer {
 // SetPlayhead reports the position on screen. Call it about once a second, so that
 // the requests of a player that reads far ahead can wait for peers.
 func (s *Session) SetPlayhead(milliseconds int64) {
-	if viewer := s.getViewer(); viewer != nil && viewer.Peer != nil {
+	if viewer := s.getViewer(); viewer != nil {
 		viewer.Peer.SetPlayhead(time.Duration(milliseconds) * time.Millisecond)
 	}
 }
@@ -119,7 +119,7 @@ func (s *Session) SetPlayhead(milliseconds int64) {
 // StopPlayback ends the read-ahead when the player is released. If uploading is
 // on, the Session keeps serving the title's cached chunks.
 func (s *Session) StopPlayback() {
-	if viewer := s.getViewer(); viewer != nil && viewer.Peer != nil {
+	if viewer := s.getViewer(); viewer != nil {
 		viewer.Peer.StopPlayback()
 	}
 }

@@ -135,10 +135,3 @@ func (p *Peer) hasWaiter(id manifest.ChunkID) bool {
 	defer p.mutex.Unlock()
 	return len(p.waiters[id]) > 0
 }
-
-// IsEnabled reports whether neither Settings.OriginOnly nor the operator's rollout has switched peers off.
-func (p *Peer) IsEnabled() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.peersEnabled && !p.settings.OriginOnly
-}

@@ -52,7 +52,7 @@ func (f *watchFlags) addTo(command *cobra.Command) {
 	set.StringVar(&f.entitlement, "entitlement", "", "entitlement to premium renditions, as printed by the spend command (default: read from the ledger)")
 	set.StringVar(&f.entitlementCarrier, "entitlement-in", string(watch.CarrierQuery), "where requests for premium files carry the entitlement: query, header or cookie")
 	set.BoolVar(&f.useCash, "use-cash", false, "pay peers with cash once allowance and promo are used up")
-	set.BoolVar(&f.originOnly, "origin-only", false, "switch peers off, and relay the origin's files without verifying them")
+	set.BoolVar(&f.originOnly, "origin-only", false, "switch peers off, and play verified files from the origin")
 }
 
 // addPeerFlags adds the flags that a peer needs even if it plays nothing.

@@ -27,8 +27,6 @@ import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./t
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
 const MODULE_BYTES = 1_800_000;
-/** The longest that a failed verification waits for the operator's rollout setting. At the start, the module may have to load. */
-const ROLLOUT_TIMEOUTS_MS = { starting: 15_000, playing: 3000 };
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
@@ -62,9 +60,6 @@ export class Chunkpay {
   #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
   #lockedBitsPerSecond: number | undefined;
-  #rolloutLoading: Promise<unknown> | undefined;
-  /** Whether the operator has switched peers off for the account. It is asked only after a failed verification. */
-  #isOutsideRollout = false;
 
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -80,8 +75,6 @@ export class Chunkpay {
     this.#cache = new PeerCache(() => (this.#swarm ? this.#startIfAffordable() : undefined));
     const loaderHost: LoaderHost = {
       cache: this.#cache,
-      isPlain: () => this.#settings.originOnly || this.#isOutsideRollout,
-      loadRollout: () => this.#loadRollout(),
       handlePlayheadChange: () => this.#followMedia(),
       handleRenditionChange: () => this.#updateBitrateLimit(),
       reportError: (error) => this.#reportError(error),
@@ -230,18 +223,6 @@ export class Chunkpay {
     return downloadMs <= 1000 * Math.max(timeline.bufferSeconds / 2, 1)
       ? this.#startInBackground()
       : this.#backgroundStart;
-  }
-
-  async #loadRollout(): Promise<void> {
-    const swarm = this.#swarm;
-    if (!swarm) return;
-    this.#rolloutLoading ??= loadCore(this.#options.wasmUrl)
-      .then(async (core) => (this.#isOutsideRollout = !(await core.fetchPeersEnabled(swarm))))
-      .catch(() => undefined)
-      // The operator may switch peers off in response to this very failure, so the player's next retry asks again.
-      .then(() => (this.#rolloutLoading = undefined));
-    const timeoutMs = ROLLOUT_TIMEOUTS_MS[this.#loader.timeline.playheadSeconds === undefined ? "starting" : "playing"];
-    await Promise.race([this.#rolloutLoading, new Promise((resolve) => setTimeout(resolve, timeoutMs))]);
   }
 
   #checkOpen(): void {

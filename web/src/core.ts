@@ -7,8 +7,6 @@ import type { Balance, Statistics } from "./types.js";
 export interface Core {
   open(options: CoreOptions): Promise<CoreSession>;
   openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
-  /** Asks a gateway whether the operator's rollout includes the account. */
-  fetchPeersEnabled(swarm: CoreSwarm): Promise<boolean>;
   /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
   drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<DrainResult>;
 }

@@ -21,8 +21,6 @@ import { Timeline } from "./timeline.js";
 import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
-/** The longest that the first playlist waits for the manifest while peers are switched off. */
-const OPTIONAL_MANIFEST_TIMEOUT_MS = 200;
 /** The longest that a player's request waits for an unavailable file of the manifest. It exceeds any Retry-After that is obeyed. */
 const MANIFEST_OUTAGE_TIMEOUT_MS = 120_000;
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
@@ -32,10 +30,6 @@ const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 /** What a {@link TitleLoader} needs from its owner. */
 export interface LoaderHost {
   readonly cache: PeerCache;
-  /** Whether peers are switched off, which leaves the plain player. */
-  isPlain(): boolean;
-  /** Resolves once `isPlain` reflects the operator's rollout, or that is known to be unavailable. */
-  loadRollout(): Promise<void>;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
   reportError(error: unknown): void;
@@ -62,8 +56,6 @@ export class TitleLoader {
   #hasPlaylist = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
-  /** The playlists that were loaded while peers were off, and whose locations matter once they are on. */
-  readonly #unverifiedPlaylists: { url: URL; response: HttpResponse; isFirst: boolean }[] = [];
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -134,28 +126,19 @@ export class TitleLoader {
     return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
   }
 
-  /**
-   * Runs `verify`, unless peers are switched off. The operator's switch is known only from a gateway, so it is asked last.
-   * The plain player does not need the manifest, so an outage of its files must not use up the player's retries.
-   */
-  async #enforce<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result | undefined> {
+  /** Runs `verify` until the manifest is available. A player does not know of its files, so their outage must not use up its retries. */
+  async #retryDuringOutage<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result> {
     const deadlineMs = performance.now() + MANIFEST_OUTAGE_TIMEOUT_MS;
-    while (!this.#host.isPlain()) {
+    for (;;) {
       try {
-        await this.#locateUnverifiedPlaylists();
         return await verify();
       } catch (error) {
-        const rolloutLoading = navigator.onLine && !signal.aborted ? this.#host.loadRollout() : undefined;
-        if (error instanceof ManifestUnavailableError && !signal.aborted && performance.now() < deadlineMs) {
-          this.#host.reportError(error);
-          await new Promise((resolve) => setTimeout(resolve, MANIFEST_OUTAGE_RETRY_DELAY_MS));
-        } else {
-          await rolloutLoading;
-          if (!this.#host.isPlain()) throw error;
-        }
+        if (!(error instanceof ManifestUnavailableError) || signal.aborted || performance.now() >= deadlineMs)
+          throw error;
+        this.#host.reportError(error);
+        await new Promise((resolve) => setTimeout(resolve, MANIFEST_OUTAGE_RETRY_DELAY_MS));
       }
     }
-    return undefined;
   }
 
   #send(request: PlayerRequest, isPremium = false, headers = request.headers): Promise<HttpResponse> {
@@ -168,14 +151,15 @@ export class TitleLoader {
     const url = new URL(request.url);
     const [path] = this.#locations.listPaths(url);
     // The player asks for a segment next, so this saves it a round trip.
-    if (path !== undefined && !this.#host.isPlain()) this.#manifest?.prefetchTrack(path);
+    if (path !== undefined) this.#manifest?.prefetchTrack(path);
     if (request.isRendition === false) this.#steeredPlaylist = undefined;
     const response = await this.#send(request);
     if (!isSuccess(response)) return response;
-    if (!this.#options.rewrittenPlaylists) await this.#enforce(request, () => this.#verifyPlaylist(request, response));
-    else await this.#enforce(request, () => this.loadManifest());
-    if (this.#host.isPlain()) this.#unverifiedPlaylists.push({ url, response, isFirst: !this.#hasPlaylist });
-    if (!this.#hasPlaylist) await this.#findPremiumBitrate(url, response);
+    const manifest = await this.#retryDuringOutage(request, async () => {
+      if (!this.#options.rewrittenPlaylists) await this.#verifyPlaylist(request, response);
+      return this.loadManifest();
+    });
+    if (!this.#hasPlaylist && manifest.hasPremiumTrack) this.#findPremiumBitrate(manifest, url, response);
     this.#hasPlaylist = true;
     return response;
   }
@@ -197,19 +181,6 @@ export class TitleLoader {
     this.#recordLocations(url, response, chunks[0].path);
   }
 
-  async #locateUnverifiedPlaylists(): Promise<void> {
-    for (let playlist; (playlist = this.#unverifiedPlaylists[0]);) {
-      const { url, response, isFirst } = playlist;
-      const chunks = await this.#findChunks(
-        [...this.#locations.listPaths(url), ...(isFirst ? listSuffixes(url) : [])],
-        WHOLE_FILE,
-      );
-      if (chunks) this.#recordLocations(url, response, chunks[0].path);
-      // A concurrent request may have removed it.
-      if (this.#unverifiedPlaylists[0] === playlist) this.#unverifiedPlaylists.shift();
-    }
-  }
-
   #recordLocations(url: URL, response: HttpResponse, path: string): void {
     for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, path);
     const text = decodeText(response.data);
@@ -217,19 +188,16 @@ export class TitleLoader {
     if (text.includes("#EXT-X-CONTENT-STEERING:")) this.#steeredPlaylist = text;
   }
 
-  async #findPremiumBitrate(url: URL, response: HttpResponse): Promise<void> {
+  #findPremiumBitrate(manifest: Manifest, url: URL, response: HttpResponse): void {
     const isPremiumRepresentation = (id: string) =>
-      this.#locations.listPaths(url).some((path) => this.#manifest?.isPremiumTrack(`${path}#${id}`));
+      this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${id}`));
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
-    const text = decodeText(response.data);
-    const finding = this.loadManifest().then(({ hasPremiumTrack }) => {
-      if (hasPremiumTrack)
-        this.premiumBitsPerSecond = findPremiumBitrate(text, isPremiumPlaylist, isPremiumRepresentation);
-      this.#host.handleRenditionChange();
-    });
-    // With peers switched off, the CDN still refuses locked renditions, but the manifest is optional.
-    const timeout = new Promise((resolve) => setTimeout(resolve, OPTIONAL_MANIFEST_TIMEOUT_MS));
-    await Promise.race([finding.catch(() => undefined), timeout]);
+    this.premiumBitsPerSecond = findPremiumBitrate(
+      decodeText(response.data),
+      isPremiumPlaylist,
+      isPremiumRepresentation,
+    );
+    this.#host.handleRenditionChange();
   }
 
   async #loadSegment(request: PlayerRequest): Promise<HttpResponse> {
@@ -246,7 +214,7 @@ export class TitleLoader {
     early?.catch(() => undefined);
     const send: SendRequest = (headers) => (!headers && early) || sendNow(headers);
 
-    const verified = await this.#enforce(request, async () => {
+    const verified = await this.#retryDuringOutage(request, async () => {
       const chunks = await this.#findChunks(this.#locations.listPaths(url), parseRange(request) ?? WHOLE_FILE);
       if (chunks) return this.#readChunks(request, chunks, send);
       // A signed playlist vouches for the URLs in it, and the page for its advert hosts.

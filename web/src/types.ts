@@ -70,7 +70,7 @@ export interface Settings {
   serveEarlierTitles: boolean;
   /** Marks the link as metered although the browser does not report it. Default false. */
   metered: boolean;
-  /** Switches off downloads from peers, uploads and verification, which leaves the plain player. Default false. */
+  /** Switches off downloads from peers and uploads. The title is still verified. Default false. */
   originOnly: boolean;
   /** The memory for chunks. Default a tenth of the device's, up to 800 MiB, and at most 128 MiB while not uploading. */
   cacheBytes: number;

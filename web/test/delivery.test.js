@@ -136,14 +136,12 @@ describe(
       });
     }
 
-    test("verifies a redirected title once the viewer has switched peers on", async (t) => {
+    test("verifies a redirected title with peers switched off", async (t) => {
       const intercept = ({ path }) =>
         path.startsWith("/moved/")
           ? { path: path.replace("/moved/", "/simple/"), alter: isVideoSegment(path, 10) && flipLastBit }
           : path.includes("/master") && { status: 302, headers: { Location: path.replace("/simple/", "/moved/") } };
       const viewer = await openViewer(t, { options: { settings: { originOnly: true } } }, intercept);
-      await viewer.waitForPosition(1);
-      viewer.run("updateSettings", { originOnly: false });
       await waitForError(viewer, "integrity");
     });
 
@@ -201,40 +199,29 @@ describe(
       assert.deepEqual(viewer.state.errors, []);
     });
 
-    test("without a manifest, plays only once the operator has switched peers off", async (t) => {
+    test("verifies a title after the operator has switched peers off", async (t) => {
       // The switch is for a whole cluster, so this test has its own.
       const ownSite = await Site.start();
       t.after(() => ownSite.stop());
-      await publishTitle(ownSite.cluster, "simple");
-      const openWithoutManifest = async () => {
-        const viewer = await ownSite.createViewer({ title: "simple" });
-        viewer.cdn.intercept = ({ path }) => path.includes("/chunkpay.") && { status: 404 };
-        return viewer.open(browser);
-      };
-      const refused = await openWithoutManifest();
-      await refused.waitUntil("it fails", ({ fatalErrors }) => fatalErrors.length > 0);
-      assert.deepEqual([refused.errorCodes, refused.state.videoHeight], [["origin_not_found"], 0]);
       await ownSite.cluster.run("settings", "--rollout", 0);
-      // The gateways learn of the setting a moment later.
-      await waitUntil("a new page plays", async () => {
-        const viewer = await openWithoutManifest();
-        await viewer.waitUntil(
-          "it plays or fails",
-          ({ currentTime, fatalErrors }) => currentTime > 3 || fatalErrors.length > 0,
-        );
-        return viewer.state.currentTime > 3;
-      });
+      await publishTitle(ownSite.cluster, "simple");
+      const viewer = await ownSite.createViewer({ title: "simple" });
+      viewer.cdn.intercept = async ({ path }) => {
+        if (!isVideoSegment(path, ALTERED_SEGMENT)) return undefined;
+        await viewer.waitUntil("peers are off", ({ statistics }) => statistics?.peersEnabled === false);
+        return { alter: flipLastBit };
+      };
+      await expectRefusal(await viewer.open(browser));
     });
 
-    test("continues past an altered segment once the viewer has switched peers off", async (t) => {
-      const viewer = await openViewer(
-        t,
-        {},
-        ({ path }) => isVideoSegment(path, ALTERED_SEGMENT) && { alter: flipLastBit },
+    test("verifies a title after the viewer has switched peers off", async (t) => {
+      const config = { options: { settings: { originOnly: true } } };
+      await expectRefusal(
+        await openViewer(t, config, ({ path }) => isVideoSegment(path, ALTERED_SEGMENT) && { alter: flipLastBit }),
       );
-      await waitForError(viewer, "integrity");
-      viewer.run("updateSettings", { originOnly: true });
-      await viewer.waitForPosition(7);
+      const viewer = await openViewer(t, config, ({ path }) => path.includes("/chunkpay.") && { status: 404 });
+      await viewer.waitUntil("it fails", ({ fatalErrors }) => fatalErrors.length > 0);
+      assert.deepEqual([viewer.errorCodes, viewer.state.videoHeight], [["origin_not_found"], 0]);
     });
 
     test("waits for Retry-After before it asks for the manifest again", async (t) => {
@@ -285,13 +272,6 @@ describe(
         ({ currentTime, fatalErrors }) => currentTime > 1 || fatalErrors.length > 0,
       );
       assert.deepEqual(viewer.state.fatalErrors, []);
-    });
-
-    test("plays during an outage of the manifest once the viewer has switched peers off", async (t) => {
-      const viewer = await openViewer(t, {}, ({ path }) => path.includes("/chunkpay.") && { status: 503 });
-      await waitForError(viewer, "failed");
-      viewer.run("updateSettings", { originOnly: true });
-      await viewer.waitForPosition(1);
     });
 
     test("completes short ranges, and does not report them as tampering", async (t) => {

@@ -205,13 +205,9 @@ const OTHER_CASES = {
         path.includes("/media_") && { alter: (data) => insertAdvert(`${data}`, path, advertUrl) };
     },
   },
-  "peers switched off, a changed playlist and no manifest": {
+  "peers switched off": {
     players: ALL_PLAYERS,
     config: { options: { settings: { originOnly: true } } },
-    prepare({ cdn }) {
-      cdn.intercept = ({ path }) =>
-        path.includes("/chunkpay.") ? { status: 404 } : /\.(m3u8|mpd)$/.test(path) && { alter: (data) => `${data}\n` };
-    },
   },
 };
 

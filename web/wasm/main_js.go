@@ -16,7 +16,7 @@ import (
 
 // main passes the Core to the global function that its first argument names.
 func main() {
-	core, _ := exportMethods(map[string]method{"open": openSession, "openSeeder": openSeeder, "fetchPeersEnabled": fetchPeersEnabled, "drainWallet": drainWallet})
+	core, _ := exportMethods(map[string]method{"open": openSession, "openSeeder": openSeeder, "drainWallet": drainWallet})
 	js.Global().Call(os.Args[1], core)
 	select {}
 }

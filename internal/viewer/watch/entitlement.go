@@ -69,7 +69,7 @@ func (v *Viewer) SetEntitlement(entitlement payword.Entitlement) {
 		return
 	}
 	for current := v.entitlements.current.Load(); current == nil || current.ExpiresAt < entitlement.ExpiresAt; current = v.entitlements.current.Load() {
-		if v.entitlements.current.CompareAndSwap(current, &entitlement) && v.Peer != nil {
+		if v.entitlements.current.CompareAndSwap(current, &entitlement) {
 			v.Peer.SetEntitlement(entitlement)
 		}
 	}
@@ -95,7 +95,7 @@ func (v *Viewer) refreshEntitlement(ctx context.Context) {
 
 // isLocked reports whether name is a premium rendition that the viewer may not play.
 func (v *Viewer) isLocked(name string) bool {
-	return v.Title != nil && slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
+	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
 		v.entitlements.getValid() == nil
 }
 

@@ -56,7 +56,7 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		http.NotFound(writer, request)
 	case request.Method != http.MethodGet && request.Method != http.MethodHead:
 		http.Error(writer, fmt.Sprintf("method is %s, expected GET or HEAD", request.Method), http.StatusMethodNotAllowed)
-	case request.URL.Path == v.pathPrefix+"/" && v.entryURL != nil:
+	case request.URL.Path == v.pathPrefix+"/":
 		http.Redirect(writer, request, v.FormatEntryURL(""), http.StatusFound)
 	case target == nil:
 		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
@@ -74,12 +74,9 @@ func (v *Viewer) serveResource(current *exchange) error {
 		return v.serveSteering(current)
 	case current.role == playlist.Rendition || playlist.IsPath(current.titlePath):
 		return v.servePlaylist(current)
-	case !v.isVerifying():
-		return v.servePlain(current)
 	}
 	err := v.serveVerified(current)
-	// A gateway may have switched peers off since the check above.
-	if mayBypass := errors.Is(err, manifest.ErrNotListed) && current.mayBeUnlisted || err != nil && !v.isVerifying(); mayBypass && !current.writer.isHeaderSent {
+	if errors.Is(err, manifest.ErrNotListed) && current.mayBeUnlisted && !current.writer.isHeaderSent {
 		clear(current.writer.Header())
 		return v.servePlain(current)
 	}

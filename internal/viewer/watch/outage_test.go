@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/viewer/watch"
-	"github.com/novellastream/chunkpay/peer"
 )
 
 func TestOutageDelaysResponsesButDoesNotFailThem(t *testing.T) {
@@ -39,28 +37,24 @@ func TestOutageDelaysResponsesButDoesNotFailThem(t *testing.T) {
 	}
 }
 
-func TestPeersSwitchedOffLeaveThePlainPlayer(t *testing.T) {
-	changed := map[string]string{"a.m3u8": formatMedia("0.ts", "new.ts"), "0.ts": "changed", "new.ts": "new"}
-	t.Run("changed title", func(t *testing.T) {
+func TestAlteredBytesAreRefusedWithPeersOff(t *testing.T) {
+	startAltered := func(t *testing.T, altered map[string]string) *fixture {
 		content := startCDN(t)
 		content.addFiles("/t/", signFiles(t, simpleTitle))
-		content.addFiles("/t/", changed)
-		viewer, baseURL := newFixture(t, content.URL+"/t/").startViewer(t)
-		requireStatus(t, baseURL+"/a.m3u8", http.StatusBadGateway)
-		testutil.RequireNoError(t, viewer.Peer.UpdateSettings(peer.Settings{OriginOnly: true}))
-		requirePlayback(t, baseURL+"/a.m3u8", "changed new")
-		testutil.RequireNoError(t, viewer.Peer.UpdateSettings(peer.Settings{}))
-		requireStatus(t, baseURL+"/new.ts", http.StatusNotFound)
-	})
-	t.Run("no manifest", func(t *testing.T) {
-		content := startCDN(t)
-		content.addFiles("/t/", changed)
-		fixture := newFixture(t, content.URL+"/t/a.m3u8?s=1")
-		if _, err := watch.Start(t.Context(), fixture.options); err == nil {
-			t.Fatal("a title without a manifest started with peers switched on")
+		content.addFiles("/t/", altered)
+		started := newFixture(t, content.URL+"/t/a.m3u8")
+		started.options.Peer.Settings.OriginOnly = true
+		return started
+	}
+	for path, expectedStatus := range map[string]int{"a.m3u8": http.StatusBadGateway, "0.ts": http.StatusBadGateway, "new.ts": http.StatusNotFound} {
+		t.Run(path, func(t *testing.T) {
+			_, baseURL := startAltered(t, map[string]string{path: formatMedia("new.ts")}).startViewer(t)
+			requireStatus(t, baseURL+"/"+path, expectedStatus)
+		})
+	}
+	t.Run("manifest", func(t *testing.T) {
+		if _, err := watch.Start(t.Context(), startAltered(t, map[string]string{"chunkpay.manifest": "altered"}).options); err == nil {
+			t.Fatal("a title without a valid manifest started")
 		}
-		fixture.options.Peer.Settings.OriginOnly = true
-		requirePlayback(t, fixture.startEntry(t), "changed new")
-		content.requireURIs(t, ".ts", "/t/0.ts?s=1", "/t/new.ts?s=1")
 	})
 }

@@ -43,10 +43,8 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	name := httpsource.DescribeURL(served.finalURL)
 	served.Document, err = playlist.Parse(name, data, playlist.Environment{Imports: current.imports, Query: served.finalURL.Query()})
 	switch {
-	case err != nil && v.isVerifying():
-		return err
 	case err != nil:
-		// The player may accept more than the parser does.
+		return err
 	case served.IsMPD() && path.Dir(name) != path.Dir(httpsource.DescribeURL(current.requested)):
 		// The relative URLs of an MPD are not rewritten, so the player must follow the redirect too.
 		v.routes.addResource(served.finalURL, resource{role: playlist.Rendition, logicalURL: current.logicalURL})
@@ -58,7 +56,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 		}
 	}
 	contentType := origin.FindContentType(".m3u8")
-	if served.Document != nil && served.IsMPD() || playlist.IsMPDPath(name) {
+	if served.IsMPD() {
 		contentType = origin.FindContentType(".mpd")
 	}
 	current.serveContent(contentType, bytes.NewReader(manifest.TrimByteOrderMark(data)))
@@ -67,12 +65,12 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 
 func (v *Viewer) loadPlaylist(served *servedPlaylist) (data []byte, err error) {
 	ctx, candidates := served.request.Context(), []*url.URL{served.upstream}
-	if v.isVerifying() && v.stitching == nil && served.titlePath != "" {
+	if v.stitching == nil && served.titlePath != "" {
 		v.PrefetchTrack(ctx, served.titlePath)
 		v.routes.setRequestedURL(served.titlePath, served.upstream)
 		candidates = v.routes.listCandidates(served.titlePath)
 	}
-	if data, served.finalURL, err = v.fetchText(served.exchange, candidates, outageTimeout); err != nil || !v.isVerifying() {
+	if data, served.finalURL, err = v.fetchText(served.exchange, candidates, outageTimeout); err != nil {
 		return data, err
 	}
 	if served.isStitched = v.stitching != nil; served.isStitched {
@@ -82,9 +80,7 @@ func (v *Viewer) loadPlaylist(served *servedPlaylist) (data []byte, err error) {
 	if errors.Is(err, manifest.ErrNotListed) && served.mayBeUnlisted {
 		err = nil
 	}
-	if served.isSigned = err == nil; err != nil && (!v.isVerifying() || v.waitForSwitchOff(ctx)) {
-		return data, nil
-	}
+	served.isSigned = err == nil
 	return data, err
 }
 

@@ -68,7 +68,7 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string
 			// Without its entry, the player keeps the playlist of the original pathway.
 			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.learnClonedPlaylist(target) {
 				uris[id] = localRoot + v.routes.formatLocalURI(target)
-			} else if v.isVerifying() {
+			} else {
 				delete(uris, id)
 			}
 		}

@@ -28,14 +28,13 @@ func (v *Viewer) sendUpstream(ctx context.Context, current *exchange, method str
 	for _, name := range append(omittedHeaders, "Connection") {
 		request.Header.Del(name)
 	}
-	// The plain player does not depend on the manifest's pages.
-	if err := v.authorizeRequest(request, current.titlePath); err != nil && v.isVerifying() {
+	if err := v.authorizeRequest(request, current.titlePath); err != nil {
 		return nil, err
 	}
 	return v.source.Do(request)
 }
 
-// servePlain relays a file without verification: a key, an advert, or anything while peers are switched off.
+// servePlain relays a key or an advert, which the manifest does not list.
 func (v *Viewer) servePlain(current *exchange) error {
 	ctx := current.request.Context()
 	var response *http.Response
@@ -54,11 +53,7 @@ func (v *Viewer) servePlain(current *exchange) error {
 	}
 	current.writer.WriteHeader(response.StatusCode)
 	byteCount, err := io.Copy(current.writer, response.Body)
-	if v.Peer != nil {
-		v.Peer.AddOriginBytes(byteCount)
-	} else {
-		v.plainBytes.Add(byteCount)
-	}
+	v.Peer.AddOriginBytes(byteCount)
 	return err
 }
 

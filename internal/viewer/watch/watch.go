@@ -14,14 +14,12 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/publicsuffix"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/retry"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
@@ -33,8 +31,8 @@ import (
 
 const (
 	manifestTimeout = 30 * time.Second
-	// optionalTimeout bounds the requests at the start that playback can do without.
-	optionalTimeout = 3 * time.Second
+	// manifestRetryTimeout bounds the repeats of the first request for the manifest.
+	manifestRetryTimeout = 3 * time.Second
 	// responseHeaderTimeout ends a request on a connection that an outage has broken.
 	responseHeaderTimeout = 15 * time.Second
 	// retryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
@@ -79,7 +77,6 @@ type Stitching struct {
 
 // Viewer is a running peer. The caller must call Close.
 type Viewer struct {
-	// Title and Peer are nil if peers were switched off and the title has no usable manifest.
 	playback.Files
 	source       *httpsource.Source
 	routes       *routeTable
@@ -88,9 +85,7 @@ type Viewer struct {
 	pathPrefix   string
 	entitlements *entitlementHolder
 	logger       *slog.Logger
-	// plainBytes counts the origin's bytes while there is no Peer to count them.
-	plainBytes atomic.Int64
-	stop       func()
+	stop         func()
 }
 
 // Start verifies the title's manifest and starts the peer. With a valid manifest,
@@ -128,12 +123,8 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 		viewer.stop()
 		return nil, err
 	}
-	if viewer.Peer != nil {
-		go viewer.refreshEntitlement(backgroundCtx)
-	}
-	if viewer.entryURL != nil {
-		viewer.routes.addResource(viewer.entryURL, resource{role: playlist.Rendition, logicalURL: viewer.entryURL})
-	}
+	go viewer.refreshEntitlement(backgroundCtx)
+	viewer.routes.addResource(viewer.entryURL, resource{role: playlist.Rendition, logicalURL: viewer.entryURL})
 	return viewer, nil
 }
 
@@ -179,11 +170,7 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	}
 	title, err := v.openTitle(ctx, options)
 	if err != nil {
-		if ctx.Err() != nil || !options.Peer.Settings.OriginOnly && !isOutsideRollout(ctx, options.Peer.Client) {
-			return err
-		}
-		v.logger.Warn("peers are switched off, so the title plays without its manifest", "error", err)
-		return nil
+		return err
 	}
 	v.routes.addSignedBases(title.ListBaseURLs())
 	if v.Title = title; v.entryURL == nil {
@@ -223,51 +210,17 @@ func (v *Viewer) createPeer(config peer.Config) (*peer.Peer, error) {
 
 // openTitle repeats its request for a few seconds only, since a mistyped URL looks like an outage.
 func (v *Viewer) openTitle(ctx context.Context, options Options) (title *manifest.Title, err error) {
-	timeout := manifestTimeout
-	if options.Peer.Settings.OriginOnly {
-		timeout = optionalTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	err = retryWhileUnavailable(ctx, optionalTimeout, func() (err error) {
+	err = retryWhileUnavailable(ctx, manifestRetryTimeout, func() (err error) {
 		title, err = manifest.Open(ctx, v.source, options.Name, options.PublisherKeys)
 		return err
 	})
 	return title, err
 }
 
-// isOutsideRollout asks a gateway whether the operator has switched peers off for the account.
-func isOutsideRollout(ctx context.Context, config *client.Config) bool {
-	if config == nil {
-		return false
-	}
-	var isOff atomic.Bool
-	ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
-	defer cancel()
-	probe, err := client.New(client.Config{
-		Directory: config.Directory, Login: config.Login, Dialer: config.Dialer,
-		Handlers: client.Handlers{Connected: func(welcome client.Welcome) {
-			isOff.Store(!welcome.PeersEnabled)
-			cancel()
-		}},
-	})
-	if err != nil {
-		return false
-	}
-	defer probe.Abort()
-	<-ctx.Done()
-	return isOff.Load()
-}
-
-// isVerifying is false while peers are switched off. The Viewer is then a plain proxy.
-func (v *Viewer) isVerifying() bool { return v.Peer != nil && v.Peer.IsEnabled() }
-
-// FormatEntryURL returns the URL of the top playlist on the server at baseURL. If
-// neither a manifest nor Options names one, it returns that of the title's directory.
+// FormatEntryURL returns the URL of the top playlist on the server at baseURL.
 func (v *Viewer) FormatEntryURL(baseURL string) string {
-	if v.entryURL == nil {
-		return baseURL + v.pathPrefix + "/"
-	}
 	entry := *v.entryURL
 	// The handler adds the title's query again, so that no signature is printed.
 	if entry.RawQuery == v.routes.titleURL.RawQuery && v.routes.isInTitleDirectory(&entry) {
@@ -277,12 +230,7 @@ func (v *Viewer) FormatEntryURL(baseURL string) string {
 }
 
 // Client returns the gateway client, or nil if there is none.
-func (v *Viewer) Client() *client.Client {
-	if v.Peer == nil {
-		return nil
-	}
-	return v.Peer.Client()
-}
+func (v *Viewer) Client() *client.Client { return v.Peer.Client() }
 
 // Status is a snapshot of a Viewer. Spent, Earned and Lost are in micro-credits.
 type Status struct {
@@ -298,9 +246,6 @@ type Status struct {
 
 // GetStatus returns the current status. It also works after Close.
 func (v *Viewer) GetStatus() Status {
-	if v.Peer == nil {
-		return Status{OriginBytes: v.plainBytes.Load()}
-	}
 	statistics := v.Peer.Statistics()
 	return Status{
 		Connected: v.Client() != nil && v.Client().Connected(), PeerCount: statistics.UploaderCount + statistics.DownloaderCount,
@@ -312,9 +257,6 @@ func (v *Viewer) GetStatus() Status {
 // Close closes the Peer, which redeems the earnings, and releases the Viewer's resources.
 func (v *Viewer) Close(ctx context.Context) error {
 	defer v.stop()
-	if v.Peer == nil {
-		return nil
-	}
 	return v.Peer.Close(ctx)
 }
 
@@ -329,18 +271,4 @@ func retryWhileUnavailable(ctx context.Context, timeout time.Duration, operation
 		return struct{}{}, err
 	})
 	return err
-}
-
-// waitForSwitchOff reports whether peers are switched off, once a gateway has had
-// time to say so. A player's first request may come before the gateway's welcome.
-func (v *Viewer) waitForSwitchOff(ctx context.Context) bool {
-	if v.Client() != nil {
-		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
-		defer cancel()
-		if v.Client().WaitConnected(ctx) == nil {
-			// The Peer learns the setting from a handler that runs after the login.
-			_ = sleep.For(ctx, 100*time.Millisecond)
-		}
-	}
-	return !v.isVerifying()
 }
