@@ -1,6 +1,9 @@
 package manifest
 
-import "strings"
+import (
+	"strconv"
+	"strings"
+)
 
 // A label is an auxiliary track whose name carries information, and whose one
 // chunk repeats a byte of another track. Readers that do not know a label ignore
@@ -13,6 +16,12 @@ const BaseLabelPrefix = "base:"
 // If an HLS track already holds its chunks, a track has this name only if the
 // Representation is premium, and it is a label.
 func FormatRepresentationName(mpdPath, id string) string { return mpdPath + "#" + id }
+
+// FormatPeriodName returns the name that replaces representationName if the track
+// holds one period only. Periods are numbered from 1. DASH allows no space in an ID.
+func FormatPeriodName(representationName string, periodNumber int) string {
+	return representationName + " period=" + strconv.Itoa(periodNumber)
+}
 
 // ListBaseURLs returns the URL references under which the title's playlists name
 // its directory. Each ends with "/", and may lack a scheme or a host.

@@ -69,7 +69,7 @@ func newPublishCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&flags.name, "name", "", "name of the title in URLs and login tokens (required)")
 	command.Flags().StringArrayVar(&flags.Entries, "playlist", nil, "top playlist or MPD, relative to TITLE_DIR (repeatable; default: the only one of each)")
-	command.Flags().StringArrayVar(&flags.Premium, "premium", nil, "media playlist, or MPD#REPRESENTATION_ID, that needs an entitlement (repeatable)")
+	command.Flags().StringArrayVar(&flags.Premium, "premium", nil, "media playlist, MPD#REPRESENTATION_ID or 'MPD#REPRESENTATION_ID period=N' that needs an entitlement (repeatable)")
 	command.Flags().StringArrayVar(&flags.BaseURLs, "base-url", nil, "URL under which absolute URIs name TITLE_DIR (repeatable; default: inferred from the files)")
 	command.Flags().StringVar(&flags.keys, "keys", "", "for decryption keys with a relative URI: public (copy them to the origin, where anyone can read them) or external (another server answers for them)")
 	command.Flags().BoolVar(&flags.signOnly, "sign-only", false, "do not copy the title to the cluster's origin")

@@ -189,8 +189,8 @@ export class TitleLoader {
   }
 
   #findPremiumBitrate(manifest: Manifest, url: URL, response: HttpResponse): void {
-    const isPremiumRepresentation = (id: string) =>
-      this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${id}`));
+    const isPremiumRepresentation = (name: string) =>
+      this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
     this.premiumBitsPerSecond = findPremiumBitrate(
       decodeText(response.data),

@@ -107,7 +107,7 @@ export class Manifest {
     return this.tracks.some((track) => track.isPremium);
   }
 
-  /** `name` is the path of a media playlist, or the path of an MPD, "#" and the ID of a Representation. */
+  /** `name` is the path of a media playlist, "MPD_PATH#ID" or "MPD_PATH#ID period=NUMBER". */
   isPremiumTrack(name: string): boolean {
     return this.tracks.some((track) => track.isPremium && track.name === name);
   }

@@ -5,7 +5,7 @@
 export function findPremiumBitrate(
   text: string,
   isPremiumPlaylist: (uri: string) => boolean,
-  isPremiumRepresentation: (id: string) => boolean,
+  isPremiumRepresentation: (name: string) => boolean,
 ): number {
   const bitrates: number[] = [];
   if (/^\s*#EXTM3U/.test(text)) {
@@ -18,11 +18,13 @@ export function findPremiumBitrate(
     }
   } else {
     const mpd = new DOMParser().parseFromString(text, "application/xml");
+    const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
     for (const element of Array.from(mpd.querySelectorAll("Representation"))) {
       const isVideo = [element, element.parentElement].some((node) =>
         node?.getAttribute("mimeType")?.startsWith("video"),
       );
-      if (isVideo && isPremiumRepresentation(element.id)) bitrates.push(Number(element.getAttribute("bandwidth")));
+      const names = [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`];
+      if (isVideo && names.some(isPremiumRepresentation)) bitrates.push(Number(element.getAttribute("bandwidth")));
     }
   }
   return Math.min(...bitrates);

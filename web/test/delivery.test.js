@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
-import { CHUNK_BYTES, waitUntil } from "./cluster.js";
+import { CHUNK_BYTES } from "./cluster.js";
 import {
   ADD_CLONE,
   awaitSteering,

@@ -25,6 +25,8 @@ const (
 type mpdText struct {
 	data []byte
 	root *element
+	// representations is empty for a live MPD.
+	representations map[*element]*Representation
 }
 
 // mpdParser keeps the first error, so that reading an attribute is an expression.
@@ -45,7 +47,7 @@ func parseMPD(name string, data []byte) (*Document, error) {
 	if root.Name.Local != "MPD" {
 		return nil, fmt.Errorf("%s:%d: root element is <%s>, expected <MPD>", name, root.line, root.Name.Local)
 	}
-	p := &mpdParser{Document: &Document{IsLive: root.getAttribute("type") == "dynamic", mpd: &mpdText{data, root}}, name: name}
+	p := &mpdParser{Document: &Document{IsLive: root.getAttribute("type") == "dynamic", mpd: &mpdText{data, root, map[*element]*Representation{}}}, name: name}
 	for _, steering := range root.listChildren("ContentSteering") {
 		p.addReference(steering, new(url.URL), steering.text, Reference{Role: Steering, Size: WholeFile})
 	}
@@ -119,15 +121,20 @@ func (p *mpdParser) addPeriods(root *element) {
 		}
 		p.addRemoteElement(periodElement)
 		periodBases := p.resolveBases(rootBases, periodElement)
+		var representations []*Representation
 		for _, set := range periodElement.listChildren("AdaptationSet") {
 			p.addRemoteElement(set)
 			setBases := p.resolveBases(periodBases, set)
 			for _, representation := range set.listChildren("Representation") {
 				if p.err == nil {
-					p.addRepresentation(inheritance{periodElement, set, representation}, p.resolveBases(setBases, representation), current)
+					levels := inheritance{periodElement, set, representation}
+					description := describeRepresentation(levels, index+1)
+					p.mpd.representations[representation], representations = description, append(representations, description)
+					p.addRepresentation(levels, p.resolveBases(setBases, representation), current)
 				}
 			}
 		}
+		rankBandwidths(representations)
 	}
 }
 

@@ -17,7 +17,7 @@ type MPDRewrite struct {
 	// ReplaceURL returns the replacement of the URL of a Steering server or an Asset.
 	ReplaceURL func(target *url.URL, role Role) string
 	// IsRemoved selects the Representations to remove.
-	IsRemoved func(id string) bool
+	IsRemoved func(*Representation) bool
 }
 
 // mediaAttributes are the attributes of segment elements that hold a URL or a template.
@@ -28,7 +28,7 @@ var originPattern = regexp.MustCompile(`^(?i:https?:)?//[^/?#]*`)
 
 type mpdRewriter struct {
 	MPDRewrite
-	data   []byte
+	*mpdText
 	output bytes.Buffer
 	// copiedSize is the number of bytes of data that output accounts for.
 	copiedSize int
@@ -37,7 +37,7 @@ type mpdRewriter struct {
 // RewriteMPD returns the MPD with the given changes. All other text is kept, and
 // so is every URL of media that is relative to a directory.
 func (d *Document) RewriteMPD(rewrite MPDRewrite) []byte {
-	rewriter := &mpdRewriter{MPDRewrite: rewrite, data: d.mpd.data}
+	rewriter := &mpdRewriter{MPDRewrite: rewrite, mpdText: d.mpd}
 	rewriter.rewriteElement(d.mpd.root, rewrite.URL)
 	rewriter.skipRange(len(rewriter.data), len(rewriter.data))
 	return rewriter.output.Bytes()
@@ -54,7 +54,7 @@ func (r *mpdRewriter) isRemoved(e *element) bool {
 		representations := e.listChildren("Representation")
 		return representations != nil && !slices.ContainsFunc(representations, func(child *element) bool { return !r.isRemoved(child) })
 	}
-	return e.Name.Local == "Representation" && r.IsRemoved(e.getAttribute("id"))
+	return r.representations[e] != nil && r.IsRemoved(r.representations[e])
 }
 
 // rewriteElement rewrites e, whose URLs are relative to base.

@@ -60,7 +60,7 @@ func (p *mpdParser) addRepresentation(levels inheritance, bases []*url.URL, peri
 }
 
 func (r *representation) add(cause *element, uri string, reference Reference) {
-	reference.Representation, reference.Kind = r.id, r.kind
+	reference.Representation, reference.Kind = r.mpd.representations[r.element], r.kind
 	if reference.Role == Segment && !r.hasSegments {
 		r.hasSegments = true
 		for _, base := range r.bases[1:] {

@@ -46,8 +46,8 @@ type Reference struct {
 	Line int
 	// Kind is the content of a Rendition, or of a Segment in an MPD.
 	Kind manifest.Kind
-	// Representation is the ID of the DASH Representation.
-	Representation  string
+	// Representation is nil outside a DASH Representation, whose references share it.
+	Representation  *Representation
 	Offset, Size    int64
 	Start, Duration time.Duration
 	// IsOptional marks a file that a valid title may lack.

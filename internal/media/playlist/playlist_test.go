@@ -45,7 +45,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		rewritten := document.RewriteMPD(playlist.MPDRewrite{
-			URL: &url.URL{Scheme: "http", Host: "h"}, IsRemoved: func(string) bool { return false },
+			URL: &url.URL{Scheme: "http", Host: "h"}, IsRemoved: func(*playlist.Representation) bool { return false },
 			ReplaceOrigin: func(*url.URL) string { return "http://x" }, ReplaceURL: func(*url.URL, playlist.Role) string { return "http://x/y" },
 		})
 		if reparsed, err := playlist.Parse("name", rewritten, playlist.Environment{}); err != nil || len(reparsed.References) != len(document.References) {

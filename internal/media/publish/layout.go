@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
@@ -21,8 +18,9 @@ const auxiliaryTrackName = "(playlists and init sections)"
 // Layout assigns every byte of a title's files to a track. Its size grows with
 // the number of segments, not with their bytes.
 type Layout struct {
-	directory titleDirectory
-	entries   []string
+	directory    titleDirectory
+	entries      []string
+	premiumNames []string
 	// tracks holds one track for each rendition until assignTracks has run.
 	tracks       []*trackLayout
 	auxiliary    []span
@@ -98,7 +96,7 @@ func (l *Layout) addSegment(name string, kind manifest.Kind, segment span, isInd
 }
 
 // assignTracks turns the renditions into the tracks of the manifest.
-func (l *Layout) assignTracks(premiumNames []string) error {
+func (l *Layout) assignTracks() error {
 	if len(l.tracks) == 0 {
 		for _, external := range l.externals {
 			if external.role.IsMedia() {
@@ -107,7 +105,7 @@ func (l *Layout) assignTracks(premiumNames []string) error {
 		}
 		return fmt.Errorf("%s lists no segments", l.entries[0])
 	}
-	if err := l.markPremium(premiumNames); err != nil {
+	if err := l.markPremium(); err != nil {
 		return err
 	}
 	labels := l.mergeEntries()
@@ -128,28 +126,6 @@ func (l *Layout) assignTracks(premiumNames []string) error {
 // addLabel adds a track whose chunk is the first byte of repeated.
 func (l *Layout) addLabel(name string, premium bool, repeated span) {
 	l.tracks = append(l.tracks, &trackLayout{name: name, kind: manifest.Auxiliary, premium: premium, spans: []span{{path: repeated.path, offset: repeated.offset, size: 1}}})
-}
-
-func (l *Layout) markPremium(premiumNames []string) error {
-	var names []string
-	for _, track := range l.tracks {
-		names = append(names, track.name)
-	}
-	for _, name := range premiumNames {
-		if !slices.Contains(names, name) {
-			filePath, id, hasID := strings.Cut(name, "#")
-			if name = path.Clean(filepath.ToSlash(filePath)); hasID {
-				name = manifest.FormatRepresentationName(name, id)
-			}
-		}
-		if !slices.Contains(names, name) {
-			return fmt.Errorf("premium rendition %q is not one of the renditions %q", name, names)
-		}
-		for _, track := range l.tracks {
-			track.premium = track.premium || track.name == name
-		}
-	}
-	return nil
 }
 
 // premiumLabel names a premium rendition whose chunks are all in the track twin.

@@ -21,7 +21,7 @@ type Options struct {
 	// only top playlist and its only MPD.
 	Entries []string
 	// Premium lists the renditions that need an entitlement: paths of media
-	// playlists, and results of manifest.FormatRepresentationName.
+	// playlists, and results of manifest.FormatRepresentationName or FormatPeriodName.
 	Premium []string
 	// BaseURLs lists the URLs under which absolute URIs name the title's directory.
 	// By default they are inferred from the files that exist.
@@ -61,6 +61,7 @@ func ScanTitle(directory string, options Options) (*Layout, error) {
 		return nil, err
 	}
 	layout := &Layout{directory: titleDirectory(realPath), fileSizes: map[string]int64{}, auxiliarySet: map[byteRange]bool{}}
+	layout.premiumNames = options.Premium
 	if err := layout.setBaseURLs(options.BaseURLs); err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func ScanTitle(directory string, options Options) (*Layout, error) {
 			return nil, err
 		}
 	}
-	return layout, layout.assignTracks(options.Premium)
+	return layout, layout.assignTracks()
 }
 
 // readEntries returns the entries with HLS first, so that its tracks have the
@@ -168,13 +169,17 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 	if added.IsMultivariant {
 		return l.addMediaPlaylists(added, paths)
 	}
+	trackNames, err := l.nameRepresentations(added)
+	if err != nil {
+		return err
+	}
 	for index, reference := range added.References {
 		if paths[index] == "" {
 			continue
 		}
 		name := added.path
 		if added.IsMPD() {
-			name, kind = manifest.FormatRepresentationName(added.path, reference.Representation), reference.Kind
+			name, kind = trackNames[reference.Representation], reference.Kind
 		}
 		listed := span{paths[index], reference.Offset, reference.Size, reference.Start, reference.Duration, location{added.path, reference.Line}}
 		err := l.measureSpan(&listed)

@@ -361,6 +361,25 @@ func TestLockedRepresentationsAreRemovedFromMPD(t *testing.T) {
 	testutil.RequireEqual(t, "MPD and segment with an entitlement", requireBody(t, baseURL+"/a.mpd")+requireBody(t, baseURL+"/hd"), mpd+"premium")
 }
 
+func TestLockedRepresentationsAreFoundInEachPeriod(t *testing.T) {
+	formatRepresentation := func(id, path string) string {
+		return `<Representation id="` + id + `" codecs="` + path[:2] + `"><BaseURL>` + path + `</BaseURL></Representation>`
+	}
+	formatPeriod := func(content string) string {
+		return `<Period duration="PT1S"><AdaptationSet>` + content + `</AdaptationSet></Period>`
+	}
+	firstFree, secondFree := formatRepresentation("1", "sd1"), formatRepresentation("2", "sd2")
+	mpd := "<MPD>" + formatPeriod(firstFree+formatRepresentation("2", "hd1")) + formatPeriod(secondFree+formatRepresentation("1", "hd2")) + "</MPD>"
+	files := map[string]string{"a.mpd": mpd, "sd1": "a", "sd2": "b", "hd1": "c", "hd2": "d"}
+	for _, isStitched := range []bool{false, true} {
+		fixture := startOrigin(t, publishtest.WriteFiles(t, files), "a.mpd#2 period=1", "a.mpd#1 period=2")
+		if isStitched {
+			fixture.options.Stitching = &watch.Stitching{PlaylistURL: fixture.options.TitleURL + "a.mpd"}
+		}
+		testutil.RequireEqual(t, "MPD", requireBody(t, fixture.startEntry(t)), "<MPD>"+formatPeriod(firstFree)+formatPeriod(secondFree)+"</MPD>")
+	}
+}
+
 func TestQueryThatSignsOnlySomeFilesDoesNotBlockTheOthers(t *testing.T) {
 	for _, signedPrefixes := range [][]string{{"/t/a."}, {"/t/a.", "/t/chunkpay."}} {
 		for _, isOff := range []bool{false, true} {

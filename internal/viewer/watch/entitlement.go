@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -97,6 +99,34 @@ func (v *Viewer) refreshEntitlement(ctx context.Context) {
 func (v *Viewer) isLocked(name string) bool {
 	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
 		v.entitlements.getValid() == nil
+}
+
+// findLockedRepresentations returns whether each Representation of an MPD is locked. A stitcher
+// renumbers periods, and its adverts reuse IDs, so there the file of the last segment decides.
+func (v *Viewer) findLockedRepresentations(served *servedPlaylist) (map[*playlist.Representation]bool, error) {
+	lastSegments := map[*playlist.Representation]*url.URL{}
+	for _, reference := range served.References {
+		if reference.Role == playlist.Segment && !reference.IsOptional {
+			lastSegments[reference.Representation] = reference.URL
+		}
+	}
+	ctx, locked := served.request.Context(), map[*playlist.Representation]bool{}
+	for representation, segmentURL := range lastSegments {
+		if !served.isStitched {
+			name := manifest.FormatRepresentationName(served.titlePath, representation.ID)
+			locked[representation] = v.isLocked(name) || v.isLocked(manifest.FormatPeriodName(name, representation.PeriodNumber))
+			continue
+		}
+		err := retryWhileUnavailable(ctx, outageTimeout, func() error {
+			isPremium, err := v.Title.IsPremiumFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(segmentURL)))
+			locked[representation] = isPremium && v.entitlements.getValid() == nil
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return locked, nil
 }
 
 // authorizeRequest adds the entitlement to a request for a premium file.

@@ -122,11 +122,15 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 	}
 	v.routes.setListedURLs(fileURLs)
 	if served.IsMPD() {
+		locked, err := v.findLockedRepresentations(served)
+		if err != nil {
+			return nil, err
+		}
 		return served.RewriteMPD(playlist.MPDRewrite{
 			URL:           served.finalURL,
 			ReplaceOrigin: func(origin *url.URL) string { return served.localRoot + v.routes.formatMirrorPath(origin) },
 			ReplaceURL:    func(target *url.URL, role playlist.Role) string { return v.formatPlayerURL(served, target, role, "") },
-			IsRemoved:     func(id string) bool { return v.isLocked(manifest.FormatRepresentationName(served.titlePath, id)) },
+			IsRemoved:     func(representation *playlist.Representation) bool { return locked[representation] },
 		}), nil
 	}
 	if isChanged {

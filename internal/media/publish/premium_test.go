@@ -1,0 +1,89 @@
+package publish_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/publish"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
+)
+
+// buildPeriods returns a title in which the Representations of period N have the given
+// attributes, and the files sdN and hdN.
+func buildPeriods(periods ...[2]string) map[string]string {
+	files, mpd := map[string]string{}, ""
+	for index, attributes := range periods {
+		mpd += `<Period duration="PT2S"><AdaptationSet>`
+		for position, prefix := range []string{"sd", "hd"} {
+			path := fmt.Sprint(prefix, index+1)
+			files[path] = path
+			mpd += fmt.Sprintf("<Representation %s><BaseURL>%s</BaseURL></Representation>", attributes[position], path)
+		}
+		mpd += "</AdaptationSet></Period>"
+	}
+	files["a.mpd"] = "<MPD>" + mpd + "</MPD>"
+	return files
+}
+
+var (
+	firstPeriod   = [2]string{`id="1" height="360" bandwidth="1"`, `id="2" height="720" bandwidth="5"`}
+	swappedPeriod = [2]string{`id="2" height="360" bandwidth="1"`, `id="1" height="720" bandwidth="5"`}
+)
+
+func TestAmbiguousPremiumIDIsRefused(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		files    map[string]string
+		expected string
+	}{
+		"swapped sizes": {buildPeriods(firstPeriod, swappedPeriod), `"a.mpd#1 period=2" (video height=720 bandwidth=5)`},
+		"swapped bit rates": {
+			buildPeriods([2]string{`id="1" bandwidth="1"`, `id="2" bandwidth="5"`}, [2]string{`id="2" bandwidth="2"`, `id="1" bandwidth="6"`}), "a.mpd#1 period=2",
+		},
+		"swapped languages": {
+			buildPeriods([2]string{`id="1" lang="en"`, `id="2" lang="de"`}, [2]string{`id="2" lang="en"`, `id="1" lang="de"`}), "a.mpd#1 period=2",
+		},
+		"audio and video in one period": {buildPeriods([2]string{`id="2" mimeType="audio/mp4"`, `id="2"`}), "distinct IDs"},
+		"two sizes in one period":       {buildPeriods([2]string{`id="2" height="360"`, `id="2" height="720"`}), "distinct IDs"},
+	} {
+		_, err := publish.ScanTitle(publishtest.WriteFiles(t, testCase.files), publish.Options{Premium: []string{"a.mpd#2"}})
+		if err == nil || !strings.Contains(err.Error(), testCase.expected) {
+			t.Errorf("%s: error = %v, expected one with %s", name, err, testCase.expected)
+		}
+	}
+}
+
+func TestPremiumRenditionIsLockedInEveryPeriod(t *testing.T) {
+	withHLS := buildPeriods(firstPeriod, swappedPeriod)
+	withHLS["master.m3u8"] = twoRenditions["master.m3u8"]
+	withHLS["sd.m3u8"], withHLS["hd.m3u8"] = formatMedia("#EXTINF:2,", "sd1", "#EXTINF:2,", "sd2"), formatMedia("#EXTINF:2,", "hd1", "#EXTINF:2,", "hd2")
+	byPeriod := []string{"a.mpd#2 period=1", "a.mpd#1 period=2"}
+	varyingRates := buildPeriods(firstPeriod, [2]string{`id="1" height="360" bandwidth="2"`, `id="2" height="720" bandwidth="7"`})
+	for name, testCase := range map[string]struct {
+		files                  map[string]string
+		premium, expectedNames []string
+	}{
+		"swapped IDs":               {buildPeriods(firstPeriod, swappedPeriod), byPeriod, byPeriod},
+		"swapped IDs, named in HLS": {withHLS, []string{"hd.m3u8"}, append([]string{"hd.m3u8"}, byPeriod...)},
+		"varying bit rates":         {varyingRates, []string{"a.mpd#2"}, []string{"a.mpd#2"}},
+		"one ID, named by period":   {varyingRates, []string{"./a.mpd#2 period=1", "a.mpd#2 period=2"}, []string{"a.mpd#2 period=1", "a.mpd#2 period=2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			title := signTitle(t, testCase.files, publish.Options{Premium: testCase.premium})
+			var premiumNames []string
+			for _, track := range title.Tracks() {
+				if track.Premium {
+					premiumNames = append(premiumNames, track.Name)
+				}
+			}
+			if !slices.Equal(premiumNames, testCase.expectedNames) {
+				t.Errorf("premium tracks = %q, expected %q", premiumNames, testCase.expectedNames)
+			}
+			for _, path := range []string{"sd1", "sd2", "hd1", "hd2"} {
+				testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path[0] == 'h')
+			}
+		})
+	}
+}
