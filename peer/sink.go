@@ -19,6 +19,9 @@ const (
 	paymentTimeout = 5 * time.Second
 	// sinkIdleTimeout is how long a downloader may hold a slot without paying for a chunk.
 	sinkIdleTimeout = 30 * time.Second
+	// ticketGracePeriod is how long an active pair on a free track outlasts the downloader's
+	// ticket. It covers a new login, and the outage for which chains are funded.
+	ticketGracePeriod = time.Minute
 )
 
 // sink is a pair in which this Peer uploads and earns.
@@ -142,7 +145,9 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 		s.grantSlotLocked(now)
 		err = s.subscribeLocked(message)
 	case *peerwire.Request:
-		s.grantSlotLocked(now)
+		if s.grantSlotLocked(now); !s.isAuthorizedLocked(now) {
+			s.stopLocked(now)
+		}
 		err = s.enqueueRequestLocked(message, now)
 	case *peerwire.Echo:
 		s.recordEchoLocked(message.RequestID, now)
@@ -174,6 +179,14 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 		s.tokenCount += int64(count)
 		s.paidAt, s.owedSince, s.hasTraded = now, now, true
 	}
+}
+
+// isAuthorizedLocked reports whether the downloader's last ticket still allows the track.
+func (s *sink) isAuthorizedLocked(now time.Time) bool {
+	if s.peer.title.Tracks()[s.track].Premium {
+		return s.hasValidTicketLocked(now)
+	}
+	return s.hasValidTicketLocked(now.Add(-ticketGracePeriod))
 }
 
 func (s *sink) isOwedTokens() bool { return payword.CountTokens(s.sentBytes) > s.tokenCount }
@@ -212,7 +225,7 @@ func (p *Peer) maintainSinksLocked(now time.Time) {
 	for index, s := range p.sinks {
 		s.checkTimeoutLocked(now)
 		switch {
-		case index >= maxSinks || p.exclusions.isBanned(s.account, now):
+		case index >= maxSinks || p.exclusions.isBanned(s.account, now) || !s.isAuthorizedLocked(now):
 			s.stopLocked(now)
 		case s.state != pairActive:
 		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:

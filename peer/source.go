@@ -242,7 +242,7 @@ func (p *Peer) maintainSourcesLocked(now time.Time) {
 	}
 	for _, s := range p.sources {
 		s.checkTimeoutLocked(now)
-		if p.exclusions.isBanned(s.account, now) {
+		if p.exclusions.isBanned(s.account, now) || p.title.Tracks()[s.track].Premium && !p.isEntitledLocked(now) {
 			s.stopLocked(now)
 		}
 		if s.state == pairActive {

@@ -49,3 +49,9 @@ func (p *Peer) checkTicketLocked(ticket *protocol.Ticket, account payword.Accoun
 func (r *pair) hasValidTicketLocked(now time.Time) bool {
 	return r.ticket != nil && r.peer.ticket.ServiceTime(now).Unix() < r.ticket.ExpiresAt
 }
+
+// isEntitledLocked reports whether the Peer has an entitlement that is unexpired by the
+// gateways' clock. Before the first ticket, that clock is unknown and the gateway decides.
+func (p *Peer) isEntitledLocked(now time.Time) bool {
+	return p.entitlement != nil && (p.ticket == nil || p.ticket.ServiceTime(now).Unix() < p.entitlement.ExpiresAt)
+}

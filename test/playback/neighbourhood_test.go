@@ -25,6 +25,7 @@ func TestNeighbours(t *testing.T) {
 		"ReplayedAndFloodedOffersAreAnsweredOnce":        testReplayedAndFloodedOffersAreAnsweredOnce,
 		"InvalidTicketsGetNoAddress":                     testInvalidTicketsGetNoAddress,
 		"PremiumTrackNeedsAPremiumTicket":                testPremiumTrackNeedsAPremiumTicket,
+		"PremiumPairEndsWithTheEntitlement":              testPremiumPairEndsWithTheEntitlement,
 		"RelayNeedsACommitmentForEveryFourOffers":        testRelayNeedsACommitmentForEveryFourOffers,
 		"ViewerEscapesAClosedNeighbourhood":              testViewerEscapesAClosedNeighbourhood,
 		"StandbyPairsTakeNoUploadSlot":                   testStandbyPairsTakeNoUploadSlot,
