@@ -55,7 +55,8 @@ func (c *Client) PendingSpend() (purpose Purpose, amount int64, isPending bool) 
 }
 
 // ResumeSpend repeats the pending spend, which takes effect at most once, and
-// returns its result. It returns ErrNoPendingSpend if there is none.
+// returns its result. It returns ErrNoPendingSpend if there is none, and ErrNotSpent
+// if its process ended before the request left.
 func (c *Client) ResumeSpend(ctx context.Context) (Spent, error) { return c.spender.resumeSpend(ctx) }
 
 // spendRequest is a protocol.Purchase if it is conditional, and otherwise a protocol.Spend.
@@ -63,6 +64,9 @@ type spendRequest struct {
 	purchase    protocol.Purchase
 	conditional bool
 }
+
+// hasSession is false for a request that cannot have left.
+func (r *spendRequest) hasSession() bool { return r.purchase.Sequence > 0 }
 
 // buildMessages returns the request, and a reply that decodes into spent.
 func (r *spendRequest) buildMessages(spent *Spent) (request, reply Message) {
@@ -90,9 +94,15 @@ func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, e
 		return Spent{}, err
 	}
 	defer s.release()
+	// A later process reports the spend even if this one ends before the request leaves.
+	// The wallet gets a copy, because it encodes the request without the lock.
+	if err := s.savePending(new(*spend)); err != nil {
+		return Spent{}, errors.Join(err, s.savePending(nil))
+	}
 	// In a session of its own, no later open overwrites the stored result.
 	var started protocol.SessionStarted
 	if _, err := s.connection.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
+		s.clearPending()
 		if refusal, _ := errors.AsType[*Error](err); refusal.Reason != CodeUnknown {
 			return Spent{}, err
 		}
@@ -111,6 +121,10 @@ func (s *spender) resumeSpend(ctx context.Context) (Spent, error) {
 		return Spent{}, err
 	}
 	defer s.release()
+	if !spend.hasSession() {
+		s.clearPending()
+		return Spent{}, fmt.Errorf("%w: %w", ErrNotSpent, protocol.Errorf(protocol.CodeUnavailable, "the process ended before the request left"))
+	}
 	return s.completeSpend(ctx, spend, true)
 }
 
@@ -147,6 +161,14 @@ func (s *spender) savePending(spend *spendRequest) error {
 	return s.wallet.save()
 }
 
+// clearPending removes a request whose outcome is known. If it stays in the store,
+// resuming it returns the same outcome.
+func (s *spender) clearPending() {
+	if err := s.savePending(nil); err != nil {
+		s.env.config.Logger.Warn("saving the wallet failed", "error", err)
+	}
+}
+
 // completeSpend sends spend until its outcome is known.
 func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resumed bool) (Spent, error) {
 	var spent Spent
@@ -163,10 +185,7 @@ func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resume
 		}
 		return Spent{}, err
 	}
-	if saveErr := s.savePending(nil); saveErr != nil {
-		// The stored request is harmless: repeating it returns this result again.
-		s.env.config.Logger.Warn("saving the wallet failed", "error", saveErr)
-	}
+	s.clearPending()
 	if refused && isSessionRefusal(refusal.Reason) && (resumed || timing.AttemptCount > 1) {
 		return Spent{}, protocol.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
 	}

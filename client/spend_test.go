@@ -27,9 +27,12 @@ func TestSpendThatNeverLeftIsNotPending(t *testing.T) {
 				f.balances[deriveAccount("alice")] = &Balance{Cash: 100}
 				wallet := new(interruptingStore)
 				client := f.startClient("alice", withWallet(wallet))
-				wallet.interrupt = func() { client.Disconnect(time.Minute) }
-				if offlineAtStart {
-					wallet.interrupt()
+				// The second save follows the start of the session.
+				saveCount := 0
+				wallet.interrupt = func() {
+					if saveCount++; offlineAtStart || saveCount > 1 {
+						client.Disconnect(time.Minute)
+					}
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
@@ -67,5 +70,24 @@ func TestPurchaseKeepsItsConditionAcrossARestart(t *testing.T) {
 		_, err = phone.ResumeSpend(t.Context())
 		requireCode(t, err, protocol.CodeAlreadyPurchased)
 		testutil.RequireEqual(t, "cash", f.readBalance("alice").Cash, 70)
+	})
+}
+
+func TestSpendInterruptedBeforeItsSessionIsReported(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.balances[deriveAccount("alice")] = &Balance{Cash: 100}
+		wallet := new(MemoryStore)
+		client := f.startClient("alice", withWallet(wallet))
+		client.Disconnect(time.Minute)
+		go func() { _, _ = client.Spend(t.Context(), PurposeBill, 30) }()
+		advanceTime(time.Second)
+		restarted := f.startClient("alice", withWallet(wallet.Clone()))
+		client.Abort()
+
+		_, amount, _ := restarted.PendingSpend()
+		testutil.RequireEqual(t, "pending amount", amount, 30)
+		_, err := restarted.ResumeSpend(t.Context())
+		requireError(t, err, ErrNotSpent)
+		testutil.RequireEqual(t, "cash after another spend", testutil.Must(restarted.Spend(t.Context(), PurposeBill, 1)).Balance.Cash, 99)
 	})
 }

@@ -12,7 +12,15 @@ export class Preferences {
   /** Sets the controls to what was last chosen. */
   constructor(account: string) {
     this.#key = `chunkpay player ${account}`;
-    const stored = new URLSearchParams(accessLocalStorage((storage) => storage.getItem(this.#key)) ?? "");
+    this.#loadControls();
+  }
+
+  #readStored(): URLSearchParams {
+    return new URLSearchParams(accessLocalStorage((storage) => storage.getItem(this.#key)) ?? "");
+  }
+
+  #loadControls(): void {
+    const stored = this.#readStored();
     this.#upload.checked = stored.get("upload") === "true";
     this.#usePeers.checked = stored.get("usePeers") !== "false";
     this.#uploadCap.value = stored.get("uploadCap") ?? "";
@@ -24,7 +32,7 @@ export class Preferences {
     return { upload: this.#upload.checked, originOnly: !this.#usePeers.checked };
   }
 
-  /** Applies the controls to `chunkpay`, now and whenever they change. */
+  /** Applies the controls to `chunkpay`, now and whenever any tab of the account changes them. */
   bind(chunkpay: Chunkpay): void {
     const defaultCap = chunkpay.settings.uploadBitsPerSecond;
     const applyControls = () => {
@@ -34,21 +42,27 @@ export class Preferences {
       if (!this.#usePeers.checked) hint = "Paused while peers are off";
       setText("upload-hint", hint);
     };
-    for (const control of [this.#upload, this.#usePeers, this.#uploadCap]) {
+    const controls = { upload: this.#upload, usePeers: this.#usePeers, uploadCap: this.#uploadCap };
+    for (const [name, control] of Object.entries(controls)) {
       control.onchange = () => {
         applyControls();
-        this.#saveControls();
+        this.#saveValue(name, control instanceof HTMLInputElement ? String(control.checked) : control.value);
       };
     }
+    const applyStored = () => {
+      this.#loadControls();
+      applyControls();
+    };
+    // The key is null after clear(). A page in the back/forward cache gets no such event.
+    addEventListener("storage", ({ key }) => (key ?? this.#key) === this.#key && applyStored());
+    addEventListener("pageshow", ({ persisted }) => persisted && applyStored());
     applyControls();
   }
 
-  #saveControls(): void {
-    const values = new URLSearchParams({
-      upload: String(this.#upload.checked),
-      usePeers: String(this.#usePeers.checked),
-      uploadCap: this.#uploadCap.value,
-    });
+  /** Leaves the other values, which another tab may have changed. */
+  #saveValue(name: string, value: string): void {
+    const values = this.#readStored();
+    values.set(name, value);
     accessLocalStorage((storage) => storage.setItem(this.#key, values.toString()));
   }
 }

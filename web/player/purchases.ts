@@ -2,8 +2,10 @@
 import { type Chunkpay, ChunkpayError, type Order, type Quote, type SpendStatus } from "../src/index.js";
 import { formatCredits, getElement, setText } from "./view.js";
 
-/** How long the buttons ignore clicks after a purchase or a new price, which is longer than any double click. */
+/** How long the buttons ignore clicks after a purchase or a changed offer. It exceeds a double click and a reaction time. */
 const LOCK_MS = 2000;
+
+const PURCHASE_NOTICE = "A purchase has just been made for this account.";
 
 const REFUSALS: Partial<Record<string, string>> = {
   insufficient_funds: "Not enough cash. Upload to earn more.",
@@ -12,7 +14,7 @@ const REFUSALS: Partial<Record<string, string>> = {
   already_purchased: "Another tab or device has just made this purchase.",
   in_debt: "Purchases wait until the debt is repaid.",
   frozen: "This account is frozen. Contact support.",
-  unavailable: "The payment service did not answer. Try again later.",
+  unavailable: "The payment did not reach the service. Try again.",
 };
 
 function formatTime(timeMs: number): string {
@@ -24,7 +26,7 @@ function describeSpend({ purpose, amount, state, error }: SpendStatus): string {
   const payment = `${formatCredits(amount)} for ${purpose === "quality" ? "premium quality" : "your bill"}`;
   switch (state) {
     case "pending":
-      return `Paying ${payment}. This completes by itself, and is charged at most once.`;
+      return `Paying ${payment}. It is charged at most once, and this page reports the result, also after a reload.`;
     case "completed":
       return purpose === "quality" ? `You paid ${payment}.` : `Your bill is ${formatCredits(amount)} lower.`;
     case "refused":
@@ -59,7 +61,7 @@ export class PurchasePanel {
   }
 
   showQuote(quote: Quote): void {
-    if (this.#quote && this.#quote.qualityPrice !== quote.qualityPrice) this.#lockButtons();
+    if (this.#quote) this.#handleOfferChange(this.#quote, quote);
     this.#quote = quote;
     setText("quality-offer", quote.entitlement ? "Add 1 hour of premium" : "Premium for 1 hour");
     setText("quality-price", formatCredits(quote.qualityPrice));
@@ -76,12 +78,24 @@ export class PurchasePanel {
     this.#updateButtons();
   }
 
+  /** A click that follows a change closely was meant for the previous offer. */
+  #handleOfferChange(previous: Quote, quote: Quote): void {
+    const isPurchased = quote.qualityExpiresAtMs > previous.qualityExpiresAtMs || quote.billSpent > previous.billSpent;
+    if (isPurchased && !this.#isSpending && this.#lockTimer === undefined) setText("purchase", PURCHASE_NOTICE);
+    if (isPurchased || quote.qualityPrice !== previous.qualityPrice || quote.billSpent !== previous.billSpent)
+      this.#lockButtons();
+  }
+
   async #buy(purpose: Order["purpose"], amount: number): Promise<void> {
     const quote = this.#quote;
     if (!quote || this.#qualityButton.disabled) return;
-    this.#showSpend({ purpose, amount, state: "pending" });
+    this.#isSpending = true;
+    this.#updateButtons();
     // Recent earnings may complete the amount. If they cannot be redeemed, the spend reports the consequence.
-    if (quote.balance.cash < amount) await this.#chunkpay.redeem().catch(() => undefined);
+    if (quote.balance.cash < amount) {
+      setText("purchase", "Collecting your recent earnings. The payment has not started yet.");
+      await this.#chunkpay.redeem().catch(() => undefined);
+    }
     // The event `spend` reports every outcome, and a timeout leaves the spend pending.
     const isTimeout = (error: unknown) => error instanceof ChunkpayError && error.code === "timeout";
     let isPending = await this.#chunkpay.spend(purpose, amount, quote).then(() => false, isTimeout);

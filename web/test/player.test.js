@@ -97,6 +97,19 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     assert.equal((await cluster.run("balance", "seeder")).cash, spent * 0.9);
   });
 
+  test("uploading that one tab switches off stays off in every tab", async () => {
+    const first = await Player.open(context, cluster, "consent");
+    await first.page.click("#upload");
+    const second = await Player.open(context, cluster, "consent");
+    await second.waitUntil("it uploads", () => window.chunkpay.settings.upload);
+    await first.page.click("#upload");
+    await second.waitUntil("it has stopped uploading", () => !window.chunkpay.settings.upload);
+    await second.page.select("#upload-cap", "3000000");
+    await first.waitUntil("it has the cap", () => window.chunkpay.settings.uploadBitsPerSecond === 3_000_000);
+    await first.page.reload();
+    assert.equal((await first.waitUntil("it has started", () => window.hls && window.chunkpay.settings)).upload, false);
+  });
+
   test("two tabs of one account earn, and a later tab redeems what both left in their wallets", async (t) => {
     const tabs = [];
     for (const startSeconds of [40, 120]) {

@@ -138,6 +138,39 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     assert.equal(await readCash("clicker"), CASH - QUALITY_PRICE - 100_000);
   });
 
+  test("a click just after another tab's purchase has changed the offer buys nothing", async () => {
+    const tabs = [await openBuyer("two-tabs"), await Player.open(context, cluster, "two-tabs")];
+    for (const [selector, offerId, expectedText] of [
+      ["#buy-quality", "quality-offer", "You paid"],
+      ["#pay-bill", "bill-hint", "lower"],
+    ]) {
+      await waitForButtons(tabs[1]);
+      await tabs[1].page.$eval(
+        selector,
+        (button, offerId) => {
+          window.clicking = new Promise((resolve) =>
+            new MutationObserver(resolve).observe(window[offerId], { childList: true }),
+          ).then(() => button.click());
+        },
+        offerId,
+      );
+      await pressButton(tabs[0], selector, expectedText);
+      await tabs[1].page.evaluate(() => window.clicking);
+    }
+    await waitForButtons(tabs[1]);
+    assert.equal(await readCash("two-tabs"), CASH - QUALITY_PRICE - 100_000);
+    await waitForText(tabs[1], "purchase", "A purchase has just been made");
+  });
+
+  test("a purchase that a reload interrupts before any request has left is reported", async () => {
+    const player = await openBuyer("interrupted");
+    await player.page.evaluate(() => (WebSocket.prototype.send = () => undefined));
+    await pressButton(player, "#pay-bill", "Paying 0.10 for your bill");
+    await player.page.reload();
+    await waitForText(player, "purchase", "Nothing was charged");
+    assert.equal(await readCash("interrupted"), CASH);
+  });
+
   test("a quote buys once, and only at its price", async (t) => {
     const tabs = [await openBuyer("quoted"), await Player.open(context, cluster, "quoted")];
     const getQuote = () => tabs[0].page.evaluate(() => window.chunkpay.getQuote());
