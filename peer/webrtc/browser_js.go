@@ -30,6 +30,7 @@ const (
 
 type platform struct {
 	configuration map[string]any
+	gatherer      *gatherer
 	releasedCount atomic.Uint32
 	// sendBuffer is the Uint8Array from which send copies each piece. A new array
 	// for each would stay alive until a Go collection, which uploading rarely starts.
@@ -49,7 +50,7 @@ func newPlatform(config Config) *platform {
 	if config.RelayOnly {
 		configuration["iceTransportPolicy"] = "relay"
 	}
-	return &platform{configuration: configuration, sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
+	return &platform{configuration: configuration, gatherer: newGatherer(config.ICEServers), sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
 }
 
 // connection is one RTCPeerConnection with one data channel, as a byte stream.
@@ -155,14 +156,9 @@ func (c *connection) createDescription(ctx context.Context, kind descriptionType
 	if err != nil {
 		return "", err
 	}
-	if err := waitForCandidates(c.gathered, c.closed); err != nil {
-		return "", err
-	}
-	// Reading the description of a closed connection throws in Firefox.
-	if isClosed(c.closed) {
-		return "", errClosed
-	}
-	return c.peerConnection.Get("localDescription").Get("sdp").String(), nil
+	return c.platform.gatherer.waitForCandidates(c.gathered, c.closed, func() string {
+		return c.peerConnection.Get("localDescription").Get("sdp").String()
+	})
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

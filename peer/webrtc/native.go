@@ -20,6 +20,7 @@ import (
 type platform struct {
 	api           *pion.API
 	configuration pion.Configuration
+	gatherer      *gatherer
 }
 
 func newPlatform(config Config) *platform {
@@ -32,7 +33,7 @@ func newPlatform(config Config) *platform {
 	// mDNS opens multicast sockets for each connection. A browser on the same
 	// network still connects, because it learns this side's plain addresses.
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
-	settings.SetSTUNGatherTimeout(gatherTimeout)
+	settings.SetSTUNGatherTimeout(maxGatherTime)
 	// The first route that works is used. By default pion waits up to 2 s for a better one.
 	settings.SetSrflxAcceptanceMinWait(0)
 	settings.SetPrflxAcceptanceMinWait(0)
@@ -53,7 +54,7 @@ func newPlatform(config Config) *platform {
 	}
 	settings.LoggerFactory = logger
 
-	result := &platform{api: pion.NewAPI(
+	result := &platform{gatherer: newGatherer(config.ICEServers), api: pion.NewAPI(
 		pion.WithSettingEngine(settings), pion.WithMediaEngine(&pion.MediaEngine{}), pion.WithInterceptorRegistry(&interceptor.Registry{}))}
 	for _, server := range config.ICEServers {
 		result.configuration.ICEServers = append(result.configuration.ICEServers,
@@ -67,6 +68,7 @@ func newPlatform(config Config) *platform {
 
 // connection is one PeerConnection with one data channel, as a byte stream.
 type connection struct {
+	gatherer       *gatherer
 	peerConnection *pion.PeerConnection
 	channel        *pion.DataChannel
 	opened, closed chan struct{}
@@ -91,7 +93,7 @@ func (p *platform) newConnection() (*connection, error) {
 		peerConnection.Close()
 		return nil, err
 	}
-	c := &connection{peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
+	c := &connection{gatherer: p.gatherer, peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
 	channel.OnOpen(c.handleOpen)
 	// The protocol has one channel; another could only waste memory.
 	peerConnection.OnDataChannel(func(*pion.DataChannel) { c.Close() })
@@ -136,10 +138,7 @@ func (c *connection) createDescription(_ context.Context, kind descriptionType) 
 	if err := c.peerConnection.SetLocalDescription(description); err != nil {
 		return "", err
 	}
-	if err := waitForCandidates(gathered, c.closed); err != nil {
-		return "", err
-	}
-	return c.peerConnection.LocalDescription().SDP, nil
+	return c.gatherer.waitForCandidates(gathered, c.closed, func() string { return c.peerConnection.LocalDescription().SDP })
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -19,9 +19,6 @@ const (
 	// maxMessageSize is the size of the pieces of a Write. A whole chunk exceeds
 	// Chromium's limit, and every browser accepts 16 KiB.
 	maxMessageSize = 16 << 10
-	// gatherTimeout bounds the wait for STUN and TURN servers. After it, the
-	// description is sent with the candidates found so far.
-	gatherTimeout = time.Second
 	// lingerTimeout bounds the time for which a closed connection keeps sending
 	// the bytes already written, such as the last payment.
 	lingerTimeout      = 2 * time.Second
@@ -179,17 +176,6 @@ func (a *attempt) complete(ctx context.Context) (peer.Conn, error) {
 		return nil, a.abort("connect", errConnectionFailed)
 	}
 	return a.connection, nil
-}
-
-// waitForCandidates returns when gathered or closed is closed, or after gatherTimeout.
-func waitForCandidates(gathered, closed <-chan struct{}) error {
-	select {
-	case <-gathered:
-	case <-time.After(gatherTimeout):
-	case <-closed:
-		return errClosed
-	}
-	return nil
 }
 
 func isClosed(event <-chan struct{}) bool {

@@ -104,7 +104,19 @@ func TestWriteBlocksOnUnreadStreamUntilClose(t *testing.T) {
 	}
 }
 
-func TestRelayOnlyUsesTURN(t *testing.T) {
+// delayedSocket sends each packet after a delay.
+type delayedSocket struct {
+	net.PacketConn
+	delay time.Duration
+}
+
+func (s delayedSocket) WriteTo(packet []byte, address net.Addr) (int, error) {
+	packet = bytes.Clone(packet)
+	time.AfterFunc(s.delay, func() { _, _ = s.PacketConn.WriteTo(packet, address) })
+	return len(packet), nil
+}
+
+func startTURNServer(t *testing.T, roundTrip time.Duration) []webrtc.ICEServer {
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	server, err := turn.NewServer(turn.ServerConfig{
@@ -113,16 +125,44 @@ func TestRelayOnlyUsesTURN(t *testing.T) {
 			return request.Username, turn.GenerateAuthKey("viewer", "test", "password"), true
 		},
 		PacketConnConfigs: []turn.PacketConnConfig{{
-			PacketConn:            socket,
+			PacketConn:            delayedSocket{socket, roundTrip},
 			RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
 		}},
 	})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { server.Close() })
-	downloader, uploader, offer := connectPair(t, newTransport(t, webrtc.Config{
-		RelayOnly:  true,
-		ICEServers: []webrtc.ICEServer{{URLs: []string{"turn:" + socket.LocalAddr().String()}, Username: "viewer", Credential: "password"}},
-	}))
+	return []webrtc.ICEServer{{URLs: []string{"turn:" + socket.LocalAddr().String()}, Username: "viewer", Credential: "password"}}
+}
+
+func TestDescriptionsWaitForDistantTURNServer(t *testing.T) {
+	t.Parallel()
+	servers := startTURNServer(t, 550*time.Millisecond)
+	for _, isRelayOnly := range []bool{true, false} {
+		transport := newTransport(t, webrtc.Config{RelayOnly: isRelayOnly, ICEServers: servers})
+		offer, _, err := transport.Offer(t.Context())
+		testutil.RequireNoError(t, err)
+		answer, _, err := transport.Answer(t.Context(), offer)
+		testutil.RequireNoError(t, err)
+		if !bytes.Contains(offer, []byte("typ relay")) || !bytes.Contains(answer, []byte("typ relay")) {
+			t.Errorf("RelayOnly %t: the offer or the answer has no relay candidate", isRelayOnly)
+		}
+	}
+}
+
+func TestSilentServerLeavesOtherCandidates(t *testing.T) {
+	t.Parallel()
+	socket := testutil.Must(net.ListenPacket("udp4", "127.0.0.1:0"))
+	defer socket.Close()
+	servers := []webrtc.ICEServer{{URLs: []string{"turn:" + socket.LocalAddr().String()}, Username: "viewer", Credential: "password"}}
+	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{ICEServers: servers}))
+	checkTransfer(t, uploader, downloader, 1024)
+	if _, _, err := newTransport(t, webrtc.Config{ICEServers: servers, RelayOnly: true}).Offer(t.Context()); !errors.Is(err, webrtc.ErrNoCandidate) {
+		t.Errorf("an offer without a relay returned %v, expected %v", err, webrtc.ErrNoCandidate)
+	}
+}
+
+func TestRelayOnlyUsesTURN(t *testing.T) {
+	downloader, uploader, offer := connectPair(t, newTransport(t, webrtc.Config{RelayOnly: true, ICEServers: startTURNServer(t, 0)}))
 	if strings.Contains(offer, "typ host") || !strings.Contains(offer, "typ relay") {
 		t.Errorf("offer has candidates other than relays:\n%s", offer)
 	}
