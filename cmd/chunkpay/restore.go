@@ -60,7 +60,13 @@ func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool)
 	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
 		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
 	fmt.Fprintf(output, "Writes that were acknowledged after %s may be lost: deposits, spends and earnings. Their amount is unknown.\n",
-		restored.Time.Format(time.RFC3339Nano))
+		restored.LostAfter.Format(time.RFC3339Nano))
+	if restored.LostAfter.Before(restored.Time) {
+		fmt.Fprintf(output, "Those until %s are restored, and may lack only the text of their reference and reason.\n", restored.Time.Format(time.RFC3339Nano))
+	}
+	if restored.HasOutdatedNames {
+		fmt.Fprintln(output, "The latest account names may be missing, so exports show those accounts by ID until their bill amounts are set again.")
+	}
 	for _, damage := range restored.Damage {
 		fmt.Fprintln(output, "Damage:", damage)
 	}

@@ -102,7 +102,14 @@ type ShardStatus struct {
 	AccountCount    int    `json:"account_count"`
 	OpenChainCount  int    `json:"open_chain_count"`
 	// OutboxLength counts the settlement items that are not yet acknowledged.
-	OutboxLength int `json:"outbox_length"`
+	OutboxLength int       `json:"outbox_length"`
+	LostFiles    LostFiles `json:"lost_files,omitzero"`
+}
+
+// LostFiles counts the files of a shard of which no broker has an intact copy.
+type LostFiles struct {
+	HistoryCount   int `json:"history_count"`
+	ReferenceCount int `json:"reference_count"`
 }
 
 // ReplicaStatus describes one replica of a shard.

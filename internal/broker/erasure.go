@@ -78,6 +78,18 @@ func (b *broker) countKnownErasures() []uint64 {
 	return counts
 }
 
+// countPurgedErasures returns, by shard, the erasures that all files of the broker reflect.
+// No erasure reaches the files of a shard that has moved away, so its count is 0 until they are deleted.
+func (b *broker) countPurgedErasures() []uint64 {
+	counts := slices.Clone(b.erasures.getPurged())
+	for _, s := range b.shards {
+		if b.hasUnhostedFiles(s) {
+			counts[s.id] = 0
+		}
+	}
+	return counts
+}
+
 // followErasures removes erased names and notes from the broker's files until ctx ends.
 func (b *broker) followErasures(ctx context.Context, dataDirectory string) {
 	for delay := purgeInterval; sleep.For(ctx, delay) == nil; {

@@ -74,14 +74,8 @@ type spillName struct {
 }
 
 var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *broker, request spillName) []byte {
-	return append([]byte{}, b.shards[request.Shard].references.ReadNamedFile(request.Name)...)
+	return encodeFileAnswer(b.shards[request.Shard].references.ReadNamedFile(request.Name))
 })
-
-func (b *broker) repairSpills(ctx context.Context, s *shard) error {
-	return s.references.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
-		return fetchFromMembers(ctx, b, readSpillMethod, spillName{s.id, references.FormatName(index, checksum)})
-	})
-}
 
 type recallQuery struct {
 	Shard uint16

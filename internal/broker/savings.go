@@ -49,6 +49,7 @@ func (b *broker) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay 
 var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, b *broker, query usageQuery) (answer shardAnswer[*history.Usage]) {
 	if answer.Failure = b.confirmLeadership(query.Shard); answer.Failure == nil {
 		answer.Result = b.shards[query.Shard].history.ReadUsage(query.FirstDay, query.LastDay)
+		answer.Failure = b.shards[query.Shard].refuseRepairableGaps(answer.Result.Gaps)
 	}
 	return answer
 })

@@ -17,14 +17,13 @@ type shard struct {
 	id         uint16
 	shardCount uint16
 	// history applies the entries, and ledger is its ledger, for reading.
-	history    *history.Keeper
-	ledger     *ledger.Shard
-	references *references.Keeper
-	// restoreCount counts the loaded snapshots, and repairedCount those whose missing files have been requested.
-	restoreCount, repairedCount atomic.Uint64
-	spool                       *feed.Spool
-	checkpoints                 checkpointStore
-	retirements                 retirementTable
+	history     *history.Keeper
+	ledger      *ledger.Shard
+	references  *references.Keeper
+	missing     missingFiles
+	spool       *feed.Spool
+	checkpoints checkpointStore
+	retirements retirementTable
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64
@@ -80,12 +79,15 @@ func (s *shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.history.Snap
 
 // Restore implements replica.StateMachine.
 func (s *shard) Restore(snapshot io.Reader) error {
-	defer s.restoreCount.Add(1)
+	defer s.updateMissingFiles(nil)
 	return s.history.Restore(snapshot)
 }
 
 // Reset implements replica.StateMachine.
-func (s *shard) Reset() { s.history.Reset() }
+func (s *shard) Reset() {
+	s.history.Reset()
+	s.updateMissingFiles(nil)
+}
 
 // singleUseSnapshot releases its snapshot once it is written.
 type singleUseSnapshot struct {

@@ -18,8 +18,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Roles of a replica, besides those of Raft.
+// Roles of a replica that is no voter.
 const (
+	roleLearner     = "learner"
 	roleAbsent      = "absent"
 	roleUnreachable = "unreachable"
 )
@@ -33,6 +34,8 @@ type description struct {
 	Gateways   []registry.Host
 	// PurgedErasures counts, by shard, the erasures that the broker's files reflect.
 	PurgedErasures []uint64
+	// LostFiles has the shards with files that no broker has.
+	LostFiles map[uint16]admin.LostFiles
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
@@ -40,7 +43,8 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *
 	if err := b.keys.reload(); err != nil {
 		b.logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.describeReplicas(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.erasures.getPurged()}
+	result := description{Replicas: b.describeReplicas(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
+	result.LostFiles = b.countLostFiles()
 	for _, s := range b.shards {
 		result.Ledgers = append(result.Ledgers, s.ledger.Status())
 	}
@@ -168,7 +172,7 @@ func buildShardStatus(answers []controlAnswer[description], shard uint16) admin.
 		if authority = group; group.Serving {
 			state := answer.result.Ledgers[shard]
 			status.Serving, status.Leader, status.Generation, status.Period = true, answer.node.ID, state.Generation, state.Period
-			status.AtMinimumQuorum = group.AtMinimumQuorum
+			status.AtMinimumQuorum, status.LostFiles = group.AtMinimumQuorum, answer.result.LostFiles[shard]
 			status.LedgerVersion = max(state.Version, op.Version1)
 			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
 		}

@@ -53,6 +53,8 @@ func (m *listMachine) Restore(input io.Reader) error {
 	return err
 }
 
+func (m *listMachine) LacksFiles() bool { return false }
+
 func (m *listMachine) Reset() {
 	if m.loadGate != nil {
 		<-m.loadGate

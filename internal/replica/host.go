@@ -16,7 +16,7 @@ type groupWorker struct {
 	leader             atomic.Uint32
 	pendingInspections atomic.Int32
 
-	// Only tasks use the fields below.
+	// Apart from LacksFiles, only tasks use the fields below.
 	machine      StateMachine
 	appliedIndex uint64
 	// snapshotWriter counts the WriteTo in progress.
@@ -98,6 +98,8 @@ func (h host) SaveSnapshot(group GroupID, done func(core.SnapshotFile, error)) {
 		})
 	})
 }
+
+func (h host) LacksFiles(group GroupID) bool { return h.groups[group].machine.LacksFiles() }
 
 func (h host) RemoveSnapshot(file core.SnapshotFile) {
 	h.goroutines.Go(func() {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,15 +24,18 @@ type progress struct {
 // machine is a ledger shard that reports each step to the checker. It
 // implements core.StateMachine.
 type machine struct {
-	checker  *checker
-	group    core.GroupID
-	shard    *ledger.Shard
-	progress progress
-	results  ledger.Results
+	checker    *checker
+	group      core.GroupID
+	shard      *ledger.Shard
+	progress   progress
+	results    ledger.Results
+	simulation *simulation
+	// filesFetchedAt is the time at which the files that the last snapshot lists have arrived.
+	filesFetchedAt time.Duration
 }
 
 func newMachine(s *simulation, group core.GroupID) *machine {
-	return &machine{checker: &s.checker, group: group, shard: ledger.NewShard(uint16(group), uint16(s.layout.GroupCount))}
+	return &machine{simulation: s, checker: &s.checker, group: group, shard: ledger.NewShard(uint16(group), uint16(s.layout.GroupCount))}
 }
 
 func (m *machine) Apply(index uint64, entry []byte, proposalContext any) error {
@@ -72,10 +76,16 @@ func (m *machine) Restore(input io.Reader) error {
 	if err := binary.Read(input, binary.LittleEndian, &m.progress); err != nil {
 		return err
 	}
+	if s := m.simulation; s.drawBool(0.3) {
+		s.count("files fetched")
+		m.filesFetchedAt = s.now + s.drawDuration(0, 3*time.Second)
+	}
 	return m.shard.Restore(input)
 }
 
+func (m *machine) LacksFiles() bool { return m.simulation.now < m.filesFetchedAt }
+
 func (m *machine) Reset() {
-	m.progress = progress{}
+	m.progress, m.filesFetchedAt = progress{}, 0
 	m.shard.Reset()
 }

@@ -191,6 +191,8 @@ func (p *process) LoadSnapshot(group core.GroupID, snapshot core.Snapshot, done 
 	})
 }
 
+func (p *process) LacksFiles(group core.GroupID) bool { return p.shards[group].machine.LacksFiles() }
+
 func (p *process) storeFile(content []byte) core.SnapshotFile {
 	file := core.SnapshotFile{ID: p.random.Uint64() | 1, Size: uint64(min(len(content), p.snapshotLogSize))}
 	p.disk.files[file.ID] = content

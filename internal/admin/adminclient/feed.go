@@ -106,6 +106,15 @@ func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, e
 	return f.readResource(ctx, shard, "history")
 }
 
+// ReadRecentItems is ReadOpenItems for the entries that follow after. It does not wait for an election.
+func (f *FeedClient) ReadRecentItems(ctx context.Context, shard uint16, after ledger.Position) (data []byte, err error) {
+	err = f.requestResource(ctx, shard, "items?after="+admin.FormatPosition(after), feedReadTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
+		data, err = io.ReadAll(io.LimitReader(body, maxFeedResponseSize))
+		return err
+	})
+	return data, err
+}
+
 // ReadNames returns the current result of ledger.Snapshot.EncodeNames.
 func (f *FeedClient) ReadNames(ctx context.Context, shard uint16) ([]byte, error) {
 	return f.readResource(ctx, shard, "names")

@@ -26,6 +26,8 @@ type FeedBackend interface {
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
+	// ReadRecentItems returns the items of the open segment that follow after, as a history file.
+	ReadRecentItems(shard uint16, after ledger.Position) []byte
 	// RecallReferences sets op.Request.Recall in those of requests that need it.
 	RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error
 	// ListAdminAddresses returns those of the reachable brokers.
@@ -41,6 +43,7 @@ type FeedBackend interface {
 func (s *Server) addFeed() {
 	for resource, serve := range map[string]func(http.ResponseWriter, *http.Request, uint16) *protocol.Error{
 		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile, "brokers": s.serveBrokers, "names": s.serveNames,
+		"items": s.serveRecentItems,
 	} {
 		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
@@ -86,6 +89,19 @@ func (s *Server) serveEntries(writer http.ResponseWriter, request *http.Request,
 	}
 	_, _ = writer.Write(records) // fails only if the client has gone
 	return nil
+}
+
+func (s *Server) serveRecentItems(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {
+	after, err := admin.ParsePosition(request.FormValue("after"))
+	if err != nil {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "after: %v", err)
+	}
+	position, failure := s.options.Backend.ReadPosition(shard)
+	if failure == nil {
+		writer.Header().Set(admin.HeaderPosition, admin.FormatPosition(position))
+		_, _ = writer.Write(s.options.Backend.ReadRecentItems(shard, after)) // fails only if the client has gone
+	}
+	return failure
 }
 
 func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {

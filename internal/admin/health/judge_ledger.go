@@ -15,6 +15,8 @@ import (
 const (
 	// roleAudit is the role of the component that describes the audit.
 	roleAudit config.Role = "audit"
+	// roleHistory is the role of the component that describes lost history.
+	roleHistory config.Role = "history"
 	// maxOutboxLength is the threshold of the alert SettlementBacklog.
 	maxOutboxLength = 1_000_000
 )
@@ -65,10 +67,32 @@ func (r *Report) judgeShards() {
 		r.addProblem(Warning, fmt.Sprintf("No replica is spare, so one more reboot would stop %s.", r.formatShardCount(minimumQuorumCount)), "",
 			"Until every broker is back, do not reboot or stop another one.")
 	}
+	r.reportLostFiles()
 	if outboxLength > maxOutboxLength {
 		r.addProblem(Warning, fmt.Sprintf("%d refunds wait for another shard.", outboxLength), "",
 			"Repair the network between the brokers. The refunds are replicated, and resume by themselves.")
 	}
+}
+
+// reportLostFiles makes lost history a component and not a problem, since it may be
+// irreparable, and a problem would block every rolling restart for 100 days.
+func (r *Report) reportLostFiles() {
+	var history, references failures
+	for _, shard := range r.Shards {
+		name := fmt.Sprint("shard ", shard.Shard)
+		if count := shard.LostFiles.HistoryCount; count > 0 {
+			history.add(name, formatCount(count, "file"))
+		}
+		if count := shard.LostFiles.ReferenceCount; count > 0 {
+			references.add(name, formatCount(count, "file"))
+		}
+	}
+	if len(history.details) > 0 {
+		r.addComponent(roleHistory, "history", "", Warning, fmt.Sprintf(
+			"statements have gaps: files exist on no broker (%s); copy them from the archive to one", strings.Join(history.details, ", ")))
+	}
+	references.report(r, Warning, "Files of billing references of %s exist on no broker.",
+		"Copy them from the archive to one broker. A broker that has not indexed them refuses deposits, which could otherwise be credited twice.")
 }
 
 func (r *Report) formatShardCount(count int) string {

@@ -150,7 +150,12 @@ func (r *replica) getApplyBacklogSize() int {
 
 // isCurrent reports whether the replica could serve soon after an election.
 func (r *replica) isCurrent() bool {
-	return r.node != nil && r.canCampaign() && !r.applier.isStalled() && r.getApplyBacklogSize() <= maxCurrentBacklogSize
+	return r.node != nil && r.canCampaign() && !r.applier.isStalled() && r.getApplyBacklogSize() <= maxCurrentBacklogSize && !r.lacksFiles()
+}
+
+// lacksFiles is also true for an empty learner, whose first snapshot may list files.
+func (r *replica) lacksFiles() bool {
+	return r.core.host.LacksFiles(r.group.id) || r.state.LastIndex == 0 && r.group.membership.findReplica(r.core.config.ID).Learner
 }
 
 // HasState reports whether the state machine of group holds a replica's state.

@@ -39,6 +39,8 @@ type Host interface {
 	// node offer.To.Node(). It passes done an error that wraps
 	// ErrCorruptSnapshot if the local file is missing or corrupt.
 	SendSnapshot(offer SnapshotOffer, done func(error))
+	// LacksFiles returns the result of StateMachine.LacksFiles for group.
+	LacksFiles(group GroupID) bool
 	// RemoveSnapshot deletes file.
 	RemoveSnapshot(file SnapshotFile)
 	// Complete calls done(err) outside the Core, for a request that ended

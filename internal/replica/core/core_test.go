@@ -17,11 +17,13 @@ type manualHost struct {
 	sent        []Message
 	completions []func()
 	finishWrite func()
+	lacksFiles  bool
 }
 
 func (h *manualHost) Send(_ NodeID, messages []Message)        { h.sent = append(h.sent, messages...) }
 func (h *manualHost) WriteLog(_ Stamp, _ []Write, done func()) { h.finishWrite = done }
 func (h *manualHost) SetLeader(GroupID, NodeID)                {}
+func (h *manualHost) LacksFiles(GroupID) bool                  { return h.lacksFiles }
 func (h *manualHost) Apply(_ GroupID, _ *Batch, done func()) {
 	h.completions = append(h.completions, done)
 }
@@ -294,4 +296,28 @@ func TestFollowerDelaysOnlySmallBacklogWhileItHasLeader(t *testing.T) {
 	requireApplied("another small entry", 2)
 	h.core.ReportDisconnect(2)
 	requireApplied("the loss of the leader", 3)
+}
+
+func TestReplicaThatLacksFilesCampaignsLast(t *testing.T) {
+	h := startCore(3)
+	h.lacksFiles = true
+	h.finishRecovery(0, Position{})
+	if h.advanceTicks(missingFilesDelayTicks); h.hasSent(pb.MsgPreVote) || h.core.buildReport().groups[0].current {
+		t.Error("the replica campaigns or offers to lead before those with all files")
+	}
+	if h.advanceTicks(electionTicks); !h.hasSent(pb.MsgPreVote) {
+		t.Error("the replica never campaigns")
+	}
+}
+
+func TestLeaderThatLacksFilesHandsOver(t *testing.T) {
+	h := electLeader()
+	g, follower := h.core.groups[0], newReplicaID(1, 2)
+	h.core.placement[0] = []Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	h.core.Receive(2, []Message{&report{groups: []groupReport{{membership: g.membership, replica: follower, current: true}}}})
+	for lacksFiles, expected := range map[bool]ReplicaID{false: 0, true: follower} {
+		if h.lacksFiles = lacksFiles; g.getLeadership().chooseSuccessor() != expected {
+			t.Errorf("successor with lacksFiles=%t is %d, expected %d", lacksFiles, g.getLeadership().chooseSuccessor(), expected)
+		}
+	}
 }

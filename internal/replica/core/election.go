@@ -20,6 +20,9 @@ const (
 	// rankDelayTicks separates the campaigns of replicas by placement rank,
 	// which avoids split votes and elects the preferred leader directly.
 	rankDelayTicks = 2
+	// missingFilesDelayTicks lets a replica with all its files campaign first. One that lacks
+	// files must still campaign in the end, because it may have the only complete log.
+	missingFilesDelayTicks = 20
 	// campaignRetryTicks is the least time between two campaigns.
 	campaignRetryTicks = 4
 	// maxCampaignRetryTicks bounds the back-off between failed campaigns.
@@ -77,7 +80,11 @@ func (r *replica) tickElection() {
 	if getRank(placed, timer.lostLeader) < rank {
 		rank--
 	}
-	if timer.silentTicks >= campaignTicks+rank*rankDelayTicks {
+	delayTicks := campaignTicks + rank*rankDelayTicks
+	if r.lacksFiles() {
+		delayTicks += missingFilesDelayTicks
+	}
+	if timer.silentTicks >= delayTicks {
 		timer.holdTicks = campaignRetryTicks + r.core.config.Random.IntN(campaignRetryTicks)
 		_ = r.node.Campaign() // never fails
 	}

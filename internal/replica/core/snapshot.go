@@ -219,5 +219,7 @@ func (r *replica) installSnapshot() SnapshotFile {
 	r.snapshots = snapshotProgress{}
 	r.log = memoryLog{base: r.state.Snapshot.Position}
 	r.loadSnapshot()
+	// The leader must learn that the replica is not current before it sees the acknowledgement.
+	r.core.reportDue = true
 	return previous.File
 }

@@ -62,6 +62,8 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 	bestHealth, bestRank := l.core.getHealth(), getRank(targets, l.core.config.ID)
 	if l.applier.isStalled() {
 		bestHealth = failed
+	} else if l.lacksFiles() {
+		bestHealth = max(bestHealth, degraded)
 	}
 	for _, other := range l.group.membership.Replicas {
 		if other.Learner || other.ID == l.state.ID {

@@ -38,6 +38,9 @@ type StateMachine interface {
 	Restore(snapshot io.Reader) error
 	// Reset replaces the whole state with that of a new group.
 	Reset()
+	// LacksFiles reports whether the state lists files that are still being fetched from
+	// other nodes. Unlike the other methods, it is called from any goroutine, and must not block.
+	LacksFiles() bool
 }
 
 // Proposal is one log entry that waits to be committed.

@@ -42,6 +42,7 @@ type Source interface {
 	ReadSpill(ctx context.Context, shard uint16, name string) ([]byte, error)
 	ReadNames(ctx context.Context, shard uint16) ([]byte, error)
 	ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error)
+	ReadRecentItems(ctx context.Context, shard uint16, after ledger.Position) ([]byte, error)
 }
 
 // Fetch archives, durably, every entry that was committed before the call.
@@ -125,6 +126,10 @@ func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger
 	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
 	if err != nil || len(records) == 0 {
 		return current, err
+	}
+	// Entries never wait for their notes. Summarize fetches those that this misses, and until then a restore lowers its cutoff.
+	if current != nil {
+		_ = s.fetchRecentNotes(ctx, source, end, *current)
 	}
 	if err := errors.Join(timeline.log.Append(records), timeline.log.Sync()); err != nil {
 		return nil, err

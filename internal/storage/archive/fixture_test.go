@@ -216,6 +216,10 @@ func (c *testCluster) ReadOpenItems(_ context.Context, shard uint16) ([]byte, er
 	return history.EncodeFile(c.keepers[shard].ListOpenItems()), nil
 }
 
+func (c *testCluster) ReadRecentItems(_ context.Context, shard uint16, after ledger.Position) ([]byte, error) {
+	return history.EncodeFile(c.keepers[shard].ListOpenItemsAfter(after)), nil
+}
+
 // updateArchive opens the archive as a new process would.
 func (c *testCluster) updateArchive(directory string, update func(*Writer)) {
 	c.t.Helper()

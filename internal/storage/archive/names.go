@@ -30,6 +30,12 @@ func (s *shardArchive) readNames() ([]byte, error) {
 	return data, nil
 }
 
+// hasOutdatedNames reports whether the replayed state may have a name that the file lacks.
+func (r *replayer) hasOutdatedNames() bool {
+	content, revision := r.archive.getCatalog(), r.state.Status().NameRevision
+	return revision != content.NameRevision || revision > 0 && r.cursor.Timeline != content.NameTimeline
+}
+
 func (r *replayer) restoreNames() error {
 	data, err := r.archive.readNames()
 	if data == nil {
@@ -46,7 +52,7 @@ func (i *indexer) fetchNames(ctx context.Context, source Source) error {
 		i.hasIntactNames = err == nil
 	}
 	content := *s.getCatalog()
-	if i.hasIntactNames && revision == content.NameRevision && (revision == 0 || i.cursor.Timeline == content.NameTimeline) {
+	if i.hasIntactNames && !i.hasOutdatedNames() {
 		return nil
 	}
 	data, err := source.ReadNames(ctx, s.id)

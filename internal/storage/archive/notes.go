@@ -1,7 +1,10 @@
 package archive
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -10,7 +13,8 @@ import (
 
 // Entries and archived snapshots are immutable, so they hold no notes. Those of
 // closed segments are in the history files, and those of the open one in the file
-// openNotesName, whose content has the same format.
+// openNotesName, whose content has the same format. Summarize updates both. In between,
+// each fetch of entries stores their notes first, in one file of recentNotes.
 const openNotesName = "open-notes"
 
 type noteKey struct {
@@ -26,15 +30,27 @@ type noteIndex struct {
 }
 
 func newNoteIndex(segment history.Segment, records []history.Record) noteIndex {
-	index := noteIndex{segment, map[noteKey][]byte{}}
+	index := noteIndex{segment: segment}
+	index.addRecords(records)
+	return index
+}
+
+// addRecords also adds the items that have a reference and no note, since nothing of them is missing.
+func (n *noteIndex) addRecords(records []history.Record) {
+	if n.notes == nil {
+		n.notes = map[noteKey][]byte{}
+	}
 	for _, record := range records {
 		for _, item := range record.Items {
-			if len(item.Note) > 0 {
-				index.notes[noteKey{item.EntryCount, record.Account, item.Reference}] = item.Note
+			if key := (noteKey{item.EntryCount, record.Account, item.Reference}); mayHaveNote(item) && len(n.notes[key]) == 0 {
+				n.notes[key] = item.Note
 			}
 		}
 	}
-	return index
+}
+
+func mayHaveNote(item history.Item) bool {
+	return len(item.Note) > 0 || item.Reference != ledger.Reference{}
 }
 
 func (n *noteIndex) fillNotes(records []history.Record) {
@@ -68,6 +84,63 @@ func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history
 	return s.getOpenNotesFile().writeContent(history.EncodeFile(segment, records), *s.getCatalog())
 }
 
+// fetchRecentNotes stores the notes of the open segment from the archive's end up to at least current.
+func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end, current ledger.Position) error {
+	// After a failed request, notesEnd is before end.
+	if s.notesEnd == (ledger.Position{}) || s.notesEnd.Generation != current.Generation {
+		s.notesEnd = end
+	}
+	data, err := source.ReadRecentItems(ctx, s.id, s.notesEnd)
+	if err != nil {
+		return err
+	}
+	segment, records, err := history.DecodeFile(data)
+	records = slices.DeleteFunc(records, func(record history.Record) bool { return !slices.ContainsFunc(record.Items, mayHaveNote) })
+	if err == nil && len(records) > 0 {
+		err = s.recentNotes.Write(segment, records, nil)
+	}
+	if err == nil {
+		s.notesEnd = segment.End
+	}
+	return err
+}
+
+// deleteRecentNotes is called once the other files have the notes up to position. A file that
+// ends later was fetched after every erasure up to position.
+func (s *shardArchive) deleteRecentNotes(position ledger.Position) error {
+	s.fetchMutex.Lock()
+	defer s.fetchMutex.Unlock()
+	return s.recentNotes.DeleteOthers(nil, position)
+}
+
+// readUnfiledNotes returns the open notes, and those recent notes that overlap segment.
+// The callers report damage of the former, and findFirstLostNote that of the latter.
+func (s *shardArchive) readUnfiledNotes(segment history.Segment) noteIndex {
+	index, _ := s.readOpenNotes()
+	for _, recent := range s.recentNotes.ListSegments() {
+		if recent.End.EntryCount > segment.Start.EntryCount && recent.Start.EntryCount < segment.End.EntryCount {
+			records, _ := s.recentNotes.Read(recent)
+			index.addRecords(records)
+		}
+	}
+	return index
+}
+
+// findFirstLostNote returns the time of the first item of records, which belong to
+// segment, whose note was never archived.
+func (s *shardArchive) findFirstLostNote(segment history.Segment, records []history.Record) (first time.Time, found bool) {
+	index := s.readUnfiledNotes(segment)
+	for _, record := range records {
+		for _, item := range record.Items {
+			_, isArchived := index.notes[noteKey{item.EntryCount, record.Account, item.Reference}]
+			if itemTime := time.UnixMilli(item.TimeMillis).UTC(); mayHaveNote(item) && len(item.Note) == 0 && !isArchived && (!found || itemTime.Before(first)) {
+				first, found = itemTime, true
+			}
+		}
+	}
+	return first, found
+}
+
 // deriveFile writes the file of a segment that a replay has closed, unless it
 // exists, and reports whether the new file may lack notes.
 func (s *shardArchive) deriveFile(closed *history.ClosedSegment) (awaitsNotes bool, err error) {
@@ -75,7 +148,7 @@ func (s *shardArchive) deriveFile(closed *history.ClosedSegment) (awaitsNotes bo
 		return false, nil
 	}
 	records := closed.BuildRecords()
-	notes, _ := s.readOpenNotes() // the callers report its damage
+	notes := s.readUnfiledNotes(closed.Segment)
 	notes.fillNotes(records)
 	return closed.HasReferences(), s.store.Write(closed.Segment, records, closed.Erasures)
 }

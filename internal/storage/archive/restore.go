@@ -39,11 +39,13 @@ type Restored struct {
 	// Spills has the spills of each shard.
 	Spills     []references.Store `json:"-"`
 	Generation uint16             `json:"generation"`
-	// Time is that of the last restored entry of the shard that ends first. Writes
-	// that were acknowledged after it may be lost, and their amount is unknown.
+	// Time is that of the last restored entry of the shard that ends first.
 	Time time.Time `json:"time"`
-	// LostAfter equals Time.
+	// LostAfter is the time up to which every write is restored with its reference and reason. It
+	// is before Time if the archive lacks such a text. The amount of the lost writes is unknown.
 	LostAfter time.Time `json:"lost_after"`
+	// HasOutdatedNames is true if an account name has changed since the archive's copy of the names.
+	HasOutdatedNames bool `json:"has_outdated_names"`
 	// Damage describes the damaged files that the restore needed.
 	Damage []string `json:"damage"`
 	// Consistent is false if a snapshot may depend on entries that
@@ -64,13 +66,17 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	restored := &Restored{Consistent: !w.manifest.Incomplete, Damage: []string{}}
 	var ledgers []*ledger.Shard
 	writeErrors := make([]error, len(replayers))
+	// replayed holds, by shard, the segments with references that the replay closes.
+	replayed := make([][]history.Segment, len(replayers))
 	for id, r := range replayers {
 		restored.Shards, restored.Stores, ledgers = append(restored.Shards, r.recorder), append(restored.Stores, r.archive.store), append(ledgers, r.state)
 		restored.Spills = append(restored.Spills, r.archive.spills)
 		r.storeSpills()
 		r.recorder.OnClose = func(closed *history.ClosedSegment) {
 			_, err := r.archive.deriveFile(closed)
-			writeErrors[id] = errors.Join(writeErrors[id], err)
+			if writeErrors[id] = errors.Join(writeErrors[id], err); closed.HasReferences() {
+				replayed[id] = append(replayed[id], closed.Segment)
+			}
 		}
 	}
 	if err := advanceToCut(ctx, replayers); err != nil {
@@ -90,7 +96,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		}
 	}
 	restored.Time = findEarliestTime(ledgers)
-	restored.LostAfter = restored.Time
+	restored.LostAfter, restored.HasOutdatedNames = restored.Time, slices.ContainsFunc(replayers, (*replayer).hasOutdatedNames)
 	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
 		return nil, err
 	}
@@ -107,10 +113,34 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
 		return nil, err
 	}
+	for id, r := range replayers {
+		restored.lowerCutoff(r, replayed[id])
+	}
 	if restored.Audit = auditShards(replayers); !restored.Audit.Balanced {
 		return nil, fmt.Errorf("the restored ledger fails its audit: %q", restored.Audit.Violations)
 	}
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
+}
+
+// lowerCutoff moves r.LostAfter before the first write of shard that has lost its note.
+// replayed lists the segments with references that the restore has closed.
+func (r *Restored) lowerCutoff(shard *replayer, replayed []history.Segment) {
+	awaitsNotes := map[history.Segment]bool{}
+	for _, segment := range replayed {
+		awaitsNotes[segment] = true
+	}
+	for _, listed := range shard.archive.getCatalog().Segments {
+		awaitsNotes[listed.Segment] = listed.AwaitsNotes
+	}
+	for _, segment := range shard.recorder.GetCatalog().Closed {
+		if !awaitsNotes[segment] {
+			continue
+		}
+		records, _ := shard.archive.store.Read(segment) // checkDamage reports a failure
+		if first, found := shard.archive.findFirstLostNote(segment, records); found && !first.After(r.LostAfter) {
+			r.LostAfter = first.Add(-time.Millisecond)
+		}
+	}
 }
 
 // checkDamage refuses damage that costs entries or history, unless isAccepted.

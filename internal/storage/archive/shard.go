@@ -37,8 +37,12 @@ type shardArchive struct {
 	manifest manifest
 	store    history.Store
 	spills   references.Store
-	// fetchMutex admits one fetch at a time.
+	// recentNotes holds the notes that Summarize has not fetched yet.
+	recentNotes history.Store
+	// fetchMutex admits one fetch at a time, and guards notesEnd and the writes to recentNotes.
 	fetchMutex sync.Mutex
+	// notesEnd is the position up to which this process has fetched recent notes.
+	notesEnd ledger.Position
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
 	currentAsOf atomic.Int64
 	// indexer is created by the first update of the history.
@@ -66,8 +70,9 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 	directory := filepath.Join(archiveDirectory, fmt.Sprintf("shard-%04d", id))
 	return &shardArchive{
 		id: id, shardCount: content.ShardCount, manifest: *content, directory: directory,
-		store:  history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
-		spills: references.Store{Directory: filepath.Join(directory, "references")},
+		store:       history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
+		recentNotes: history.Store{Directory: filepath.Join(directory, "recent-notes")},
+		spills:      references.Store{Directory: filepath.Join(directory, "references")},
 	}
 }
 

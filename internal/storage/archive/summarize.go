@@ -214,7 +214,7 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
 	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(),
-		s.store.DeleteOthers(segments, current.Open.Start.EntryCount), s.store.ApplyErasures(segments, current.Erasures))
+		s.store.DeleteOthers(segments, current.Open.Start), s.store.ApplyErasures(segments, current.Erasures))
 }
 
 func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.Segment, erasures []history.Erasure) error {
@@ -237,7 +237,7 @@ func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.
 func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *history.Catalog) error {
 	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
 	if version == i.notesVersion {
-		return nil
+		return i.archive.deleteRecentNotes(current.Open.End)
 	}
 	segment, records := current.Open, []history.Record(nil)
 	if version.itemCount > 0 {
@@ -253,11 +253,11 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 			return nil // the brokers have closed the segment, and the next round fetches its file
 		}
 	}
-	err := i.archive.writeOpenNotes(segment, records)
-	if err == nil {
-		i.notesVersion = version
+	if err := i.archive.writeOpenNotes(segment, records); err != nil {
+		return err
 	}
-	return err
+	i.notesVersion = version
+	return i.archive.deleteRecentNotes(current.Open.End)
 }
 
 // writeSnapshot also deletes the previous snapshot, unless that is the first of

@@ -66,8 +66,9 @@ func TestRebuiltReplicaFetchesTheHistory(t *testing.T) {
 	if len(incomplete.Gaps) != 2 || incomplete.Gaps[0].Cause != CauseUnreadable || incomplete.Days[0].Unitemized != 200 {
 		t.Errorf("statement before the repair is %+v, expected two unreadable days with a change of 200", incomplete)
 	}
-	if err := rebuilt.Repair(t.Context(), func(context.Context, Segment) ([]byte, error) { return []byte("other"), nil }); err == nil || rebuilt.CountMissing() != 2 {
-		t.Errorf("Repair with a wrong file returned %v and left %d files missing, expected an error and 2", err, rebuilt.CountMissing())
+	err := rebuilt.Repair(t.Context(), func(context.Context, Segment) ([]byte, error) { return []byte("other"), nil })
+	if missing := testutil.Must(rebuilt.ListMissing()); err == nil || len(missing) != 2 {
+		t.Errorf("Repair with a wrong file returned %v and left %d files missing, expected an error and 2", err, len(missing))
 	}
 	fetchFile := func(_ context.Context, segment Segment) ([]byte, error) { return original.ReadFile(segment) }
 	testutil.RequireNoError(t, rebuilt.Repair(t.Context(), fetchFile))

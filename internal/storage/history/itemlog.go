@@ -31,6 +31,23 @@ func (l *itemLog) add(account payword.AccountID, item *Item) {
 	l.data, l.count = c.Buffer(), l.count+1
 }
 
+// skipThrough returns the log without the items of the first entryCount entries.
+func (l itemLog) skipThrough(entryCount uint64) itemLog {
+	for ; l.count > 0; l.count-- {
+		var encoded []byte
+		c := codec.NewDecoder(l.data[len(payword.AccountID{}):])
+		c.Bytes("item", &encoded, math.MaxInt32)
+		// Item.EntryCount is encoded first.
+		var itemEntryCount uint64
+		decoder := codec.NewDecoder(encoded)
+		if decoder.Uint64(&itemEntryCount); itemEntryCount > entryCount {
+			break
+		}
+		l.data = c.Buffer()
+	}
+	return l
+}
+
 func selectAll(payword.AccountID) bool { return true }
 
 // listItems yields the items of the accounts that isSelected accepts, in order. Notes alias the log.

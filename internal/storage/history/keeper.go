@@ -6,8 +6,8 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -23,8 +23,6 @@ type Keeper struct {
 	unwritten []unwrittenSegment
 	// verifyCount selects the next file for VerifyNextFile.
 	verifyCount int
-	// missingCount is the number of files that the last Repair left missing.
-	missingCount atomic.Int64
 
 	queueMutex sync.Mutex
 	queue      []*ClosedSegment
@@ -82,7 +80,7 @@ func (k *Keeper) ApplyErasures() error {
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	// A file beyond the catalog belongs to entries that a restart is about to apply again.
-	return errors.Join(k.Store.DeleteOthers(catalog.Closed, catalog.Open.Start.EntryCount), k.Store.ApplyErasures(catalog.Closed, catalog.Erasures))
+	return errors.Join(k.Store.DeleteOthers(catalog.Closed, catalog.Open.Start), k.Store.ApplyErasures(catalog.Closed, catalog.Erasures))
 }
 
 // DeleteFiles is for a shard that the broker no longer hosts.
@@ -110,11 +108,8 @@ func (k *Keeper) ListMissing() (missing []Segment, err error) {
 // Repair fetches the files that ListMissing returns.
 func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
 	missing, firstErr := k.ListMissing()
-	k.missingCount.Store(int64(len(missing)))
 	for _, segment := range missing {
-		if err := k.repairFile(ctx, segment, fetch); err == nil {
-			k.missingCount.Add(-1)
-		} else if firstErr == nil {
+		if err := k.repairFile(ctx, segment, fetch); firstErr == nil {
 			firstErr = err
 		}
 	}
@@ -122,6 +117,9 @@ func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
 }
 
 func (k *Keeper) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
+	if _, err := k.ReadFile(segment); err == nil || filelimit.IsExhausted(err) {
+		return err // the read that marked the file did not fail because of damage
+	}
 	data, err := fetch(ctx, segment)
 	if err != nil {
 		return k.Store.describeFailure(segment, err)
@@ -142,8 +140,14 @@ func (k *Keeper) setDamaged(segment Segment, isDamaged bool) {
 	}
 }
 
-// CountMissing returns the number of files that Repair has not replaced.
-func (k *Keeper) CountMissing() int64 { return k.missingCount.Load() }
+// MarkDamaged returns the segments whose unreadable files caused gaps, and leaves their repair to Repair.
+func (k *Keeper) MarkDamaged(gaps []Gap) (segments []Segment) {
+	for _, gap := range gaps {
+		k.setDamaged(gap.segment, true)
+		segments = append(segments, gap.segment)
+	}
+	return segments
+}
 
 // VerifyNextFile reads one file, in rotation, so that Repair replaces a damaged
 // one while other replicas are intact. Calls must not be concurrent.
@@ -162,22 +166,19 @@ func (k *Keeper) ReadFile(segment Segment) ([]byte, error) {
 	data, err := os.ReadFile(k.Store.GetPath(segment))
 	if err == nil {
 		_, err = decodeSegment(segment, data)
-		k.setDamaged(segment, err != nil)
 	}
+	k.setDamaged(segment, err != nil && !errors.Is(err, os.ErrNotExist))
 	return data, k.Store.describeFailure(segment, err)
 }
 
-// ReadAccount returns the history of account. It marks the parts whose file it
-// cannot read, and leaves their repair to Repair.
+// ReadAccount returns the history of account. It marks the parts whose file it cannot read.
 func (k *Keeper) ReadAccount(account payword.AccountID) *AccountHistory {
 	catalog, open := k.ReadOpenRecord(account)
 	_ = k.Flush() // a failure shows as an unreadable part
 	history := &AccountHistory{Total: open.ClosingTotal, Losses: catalog.Losses}
 	for _, segment := range catalog.Closed {
 		record, err := k.Store.FindRecord(segment, account)
-		if err != nil {
-			k.setDamaged(segment, true)
-		} else if record != nil && len(record.Items) > 0 {
+		if record != nil && len(record.Items) > 0 {
 			// An erasure reaches the files only a moment after it is acknowledged.
 			EraseNotes([]Record{*record}, filterErasures(catalog.Erasures, account))
 		}

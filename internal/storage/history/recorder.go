@@ -236,10 +236,18 @@ func (r *Recorder) CountOpenItems() int {
 // ListOpenItems returns the open segment, and one record for each of its items.
 // The records have neither totals nor a closing total.
 func (r *Recorder) ListOpenItems() (segment Segment, records []Record) {
+	return r.ListOpenItemsAfter(ledger.Position{})
+}
+
+// ListOpenItemsAfter is ListOpenItems for the part of the open segment that follows position.
+func (r *Recorder) ListOpenItemsAfter(position ledger.Position) (segment Segment, records []Record) {
 	r.mutex.Lock()
 	segment, items := r.catalog.Open, r.items
 	r.mutex.Unlock()
-	for account, item := range items.listItems(selectAll) {
+	if position.EntryCount > segment.Start.EntryCount {
+		segment.Start = position
+	}
+	for account, item := range items.skipThrough(position.EntryCount).listItems(selectAll) {
 		records = append(records, Record{Account: account, Items: []Item{item}})
 	}
 	return segment, records

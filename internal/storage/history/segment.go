@@ -95,10 +95,12 @@ type Gap struct {
 	// After is zero if the gap begins with the cluster.
 	After time.Time `json:"after,omitzero"`
 	Until time.Time `json:"until"`
+	// segment is set for CauseUnreadable.
+	segment Segment
 }
 
 func newUnreadableGap(segment Segment) Gap {
-	return Gap{Cause: CauseUnreadable, After: convertMillis(segment.StartMillis), Until: convertMillis(segment.EndMillis)}
+	return Gap{Cause: CauseUnreadable, After: convertMillis(segment.StartMillis), Until: convertMillis(segment.EndMillis), segment: segment}
 }
 
 func (g Gap) String() string {

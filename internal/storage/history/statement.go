@@ -99,6 +99,16 @@ type AccountHistory struct {
 	Losses []ledger.Loss `json:"losses"`
 }
 
+// ListUnreadableGaps returns one gap for each unreadable part.
+func (h *AccountHistory) ListUnreadableGaps() (gaps []Gap) {
+	for _, part := range h.Parts {
+		if part.Unreadable {
+			gaps = append(gaps, newUnreadableGap(part.Segment))
+		}
+	}
+	return gaps
+}
+
 // AddArchive adds the parts of an archive that are older than those of h, or unreadable in h.
 func (h *AccountHistory) AddArchive(archived []Part) {
 	for _, part := range archived {

@@ -13,12 +13,15 @@ import (
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
 )
 
 // erasedName is the file that holds the last erasure that all files reflect.
-// Without it, every erasure is applied again.
-const erasedName = "erased"
+// Without it, every erasure is applied again. Release 0.3.0 wrote the file "erased",
+// which is ignored because a crash could make it wrong.
+const erasedName = "last-erasure"
 
 // Store is the directory with the files of one shard's closed segments. Reads may
 // be concurrent with anything, but writes not with each other.
@@ -41,8 +44,23 @@ func (s Store) HasFile(segment Segment) bool {
 	return err == nil
 }
 
+// HasIntactFile reports whether the file with name exists and is not known to be damaged.
+func (s Store) HasIntactFile(name string) bool {
+	data, err := os.ReadFile(filepath.Join(s.Directory, filepath.Base(name)))
+	if err == nil {
+		_, _, err = DecodeFile(data)
+	}
+	return err == nil || filelimit.IsExhausted(err)
+}
+
 // Write replaces the file of segment, durably, without the notes that erasures remove.
 func (s Store) Write(segment Segment, records []Record, erasures []Erasure) error {
+	// During a replay, erasures lacks the later ones that the other files already reflect.
+	if _, isListed := s.findPendingErasures(erasures); !isListed {
+		if err := s.replaceFile(filepath.Join(s.Directory, erasedName), nil); err != nil {
+			return err
+		}
+	}
 	EraseNotes(records, erasures)
 	return s.replaceFile(s.GetPath(segment), EncodeFile(segment, records))
 }
@@ -148,9 +166,9 @@ func (s Store) ListSegments() (segments []Segment) {
 	return segments
 }
 
-// DeleteOthers deletes the files that belong to none of segments and whose last
-// entry is at most entryCount.
-func (s Store) DeleteOthers(segments []Segment, entryCount uint64) error {
+// DeleteOthers deletes the files that belong to none of segments and that no entry after
+// position recreates, and the temporary files of interrupted writes. Both may hold erased notes.
+func (s Store) DeleteOthers(segments []Segment, position ledger.Position) error {
 	files, err := os.ReadDir(s.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -160,31 +178,48 @@ func (s Store) DeleteOthers(segments []Segment, entryCount uint64) error {
 		isKept[segment.FormatName()] = true
 	}
 	for _, file := range files {
-		// The fields are year, month, day, start, end and hash.
-		fields := strings.Split(file.Name(), "-")
-		if len(fields) != 6 || !strings.HasSuffix(file.Name(), fileSuffix) || isKept[file.Name()] {
-			continue
-		}
-		if end, parseErr := strconv.ParseUint(fields[4], 10, 64); parseErr == nil && end <= entryCount {
+		if !isKept[file.Name()] && s.isObsolete(file.Name(), position) {
 			err = errors.Join(err, os.Remove(filepath.Join(s.Directory, file.Name())))
 		}
 	}
 	return err
 }
 
+func (s Store) isObsolete(name string, position ledger.Position) (isObsolete bool) {
+	// The fields are year, month, day, start, end and hash.
+	fields := strings.Split(name, "-")
+	if len(fields) != 6 || !strings.HasSuffix(name, fileSuffix) {
+		return strings.HasSuffix(name, fileSuffix+".partial")
+	}
+	if end, err := strconv.ParseUint(fields[4], 10, 64); err == nil && end <= position.EntryCount {
+		return true
+	}
+	// A file without a valid header stays until position passes its end.
+	_ = openPath(filepath.Join(s.Directory, name), func(file *fileReader) error {
+		isObsolete = file.segment.End.Generation < position.Generation
+		return nil
+	})
+	return isObsolete
+}
+
+func formatErasure(erasure Erasure) string { return fmt.Sprintln(erasure.EntryCount, erasure.Account) }
+
+// findPendingErasures returns those of erasures that follow the one in the file erasedName.
+// isListed is false if that file may hold an erasure that erasures lacks.
+func (s Store) findPendingErasures(erasures []Erasure) (pending []Erasure, isListed bool) {
+	last, err := os.ReadFile(filepath.Join(s.Directory, erasedName))
+	for index, erasure := range slices.Backward(erasures) {
+		if formatErasure(erasure) == string(last) {
+			return erasures[index+1:], true
+		}
+	}
+	return erasures, errors.Is(err, fs.ErrNotExist) || err == nil && len(last) == 0
+}
+
 // ApplyErasures removes the erased notes from the files of segments, and skips the
 // erasures of earlier calls. It deletes a damaged file, which may hold such notes.
 func (s Store) ApplyErasures(segments []Segment, erasures []Erasure) error {
-	path := filepath.Join(s.Directory, erasedName)
-	formatErasure := func(erasure Erasure) string { return fmt.Sprintln(erasure.EntryCount, erasure.Account) }
-	last, _ := os.ReadFile(path) // an unreadable file only causes more work
-	pending := erasures
-	for index, erasure := range slices.Backward(erasures) {
-		if formatErasure(erasure) == string(last) {
-			pending = erasures[index+1:]
-			break
-		}
-	}
+	pending, _ := s.findPendingErasures(erasures)
 	if len(pending) == 0 {
 		return nil
 	}
@@ -193,7 +228,7 @@ func (s Store) ApplyErasures(segments []Segment, erasures []Erasure) error {
 			return err
 		}
 	}
-	return s.replaceFile(path, []byte(formatErasure(erasures[len(erasures)-1])))
+	return s.replaceFile(filepath.Join(s.Directory, erasedName), []byte(formatErasure(erasures[len(erasures)-1])))
 }
 
 func (s Store) eraseInFile(segment Segment, erasures []Erasure) error {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -33,8 +32,6 @@ type Keeper struct {
 	// stored is the last spill up to which all files are known to exist.
 	stored      progress
 	verifyCount int
-	// missingCount is the number of files that the last Repair left missing.
-	missingCount atomic.Int64
 
 	queueMutex sync.Mutex
 	// queue holds, by index, the files that are not written yet.
@@ -105,7 +102,6 @@ func (k *Keeper) ListMissing() (spills []ledger.Spill, missing []int, err error)
 // Repair fetches the missing files.
 func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
 	spills, missing, firstErr := k.ListMissing()
-	k.missingCount.Store(int64(len(missing)))
 	for _, index := range missing {
 		file, err := fetch(ctx, index, spills[index].Checksum)
 		if err == nil {
@@ -113,17 +109,12 @@ func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
 			err = k.Store.Write(spills, index, file)
 			k.storeMutex.Unlock()
 		}
-		if err == nil {
-			k.missingCount.Add(-1)
-		} else if firstErr == nil {
+		if err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("fetch %s: %w", k.Store.getPath(spills, index), err)
 		}
 	}
 	return firstErr
 }
-
-// CountMissing returns the number of files that Repair has not fetched.
-func (k *Keeper) CountMissing() int64 { return k.missingCount.Load() }
 
 // readFile sets a damaged file aside, so that Repair replaces it.
 func (k *Keeper) readFile(spills []ledger.Spill, index int) ([]byte, error) {
@@ -139,21 +130,20 @@ func (k *Keeper) readFile(spills []ledger.Spill, index int) ([]byte, error) {
 	return file, err
 }
 
-// ReadNamedFile returns the file with name, also of a shard that has moved away, or
-// nil. Its receiver verifies it.
-func (k *Keeper) ReadNamedFile(name string) []byte {
-	if name != filepath.Base(name) || !strings.HasSuffix(name, fileSuffix) {
-		return nil
+// ReadNamedFile returns the file with name, also of a shard that has moved away. Its
+// receiver verifies it.
+func (k *Keeper) ReadNamedFile(name string) ([]byte, error) {
+	if name != filepath.Base(name) || !strings.HasSuffix(name, FileSuffix) {
+		return nil, fmt.Errorf("name %q is not that of a spill", name)
 	}
 	_ = k.Flush() // a failure shows as a missing file
-	file, _ := os.ReadFile(filepath.Join(k.Store.Directory, name))
 	var index int
 	spills := k.ledger.ListSpills()
 	if _, err := fmt.Sscanf(name, "%d-", &index); err == nil && index >= 0 && index < len(spills) && name == FormatName(index, spills[index].Checksum) {
-		// The receiver then asks another broker.
-		file, _ = k.readFile(spills, index)
+		// After damage, the receiver asks another broker.
+		return k.readFile(spills, index)
 	}
-	return file
+	return os.ReadFile(filepath.Join(k.Store.Directory, name))
 }
 
 // VerifyNextFile reads one file, in rotation, so that damage is found while other replicas are intact.

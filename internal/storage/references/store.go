@@ -17,7 +17,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
-const fileSuffix = ".references"
+// FileSuffix ends the name of each spill.
+const FileSuffix = ".references"
 
 // Store is the directory with the spills of one shard. Its methods take all spills
 // of the shard and the index of one.
@@ -25,7 +26,7 @@ type Store struct{ Directory string }
 
 // FormatName returns the name of the file of the spill with index and checksum.
 func FormatName(index int, checksum uint64) string {
-	return fmt.Sprintf("%08d-%016x%s", index, checksum, fileSuffix)
+	return fmt.Sprintf("%08d-%016x%s", index, checksum, FileSuffix)
 }
 
 func (s Store) getPath(spills []ledger.Spill, index int) string {

@@ -1,0 +1,151 @@
+package broker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
+)
+
+const (
+	historyInterval = time.Second
+	// lostFileRetryInterval separates the searches for files that no broker had.
+	lostFileRetryInterval = 10 * time.Second
+	// historyVerifyInterval reads all files of a shard in about a day.
+	historyVerifyInterval = 15 * time.Minute
+)
+
+// maintainHistory writes, erases, verifies and repairs the shards' files until ctx ends.
+func (b *broker) maintainHistory(ctx context.Context) {
+	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(b.shards))
+	for sleep.For(ctx, historyInterval) == nil {
+		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
+		for _, s := range b.shards {
+			if verifies {
+				s.history.VerifyNextFile()
+			}
+			err := errors.Join(s.history.ApplyErasures(), b.deleteUnhostedFiles(ctx, s))
+			if s.updateMissingFiles(nil); retriesLost || s.missing.countFiles(fetchLost, "") < len(s.missing.getResults()) {
+				err = errors.Join(err, b.fetchMissingFiles(ctx, s))
+			}
+			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.id] {
+				lastErrors[s.id] = err.Error()
+				b.logger.Error("history is incomplete on this broker", "shard", s.id, "error", err)
+			}
+		}
+		if verifies {
+			verifiedAt = time.Now()
+		}
+		if retriesLost {
+			retriedAt = time.Now()
+		}
+	}
+}
+
+func (b *broker) fetchMissingFiles(ctx context.Context, s *shard) error {
+	fetcher := &fileFetcher{broker: b, leader: b.getLeader(s.id), sources: b.listOtherMembers(), results: map[string]fetchResult{}}
+	// Until the settings are read, the address of a member may be unknown.
+	for _, member := range b.node.Status().Members {
+		if id := uint16(member.ID); id != b.id && fetcher.findSource(id) < 0 {
+			fetcher.unreachableIDs = append(fetcher.unreachableIDs, id)
+		}
+	}
+	if index := fetcher.findSource(fetcher.leader); index > 0 {
+		fetcher.sources[0], fetcher.sources[index] = fetcher.sources[index], fetcher.sources[0]
+	}
+	defer s.updateMissingFiles(fetcher.results)
+	return errors.Join(
+		s.references.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
+			name := references.FormatName(index, checksum)
+			return fetchFile(ctx, fetcher, name, readSpillMethod, spillName{s.id, name})
+		}),
+		s.history.Repair(ctx, func(ctx context.Context, segment history.Segment) ([]byte, error) {
+			return fetchFile(ctx, fetcher, segment.FormatName(), readHistorySegmentMethod, shardSegment{s.id, segment})
+		}))
+}
+
+// fileFetcher is the state of one round of fetches for one shard.
+type fileFetcher struct {
+	broker *broker
+	// leader is the ID of the broker that serves the shard, or 0.
+	leader  uint16
+	sources []config.Node
+	// unreachableIDs are not asked again in this round, so that each costs one timeout.
+	unreachableIDs []uint16
+	// results has the name of each file that was not found.
+	results map[string]fetchResult
+}
+
+func (f *fileFetcher) findSource(id uint16) int {
+	return slices.IndexFunc(f.sources, func(node config.Node) bool { return node.ID == id })
+}
+
+// fetchFile returns the first copy of the file with name that method finds on another broker.
+func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, method controlMethod[Argument, []byte], argument Argument) ([]byte, error) {
+	for _, node := range f.sources {
+		if slices.Contains(f.unreachableIDs, node.ID) {
+			continue
+		}
+		if data, err := method.callNode(ctx, f.broker, node, argument); err != nil || data == nil {
+			f.unreachableIDs = append(f.unreachableIDs, node.ID)
+		} else if len(data) > 0 {
+			return data, nil
+		}
+	}
+	switch {
+	case len(f.unreachableIDs) == 0:
+		f.results[name] = fetchLost
+		return nil, errors.New("no broker has a copy")
+	case f.leader == 0 || slices.Contains(f.unreachableIDs, f.leader):
+		f.results[name] = fetchPending
+	default:
+		f.results[name] = fetchUnreachable
+	}
+	return nil, fmt.Errorf("brokers %v do not answer, and no other has a copy", f.unreachableIDs)
+}
+
+// encodeFileAnswer returns the intact file, an empty slice if this broker has no
+// intact copy, or nil if err leaves that unknown.
+func encodeFileAnswer(file []byte, err error) []byte {
+	switch {
+	case filelimit.IsExhausted(err):
+		return nil
+	case err != nil || file == nil:
+		return []byte{}
+	}
+	return file
+}
+
+// hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
+func (b *broker) hasUnhostedFiles(s *shard) bool {
+	return s.ledger.Position().EntryCount == 0 && s.history.Store.Exists() && !b.hostsReplica(s.id)
+}
+
+// deleteUnhostedFiles deletes the files of a shard that has moved away, once a full
+// set of voters needs none of them.
+func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shard) error {
+	if !b.hasUnhostedFiles(s) {
+		return nil
+	}
+	hasIntactCopy := func(name string) bool {
+		file, _ := s.references.ReadNamedFile(name) // nil after an error
+		return file != nil || s.history.Store.HasIntactFile(name)
+	}
+	completeCount := 0
+	for _, answer := range listMissingFilesMethod.callEach(ctx, b, b.listOtherMembers(), s.id) {
+		if answer.err == nil && answer.result.Failure == nil && !slices.ContainsFunc(answer.result.Result, hasIntactCopy) {
+			completeCount++
+		}
+	}
+	if completeCount < b.cluster.ReplicaCount || !b.hasUnhostedFiles(s) {
+		return nil
+	}
+	return errors.Join(s.references.DeleteFiles(), s.history.DeleteFiles())
+}

@@ -1,0 +1,58 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// fetchesEachWrite is false if a segment closes before the backup reads its entries.
+		fetchesEachWrite, dropsRecords bool
+		expectedReferenceCount         int
+	}{
+		"backup follows":                   {true, false, 4},
+		"backup is behind":                 {false, false, 2},
+		"backup continues from a snapshot": {false, true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, directory, account := newTestCluster(t, 1), t.TempDir(), payword.AccountID{0, 3}
+			fetchEntries := func() {
+				c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+			}
+			c.upgradeShards()
+			c.writeTexts(account, "first")
+			c.backUp(directory)
+			delays := []time.Duration{time.Minute, time.Minute, 24 * time.Hour}
+			if testCase.dropsRecords {
+				delays[2] = time.Minute
+			}
+			for _, delay := range delays {
+				c.now = c.now.Add(delay)
+				c.writeTexts(account, "later")
+				if c.runSteps(50); testCase.fetchesEachWrite {
+					fetchEntries()
+				}
+			}
+			if testCase.dropsRecords {
+				c.dropRecords()
+			}
+			fetchEntries()
+
+			restored, referenceCount := c.restore(directory, RestoreOptions{}), 0
+			for _, movement := range c.buildStatement("", account).Movements {
+				if movement.Reference != "" {
+					referenceCount++
+				} else if movement.ReferenceDigest != "" && !movement.Time.After(restored.LostAfter) {
+					t.Errorf("the deposit of %v has no reference, although the cutoff is %v", movement.Time, restored.LostAfter)
+				}
+			}
+			testutil.RequireEqual(t, "has outdated names", restored.HasOutdatedNames, true)
+			testutil.RequireEqual(t, "reference count", referenceCount, testCase.expectedReferenceCount)
+			testutil.RequireEqual(t, "cutoff is the last entry", restored.LostAfter.Equal(c.now), testCase.fetchesEachWrite)
+		})
+	}
+}
