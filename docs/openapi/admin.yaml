@@ -339,6 +339,20 @@ paths:
           description: Success.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/shards/{shard}/items:
+    parameters:
+    - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: readRecentItems
+      summary: Read the items after a position that are in no history file yet, from the leader
+      x-roles: [billing, operator]
+      parameters:
+      - {name: after, in: query, required: true, schema: {type: string, description: A value of the response header Chunkpay-Position.}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/shards/{shard}/snapshot:
     parameters:
     - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
@@ -622,6 +636,13 @@ components:
         account_count: {type: integer, format: int64}
         open_chain_count: {type: integer, format: int64}
         outbox_length: {type: integer, format: int64}
+        lost_files:
+          type: object
+          description: Files of which no broker has an intact copy.
+          additionalProperties: false
+          properties:
+            history_count: {type: integer, format: int64}
+            reference_count: {type: integer, format: int64}
     ReplicaStatus:
       type: object
       additionalProperties: false
