@@ -127,14 +127,14 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 
 func TestErasureRemovesANameThatTheReleaseStored(t *testing.T) {
 	const erased, kept = "erased@example.com", "kept@example.com"
-	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
 	h := startReleasedCluster(t, release)
 	for _, name := range []string{erased, kept} {
 		for _, line := range []string{"deposit " + name + " 900", "bill-amount " + name + " 500"} {
 			testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 		}
 	}
-	h.restartInTurn(current, h.ListNodes())
+	h.restartAfterFullStop(current)
 	h.requireOutput("erase "+erased, true, "erased on every broker")
 	for _, node := range h.Config.Brokers {
 		directory := h.Config.DataDirectory(node.ID)

@@ -39,7 +39,6 @@ type harness struct {
 	admin     *adminclient.Client
 	issuer    *auth.Issuer
 	viewerTLS *tls.Config
-	balancer  *loadBalancer
 }
 
 func startCluster(t *testing.T) *harness {
@@ -54,7 +53,7 @@ func startCluster(t *testing.T) *harness {
 
 func startClusterWith(t *testing.T, options cluster.Options) *harness {
 	t.Helper()
-	h := &harness{Cluster: clustertest.Start(t, options), balancer: new(loadBalancer)}
+	h := &harness{Cluster: clustertest.Start(t, options)}
 	var err error
 	h.admin, err = adminclient.New(h.Config, "")
 	testutil.RequireNoError(t, err)

@@ -31,11 +31,11 @@ func (h *harness) writeMonth(month, rowCount int) string {
 
 func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 	const rowCount = 35_000
-	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
 	h := startReleasedCluster(t, release)
 	months := []string{h.writeMonth(1, rowCount), h.writeMonth(2, rowCount)}
 	testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, "deposit --csv "+months[0]))
-	h.restartInTurn(current, h.ListNodes())
+	h.restartAfterFullStop(current)
 	h.requireOutput("deposit --csv "+months[1], true, "")
 	requireNoSecondCredit := func() {
 		t.Helper()

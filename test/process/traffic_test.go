@@ -5,12 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,33 +23,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// loadBalancer decides which servers the callers of one cluster use.
-type loadBalancer struct {
-	// locks maps an address to a *sync.RWMutex, which each request to it holds for reading.
-	locks      sync.Map
-	transports []*http.Transport
-}
-
-func (b *loadBalancer) getLock(address string) *sync.RWMutex {
-	lock, _ := b.locks.LoadOrStore(address, new(sync.RWMutex))
-	return lock.(*sync.RWMutex)
-}
-
-// runWithoutServer calls operate while no caller has a request or a connection to address.
-func (b *loadBalancer) runWithoutServer(address string, operate func()) {
-	b.getLock(address).Lock()
-	defer b.getLock(address).Unlock()
-	for _, transport := range b.transports {
-		transport.CloseIdleConnections()
-	}
-	operate()
-}
-
 // httpCaller is a client behind a load balancer: it tries the next server if it
 // could not send its request, and never sends a request twice.
 type httpCaller struct {
 	client    *http.Client
-	balancer  *loadBalancer
 	addresses []string
 	token     string
 	callCount int
@@ -65,10 +40,6 @@ func (c *httpCaller) call(method, path string, request, response any) (err error
 	c.callCount++
 	for attempt := range c.addresses {
 		address := c.addresses[(c.callCount+attempt)%len(c.addresses)]
-		if !c.balancer.getLock(address).TryRLock() {
-			err = errors.Join(err, fmt.Errorf("%s is out of service", address))
-			continue
-		}
 		var sent atomic.Bool
 		var connection httptrace.GotConnInfo
 		start := time.Now()
@@ -76,7 +47,7 @@ func (c *httpCaller) call(method, path string, request, response any) (err error
 			GotConn: func(info httptrace.GotConnInfo) { connection = info }, WroteHeaders: func() { sent.Store(true) },
 		})
 		err = c.send(testutil.Must(http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))), response)
-		if c.balancer.getLock(address).RUnlock(); err == nil {
+		if err == nil {
 			break
 		}
 		err = fmt.Errorf("%w (at %s, after %v, on a connection that was idle for %v)", err, time.Now().Format(time.StampMilli), time.Since(start), connection.IdleTime)
@@ -108,8 +79,7 @@ func (c *httpCaller) send(request *http.Request, output any) error {
 func (h *harness) newCaller(role config.Role, token string, reusesConnections bool) *httpCaller {
 	transport := &http.Transport{TLSClientConfig: h.viewerTLS, DisableKeepAlives: !reusesConnections}
 	h.t.Cleanup(transport.CloseIdleConnections)
-	caller := &httpCaller{client: &http.Client{Transport: transport, Timeout: testTimeout}, balancer: h.balancer, token: token}
-	h.balancer.transports = append(h.balancer.transports, transport)
+	caller := &httpCaller{client: &http.Client{Transport: transport, Timeout: testTimeout}, token: token}
 	for _, node := range h.ListRole(role) {
 		caller.addresses = append(caller.addresses, h.findHTTPAddress(node))
 	}
@@ -117,9 +87,6 @@ func (h *harness) newCaller(role config.Role, token string, reusesConnections bo
 }
 
 func (h *harness) findHTTPAddress(identity config.Identity) string {
-	if identity.Role == config.RoleOrigin {
-		return h.Config.Origin.Address
-	}
 	node := testutil.Must(h.Config.FindNode(identity))
 	if identity.Role == config.RoleBroker {
 		return node.AdminAddress
@@ -127,15 +94,16 @@ func (h *harness) findHTTPAddress(identity config.Identity) string {
 	return node.Address
 }
 
-// newPaymentCycle returns a function that opens a chain to its own account and
+// newPaymentCycle returns a function that opens a chain to a second account and
 // redeems it, through the gateways' HTTP API.
 func (h *harness) newPaymentCycle(reusesConnections bool) func() error {
 	caller := h.newCaller(config.RoleGateway, h.issueToken(h.createAccount(payword.Allowance, ampleFunds), time.Hour), reusesConnections)
+	payee := h.newCaller(config.RoleGateway, h.issueToken(h.createAccount(payword.Cash, 0), time.Hour), reusesConnections)
 	var owner struct {
 		Account payword.AccountID `json:"account"`
 	}
 	var started protocol.SessionStarted
-	testutil.RequireNoError(h.t, caller.call(http.MethodGet, "/v1/account", nil, &owner))
+	testutil.RequireNoError(h.t, payee.call(http.MethodGet, "/v1/account", nil, &owner))
 	testutil.RequireNoError(h.t, caller.call(http.MethodPost, "/v1/session", nil, &started))
 	session, handle, sequence := started.Session, payword.NewHandle(owner.Account), uint32(0)
 	return func() error {
@@ -147,11 +115,11 @@ func (h *harness) newPaymentCycle(reusesConnections bool) func() error {
 		}
 		chain.commitment = opened.Results[0].Commitment
 		var redeemed protocol.Redeemed
-		if err := caller.call(http.MethodPost, "/v1/redeem", chain.buildRedeem(1, true), &redeemed); err != nil {
+		if err := payee.call(http.MethodPost, "/v1/redeem", chain.buildRedeem(1, true), &redeemed); err != nil {
 			return err
 		}
 		var balance protocol.Balance
-		err := caller.call(http.MethodGet, "/v1/balance", nil, &balance)
+		err := payee.call(http.MethodGet, "/v1/balance", nil, &balance)
 		if expected := int64(sequence) * earning; err == nil && balance.Earned != expected {
 			err = fmt.Errorf("earned %d after %+v, expected %d", balance.Earned, redeemed.Results, expected)
 		}

@@ -15,8 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
@@ -34,6 +36,18 @@ func (h *harness) restartInTurn(executable string, nodes []config.Identity) {
 	}
 }
 
+// restartAfterFullStop stops every node before it starts any with executable.
+func (h *harness) restartAfterFullStop(executable string) {
+	h.t.Helper()
+	for _, node := range slices.Backward(h.ListNodes()) {
+		testutil.RequireNoError(h.t, h.Terminate(node))
+	}
+	for _, node := range h.ListNodes() {
+		testutil.RequireNoError(h.t, h.RestartWith(node, executable))
+	}
+	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+}
+
 func runExecutable(executable, directory, line string) error {
 	if output, err := exec.Command(executable, append(strings.Fields(line), "--dir", directory)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s %s: %w\n%s", executable, line, err, output)
@@ -41,7 +55,7 @@ func runExecutable(executable, directory, line string) error {
 	return nil
 }
 
-// startReleasedCluster starts a cluster whose every file the previous release wrote.
+// startReleasedCluster starts a cluster whose every file the executable release wrote.
 func startReleasedCluster(t *testing.T, release string) *harness {
 	return startClusterWith(t, cluster.Options{Executable: release, Initialize: func(settings *config.Cluster, directory string) error {
 		if err := runExecutable(release, directory, "init --shards 4 --origin "+settings.Origin.Address); err != nil {
@@ -87,13 +101,14 @@ type watchStatus struct {
 
 // watchProcess is a running `chunkpay watch`.
 type watchProcess struct {
+	account string
 	command *exec.Cmd
 	status  atomic.Pointer[watchStatus]
 	exited  chan struct{}
 }
 
 func (h *harness) startWatch(executable, account string) *watchProcess {
-	process := &watchProcess{exited: make(chan struct{})}
+	process := &watchProcess{account: account, exited: make(chan struct{})}
 	process.command = exec.CommandContext(h.ctx, executable, "watch", "title", "--account", account, "--json", "--loopback-peers", "--dir", h.Config.Directory)
 	process.command.Stderr = h.t.Output()
 	output := testutil.Must(process.command.StdoutPipe())
@@ -127,15 +142,20 @@ func (p *watchProcess) playSegment(t *testing.T, index int) {
 	}
 }
 
-// requirePaidUpload has one viewer of executable download from another, and
-// checks that the ledger credits the uploader.
-func (h *harness) requirePaidUpload(executable string) {
-	payer, payee := h.createAccount(payword.Allowance, ampleFunds), h.createAccount(payword.Allowance, ampleFunds)
-	uploader := h.startWatch(executable, payee)
+// startUploader returns a viewer of executable that holds the whole title.
+func (h *harness) startUploader(executable string) *watchProcess {
+	uploader := h.startWatch(executable, h.createAccount(payword.Allowance, ampleFunds))
 	for index := range segmentCount {
 		uploader.playSegment(h.t, index)
 	}
-	downloader := h.startWatch(executable, payer)
+	return uploader
+}
+
+// requirePaidUpload has a viewer of executable download from uploader, stops both, and
+// checks that the ledger credits the uploader.
+func (h *harness) requirePaidUpload(uploader *watchProcess, executable string) {
+	h.waitUntil("the uploader is connected", func() bool { return uploader.status.Load().Connected })
+	downloader := h.startWatch(executable, h.createAccount(payword.Allowance, ampleFunds))
 	for index := 0; index < segmentCount && uploader.status.Load().Earned == 0; index++ {
 		downloader.playSegment(h.t, index)
 		time.Sleep(2 * time.Second) // The duration of the segment.
@@ -143,13 +163,13 @@ func (h *harness) requirePaidUpload(executable string) {
 	downloader.stop()
 	uploader.stop()
 	earned := uploader.status.Load().Earned
-	if account := testutil.Must(h.admin.GetAccount(h.ctx, payee)); earned == 0 || account.Earned != earned {
+	if account := testutil.Must(h.admin.GetAccount(h.ctx, uploader.account)); earned == 0 || account.Earned != earned {
 		h.t.Errorf("the uploader shows %d earned and the ledger %d, expected equal amounts above 0", earned, account.Earned)
 	}
 }
 
-func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
-	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+// startPopulatedCluster is startReleasedCluster with the data that requireReleasedData expects.
+func startPopulatedCluster(t *testing.T, release string) *harness {
 	h := startReleasedCluster(t, release)
 	for _, line := range []string{
 		"deposit alice 900000 --reference r1", "spend alice 500000 --on quality", "settings --quality-price 400000",
@@ -157,24 +177,52 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 	} {
 		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 	}
-	h.runUnderTraffic(func() {
-		for _, node := range h.ListNodes() {
-			// The release closes its HTTP connections 300 ms after the signal, even as a request is
-			// being sent. Its runbook says so. The ledger's traffic to a broker continues meanwhile.
-			h.balancer.runWithoutServer(h.findHTTPAddress(node), func() { testutil.RequireNoError(t, h.Terminate(node)) })
-			testutil.RequireNoError(t, h.RestartWith(node, current))
-			testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, node))
-		}
-	})
-	h.requireBalancedAudit()
+	return h
+}
 
+func (h *harness) requireReleasedData() {
+	h.t.Helper()
+	h.requireBalancedAudit()
 	h.requireOutput("deposit alice 900000 --reference r1", true, "nothing changed")
 	h.requireOutput("balance alice", true, "400000")
 	h.requireOutput("settings", true, "400000")
 	h.requireOutput("backup", true, "")
 	h.requireOutput("audit --offline", true, "")
-	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(release) })
-	h.runSubtest("current viewers play a released title", func(_ *testing.T, h *harness) { h.requirePaidUpload(current) })
+	h.waitUntil("every shard is at the latest ledger version", func() bool {
+		status, err := h.admin.GetStatus(h.ctx)
+		return err == nil && !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.LedgerVersion != op.LatestVersion })
+	})
+}
+
+func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
+	h := startPopulatedCluster(t, release)
+	connectedUploader := h.startUploader(release)
+	h.runUnderTraffic(func() {
+		h.restartInTurn(current, h.ListRole(config.RoleBroker))
+		h.runSubtest("released gateways pair viewers through current brokers", func(_ *testing.T, h *harness) {
+			h.requirePaidUpload(connectedUploader, release)
+		})
+		connectedUploader = h.startUploader(release)
+		h.restartInTurn(current, append(h.ListRole(config.RoleGateway), cluster.Origin))
+	})
+	h.requireReleasedData()
+	for _, line := range []string{"deposit bob 5", "statement alice", "settings --rollout 100", "status"} {
+		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
+	}
+	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(connectedUploader, release) })
+	h.runSubtest("a current viewer pays a released one", func(_ *testing.T, h *harness) { h.requirePaidUpload(h.startUploader(release), current) })
+	h.runSubtest("a released viewer pays a current one", func(_ *testing.T, h *harness) { h.requirePaidUpload(h.startUploader(current), release) })
+}
+
+func TestDataOfTheOldestReleaseOpensAfterAFullStop(t *testing.T) {
+	t.Parallel()
+	current := clustertest.BuildExecutable(t)
+	h := startPopulatedCluster(t, clustertest.BuildCommit(t, clustertest.OldestRelease))
+	h.restartAfterFullStop(current)
+	h.requireReleasedData()
+	h.requirePaidUpload(h.startUploader(current), current)
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
