@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -28,19 +29,20 @@ const (
 type Collector struct {
 	mutex   sync.Mutex
 	pending history.DeliveryTable
+	quota   titleQuota
 }
 
-// Add adds the bytes of report to title.
-func (c *Collector) Add(title string, report *protocol.Report) {
-	if report.PeerKiB > 0 || report.OriginKiB > 0 {
-		c.addDeliveries(op.Delivery{Title: title, PeerKiB: uint64(report.PeerKiB), OriginKiB: uint64(report.OriginKiB)})
+// Add adds the bytes that account has reported at now to title, or to "" if title exceeds the account's quota.
+func (c *Collector) Add(account payword.AccountID, title string, report *protocol.Report, now time.Time) {
+	if report.PeerKiB == 0 && report.OriginKiB == 0 {
+		return
 	}
-}
-
-func (c *Collector) addDeliveries(deliveries ...op.Delivery) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pending.Add(deliveries...)
+	if !c.quota.admitTitle(account, title, now) {
+		title = ""
+	}
+	c.pending.AddBounded(op.Delivery{Title: title, PeerKiB: uint64(report.PeerKiB), OriginKiB: uint64(report.OriginKiB)})
 }
 
 func (c *Collector) takeDeliveries() []op.Delivery {

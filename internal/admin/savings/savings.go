@@ -23,6 +23,8 @@ import (
 const (
 	bytesPerGB            = 1e9
 	microCreditsPerCredit = 1e6
+	// maxRowKiB is 64 PiB for one title and day. It keeps false reports from overflowing the sum of a day.
+	maxRowKiB = 1 << 46
 )
 
 // Report is the answer to a Query.
@@ -56,8 +58,8 @@ type Row struct {
 
 func (r *Row) add(other *Row) {
 	r.PeerBytes += other.PeerBytes
-	r.OriginBytes += other.OriginBytes
-	r.ReportedPeerBytes += other.ReportedPeerBytes
+	r.OriginBytes += min(other.OriginBytes, math.MaxInt64-r.OriginBytes)
+	r.ReportedPeerBytes += min(other.ReportedPeerBytes, math.MaxInt64-r.ReportedPeerBytes)
 	r.PaidChunks += other.PaidChunks
 	r.CreditPaid += other.CreditPaid
 }
@@ -126,15 +128,16 @@ func formatDay(number int64) string {
 func (d *day) divideAmongTitles() (rows []Row) {
 	var reportedKiB, cumulativeKiB uint64
 	for _, delivery := range d.deliveries.Rows {
-		reportedKiB += delivery.PeerKiB
+		reportedKiB += min(delivery.PeerKiB, maxRowKiB)
 	}
 	whole := Row{PeerBytes: d.paidChunks * manifest.ChunkSize, PaidChunks: d.paidChunks, CreditPaid: d.creditPaid}
 	if reportedKiB > 0 {
-		whole.PeerBytes = min(whole.PeerBytes, int64(reportedKiB<<10))
+		whole.PeerBytes = min(whole.PeerBytes, int64(min(reportedKiB, math.MaxInt64>>10)<<10))
 	} else if d.paidChunks > 0 {
 		rows = append(rows, whole)
 	}
 	for _, delivery := range d.deliveries.Rows {
+		delivery.PeerKiB, delivery.OriginKiB = min(delivery.PeerKiB, maxRowKiB), min(delivery.OriginKiB, maxRowKiB)
 		findShare := func(amount int64) int64 {
 			return scale(amount, cumulativeKiB+delivery.PeerKiB, reportedKiB) - scale(amount, cumulativeKiB, reportedKiB)
 		}

@@ -3,6 +3,7 @@ package savings
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -66,8 +68,8 @@ func TestInvalidQueriesNameTheirParameter(t *testing.T) {
 func TestCollectorCountsEachReportAtMostOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var collector Collector
-		for number := range history.MaxTitleCount + 50 {
-			collector.Add(fmt.Sprint(number), &protocol.Report{PeerKiB: 1})
+		for number := range history.MaxTitleCount {
+			collector.Add(buildAccountID(number), fmt.Sprint(number), &protocol.Report{PeerKiB: 1}, time.Now())
 		}
 		var received history.DeliveryTable
 		outcomes := []protocol.Code{protocol.CodeUnavailable, protocol.CodeUnknown}
@@ -82,11 +84,51 @@ func TestCollectorCountsEachReportAtMostOnce(t *testing.T) {
 			}
 			return failure
 		})
-		testutil.RequireEqual(t, "row of further titles", received.Rows[history.MaxTitleCount], op.Delivery{PeerKiB: 50})
-		for _, row := range received.Rows[:history.MaxTitleCount] {
+		testutil.RequireEqual(t, "row count", len(received.Rows), history.MaxTitleCount)
+		for _, row := range received.Rows {
 			testutil.RequireEqual(t, "peer KiB of "+row.Title, row.PeerKiB, 1)
 		}
 	})
+}
+
+func buildAccountID(number int) payword.AccountID {
+	return payword.DeriveAccountID(nil, fmt.Sprint(number))
+}
+
+func TestInventedTitlesLeaveARowForARealTitle(t *testing.T) {
+	const inventedCount = 3 * history.MaxTitleCount
+	for accountCount, maxRowCount := range map[int]int{30: 30*maxNewTitlesPerAccount + 3, inventedCount: history.MaxTitleCount} {
+		var collector Collector
+		now := time.Now()
+		collector.Add(buildAccountID(-1), "early", &protocol.Report{PeerKiB: 1000}, now)
+		for number := range inventedCount {
+			collector.Add(buildAccountID(number%accountCount), fmt.Sprint(number), &protocol.Report{PeerKiB: 10}, now)
+		}
+		collector.Add(buildAccountID(-1), "late", &protocol.Report{PeerKiB: 1}, now)
+		// A known title needs no quota.
+		collector.Add(buildAccountID(0), "late", &protocol.Report{PeerKiB: 1}, now)
+		peerKiB, totalKiB := map[string]uint64{}, uint64(0)
+		for _, row := range collector.takeDeliveries() {
+			peerKiB[row.Title], totalKiB = row.PeerKiB, totalKiB+row.PeerKiB
+		}
+		if peerKiB["early"] != 1000 || peerKiB["late"] != 2 || len(peerKiB) > maxRowCount {
+			t.Errorf("with %d accounts, the real titles have %d and %d KiB among %d rows, expected 1000 and 2 among at most %d",
+				accountCount, peerKiB["early"], peerKiB["late"], len(peerKiB), maxRowCount)
+		}
+		testutil.RequireEqual(t, "total KiB", totalKiB, 1002+10*inventedCount)
+		collector.Add(buildAccountID(0), "tomorrow", &protocol.Report{PeerKiB: 1}, now.Add(24*time.Hour))
+		testutil.RequireEqual(t, "title on the next day", collector.takeDeliveries()[0].Title, "tomorrow")
+	}
+}
+
+func TestFalseByteCountsOverflowNoSum(t *testing.T) {
+	deliveries := make([]op.Delivery, 1000)
+	for index := range deliveries {
+		deliveries[index] = op.Delivery{Title: fmt.Sprint(index), PeerKiB: math.MaxUint64 - 1<<53, OriginKiB: 1 << 53}
+	}
+	usage := &history.Usage{Payments: []history.DayPayments{{TokenCount: 4000, Earned: 360_000}}, Deliveries: map[int64][]byte{0: encodeDeliveries(deliveries...)}}
+	testutil.RequireEqual(t, "total", testutil.Must(BuildReport(Query{By: ByTitle}, []*history.Usage{usage})).Total,
+		Row{PeerBytes: 4000 << 18, OriginBytes: math.MaxInt64, ReportedPeerBytes: math.MaxInt64, PaidChunks: 4000, CreditPaid: 360_000})
 }
 
 func TestBatchOfTheLongestTitlesFitsAnOperation(t *testing.T) {
