@@ -1,0 +1,110 @@
+// Package reconcile finds the admin operations in an archive that billing files do not explain.
+//
+// It does not rely on an event's operator or reference text, since 0.3.0 let a viewer
+// request operations with any values for both.
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// Cause says why an event is a Finding.
+type Cause string
+
+// The causes, in order of precedence.
+const (
+	// DiffersFromFile is a deposit whose reference has another account, class or amount in the files.
+	DiffersFromFile Cause = "differs_from_file"
+	// NoOperator is an operation that names no admin token.
+	NoOperator Cause = "no_operator"
+	// NotInFiles is any other operation that is not a deposit of the files.
+	NotInFiles Cause = "not_in_files"
+)
+
+// Finding is an event of an admin operation that the files do not explain.
+type Finding struct {
+	Cause Cause `json:"cause"`
+	*archive.Event
+}
+
+// Summary counts the events of admin operations.
+type Summary struct {
+	MatchedCount, FindingCount int
+	// Earliest is the time of the oldest event, or zero if there is none.
+	Earliest time.Time
+}
+
+type expectedDeposit struct {
+	account payword.AccountID
+	amount  int64
+	class   payword.Class
+}
+
+// Reconciler holds the deposits of the billing files.
+type Reconciler struct {
+	deriveAccountID func(subject string) payword.AccountID
+	deposits        map[op.Reference]expectedDeposit
+}
+
+// New returns a Reconciler without deposits, for the cluster with accountKey.
+func New(accountKey []byte) *Reconciler {
+	return &Reconciler{payword.NewAccountIDDeriver(accountKey), map[op.Reference]expectedDeposit{}}
+}
+
+// AddDeposit adds a row of a billing file. It replaces an earlier row with the same reference.
+func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
+	r.deposits[op.HashReference(deposit.Reference)] = expectedDeposit{r.deriveAccountID(deposit.Account), deposit.Amount, deposit.Class}
+}
+
+// CheckArchive passes to report each Finding from since on, shard by shard. It continues past
+// damage, and then returns it as an error.
+func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
+	for _, shard := range stored.ListReports() {
+		err = errors.Join(err, stored.ReplayShard(ctx, shard.Shard, archive.Cursor{}, func(event *archive.Event) {
+			eventTime := time.UnixMilli(event.TimeMillis).UTC()
+			if !slices.Contains(adminEventKinds, event.Kind) || eventTime.Before(since) {
+				return
+			}
+			if summary.Earliest.IsZero() || eventTime.Before(summary.Earliest) {
+				summary.Earliest = eventTime
+			}
+			if cause := r.classifyEvent(&event.Event); cause == "" {
+				summary.MatchedCount++
+			} else {
+				summary.FindingCount++
+				report(Finding{cause, event})
+			}
+		}))
+	}
+	return summary, err
+}
+
+var adminEventKinds = []ledger.EventKind{
+	ledger.EventDeposited, ledger.EventAdjusted, ledger.EventQualityGranted, ledger.EventChargedBack,
+	ledger.EventDebtIncurred, ledger.EventAllowanceLowered, ledger.EventInvoicePaid, ledger.EventErased,
+}
+
+// classifyEvent returns "" if event is a deposit of the files.
+func (r *Reconciler) classifyEvent(event *ledger.Event) Cause {
+	if expected, found := r.deposits[event.Reference]; found && event.Kind == ledger.EventDeposited {
+		// The amount of an allowance is a level, so its deposit may credit less.
+		hasAmount := event.Amount == expected.amount || expected.class == payword.Allowance && event.Amount < expected.amount
+		if hasAmount && event.Account == expected.account && event.Class == expected.class {
+			return ""
+		}
+		return DiffersFromFile
+	}
+	if event.Operator == "" {
+		return NoOperator
+	}
+	return NotInFiles
+}
