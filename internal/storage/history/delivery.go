@@ -154,7 +154,7 @@ func (r *Recorder) recordDeliveries(encoded []byte) {
 	var report op.ReportDeliveries
 	_ = codec.Decode(encoded, &report) // the ledger has just encoded it
 	for _, delivery := range report.Deliveries {
-		if r.deliveries.hasCapacity(delivery.Title) {
+		if r.segmentVersion >= op.Version3 || r.deliveries.hasCapacity(delivery.Title) {
 			r.deliveries.AddBounded(delivery)
 		} else {
 			// Replicas of 0.3.0 evict nothing.

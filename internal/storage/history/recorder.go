@@ -51,6 +51,8 @@ type Recorder struct {
 	id      uint16
 	mutex   sync.Mutex
 	catalog Catalog
+	// segmentVersion is the version of Ledger before the entry being applied.
+	segmentVersion uint16
 	segmentContent
 }
 
@@ -98,6 +100,7 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	if timeMillis/MillisPerDay != open.StartMillis/MillisPerDay {
 		r.closeSegmentLocked()
 	}
+	r.segmentVersion = previousVersion
 	if err := r.Ledger.Apply(entry, results); err != nil {
 		return err
 	}
