@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/test/planted"
 )
 
 var (
@@ -38,7 +39,7 @@ func TestCampaign(t *testing.T) {
 		clusterOptions.Partitionable, options.Faults = false, RemovePartitionFaults(options.Faults)
 	}
 	if *slowDiskFlag {
-		clusterOptions.Executable = buildModifiedExecutable(t, slowDisk)
+		clusterOptions.Executable = planted.BuildExecutable(t, slowDisk)
 	}
 	if *releaseFlag != "" {
 		options.Upgrade = PrepareUpgrade(&clusterOptions, *releaseFlag, cmp.Or(clusterOptions.Executable, clustertest.BuildExecutable(t)), t.TempDir())

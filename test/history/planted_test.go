@@ -3,8 +3,6 @@ package history
 import (
 	"errors"
 	"flag"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -124,7 +122,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			options := NewClusterOptions(3, 3)
-			options.Executable = buildModifiedExecutable(t, slowDisk, bug.Bug)
+			options.Executable = planted.BuildExecutable(t, slowDisk, bug.Bug)
 			for seed := uint64(1); seed <= *plantedFlag; seed++ {
 				running, err := cluster.Start(t.Context(), options)
 				testutil.RequireNoError(t, err)
@@ -143,13 +141,4 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Errorf("%d seeds did not catch the bug", *plantedFlag)
 		})
 	}
-}
-
-func buildModifiedExecutable(t *testing.T, changes ...planted.Bug) string {
-	path := filepath.Join(t.TempDir(), "chunkpay")
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", planted.WriteOverlay(t, changes...), "-o", path, "../../cmd/chunkpay")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return path
 }
