@@ -23,11 +23,12 @@ var (
 //
 //	magic     8 bytes
 //	version   2 bytes
-//	contents  see walletContents.Code; version 1 lacks conditional spends and the flags of claims
+//	contents  see walletContents.Transcode; version 1 lacks conditional spends and the flags of
+//	          claims, and versions 1 and 2 lack the bill period
 //	checksum  4 bytes, CRC-32 (IEEE) of all preceding bytes
 const (
 	walletMagic        = "CPWALLET"
-	walletVersion      = 2
+	walletVersion      = 3
 	walletHeaderSize   = len(walletMagic) + 2
 	walletChecksumSize = 4
 )
@@ -87,6 +88,9 @@ func (w *walletContents) transcodePendingSpend(c *codec.Codec) {
 		c.Uint32(&purchase.QualityPrice)
 		c.Int64(&purchase.ExpiresAt)
 		c.Int64(&purchase.BillSpent)
+	}
+	if w.version >= 3 {
+		c.Uint32(&purchase.BillPeriod)
 	}
 }
 

@@ -1,18 +1,45 @@
 package protocol
 
 import (
+	"fmt"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
 )
 
 // GetEntitlement asks for a linearizable read of what the sender has bought, and of the current price.
-type GetEntitlement struct{}
+type GetEntitlement struct {
+	// OmitsBillPeriod selects the empty request, whose reply lacks EntitlementState.BillPeriod.
+	OmitsBillPeriod bool `json:"-"`
+}
 
 // Type implements Message.
 func (*GetEntitlement) Type() Type { return TypeGetEntitlement }
 
 // Transcode implements Message.
-func (*GetEntitlement) Transcode(*codec.Codec) {}
+func (m *GetEntitlement) Transcode(c *codec.Codec) {
+	hasBody := c.HasSuffix(!m.OmitsBillPeriod)
+	if c.Decoding() {
+		m.OmitsBillPeriod = !hasBody
+	}
+	if flags := uint8(1); hasBody {
+		if c.Uint8(&flags); flags != 1 {
+			c.Fail(fmt.Errorf("%w: flags are %d, expected 1", codec.ErrInvalid, flags))
+		}
+	}
+}
+
+// transcodeBillPeriod encodes the last field of a message, which is absent if it is 0.
+func transcodeBillPeriod(c *codec.Codec, period *uint32) {
+	switch {
+	case c.HasSuffix(*period != 0):
+		if c.Uint32(period); *period == 0 {
+			c.Fail(fmt.Errorf("%w: bill_period is 0", codec.ErrInvalid))
+		}
+	case c.Decoding():
+		*period = 0
+	}
+}
 
 // EntitlementState answers GetEntitlement. Amounts are in micro-credits.
 type EntitlementState struct {
@@ -27,6 +54,8 @@ type EntitlementState struct {
 	BillAmount int64   `json:"bill_amount"`
 	BillSpent  int64   `json:"bill_spent"`
 	Balance    Balance `json:"balance"`
+	// BillPeriod is the number of the open period, or 0 until the ledger is upgraded.
+	BillPeriod uint32 `json:"bill_period,omitempty"`
 }
 
 // Type implements Message.
@@ -37,12 +66,13 @@ func (m *EntitlementState) Transcode(c *codec.Codec) {
 	m.Entitlement.Transcode(c)
 	c.Fields(28).Int64(&m.ExpiresAt).Uint32(&m.QualityPrice).Int64(&m.BillAmount).Int64(&m.BillSpent).End()
 	m.Balance.Transcode(c)
+	transcodeBillPeriod(c, &m.BillPeriod)
 }
 
 // BuildPurchase returns a Purchase that succeeds only while m still describes
 // the account. The caller sets its Session and Sequence.
 func (m *EntitlementState) BuildPurchase(purpose Purpose, amount int64) Purchase {
-	return Purchase{Purpose: purpose, Amount: amount, QualityPrice: m.QualityPrice, ExpiresAt: m.ExpiresAt, BillSpent: m.BillSpent}
+	return Purchase{Purpose: purpose, Amount: amount, QualityPrice: m.QualityPrice, ExpiresAt: m.ExpiresAt, BillSpent: m.BillSpent, BillPeriod: m.BillPeriod}
 }
 
 // Purchase is a Spend that repeats the EntitlementState that the viewer saw, so
@@ -56,8 +86,9 @@ type Purchase struct {
 	// another ExpiresAt yields CodeAlreadyPurchased.
 	QualityPrice uint32 `json:"quality_price"`
 	ExpiresAt    int64  `json:"expires_at"`
-	// For PurposeBill, another BillSpent yields CodeAlreadyPurchased.
-	BillSpent int64 `json:"bill_spent"`
+	// For PurposeBill, another BillSpent or BillPeriod yields CodeAlreadyPurchased. A BillPeriod of 0 is not compared.
+	BillSpent  int64  `json:"bill_spent"`
+	BillPeriod uint32 `json:"bill_period,omitempty"`
 }
 
 // Type implements Message.
@@ -68,6 +99,7 @@ func (m *Purchase) Transcode(c *codec.Codec) {
 	m.Session.Transcode(c)
 	c.Fields(33).Uint32(&m.Sequence).Uint8((*uint8)(&m.Purpose)).Int64(&m.Amount).
 		Uint32(&m.QualityPrice).Int64(&m.ExpiresAt).Int64(&m.BillSpent).End()
+	transcodeBillPeriod(c, &m.BillPeriod)
 }
 
 // Purchased answers Purchase. Entitlement is zero unless the purpose was quality.

@@ -46,10 +46,14 @@ func newChargebackCommand() *cobra.Command {
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		chargeback := admin.Chargeback{Account: arguments[0], Reference: arguments[1]}
 		return writeItem(command, client, chargeback, func(result admin.Result) string {
+			text := fmt.Sprintf("Charged back %d from %s.", result.Amount, chargeback.Account)
 			if result.Duplicate {
-				return fmt.Sprintf("Reference %s was charged back before; nothing changed.", chargeback.Reference)
+				text = fmt.Sprintf("Reference %s was charged back before; nothing changed. It has taken %d.", chargeback.Reference, result.Amount)
 			}
-			return fmt.Sprintf("Charged back %d from %s.", result.Amount, chargeback.Account)
+			if result.Pending > 0 {
+				text += fmt.Sprintf("\n%d more is in escrow, and is taken when its chains settle.", result.Pending)
+			}
+			return text
 		})
 	})
 }

@@ -533,7 +533,7 @@ components:
         amount: {type: integer, format: int64, description: What was credited or taken. An adjustment's has the sign of the change.}
         pending: {type: integer, format: int64, description: 'In escrow, and taken as far as it is refunded.'}
         shortfall: {type: integer, format: int64, description: 'Already spent, and not taken.'}
-        duplicate: {type: boolean, description: An earlier attempt had the effect.}
+        duplicate: {type: boolean, description: 'An earlier item or request had the effect, unless that request was an attempt with the same Chunkpay-Call-Id header.'}
     Subjects:
       type: object
       additionalProperties: false

@@ -14,6 +14,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// HeaderCallID names the optional request header whose random value is the same in all attempts of one
+// call. Result.Duplicate is then false if an earlier one of those attempts had the effect.
+const HeaderCallID = "Chunkpay-Call-Id"
+
 // Write is an item of a bulk write, which becomes one ledger operation. A field
 // without omitempty or omitzero is required in a request.
 type Write interface {
@@ -83,7 +87,7 @@ type Result struct {
 	// Amount is what the write credited or took. For an Adjustment, it has the sign of the change.
 	Amount int64 `json:"amount,omitempty"`
 	op.Reclaim
-	// Duplicate reports that an earlier attempt already had the effect.
+	// Duplicate reports that an earlier call, or an earlier item of this one, already had the effect.
 	Duplicate bool `json:"duplicate,omitempty"`
 }
 

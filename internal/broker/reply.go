@@ -35,7 +35,7 @@ func (w *worker) collectGrants(p *proposal) {
 			continue
 		}
 		result := &p.results.Operations[r.operation]
-		work := w.findKeyWork(result.Tariff.KeyID)
+		work := w.findKeyWork(p.shard, result.Tariff.KeyID, result.Generation)
 		if work == nil {
 			r.failure = newUnsignedFailure(result.Tariff.KeyID)
 			continue

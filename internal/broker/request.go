@@ -87,7 +87,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypeGetEntitlement: {
 		name: "entitlement", replyType: protocol.TypeEntitlementState, needsTariff: true,
-		decode: decodeAccountRead, encodeReply: encodeEntitlementState,
+		decode: decodeGetEntitlement, encodeReply: encodeEntitlementState,
 	},
 	protocol.TypeSpend: {
 		name: "spend", replyType: protocol.TypeSpent, needsTariff: true,
@@ -180,6 +180,8 @@ type read struct {
 	account   payword.AccountID
 	state     op.AccountState
 	result    *ledger.Result
+	// omitsBillPeriod is that of a protocol.GetEntitlement.
+	omitsBillPeriod bool
 }
 
 func (p *proposal) addRead(r *request, operation op.Operation) {

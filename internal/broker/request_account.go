@@ -33,6 +33,14 @@ func decodeAccountRead(p *proposal, r *request, c *codec.Codec) (demand, *protoc
 	return normalDemand, p.finishDecoding(r, c, &r.account)
 }
 
+func decodeGetEntitlement(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
+	var request protocol.GetEntitlement
+	request.Transcode(c)
+	result, failure := decodeAccountRead(p, r, c)
+	p.reads[r.first].omitsBillPeriod = request.OmitsBillPeriod
+	return result, failure
+}
+
 func encodeBalance(_ *worker, p *proposal, r *request, _ *ledger.Result, c *codec.Codec) *protocol.Error {
 	p.reads[r.first].state.Balance.Transcode(c)
 	return nil
@@ -43,6 +51,9 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 	state := protocol.EntitlementState{
 		ExpiresAt: account.QualityExpiresAt, QualityPrice: p.tariff.QualityPrice,
 		BillAmount: account.BillAmount, BillSpent: account.BillSpent, Balance: account.Balance,
+	}
+	if !p.reads[r.first].omitsBillPeriod {
+		state.BillPeriod = account.BillPeriod
 	}
 	// A clock that may be wrong must not hide an entitlement. The origin checks the expiry again.
 	if now, isAgreed := w.broker.clock.read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {

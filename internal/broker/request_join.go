@@ -32,9 +32,9 @@ func proposeOpenAssigned(p *proposal, r *request) {
 	p.batch.OpenAssigned(r.account, &assigned.Open, assigned.Payer, assigned.Payees)
 }
 
-func encodeAssignedOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
+func encodeAssignedOpened(w *worker, p *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
 	reply := wire.AssignedOpened{
-		Opened:     *w.buildOpened(result),
+		Opened:     *w.buildOpened(p, result),
 		Assignment: wire.Assignment{Payer: result.Assignment.PayerPeer, Payees: result.Assignment.PayeePeers[:len(result.Grants)]},
 	}
 	reply.Transcode(c)

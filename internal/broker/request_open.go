@@ -50,14 +50,14 @@ func proposeOpen(p *proposal, r *request) {
 	})
 }
 
-func encodeOpened(w *worker, _ *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
-	w.buildOpened(result).Transcode(c)
+func encodeOpened(w *worker, p *proposal, _ *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
+	w.buildOpened(p, result).Transcode(c)
 	return nil
 }
 
 // buildOpened takes commitments in the order in which collectGrants listed them.
-func (w *worker) buildOpened(result *ledger.Result) *protocol.Opened {
-	work := w.findKeyWork(result.Tariff.KeyID)
+func (w *worker) buildOpened(p *proposal, result *ledger.Result) *protocol.Opened {
+	work := w.findKeyWork(p.shard, result.Tariff.KeyID, result.Generation)
 	w.opened.Results, w.opened.Balance = slices.Grow(w.opened.Results[:0], len(result.Grants))[:len(result.Grants)], result.Balance
 	for position := range result.Grants {
 		opened := &w.opened.Results[position]

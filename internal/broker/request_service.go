@@ -20,11 +20,17 @@ func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration
 			return
 		}
 	}
+	if !b.supportsLatestVersion.Load() {
+		b.recordMemberVersions(nil, nil) // The local shards may have loaded since the last greeting.
+	}
 }
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version2, it uses the form that earlier releases read, which has no operator or note.
 func (b *broker) BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error) {
+	if b.getSupportedVersion() < op.Version3 {
+		request.WriteID = op.WriteID{}
+	}
 	if b.canUpgrade.Load() {
 		return router.Request{Shard: shard, Message: request}, nil
 	}
@@ -83,6 +89,9 @@ func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.R
 }
 
 func proposeServiceRequest(p *proposal, r *request) {
+	if p.version < op.Version3 {
+		p.operations[r.first].WriteID = op.WriteID{}
+	}
 	if p.version >= op.Version2 {
 		p.batch.AppendRequest(&p.operations[r.first])
 	} else {

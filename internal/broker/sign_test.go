@@ -15,7 +15,7 @@ func TestOpensThatSpanSignaturesReceiveTheirOwnCommitments(t *testing.T) {
 	const payerCount, chainCount = 40, 7
 	f := startFixture(t, 1, func(*config.Cluster) {})
 	payee := f.createAccount(1)
-	f.open(payee, payee) // waits for the published key
+	f.open(f.createAccount(1), payee) // waits for the published key
 	var requests []router.Request
 	for range payerCount {
 		payer := f.createAccount(0)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -21,9 +22,10 @@ type worker struct {
 	opened     protocol.Opened
 }
 
-// keyWork collects the cryptographic work under one key, so that it is done in bulk.
+// keyWork collects the cryptographic work under one key and restore, so that it is done in bulk.
 type keyWork struct {
 	key           *keystore.LedgerKey
+	restoreID     ledger.RestoreID
 	authenticator *payword.BatchAuthenticator
 
 	checks []payword.Check
@@ -39,16 +41,21 @@ type keyWork struct {
 }
 
 type checkOrigin struct {
+	shard  *shard
 	sender *payword.AccountID
 	result *protocol.RedeemResult
 }
 
 func newWorker(b *broker) *worker { return &worker{broker: b} }
 
-// findKeyWork returns nil if the key is not installed.
-func (w *worker) findKeyWork(keyID uint16) *keyWork {
+// findKeyWork returns the work for the chains of generation. It returns nil if the key is not installed.
+func (w *worker) findKeyWork(s *shard, keyID, generation uint16) *keyWork {
+	var restoreID ledger.RestoreID
+	if generation > 0 {
+		restoreID = s.ledger.FindRestoreID(generation)
+	}
 	for _, work := range w.keyWork {
-		if work.key.ID == keyID {
+		if work.key.ID == keyID && work.restoreID == restoreID {
 			return work
 		}
 	}
@@ -56,7 +63,7 @@ func (w *worker) findKeyWork(keyID uint16) *keyWork {
 	if key == nil {
 		return nil
 	}
-	w.keyWork = append(w.keyWork, &keyWork{key: key, authenticator: payword.NewBatchAuthenticator(key.MACKey)})
+	w.keyWork = append(w.keyWork, &keyWork{key: key, restoreID: restoreID, authenticator: payword.NewBatchAuthenticator(restoreID.DeriveMACKey(key.MACKey))})
 	return w.keyWork[len(w.keyWork)-1]
 }
 
@@ -77,6 +84,8 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		work.authenticator.CheckRedemptions(work.checks)
 		for index, origin := range work.origins {
 			switch check := &work.checks[index]; {
+			case !check.TagValid && origin.shard.ledger.IsChainOfOtherRestore(check.Redemption.Terms.Chain):
+				origin.result.Code = protocol.CodeChainLost
 			case !check.TagValid:
 				origin.result.Code = protocol.CodeBadTag
 			case !check.TokenValid:
@@ -99,11 +108,11 @@ func (w *worker) collectCheck(s *shard, sender *payword.AccountID, redemption *p
 		result.Code = protocol.CodeForbidden
 		return
 	}
-	work := w.findKeyWork(terms.KeyID)
+	work := w.findKeyWork(s, terms.KeyID, terms.Chain.Generation)
 	if work == nil {
 		result.Code = protocol.CodeUnknownKey
 		return
 	}
 	work.checks = append(work.checks, payword.Check{Redemption: redemption})
-	work.origins = append(work.origins, checkOrigin{sender, result})
+	work.origins = append(work.origins, checkOrigin{s, sender, result})
 }

@@ -62,7 +62,11 @@ func init() {
 func (s *Shard) Account(id payword.AccountID) op.AccountState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.readAccountByID(&id)
+	account := s.readAccountByID(&id)
+	if s.version >= op.Version3 {
+		account.BillPeriod = s.openPeriod()
+	}
+	return account
 }
 
 func (s *Shard) getAccount(read *op.GetAccount, result *Result) protocol.Code {
@@ -101,9 +105,14 @@ func (s *state) readBalance(account *account) (balance protocol.Balance) {
 func (s *state) copyBalance(balance *protocol.Balance, account *account) {
 	balance.Allowance, balance.Promo, balance.Cash = account.available.Allowance, account.available.Promo, account.available.Cash
 	balance.Escrow, balance.Earned = account.escrow, account.earned
-	if account.flags&flagInDebt != 0 {
-		balance.Debt = s.extensions.readRow(account.extensionNumber - 1).debt
+	balance.Debt = s.readDebt(account)
+}
+
+func (s *state) readDebt(account *account) int64 {
+	if account.flags&flagInDebt == 0 {
+		return 0
 	}
+	return s.extensions.readRow(account.extensionNumber - 1).debt
 }
 
 // accountRow is an account with its ID as the key.

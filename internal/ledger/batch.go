@@ -25,8 +25,9 @@ type Batch struct {
 	// encoder's buffer starts with headerSize bytes that Finish fills in.
 	encoder codec.Codec
 	texts   []byte
-	// operator is that of the last op.SetOperator.
+	// operator is that of the last op.SetOperator, and write is the last op.SetWriteID.
 	operator string
+	write    op.SetWriteID
 
 	scratch []byte
 	open    op.Open
@@ -54,6 +55,7 @@ func NewBatch(shardCount uint16) *Batch {
 func (b *Batch) Reset() {
 	b.encoder = codec.NewEncoder(b.encoder.Buffer()[:headerSize])
 	b.operationCount, b.texts, b.operator, b.pendingDigests = 0, b.texts[:0], "", b.pendingDigests[:0]
+	b.write = op.SetWriteID{}
 }
 
 // Len returns the number of operations.
@@ -92,12 +94,16 @@ func (b *Batch) Append(operation op.Operation) {
 	b.operationCount++
 }
 
-// AppendRequest appends the operation of request, last, with its operator and
-// its text. The shard must have op.Version2.
+// AppendRequest appends the operation of request, last, with its operator, its write ID and
+// its text. The shard must have op.Version2, or op.Version3 for a write ID.
 func (b *Batch) AppendRequest(request *op.Request) {
 	if request.Operator != b.operator {
 		b.operator = request.Operator
 		b.Append(&op.SetOperator{Operator: request.Operator})
+	}
+	if request.WriteID != b.write.WriteID {
+		b.write.WriteID = request.WriteID
+		b.Append(&b.write)
 	}
 	if request.Recall != nil && request.Recall.SpillCount > 0 {
 		b.Append(request.Recall)
@@ -139,7 +145,7 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 		chain.Payee.Transcode(&c)
 		c.Array(chain.Root[:])
 		c.Uint16(&chain.Length)
-		open.Chains = append(open.Chains, buildChain(chain.Payee.Account, chain.Length, b.shardCount))
+		open.Chains = append(open.Chains, buildChain(payer, chain.Payee.Account, chain.Length, b.shardCount))
 	}
 	if len(request.Chains) == 1 {
 		b.scratch = c.Buffer()
@@ -150,8 +156,12 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 	b.Append(open)
 }
 
-func buildChain(payee payword.AccountID, length, shardCount uint16) op.Chain {
-	return op.Chain{PayeeShard: payee.Shard(shardCount), PayeeBucket: payee[len(payee)-1] % payeeBucketCount, Length: length}
+func buildChain(payer, payee payword.AccountID, length, shardCount uint16) op.Chain {
+	bucket := payee[len(payee)-1] % payeeBucketCount
+	if payee == payer {
+		bucket = selfPayeeBucket
+	}
+	return op.Chain{PayeeShard: payee.Shard(shardCount), PayeeBucket: bucket, Length: length}
 }
 
 // Redeem appends the op.Redeem for redemptions. The caller must have verified each
@@ -181,11 +191,14 @@ func NewSpend(account payword.AccountID, request *protocol.Spend) *op.Spend {
 }
 
 // NewPurchase returns the operation for request.
-func NewPurchase(account payword.AccountID, request *protocol.Purchase) *op.Purchase {
+func NewPurchase(account payword.AccountID, request *protocol.Purchase) op.Operation {
 	purchase := &op.Purchase{QualityPrice: request.QualityPrice, ExpiresAt: request.ExpiresAt, BillSpent: request.BillSpent}
 	purchase.Purpose, purchase.Amount = request.Purpose, request.Amount
 	digest := sha256.Sum256(codec.Append([]byte{byte(purchase.Definition().Kind)}, request))
 	purchase.RequestIdentity = op.RequestIdentity{Account: account, Session: request.Session, Sequence: request.Sequence, Digest: [16]byte(digest[:])}
+	if request.BillPeriod != 0 {
+		return &op.PurchaseInPeriod{Purchase: *purchase, BillPeriod: request.BillPeriod}
+	}
 	return purchase
 }
 

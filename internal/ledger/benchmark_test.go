@@ -147,14 +147,15 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 		t.Skip("the race detector makes a sync.Pool drop items at random")
 	}
 	d := newFundedDevice(t, payword.Cash, 1e9)
-	redemptions := []payword.Redemption{{Terms: d.openChain(payer, payword.MaxChainLength)}}
+	localPayee := makeAccountID(2)
+	redemptions := []payword.Redemption{{Terms: d.openChain(localPayee, payword.MaxChainLength)}}
 	request, batch, results := d.buildOpen(payee, 1), NewBatch(2), new(Results)
 	allocationCount := testing.AllocsPerRun(500, func() {
 		request.Sequence++
 		redemptions[0].Index++
 		batch.Reset()
 		batch.Open(payer, request)
-		batch.Redeem(payer, redemptions)
+		batch.Redeem(localPayee, redemptions)
 		if err := d.shards[0].Apply(batch.Finish(d.now, d.tariff), results); err != nil || results.Operations[1].Credits[0].TokenCount != 1 {
 			t.Fatalf("Apply gave %+v and error %v, expected one credited token", results.Operations, err)
 		}

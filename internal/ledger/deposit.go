@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -20,7 +19,8 @@ type depositRecord struct {
 	flags               uint8
 	// kind is that of the operation, or 0 for an op.Deposit.
 	kind op.Kind
-	_    uint8
+	// correctionCount is the account's correctionList.count at a disputable deposit, modulo 256.
+	correctionCount uint8
 }
 
 const (
@@ -35,7 +35,6 @@ type referenceClaim uint32
 func init() {
 	registerHandler((*Shard).claimReference)
 	registerHandler((*Shard).depositCredit)
-	registerHandler((*Shard).chargeBackDeposit)
 }
 
 func newReferenceClaim(account payword.AccountID) referenceClaim {
@@ -73,7 +72,7 @@ func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, re
 		record.class != expected.class || record.flags&flagDisputable != expected.flags {
 		return protocol.CodeConflict, true
 	}
-	result.Duplicate, result.Amount, result.Balance = true, record.credited, s.readBalance(&row.value)
+	result.Duplicate, result.Amount, result.Balance = !s.isWriteRecorded(), record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK, true
 }
 
@@ -81,6 +80,7 @@ func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, re
 func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
 	record.accountIndex = accountIndex
 	s.deposits.setRow(&s.versions, operation.GetReference(), record)
+	s.recordWrite()
 }
 
 // wouldOverflow keeps every balance and every sum of balances in range, because
@@ -106,14 +106,18 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	accountIndex, row := s.ensureAccount(&deposit.Account)
 	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
-		allowance := row.value.available.Allowance + row.value.allowanceEscrow
-		if row.value.flags&flagHasLots != 0 {
-			allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)
+		allowance := s.computeRetainedAllowance(row)
+		if s.version >= op.Version3 {
+			// The refunds of a debtor repay its debt.
+			allowance = max(0, allowance-s.readDebt(&row.value))
 		}
 		record.credited = max(0, deposit.Amount-allowance)
 	}
-	if deposit.Disputable && !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
-		return protocol.CodeDisputeLimit
+	if deposit.Disputable {
+		if !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
+			return protocol.CodeDisputeLimit
+		}
+		record.correctionCount = uint8(s.readCorrectionList(row).count)
 	}
 	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
@@ -121,6 +125,15 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	s.addDeposit(accountIndex, deposit.Class, record.credited)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK
+}
+
+// computeRetainedAllowance returns the allowance with its escrow, less what lots are about to take.
+func (s *Shard) computeRetainedAllowance(row *accountRow) int64 {
+	allowance := row.value.available.Allowance + row.value.allowanceEscrow
+	if row.value.flags&flagHasLots != 0 {
+		allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)
+	}
+	return allowance
 }
 
 // reserveDisputable counts amount towards the dispute limit, and reports whether it fits.
@@ -138,45 +151,4 @@ func (s *Shard) reserveDisputable(extension *accountExtension, amount int64) boo
 	}
 	extension.disputable[0] += amount
 	return true
-}
-
-func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) protocol.Code {
-	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: chargeback.Reference})
-	if !found {
-		return cmp.Or(code, protocol.CodeNotFound)
-	}
-	row := s.accounts.editRow(&s.versions, record.accountIndex)
-	switch {
-	case row.key != chargeback.Account:
-		return protocol.CodeNotFound
-	case record.flags&flagDisputable == 0:
-		return protocol.CodeForbidden
-	case record.flags&flagChargedBack != 0:
-		result.Duplicate = true
-	default:
-		record.flags |= flagChargedBack
-		s.deposits.setRow(&s.versions, chargeback.Reference, record)
-		s.takeCredit(row, record.class, record.credited, chargeback.Reference)
-	}
-	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
-	return protocol.CodeOK
-}
-
-// takeCredit takes amount from firstClass, then from cash and allowance, and
-// records the rest as debt. It leaves escrow alone, so payees lose nothing.
-func (s *Shard) takeCredit(row *accountRow, firstClass payword.Class, amount int64, reference Reference) {
-	account := &row.value
-	for _, class := range [...]payword.Class{firstClass, payword.Cash, payword.Allowance} {
-		taken := min(amount, *account.available.Of(class))
-		amount -= taken
-		s.debitAvailable(row, class, taken)
-		*s.totals.ChargedBack.Of(class) += taken
-		s.emitBilling(EventChargedBack, row, class, taken, reference)
-	}
-	if amount > 0 {
-		s.ensureExtension(account).debt += amount
-		account.flags |= flagInDebt
-		s.totals.DebtIncurred += amount
-		s.emitBilling(EventDebtIncurred, row, firstClass, amount, reference)
-	}
 }

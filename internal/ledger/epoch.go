@@ -115,7 +115,7 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
 	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0
-	s.sessionNames = table[uint64]{}
+	s.sessionNames, s.assignments, s.assignmentCursor = table[uint64]{}, table[assignmentRow]{}, 0
 	s.rebuildSessionIndex()
 	return protocol.CodeOK
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -61,6 +63,10 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 		if !exists {
 			return protocol.CodeNotFound
 		}
+		// The shortfall of an adjustment is the only sum that deposits do not bound.
+		if s.version >= op.Version3 && -record.requested > math.MaxInt64/2/int64(s.shardCount)-s.totals.Shortfall {
+			return protocol.CodeOverflow
+		}
 		s.storeRecord(operation, accountIndex, record)
 		funds, row := s.ensureFunds(accountIndex), s.accounts.editRow(&s.versions, accountIndex)
 		amount := computeAmount(funds.getDeposits(&row.value, record.class) - s.sumDueLots(funds, record.class))
@@ -68,13 +74,21 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 			s.reduceExpiringLots(funds, amount, false)
 		}
 		added := lot{remaining: amount, accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
-		s.collectLots(row, record.class, s.insertLot(reference, added))
+		number := s.insertLot(reference, added)
+		if s.collectLots(row, record.class, number); s.version >= op.Version3 {
+			s.recordCorrection(number - 1)
+		}
 	}
+	s.reportLot(reference, result)
+	return protocol.CodeOK
+}
+
+// reportLot sets the Amount and the Record of result from the lot under reference, if there is one.
+func (s *state) reportLot(reference Reference, result *Result) {
 	if index, found := s.lots.findRow((*[16]byte)(&reference)); found {
 		lot := &s.lots.readRow(index).value
 		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining, Shortfall: lot.shortfall})
 	}
-	return protocol.CodeOK
 }
 
 func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code {
@@ -84,6 +98,9 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	record := depositRecord{requested: invoice.Amount, class: payword.Cash}
 	if code, isRepeat := s.checkRepeat(invoice, &record, result); isRepeat {
 		return code
+	}
+	if _, exists := s.accounts.findRow((*[16]byte)(&invoice.Account)); !exists && s.version >= op.Version3 {
+		return protocol.CodeNotFound
 	}
 	accountIndex, row := s.ensureAccount(&invoice.Account)
 	account := &row.value

@@ -208,3 +208,24 @@ func TestNameStaysOutOfStrippedEntriesAndIsErased(t *testing.T) {
 		expectEqual(t, "snapshot has the erased name", bytes.Contains(encodeSnapshot(t, shard.Snapshot()), []byte(name[:16])), false)
 	}
 }
+
+func TestOperationThatNeedsAnAccountCreatesNone(t *testing.T) {
+	f := newFixture(t, 1)
+	f.upgradeShards()
+	for _, operation := range []op.Operation{
+		&op.Adjust{Account: payer, Amount: -5, Class: payword.Cash}, &op.LowerAllowance{Account: payer}, &op.PayInvoice{Account: payer, Amount: 5},
+	} {
+		expectEqual(t, "code of "+operation.Definition().Name, f.applyOperation(operation).Code, protocol.CodeNotFound)
+	}
+	expectEqual(t, "account count", f.shards[0].CountAccounts(), 0)
+}
+
+func TestShortfallCannotOverflow(t *testing.T) {
+	d := newEarningDevice(t, payword.Cash)
+	for range 10_000 {
+		d.adjustDeposits(payword.Cash, -MaxAmount)
+	}
+	if shortfall := d.expectBalanced().Totals.Shortfall; shortfall <= 0 {
+		t.Errorf("total shortfall is %d, expected a positive amount", shortfall)
+	}
+}

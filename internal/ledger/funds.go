@@ -53,6 +53,7 @@ const (
 	causeAdjustment lotCause = 1
 	causeExpiry     lotCause = 2
 	causeLowering   lotCause = 3
+	causeChargeback lotCause = 4
 )
 
 func (f *funds) getEscrow(account *account, class payword.Class) int64 {
@@ -245,7 +246,12 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 			amount = int64(lot.isDue) * max(0, expiringSum+lot.remaining-start)
 			expiringSum += lot.remaining - amount
 		} else {
-			shortfall = max(0, lot.remaining-(deposits-expiringSum-dueSum))
+			unclaimed := deposits - expiringSum - dueSum
+			if class == payword.Cash && s.version >= op.Version3 {
+				// A debtor's deposits are in escrow, and a chargeback has already charged them.
+				unclaimed = max(0, unclaimed-s.readDebt(account))
+			}
+			shortfall = max(0, lot.remaining-unclaimed)
 			amount = max(0, min(lot.remaining-shortfall, deposits-start))
 			dueSum += lot.remaining - shortfall - amount
 		}
@@ -257,10 +263,10 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 }
 
 // bookLot records that amount was taken from a lot, and that shortfall never will be.
+// A chargeback takes its shortfall from other credit instead.
 func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfall int64, isNew bool) {
 	lot := &row.value
-	lot.remaining, lot.taken, lot.shortfall = lot.remaining-amount-shortfall, lot.taken+amount, lot.shortfall+shortfall
-	s.totals.Shortfall += shortfall
+	lot.remaining, lot.taken = lot.remaining-amount-shortfall, lot.taken+amount
 	event := Event{Account: account.key, Class: lot.class, Amount: amount, Reference: row.key, Operator: s.operators[lot.operatorIndex]}
 	switch lot.cause {
 	case causeAdjustment:
@@ -272,6 +278,9 @@ func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfa
 	case causeLowering:
 		event.Kind = EventAllowanceLowered
 		s.totals.AllowanceLowered += amount
+	case causeChargeback:
+		event.Kind = EventChargedBack
+		*s.totals.ChargedBack.Of(lot.class) += amount
 	}
 	if isNew {
 		event.Note = s.text
@@ -279,7 +288,15 @@ func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfa
 	if amount != 0 || isNew {
 		s.emitAccountEvent(event)
 	}
-	if event.Kind, event.Amount = EventShortfall, shortfall; shortfall != 0 {
+	switch {
+	case shortfall == 0:
+	case lot.cause == causeChargeback:
+		lot.taken += shortfall
+		s.takeCredit(account, shortfall, event)
+	default:
+		lot.shortfall += shortfall
+		s.totals.Shortfall += shortfall
+		event.Kind, event.Amount = EventShortfall, shortfall
 		s.emitAccountEvent(event)
 	}
 }

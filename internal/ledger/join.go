@@ -69,7 +69,7 @@ func (s *Shard) openAssignedChains(open *op.OpenAssigned, result *Result) protoc
 		return protocol.CodeUnknownSession
 	}
 	for index, payee := range row.Payees[:row.chainCount] {
-		chains[index] = buildChain(payee.Account, chains[index].Length, s.shardCount)
+		chains[index] = buildChain(open.Account, payee.Account, chains[index].Length, s.shardCount)
 	}
 	result.Assignment = new(row.Assignment)
 	s.grantChains(session, payer, chains[:row.chainCount], open.UseCash, result)

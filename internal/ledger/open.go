@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -18,6 +20,8 @@ const (
 	toleratedChainCount = 3
 	payeeBucketCount    = 16
 	maxPayeeCounter     = 15
+	// selfPayeeBucket marks a chain whose payee is its payer. Every version refuses it.
+	selfPayeeBucket = math.MaxUint8
 )
 
 // escrowRecord is the payer's side of an unsettled chain.
@@ -56,11 +60,11 @@ func (s *Shard) beginOpen(request *op.RequestIdentity, result *Result) (*session
 
 // grantChains opens chains or, for a retry, repeats their recorded outcomes.
 func (s *Shard) grantChains(session *session, row *accountRow, chains []op.Chain, useCash bool, result *Result) {
-	result.Grants = extendArena(&s.results.grants, len(chains))
+	result.Generation, result.Grants = s.generation, extendArena(&s.results.grants, len(chains))
 	for index := range result.Grants {
 		grant, request := &result.Grants[index], &chains[index]
 		if result.Duplicate {
-			grant.unpack(session.outcomes[index])
+			s.unpackGrant(grant, session.outcomes[index], request.PayeeShard)
 		} else {
 			grant.Code = s.escrowChain(session, row, request, useCash, grant)
 			session.outcomes[index] = grant.pack()
@@ -72,27 +76,49 @@ func (s *Shard) grantChains(session *session, row *accountRow, chains []op.Chain
 	s.copyBalance(&result.Balance, &row.value)
 }
 
-// pack returns a refusal as its negated code, and a granted chain as 48 bits of
-// sequence, 13 of length and 2 of class.
+// The layout of a packed grant, from the lowest bit: class, length, and the low bits of the sequence.
+const (
+	packedClassBits     = 2
+	packedLengthBits    = 13
+	packedSequenceShift = packedClassBits + packedLengthBits
+	packedSequenceMask  = 1<<(64-packedSequenceShift) - 1
+	// minPackedRefusal has all bits set but those of a protocol.Code.
+	minPackedRefusal = -1 << 8
+)
+
+// These fail to compile if a class does not fit its bits, or a length could make a grant equal a refusal.
+const (
+	_ uint = 1<<packedClassBits - 1 - uint(payword.Cash)
+	_ uint = minPackedRefusal&(1<<packedSequenceShift-1) - (payword.MaxChainLength+1)<<packedClassBits
+)
+
+// pack returns a refusal as its negated code. A granted chain may be negative too, but is then below minPackedRefusal.
 func (g *Grant) pack() int64 {
 	if g.Code != protocol.CodeOK {
 		return -int64(g.Code)
 	}
-	return int64(g.Chain.Sequence)<<15 | int64(g.Length)<<2 | int64(g.Class)
+	return int64(g.Chain.Sequence&packedSequenceMask<<packedSequenceShift) | int64(g.Length)<<packedClassBits | int64(g.Class)
 }
 
-func (g *Grant) unpack(packed int64) {
-	if packed < 0 {
-		g.Code = protocol.Code(-packed)
+// unpackGrant reverses Grant.pack for a chain to payeeShard. Sessions end with their generation, so the
+// chain is the latest of the current generation whose sequence has the packed low bits.
+func (s *state) unpackGrant(grant *Grant, packed int64, payeeShard uint16) {
+	if minPackedRefusal <= packed && packed < 0 {
+		grant.Code = protocol.Code(-packed)
 		return
 	}
-	g.Chain.Sequence, g.Length, g.Class = uint64(packed>>15), uint16(packed>>2&(1<<13-1)), payword.Class(packed&3)
+	next := s.counterparts[payeeShard].currentIssued().next
+	grant.Chain.Sequence = next - (next-uint64(packed)>>packedSequenceShift)&packedSequenceMask
+	grant.Length, grant.Class = uint16(packed>>packedClassBits&(1<<packedLengthBits-1)), payword.Class(packed&(1<<packedClassBits-1))
 }
 
 // escrowChain moves the value of one chain into escrow, and sets the sequence,
 // length and class of grant.
 func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain, useCash bool, grant *Grant) protocol.Code {
 	payer := &row.value
+	if request.PayeeBucket == selfPayeeBucket && s.version >= op.Version3 {
+		return protocol.CodeForbidden
+	}
 	if request.Length == 0 || request.Length > payword.MaxChainLength ||
 		request.PayeeShard >= s.shardCount || request.PayeeBucket >= payeeBucketCount {
 		return protocol.CodeInvalidArgument
@@ -105,6 +131,11 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	}
 	if payer.recentChainCount >= s.policy.MaxOpenChains {
 		return protocol.CodeEscrowLimit
+	}
+	counterpart := &s.counterparts[request.PayeeShard]
+	issued := counterpart.currentIssued()
+	if issued.next&maxChainNumber == maxChainNumber && s.version >= op.Version3 {
+		return protocol.CodeOverflow
 	}
 	record := escrowRecord{payerIndex: session.accountIndex, price: session.price}
 	payer.grantChain(&record, request, useCash)
@@ -120,8 +151,6 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
-	counterpart := &s.counterparts[request.PayeeShard]
-	issued := counterpart.currentIssued()
 	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
 	slot, _ := issued.chains.editChain(&s.versions, issued.next)
 	*slot = record

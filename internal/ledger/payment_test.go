@@ -266,3 +266,15 @@ func TestMetadataIsComparedAndSwapped(t *testing.T) {
 		t.Fatalf("GetMetadata = (%d, %q), expected (1, \"first\")", read.Number, read.Record)
 	}
 }
+
+func TestAccountCannotPayItself(t *testing.T) {
+	d := newFundedDevice(t, payword.Allowance, 1_000_000)
+	for _, expected := range []protocol.Code{protocol.CodeInvalidArgument, protocol.CodeForbidden} {
+		request := d.buildOpen(payee, 10, 10)
+		request.Chains[0].Payee.Account = payer
+		grants := d.applyOpen(request).Grants
+		expectEqual(t, "codes", [2]protocol.Code{grants[0].Code, grants[1].Code}, [2]protocol.Code{expected, protocol.CodeOK})
+		d.upgradeShards()
+	}
+	expectEqual(t, "escrow", d.getBalance(payer).Escrow, 2000)
+}

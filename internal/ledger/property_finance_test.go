@@ -17,7 +17,7 @@ type financeModel struct {
 	earnings map[payword.AccountID]*ClassAmounts
 	// expiring maps the reference of each expiring deposit to its operation. Amount is what may still expire.
 	expiring map[Reference]*op.DepositExpiring
-	reclaims []op.Referenced
+	reclaims []op.Operation
 }
 
 func (s *simulation) startFinanceModel() {
@@ -98,7 +98,9 @@ func (s *simulation) finishReclaims() {
 	for _, operation := range s.finance.reclaims {
 		result, model := s.applyOperation(operation), s.accounts[*operation.RoutingKey()]
 		var reclaim op.Reclaim
-		expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
+		if _, isChargeback := operation.(*op.ChargeBack); !isChargeback || result.Record != nil {
+			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
+		}
 		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
 			expectEqual(s.t, "taken amount plus shortfall", result.Amount-reclaim.Shortfall, adjust.Amount)

@@ -124,7 +124,7 @@ func (s *simulation) stepChargeBack() {
 	deposit := drawElement(s.random, s.deposits)
 	result := s.applyBatch(s.findShard(deposit.Account), func(b *Batch) { b.Append(&op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference}) })
 	if result.Code == protocol.CodeOK && !result.Duplicate {
-		s.accounts[deposit.Account].paid -= result.Amount
+		s.finance.reclaims = append(s.finance.reclaims, &op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference})
 	}
 }
 

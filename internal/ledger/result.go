@@ -15,6 +15,8 @@ type Result struct {
 	Code protocol.Code
 	// Duplicate reports that an earlier operation already had the effect.
 	Duplicate bool
+	// Generation is that of the chains in Grants.
+	Generation uint16
 	// Tariff is that of the first attempt of an open or a spend.
 	Tariff  Tariff
 	Session payword.SessionID

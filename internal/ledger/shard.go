@@ -21,6 +21,8 @@ import (
 type Shard struct {
 	// snapshotCount is the number of snapshots that are not released.
 	snapshotCount atomic.Int64
+	// publishedRestores is state.restores, for readers that take no lock.
+	publishedRestores atomic.Pointer[[]restore]
 
 	mutex sync.Mutex
 	state
@@ -40,8 +42,9 @@ type Shard struct {
 type scratch struct {
 	entry   decodedEntry
 	results *Results
-	// operator and text belong to the operation that is being applied.
+	// operator, writeID and text belong to the operation that is being applied.
 	operator string
+	writeID  op.WriteID
 	text     []byte
 	// recall is the last one of the entry.
 	recall                        *op.Recall
@@ -111,6 +114,11 @@ type state struct {
 	funds    keyedTable[funds]
 	lots     keyedTable[lot]
 	expiries expiryQueue
+	// correctionLists, corrections, writes and restores are empty before op.Version3. restores is replaced, never modified.
+	correctionLists keyedTable[correctionList]
+	corrections     table[correction]
+	writes          referenceTable[writeGroup]
+	restores        []restore
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]
@@ -151,6 +159,7 @@ func (s *Shard) Reset() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = newState(s.id, s.shardCount)
+	s.publishRestores()
 }
 
 // Status summarizes a shard.

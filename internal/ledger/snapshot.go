@@ -34,6 +34,8 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
 	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
 	snapshot.assignments = s.assignments.clone()
+	snapshot.correctionLists = keyedTable[correctionList]{table: s.correctionLists.clone()}
+	snapshot.corrections, snapshot.writes = s.corrections.clone(), s.writes.cloneRows()
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

@@ -34,6 +34,9 @@ func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[keyedRow[funds]](t, 48)
 	expectRowSize[keyedRow[lot]](t, 64)
 	expectRowSize[escrowRecord](t, 12)
+	expectRowSize[keyedRow[correctionList]](t, 24)
+	expectRowSize[correction](t, 24)
+	expectRowSize[keyedRow[writeGroup]](t, 48)
 }
 
 func TestSnapshotIsIsolatedFromApply(t *testing.T) {
@@ -90,7 +93,7 @@ func buildBusyShard(t testing.TB) (shard *Shard, entries [][]byte) {
 	d := f.startDevice(payer)
 	d.spendCash(protocol.PurposeBill, 5)
 	f.redeemChain(d.openChain(payee, 10), 3, true)
-	f.redeemChain(d.openChain(payer, 10), 3, false)
+	f.redeemChain(d.openChain(makeAccountID(2), 10), 3, false)
 	f.serveFor(6 * time.Second)
 	f.applyBatch(0, func(b *Batch) {
 		b.Append(&op.ClosePeriod{Period: 1})

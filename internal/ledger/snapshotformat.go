@@ -67,6 +67,10 @@ func (s *state) Transcode(c *codec.Codec) {
 	}
 	if s.version >= op.Version3 {
 		c.Uint32(&s.assignmentCursor)
+		for index := range codec.List(c, "restores", &s.restores, math.MaxUint16) {
+			c.Uint16(&s.restores[index].generation)
+			c.Array(s.restores[index].id[:])
+		}
 	}
 }
 
@@ -121,7 +125,7 @@ func (s *state) listSections() []section {
 		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table, &s.deposits.previous.table, &s.claims.previous.table)
 	}
 	if s.version >= op.Version3 {
-		sections = append(sections, &s.assignments)
+		sections = append(sections, &s.assignments, &s.correctionLists.table, &s.corrections, &s.writes.current.table, &s.writes.previous.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -243,6 +247,7 @@ func (s *Shard) Restore(input io.Reader) error {
 			ErrCorruptSnapshot, restored.id, restored.shardCount, s.id, s.shardCount)
 	}
 	s.state = *restored
+	s.publishRestores()
 	return nil
 }
 
@@ -282,13 +287,19 @@ func readState(input io.Reader) (*state, error) {
 	s.claims.rebuildIndex()
 	s.funds.rebuildIndex()
 	s.lots.rebuildIndex()
+	s.correctionLists.rebuildIndex()
+	s.writes.rebuildIndex()
 	s.rebuildSessionIndex()
 	s.rebuildExpiryQueue()
 	return s, nil
 }
 
 func (t *table[Row]) read(r *snapshotReader) {
-	t.rowCount = uint32(r.readNumber())
+	rowCount := r.readNumber()
+	if rowCount > math.MaxUint32 {
+		r.fail("row count is %d, maximum %d", rowCount, uint32(math.MaxUint32))
+	}
+	t.rowCount = uint32(rowCount)
 	for r.err == nil && len(t.pages)*rowsPerPage < int(t.rowCount) {
 		rows := make([]Row, rowsPerPage)
 		r.readBytes(codec.ViewBytes(rows[:t.countRowsInPage(len(t.pages))]))
@@ -366,5 +377,5 @@ func (s *state) checkStructure() error {
 	if requiredCount > uint64(s.accounts.rowCount) {
 		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
 	}
-	return errors.Join(s.checkFundsStructure(), s.policy.Validate())
+	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.policy.Validate())
 }

@@ -15,6 +15,7 @@ const (
 func init() {
 	registerHandler((*Shard).spendCash)
 	registerHandler((*Shard).makePurchase)
+	registerHandler((*Shard).makePurchaseInPeriod)
 }
 
 func (s *Shard) spendCash(spend *op.Spend, result *Result) protocol.Code {
@@ -22,10 +23,20 @@ func (s *Shard) spendCash(spend *op.Spend, result *Result) protocol.Code {
 }
 
 func (s *Shard) makePurchase(purchase *op.Purchase, result *Result) protocol.Code {
+	return s.executePurchase(purchase, s.openPeriod(), result)
+}
+
+func (s *Shard) makePurchaseInPeriod(purchase *op.PurchaseInPeriod, result *Result) protocol.Code {
+	return s.executePurchase(&purchase.Purchase, purchase.BillPeriod, result)
+}
+
+// executePurchase takes the period of purchase.BillSpent, which starts at 0 in each.
+func (s *Shard) executePurchase(purchase *op.Purchase, billPeriod uint32, result *Result) protocol.Code {
 	return s.executeSpend(&purchase.Spend, result, func(account *account) protocol.Code {
 		state, isQuality := s.readAccount(account), purchase.Purpose == protocol.PurposeQuality
 		switch {
-		case isQuality && purchase.ExpiresAt != state.QualityExpiresAt, !isQuality && purchase.BillSpent != state.BillSpent:
+		case isQuality && purchase.ExpiresAt != state.QualityExpiresAt,
+			!isQuality && (purchase.BillSpent != state.BillSpent || billPeriod != s.openPeriod()):
 			return protocol.CodeAlreadyPurchased
 		case isQuality && purchase.QualityPrice != s.entry.tariff.QualityPrice:
 			return protocol.CodePriceChanged

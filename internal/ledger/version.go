@@ -21,6 +21,9 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 			s.plainNamesEnd, s.nameRevision = s.entryCount, 1
 		}
 	}
+	if s.version < op.Version3 && upgrade.Version >= op.Version3 {
+		s.recordEarlierCorrections()
+	}
 	s.version = upgrade.Version
 	return protocol.CodeOK
 }

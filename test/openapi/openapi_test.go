@@ -154,7 +154,10 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 	adminAPI.call(http.MethodGet, "/v1/accounts/alice/escrow", nil, http.StatusOK, nil)
 	write("/v1/deposits", admin.Deposit{Account: "alice", Amount: 5_000_000, Class: payword.Cash, Reference: "first", Disputable: true})
 	write("/v1/bill-amounts", admin.BillAmount{Account: "alice", Amount: 100})
-	callViewerOperations(viewerAPI)
+	var payee admin.Account
+	write("/v1/deposits", admin.Deposit{Account: "bob", Amount: 1, Class: payword.Cash, Reference: "second"})
+	adminAPI.call(http.MethodGet, "/v1/accounts/bob", nil, http.StatusOK, &payee)
+	callViewerOperations(viewerAPI, payee.ID)
 	write("/v1/deposits", admin.Deposit{Account: "alice", Amount: 5, Class: payword.Promo, Reference: "promo", ExpiresAt: time.Now().Add(time.Hour)})
 	write("/v1/adjustments", admin.Adjustment{Account: "alice", Amount: -6_000_000, Class: payword.Cash, Reference: "adjustment", Reason: "typo"})
 	write("/v1/allowance-lowerings", admin.AllowanceLowering{Account: "alice", Reference: "cancellation"})
@@ -168,17 +171,16 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 	callClusterOperations(adminAPI)
 }
 
-func callViewerOperations(api *checkedAPI) {
-	var account struct{ Account payword.AccountID }
+func callViewerOperations(api *checkedAPI, payee payword.AccountID) {
 	var started protocol.SessionStarted
 	var opened protocol.Opened
 	api.call(http.MethodGet, "/v1/directory", nil, http.StatusOK, nil)
-	api.call(http.MethodGet, "/v1/account", nil, http.StatusOK, &account)
+	api.call(http.MethodGet, "/v1/account", nil, http.StatusOK, nil)
 	api.call(http.MethodGet, "/v1/balance", nil, http.StatusOK, nil)
 	api.call(http.MethodPost, "/v1/session", nil, http.StatusOK, &started)
 	chain := payword.NewChain(payword.DeriveSalt(started.Session, 1, 0), 10)
 	api.call(http.MethodPost, "/v1/open", protocol.Open{Session: started.Session, Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{
-		{Payee: payword.NewHandle(account.Account), Root: chain.Root(), Length: chain.Length()}, {Length: 0},
+		{Payee: payword.NewHandle(payee), Root: chain.Root(), Length: chain.Length()}, {Length: 0},
 	}}, http.StatusOK, &opened)
 	commitment := opened.Results[0].Commitment
 	api.call(http.MethodPost, "/v1/redeem", protocol.Redeem{Redemptions: []payword.Redemption{

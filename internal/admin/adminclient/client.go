@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -245,14 +246,14 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 	policy := retry.Policy{InitialDelay: retryDelay, MaxDelay: 2 * retryDelay, Timeout: c.RetryTimeout}
 	// lastRefusal is from a broker that answered, and says more than another's connection error.
 	var failure, lastRefusal *protocol.Error
-	outcomeUnknown := false
+	outcomeUnknown, callID := false, cryptorand.Text()
 	// One attempt of the policy asks each broker once.
 	response, err := retry.Do(ctx, policy, func() (*Response, error) {
 		first := int(c.preferred.Load())
 		for offset := range c.addresses {
 			index, response := (first+offset)%len(c.addresses), new(Response)
 			var isAnswered bool
-			if isAnswered, failure = c.send(ctx, method, "https://"+c.addresses[index]+path, body, response); failure == nil {
+			if isAnswered, failure = c.send(ctx, method, "https://"+c.addresses[index]+path, callID, body, response); failure == nil {
 				c.preferred.Store(int64(index))
 				return response, nil
 			} else if isAnswered {
@@ -274,12 +275,13 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 	return response, err
 }
 
-func (c *Client) send(ctx context.Context, method, target string, body []byte, output any) (isAnswered bool, failure *protocol.Error) {
+func (c *Client) send(ctx context.Context, method, target, callID string, body []byte, output any) (isAnswered bool, failure *protocol.Error) {
 	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return false, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(admin.HeaderCallID, callID)
 	response, err := c.http.Do(request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return false, protocol.Errorf(protocol.CodeUnavailable, "%v", err)

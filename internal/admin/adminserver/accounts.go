@@ -61,14 +61,19 @@ func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protoc
 	}
 	read := s.routeRequest(&op.Request{Operation: &op.GetAccount{Account: id}})
 	replies, failure := s.executeRequests(request.Context(), []shardRequest{read})
-	var outcome op.Outcome
-	if failure == nil {
-		failure = replies[0].Decode(&outcome)
-	}
 	if failure != nil {
 		return nil, failure
 	}
 	account := admin.Account{Account: request.PathValue("account"), ID: id, Shard: read.shard}
-	failure = protocol.ClassifyDecodeError(op.TypeOutcome, codec.Decode(outcome.Record, &account.AccountState))
+	failure = decodeAccountState(replies[0], &account.AccountState)
 	return account, failure
+}
+
+// decodeAccountState decodes the reply to an op.GetAccount.
+func decodeAccountState(reply protocol.RawMessage, state *op.AccountState) *protocol.Error {
+	var outcome op.Outcome
+	if failure := reply.Decode(&outcome); failure != nil {
+		return failure
+	}
+	return protocol.ClassifyDecodeError(op.TypeOutcome, codec.Decode(outcome.Record, state))
 }

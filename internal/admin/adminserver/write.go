@@ -3,10 +3,12 @@ package adminserver
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -36,6 +38,7 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 			}
 		}
 		logWrites(log, writes)
+		assignWriteIDs(writes, request.Header.Get(admin.HeaderCallID))
 		results, failure := s.executeWrites(request.Context(), writes)
 		return admin.ResultList[admin.Result]{Results: results}, failure
 	}
@@ -46,6 +49,23 @@ type pendingWrite struct {
 	op.Request
 	note    op.Note
 	subject string
+}
+
+// assignWriteIDs gives equal IDs to the writes of two requests only if they have the same callID and operations.
+func assignWriteIDs(writes []pendingWrite, callID string) {
+	digest := sha256.Sum256([]byte(cmp.Or(callID, rand.Text())))
+	var buffer []byte
+	for group := range slices.Chunk(writes, op.WritesPerGroup) {
+		c := codec.NewEncoder(append(buffer[:0], digest[:]...))
+		for index := range group {
+			op.Encode(&c, group[index].Operation)
+		}
+		buffer = c.Buffer()
+		digest = sha256.Sum256(buffer)
+		for index := range group {
+			group[index].WriteID = op.WriteID{Group: [16]byte(digest[:]), Index: uint8(index)}
+		}
+	}
 }
 
 // logWrites logs operations, which have account IDs and digests in place of names and free text.
@@ -76,6 +96,9 @@ func describeOperation(operation op.Operation) string {
 // executeWrites returns a final result for every write, or a retryable failure.
 func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]admin.Result, *protocol.Error) {
 	results := make([]admin.Result, len(writes))
+	if failure := s.checkAccountsExist(ctx, writes, results); failure != nil {
+		return nil, failure
+	}
 	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
@@ -100,6 +123,27 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 	return results, nil
 }
 
+// checkAccountsExist sets the code of the writes that need an account that does not exist. Their
+// references are then not claimed, and stay usable with a corrected name. No account is ever deleted.
+func (s *Server) checkAccountsExist(ctx context.Context, writes []pendingWrite, results []admin.Result) *protocol.Error {
+	var reads []shardRequest
+	var indexes []int
+	for index := range writes {
+		if operation := writes[index].Operation; operation.Definition().NeedsAccount {
+			read := &op.Request{Operation: &op.GetAccount{Account: *operation.RoutingKey()}}
+			reads, indexes = append(reads, s.routeRequest(read)), append(indexes, index)
+		}
+	}
+	replies, failure := s.executeRequests(ctx, reads)
+	for index := 0; failure == nil && index < len(replies); index++ {
+		var state op.AccountState
+		if failure = decodeAccountState(replies[index], &state); !state.Exists {
+			results[indexes[index]].Code = protocol.CodeNotFound
+		}
+	}
+	return failure
+}
+
 // claimReferences binds each reference to its account, on the reference's own
 // shard, so that no reference serves two accounts. It sets the code of the writes
 // whose claim is refused.
@@ -107,7 +151,7 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 	claims, indexes := make([]shardRequest, 0, len(writes)), make([]int, 0, len(writes))
 	for index := range writes {
 		referenced, isReferenced := writes[index].Operation.(op.Referenced)
-		if !isReferenced {
+		if !isReferenced || results[index].Code != protocol.CodeOK {
 			continue
 		}
 		addClaim := func(reference op.Reference, claimant payword.AccountID) {

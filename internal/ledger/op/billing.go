@@ -62,7 +62,8 @@ func (o *Deposit) Transcode(c *codec.Codec) {
 }
 
 // ChargeBack reverses the disputable deposit with Reference, once. It takes cash
-// and allowance, and records the rest as debt. Its result has Amount and Duplicate.
+// and allowance, and records the rest as debt. Its result has what it took so far as Amount,
+// Duplicate, and a Reclaim as Record if it could not take the whole deposit at once.
 type ChargeBack struct {
 	Account   payword.AccountID
 	Reference Reference

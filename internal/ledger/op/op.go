@@ -65,6 +65,8 @@ type Definition struct {
 	IsBulk bool
 	// NeedsClock operations depend on the entry's time, so the brokers must agree on it.
 	NeedsClock bool
+	// NeedsAccount operations are Referenced, and yield protocol.CodeNotFound unless their account exists.
+	NeedsAccount bool
 	// New returns a zero operation of this kind.
 	New func() Operation
 }

@@ -152,3 +152,22 @@ func (o *Purchase) Transcode(c *codec.Codec) {
 	o.Spend.Transcode(c)
 	c.Fields(20).Uint32(&o.QualityPrice).Int64(&o.ExpiresAt).Int64(&o.BillSpent).End()
 }
+
+// PurchaseInPeriod is a Purchase whose quote named the billing period.
+type PurchaseInPeriod struct {
+	Purchase
+	BillPeriod uint32
+}
+
+var purchaseInPeriodDefinition = define[PurchaseInPeriod](Definition{
+	Kind: 29, Name: "purchase_in_period", Sender: SenderViewer, MinVersion: Version3, NeedsClock: true,
+})
+
+// Definition implements Operation.
+func (*PurchaseInPeriod) Definition() *Definition { return purchaseInPeriodDefinition }
+
+// Transcode implements Operation.
+func (o *PurchaseInPeriod) Transcode(c *codec.Codec) {
+	o.Purchase.Transcode(c)
+	c.Uint32(&o.BillPeriod)
+}

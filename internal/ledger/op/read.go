@@ -32,6 +32,8 @@ type AccountState struct {
 	// period, and BillSpent is what it has spent.
 	BillAmount int64 `json:"bill_amount"`
 	BillSpent  int64 `json:"bill_spent"`
+	// BillPeriod is the open period, or 0 before Version3. It is only for the quotes of the shard's own broker, and is not encoded.
+	BillPeriod uint32 `json:"-"`
 	// QualityExpiresAt is in Unix seconds, or 0.
 	QualityExpiresAt int64 `json:"quality_expires_at"`
 }

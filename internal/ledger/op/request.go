@@ -33,6 +33,8 @@ type Request struct {
 	Note []byte
 	// Recall is needed for an operation with a ReferenceKey, once the shard has spills.
 	Recall *Recall
+	// WriteID must be zero until every broker supports Version3. It is then not encoded.
+	WriteID WriteID
 }
 
 // Type implements protocol.Message.
@@ -54,6 +56,9 @@ func (r *Request) Transcode(c *codec.Codec) {
 	} else if definition := DecodeKind(c); definition != nil {
 		r.Operation = definition.New()
 		r.Operation.Transcode(c)
+	}
+	if c.HasSuffix(r.WriteID != WriteID{}) {
+		r.WriteID.Transcode(c)
 	}
 }
 

@@ -58,8 +58,8 @@ type Options struct {
 // Validate returns an error that names the first option out of range.
 func (o *Options) Validate() error {
 	switch {
-	case o.AccountCount < 1 || o.Concurrency < 1 || o.RouterCount < 1:
-		return fmt.Errorf("account count %d, concurrency %d and router count %d must be positive", o.AccountCount, o.Concurrency, o.RouterCount)
+	case o.AccountCount < 2 || o.Concurrency < 1 || o.RouterCount < 1:
+		return fmt.Errorf("account count %d must be at least 2, and concurrency %d and router count %d positive", o.AccountCount, o.Concurrency, o.RouterCount)
 	case o.Duration <= 0 || o.Warmup < 0:
 		return fmt.Errorf("duration %v must be positive, and warm-up %v not negative", o.Duration, o.Warmup)
 	case o.Rate < 0 || o.ZipfExponent < 0:

@@ -178,6 +178,9 @@ func (w *worker) buildChainsLocked(indexes []int32, now time.Duration) {
 		if w.random.Float64() >= w.benchmark.options.HotFraction {
 			p.payee = int32(w.benchmark.payees.DrawRank(w.random))
 		}
+		if p.payee == p.account { // No account can pay itself.
+			p.payee = (p.payee + 1) % int32(len(w.benchmark.accountIDs))
+		}
 		p.redemption = payword.Redemption{Index: tokensPerChain, Final: true}
 		p.redemption.Terms.Payee.Account = w.benchmark.accountIDs[p.payee]
 		binary.LittleEndian.PutUint64(p.redemption.Token[:], w.random.Uint64())

@@ -17,7 +17,7 @@ import (
 
 func TestFirstChainAppearsInEvents(t *testing.T) {
 	c, directory := newFundedCluster(t)
-	c.openChain(testPayer, testPayer)
+	c.openChain(testPayer, payword.AccountID{testShardCount})
 	c.backUp(directory)
 	var lines []byte
 	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) {

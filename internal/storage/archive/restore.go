@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -222,17 +223,16 @@ func (r *Restored) startGeneration() error {
 		defer batch.Reset()
 		return shard.Apply(batch.Finish(time.Now(), ledger.DefaultTariff()), results)
 	}
+	var restoreID ledger.RestoreID
+	_, _ = cryptorand.Read(restoreID[:]) // It cannot fail.
 	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
 	for _, shard := range r.Shards {
-		if r.Consistent {
-			batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: true})
-		} else {
-			batch.Append(&op.StartGeneration{Generation: r.Generation})
-		}
+		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})
+		batch.Append(&op.Upgrade{Version: op.LatestVersion})
 		if err := applyBatch(shard); err != nil {
 			return err
 		}
-		shard.Ledger.SetIncarnation(incarnation)
+		shard.Ledger.MarkRestored(restoreID, incarnation)
 	}
 	for _, source := range r.Shards {
 		for id, destination := range r.Shards {

@@ -96,6 +96,9 @@ func (l *paymentLoad) applyBatches() {
 func (l *paymentLoad) runRound(chainCount int) {
 	for range chainCount {
 		p, payee := &l.payers[l.random.IntN(len(l.payers))], l.payers[l.zipf.Uint64()].account
+		for p.account == payee {
+			p = &l.payers[l.random.IntN(len(l.payers))]
+		}
 		p.request.Sequence++
 		p.request.Chains = append(p.request.Chains[:0], protocol.ChainRequest{Payee: payword.Handle{Account: payee}, Length: 32})
 		shard := l.findShard(p.account)

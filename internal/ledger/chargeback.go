@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// From op.Version3, a chargeback leaves an account as if it had preceded the
+// corrections that followed its deposit, so that no credit is taken back twice.
+// See journal/chargebacks-and-corrections.md.
+
+// correctionList is keyed by account ID. An account gets it with its first
+// correction of cash or allowance after a disputable deposit.
+type correctionList struct {
+	// lastNumber is the index plus 1 of the latest correction.
+	lastNumber uint32
+	count      uint32
+}
+
+// correction is a negative op.Adjust or an op.LowerAllowance.
+type correction struct {
+	// depositsLeft is what an adjustment left of the deposits, less later chargebacks. Only a
+	// chargeback of more than that overlaps it. It is 0 for a lowering, whose target is a level.
+	depositsLeft int64
+	// deducted is the part of lot.taken that chargebacks have deducted from their amounts.
+	deducted int64
+	lotIndex uint32
+	// previousNumber continues the list of correctionList.lastNumber, or is 0.
+	previousNumber uint32
+}
+
+func init() { registerHandler((*Shard).chargeBackDeposit) }
+
+func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) protocol.Code {
+	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: chargeback.Reference})
+	if !found {
+		return cmp.Or(code, protocol.CodeNotFound)
+	}
+	row := s.accounts.editRow(&s.versions, record.accountIndex)
+	switch {
+	case row.key != chargeback.Account:
+		return protocol.CodeNotFound
+	case record.flags&flagDisputable == 0:
+		return protocol.CodeForbidden
+	case record.flags&flagChargedBack != 0:
+		result.Duplicate = !s.isWriteRecorded()
+	default:
+		record.flags |= flagChargedBack
+		s.deposits.setRow(&s.versions, chargeback.Reference, record)
+		s.recordWrite()
+		s.reverseDeposit(row, &record, chargeback.Reference)
+	}
+	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
+	s.reportLot(chargeback.Reference, result)
+	return protocol.CodeOK
+}
+
+// reverseDeposit takes what the deposit of record credited. If it takes less at once, a lot under reference has the outcome.
+func (s *Shard) reverseDeposit(row *accountRow, record *depositRecord, reference Reference) {
+	amount, pending := record.credited, int64(0)
+	if s.version >= op.Version3 {
+		if amount = s.deductCorrections(row, record); record.class == payword.Allowance {
+			// Taking cash for an allowance in escrow would turn earnings into allowance at the refund.
+			pending = max(0, min(amount, s.computeRetainedAllowance(row))-row.value.available.Allowance)
+			amount -= pending
+		}
+	}
+	s.takeCredit(row, amount, Event{Class: record.class, Reference: reference, Operator: s.operator, Note: s.text})
+	if amount == record.credited {
+		return
+	}
+	number := s.insertLot(reference, lot{remaining: pending, taken: amount, accountIndex: record.accountIndex, class: record.class, cause: causeChargeback, isDue: 1})
+	if amount > 0 {
+		number = 0 // The operation has its event.
+	}
+	s.collectLots(row, record.class, number)
+}
+
+// takeCredit takes amount from cause.Class, then from cash and allowance, and records the rest as
+// debt. It leaves escrow alone, so payees lose nothing. Its events have the other fields of cause.
+func (s *Shard) takeCredit(row *accountRow, amount int64, cause Event) {
+	account := &row.value
+	emit := func(kind EventKind, class payword.Class, amount int64) {
+		event := cause
+		if event.Kind, event.Account, event.Class, event.Amount = kind, row.key, class, amount; amount != 0 {
+			s.emitAccountEvent(event)
+		}
+	}
+	for _, class := range [...]payword.Class{cause.Class, payword.Cash, payword.Allowance} {
+		taken := min(amount, *account.available.Of(class))
+		amount -= taken
+		s.debitAvailable(row, class, taken)
+		*s.totals.ChargedBack.Of(class) += taken
+		emit(EventChargedBack, class, taken)
+	}
+	if amount > 0 {
+		s.ensureExtension(account).debt += amount
+		account.flags |= flagInDebt
+		s.totals.DebtIncurred += amount
+		emit(EventDebtIncurred, cause.Class, amount)
+	}
+}
+
+// deductCorrections returns what the deposit of record credited, less what later corrections have taken
+// of it. What they still await of it in escrow becomes their shortfall, because the chargeback takes it.
+func (s *Shard) deductCorrections(row *accountRow, record *depositRecord) (amount int64) {
+	amount = record.credited
+	unmatched := amount
+	for _, later := range s.listLaterCorrections(row, record) {
+		lotRow := s.lots.editRow(&s.versions, later.lotIndex)
+		if lot := &lotRow.value; lot.class == record.class {
+			overlap := min(lot.taken-later.deducted+lot.remaining, max(0, unmatched-later.depositsLeft))
+			deducted := min(overlap, lot.taken-later.deducted)
+			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
+			amount, unmatched = amount-deducted, unmatched-overlap
+			s.bookLot(row, lotRow, 0, overlap-deducted, false)
+		}
+	}
+	return amount
+}
+
+// listLaterCorrections returns the corrections since the deposit of record for writing, oldest first. Their
+// number is known modulo 256, so after more than 255 it omits the oldest, and never includes an earlier one.
+func (s *Shard) listLaterCorrections(row *accountRow, record *depositRecord) []*correction {
+	list := s.readCorrectionList(row)
+	corrections := make([]*correction, uint8(list.count)-record.correctionCount)
+	number := list.lastNumber
+	for index := range slices.Backward(corrections) {
+		corrections[index] = s.corrections.editRow(&s.versions, number-1)
+		number = corrections[index].previousNumber
+	}
+	return corrections
+}
+
+func (s *state) readCorrectionList(row *accountRow) correctionList {
+	if index, found := s.correctionLists.findRow(&row.key); found {
+		return s.correctionLists.readRow(index).value
+	}
+	return correctionList{}
+}
+
+// recordCorrection lists the lot at lotIndex, if a chargeback can overlap it.
+func (s *Shard) recordCorrection(lotIndex uint32) {
+	lot := &s.lots.readRow(lotIndex).value
+	row := s.accounts.editRow(&s.versions, lot.accountIndex)
+	if number := row.value.extensionNumber; lot.class == payword.Promo || number == 0 || s.extensions.readRow(number-1).disputeWindowStart == 0 {
+		return
+	}
+	listIndex, found := s.correctionLists.findRow(&row.key)
+	if !found {
+		listIndex = s.correctionLists.insertRow(&s.versions, &row.key)
+	}
+	list := &s.correctionLists.editRow(&s.versions, listIndex).value
+	added := correction{lotIndex: lotIndex, previousNumber: list.lastNumber}
+	if lot.cause == causeAdjustment {
+		funds := s.editFunds(row)
+		added.depositsLeft = funds.getDeposits(&row.value, lot.class) - s.sumDueLots(funds, lot.class)
+	}
+	list.lastNumber, list.count = s.corrections.appendRow(&s.versions)+1, list.count+1
+	*s.corrections.editRow(&s.versions, list.lastNumber-1) = added
+}
+
+// recordEarlierCorrections runs at the upgrade. The order of corrections and deposits was
+// not stored before it, so each of these corrections counts as later than every deposit.
+func (s *Shard) recordEarlierCorrections() {
+	for index := range s.lots.rowCount {
+		s.recordCorrection(index)
+	}
+}
+
+// checkCorrectionStructure verifies the references of corrections, and the length of each list.
+func (s *state) checkCorrectionStructure() error {
+	for index := range s.corrections.rowCount {
+		if row := s.corrections.readRow(index); row.lotIndex >= s.lots.rowCount || row.previousNumber > index {
+			return fmt.Errorf("correction %d refers to lot %d and correction number %d", index, row.lotIndex, row.previousNumber)
+		}
+	}
+	for index := range s.correctionLists.rowCount {
+		list := s.correctionLists.readRow(index).value
+		var length uint32
+		for number := list.lastNumber; number != 0 && number <= s.corrections.rowCount; number = s.corrections.readRow(number - 1).previousNumber {
+			length++
+		}
+		if length != list.count {
+			return fmt.Errorf("correction list %d has length %d, expected %d", index, length, list.count)
+		}
+	}
+	return nil
+}
