@@ -95,7 +95,7 @@ export class Account {
 
   async spend(purpose: Order["purpose"], amount: number, quote?: Quote): Promise<Spent> {
     if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
-    if (quote && ![quote.qualityPrice, quote.qualityExpiresAtMs, quote.billSpent].every(Number.isSafeInteger)) {
+    if (quote && ![quote.qualityPrice, quote.qualityExpiresAtMs, quote.billSpent, quote.billPeriod ?? 0].every(Number.isSafeInteger)) {
       throw new TypeError("quote is not a result of getQuote");
     }
     return this.#callSession(async (session) => (await this.#getSpender(session)).spend({ purpose, amount }, quote));

@@ -20,6 +20,8 @@ export interface Quote {
   billAmount: number;
   /** The part of `billAmount` that it has spent. */
   billSpent: number;
+  /** The number of that period. The quote pays nothing towards the bill of another. */
+  billPeriod: number;
   balance: Balance;
 }
 

@@ -53,7 +53,7 @@ func getQuote(ctx context.Context, viewer *client.Client, _ []js.Value) (any, er
 	state, err := viewer.GetEntitlement(ctx)
 	result := convertSpent(client.Spent{Entitlement: state.Entitlement, Balance: state.Balance})
 	result["qualityPrice"], result["qualityExpiresAtMs"] = state.QualityPrice, state.ExpiresAt*1000
-	result["billAmount"], result["billSpent"] = state.BillAmount, state.BillSpent
+	result["billAmount"], result["billSpent"], result["billPeriod"] = state.BillAmount, state.BillSpent, state.BillPeriod
 	return result, err
 }
 
@@ -74,6 +74,9 @@ func spendCash(ctx context.Context, viewer *client.Client, arguments []js.Value)
 	shown := protocol.EntitlementState{
 		QualityPrice: uint32(quote.Get("qualityPrice").Float()), ExpiresAt: int64(quote.Get("qualityExpiresAtMs").Float()) / 1000,
 		BillSpent: int64(quote.Get("billSpent").Float()),
+	}
+	if period := quote.Get("billPeriod"); period.Truthy() {
+		shown.BillPeriod = uint32(period.Float())
 	}
 	spent, err := viewer.Purchase(ctx, shown.BuildPurchase(purpose, amount))
 	return convertSpent(spent), err
