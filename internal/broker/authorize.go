@@ -27,7 +27,7 @@ const (
 	kindReports
 	kindPrivileged
 	// kindUndeclared has a broker's certificate and neither flag. It carries the viewers' requests
-	// of `bench-ledger`, and any operation from a broker of 0.3.0 until the last one is upgraded.
+	// of `bench ledger`, and any operation from a broker of 0.3.0 until the last one is upgraded.
 	kindUndeclared
 )
 
