@@ -21,6 +21,8 @@ type fixture struct {
 	referenceCount int
 	// onEntry, if set, receives each entry after it is applied.
 	onEntry func(shard uint16, entry []byte)
+	// results is that of the last entry.
+	results []Result
 }
 
 func newFixture(t testing.TB, shardCount uint16) *fixture {
@@ -52,7 +54,7 @@ func (f *fixture) applyBatch(shard uint16, build func(*Batch)) Result {
 	if err := f.shards[shard].Apply(entry, &results); err != nil || len(results.Operations) != batch.Len() {
 		f.t.Fatalf("Apply returned %d results and error %v, expected %d results", len(results.Operations), err, batch.Len())
 	}
-	if f.onEntry != nil {
+	if f.results = results.Operations; f.onEntry != nil {
 		f.onEntry(shard, entry)
 	}
 	return results.Operations[batch.Len()-1]

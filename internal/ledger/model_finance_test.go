@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// financeModel follows the events, to check what the operations of billing take.
+type financeModel struct {
+	// holdings has the available credit plus the escrow of each account.
+	holdings map[payword.AccountID]*ClassAmounts
+	// earnings has a lower bound of the part of holdings that was earned.
+	earnings map[payword.AccountID]*ClassAmounts
+	// expiring maps the reference of each expiring deposit to its operation. Amount is what may still expire.
+	expiring map[Reference]*op.DepositExpiring
+	// reclaims lists the corrections and chargebacks, whose amounts are final only without escrow.
+	reclaims []op.Operation
+	// chargebacks has the unsent chargeback of each disputable deposit.
+	chargebacks []*op.ChargeBack
+	// isCash is keyed by the reference of a disputable deposit.
+	isCash map[Reference]bool
+}
+
+func (s *simulation) startFinanceModel() {
+	s.finance = financeModel{
+		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
+		isCash: map[Reference]bool{},
+	}
+	for id := range s.accounts {
+		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
+	}
+	for _, shard := range s.shards {
+		shard.SetObservers(func(event *Event) { s.observeEvent(shard.id, event) }, s.checkEvent)
+	}
+}
+
+func (s *simulation) observeEvent(shard uint16, event *Event) {
+	switch event.Kind {
+	case EventSpilled:
+		for key, row := range ListSpilledRows(event.Note) {
+			if _, isUsed := s.spilledRows[key]; isUsed {
+				s.spilledRows[key] = row
+			}
+		}
+	case EventDeliveries:
+		s.lastReport = event.Note
+	default:
+		expectEqual(s.t, "shard of an event", s.findShard(event.Account), shard)
+		s.checkEvent(event)
+	}
+}
+
+func (s *simulation) checkEvent(event *Event) {
+	class := event.Class
+	if event.Kind == EventEarned {
+		class = class.Earned()
+	}
+	holdings, earnings := s.finance.holdings[event.Account].Of(class), s.finance.earnings[event.Account].Of(class)
+	var change protocol.Balance
+	event.ApplyTo(&change)
+	amount := change.Allowance + change.Promo + change.Cash + change.Escrow
+	*holdings += amount
+	if class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && s.finance.isCash[event.Reference]) {
+		s.accounts[event.Account].exchanged += min(event.Amount, s.finance.holdings[event.Account].Cash)
+	}
+	switch event.Kind {
+	case EventEarned:
+		*earnings += amount
+	case EventSettled:
+		*earnings = min(*earnings, *holdings)
+	case EventPromoExpired:
+		deposit := s.finance.expiring[event.Reference]
+		if deposit.Amount += amount; deposit.Amount < 0 || deposit.ExpiresAt > s.now.Unix() {
+			s.t.Errorf("%+v exceeds its deposit, or precedes the expiry at %d", *event, deposit.ExpiresAt)
+		}
+		s.accounts[event.Account].promo += amount
+	case EventAdjusted, EventAllowanceLowered:
+	default:
+		*earnings = max(0, *earnings+min(amount, 0))
+	}
+	if *holdings < *earnings {
+		s.t.Errorf("%+v leaves %d, but %d of the account's %v is earnings", *event, *holdings, *earnings, class)
+	}
+}
+
+func (s *simulation) drawAmount() int64 { return 1 + s.random.Int64N(300_000) }
+
+func (s *simulation) stepDeposit() {
+	deposit := &op.Deposit{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: s.drawAmount(), Class: Classes[s.random.IntN(3)]}
+	deposit.Disputable = deposit.Class != payword.Promo
+	result, model := s.sendWrite(deposit), s.accounts[deposit.Account]
+	if result.Code != protocol.CodeOK || result.Amount > deposit.Amount || deposit.Class != payword.Allowance && result.Amount != deposit.Amount {
+		s.t.Fatalf("deposit %+v returned %+v", deposit, result)
+	}
+	if model.addCredit(deposit.Class, result.Amount); deposit.Disputable {
+		model.disputable += result.Amount
+		s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash
+		s.finance.chargebacks = append(s.finance.chargebacks, &op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference})
+	}
+}
+
+func (s *simulation) stepChargeBack() {
+	if len(s.finance.chargebacks) == 0 {
+		return
+	}
+	chargeback := drawElement(s.random, s.finance.chargebacks)
+	s.finance.chargebacks = slices.DeleteFunc(s.finance.chargebacks, func(other *op.ChargeBack) bool { return other == chargeback })
+	if s.sendReclaim(chargeback); s.shards[s.findShard(chargeback.Account)].version < op.Version3 {
+		s.accounts[chargeback.Account].hasEarlyChargeback = true
+	}
+}
+
+func (s *simulation) sendReclaim(reclaim op.Operation) {
+	if s.sendWrite(reclaim).Code == protocol.CodeOK {
+		s.finance.reclaims = append(s.finance.reclaims, reclaim)
+	}
+}
+
+func (s *simulation) stepAdjust() {
+	adjust := &op.Adjust{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: -s.drawAmount(), Class: Classes[s.random.IntN(3)]}
+	if s.random.IntN(3) > 0 {
+		s.sendReclaim(adjust)
+		return
+	}
+	adjust.Amount = 1 + s.drawAmount()/10
+	amount, model := s.sendWrite(adjust).Amount, s.accounts[adjust.Account]
+	if model.addCredit(adjust.Class, amount); adjust.Class != payword.Promo {
+		model.adjustedUp += amount
+	}
+}
+
+func (s *simulation) stepLowerAllowance() {
+	s.sendReclaim(&op.LowerAllowance{Account: s.drawDevice().account, Reference: s.makeReference(), Level: s.random.Int64N(2) * s.drawAmount() / 10})
+}
+
+func (s *simulation) stepDepositExpiring() {
+	deposit := op.DepositExpiring{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: s.drawAmount(), ExpiresAt: s.now.Unix() + 1 + s.random.Int64N(20)}
+	s.finance.expiring[deposit.Reference] = new(deposit)
+	amount := s.sendWrite(&deposit).Amount
+	s.accounts[deposit.Account].promo += amount
+}
+
+func (s *simulation) stepExpirePromo() {
+	s.now = s.now.Add(time.Second)
+	s.expirePromo()
+}
+
+func (s *simulation) stepPayInvoice() {
+	invoice := &op.PayInvoice{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: s.drawAmount()}
+	paid, model := s.sendWrite(invoice).Amount, s.accounts[invoice.Account]
+	if model.paid, model.invoiced = model.paid-paid, model.invoiced+paid; paid > invoice.Amount || model.invoiced > model.earned || paid > 0 && model.isFrozen {
+		s.t.Fatalf("an invoice of %d took %d from %+v", invoice.Amount, paid, *model)
+	}
+}
+
+// finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
+// and every disputable deposit is charged back.
+func (s *simulation) finishReclaims() {
+	reclaimed := map[*modelAccount]int64{}
+	for _, operation := range s.finance.reclaims {
+		result, model, class := s.applyRequest(op.Request{Operation: operation}), s.accounts[*operation.RoutingKey()], payword.Cash
+		var reclaim op.Reclaim
+		if _, isChargeback := operation.(*op.ChargeBack); !isChargeback || result.Record != nil {
+			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
+		}
+		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
+		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
+			expectEqual(s.t, "taken amount plus shortfall", result.Amount-reclaim.Shortfall, adjust.Amount)
+			class, result.Amount = adjust.Class, -result.Amount
+		}
+		if model.addCredit(class, -result.Amount); class != payword.Promo {
+			reclaimed[model] += result.Amount
+		}
+	}
+	for _, model := range s.accounts {
+		if amount, maximum := reclaimed[model], model.disputable+model.adjustedUp+model.exchanged; amount < model.disputable || amount > maximum && !model.hasEarlyChargeback {
+			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
+		}
+	}
+}
