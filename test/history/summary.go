@@ -29,7 +29,7 @@ func (o *Operation) describeKind(attempt *Attempt) Kind {
 	case o.Permission != nil:
 		return "cancellation"
 	case strings.HasSuffix(attempt.Endpoint, joinSuffix):
-		return "open-for-peers"
+		return "join"
 	case o.IsReleased:
 		return "released-open"
 	case o.Kind == KindOpen && o.Open.Session.IsClientSession():

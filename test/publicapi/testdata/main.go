@@ -135,8 +135,8 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	for payer.call(&protocol.FindPeers{Count: 1}, &peers); len(peers.Candidates) == 0; payer.call(&protocol.FindPeers{Count: 1}, &peers) {
 		time.Sleep(200 * time.Millisecond)
 	}
-	// No search is pending, so this opens no chain.
-	payer.callUntil(protocol.CodeNotFound, new(protocol.OpenForPeers), new(protocol.Opened))
+	// With no candidates, this opens no chain.
+	payer.call(&protocol.Join{Open: protocol.Open{Session: payword.NewClientSession(), Sequence: 1, Chains: []protocol.ChainRequest{{Length: 1}}}}, new(protocol.Joined))
 	return peers.Candidates[0]
 }
 
