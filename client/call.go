@@ -8,6 +8,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// maxRequestRetryDelay is the ceiling whose mean delay is ExchangeInterval. In a long outage,
+// a request is thus repeated no more often than the periodic frame is sent.
+const maxRequestRetryDelay = ExchangeInterval * 8 / 5
+
 // Call sends any request of the viewer protocol and decodes its reply. It repeats
 // the request unchanged after a retryable refusal or a lost connection. The error
 // is an *Error; if ctx ends first, it has CodeUnknown and also wraps ctx.Err().
@@ -67,6 +71,7 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 		n.env.pairing.pause(refusal.RetryAfter(), now)
 	}
 	pending.id = 0
-	pending.attemptAt = now.Add(requestBackoff.drawDelay(pending.AttemptCount, refusal.RetryAfter()))
+	ceiling := requestBackoff.findOutageCeiling(pending.AttemptCount, now.Sub(findLatest(pending.SentAt, n.link.openedAt)), maxRequestRetryDelay)
+	pending.attemptAt = now.Add(drawJitteredDelay(ceiling, refusal.RetryAfter()))
 	return refusal
 }

@@ -65,8 +65,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c.welcome.Account = contents.account
-	c.connection = connection{env: env, host: c, gatewaySeed: rand.Uint64()}
 	c.swarm = swarm{env: env, tickets: ticketKeeper{env: env}}
+	c.connection = connection{env: env, host: c, gateways: gatewayList{configuredAddress: config.Address, seed: rand.Uint64()}}
 	c.redeemer = newRedeemer(env, &c.wallet)
 	c.redeemer.addStoredClaims(contents.claims, contents.account, now)
 	c.opener = opener{env: env, redeemer: &c.redeemer, swarm: &c.swarm, session: payword.NewClientSession()}
@@ -90,7 +90,7 @@ func (c *Client) findDeadline(now time.Time) time.Time {
 func (c *Client) runDueWork(now time.Time) {
 	c.earner.rotateHandles(now)
 	c.wallet.startDueSave(now)
-	c.connection.dropSilentLink(now)
+	c.connection.checkLink(now)
 	c.connection.sendDueFrame(now)
 }
 

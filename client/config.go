@@ -12,9 +12,12 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Config configures a Client. Directory and Login are required.
+// Config configures a Client. Login is required, and Address or Directory.
 type Config struct {
-	// Directory is called before each round of connection attempts.
+	// Address is the host:port of a gateway or a pool, which the client dials first.
+	Address string
+	// Directory is called only after a failure of Address. If that is empty, it is called
+	// before each dial.
 	Directory DirectorySource
 	// Login returns the viewer's JWT. It is called for the first connection, and
 	// again whenever a gateway refuses the token or reports its expiry.
@@ -123,8 +126,8 @@ func applyDefault[Value int | time.Duration](name string, field *Value, defaultV
 }
 
 func (c *Config) applyDefaults() error {
-	if c.Directory == nil || c.Login == nil {
-		return errors.New("client: Config.Directory and Config.Login are required")
+	if c.Address == "" && c.Directory == nil || c.Login == nil {
+		return errors.New("client: Config.Login is required, and Config.Address or Config.Directory")
 	}
 	if c.Dialer == nil {
 		c.Dialer = newDefaultDialer()

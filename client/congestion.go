@@ -1,10 +1,8 @@
 package client
 
 import (
-	"context"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -18,15 +16,7 @@ const (
 	// pairingPauseFactor converts that excess to a pause, of at most maxPairingPause.
 	pairingPauseFactor = 16
 	maxPairingPause    = 30 * time.Second
-	// replyTimeout ends a connection that leaves a request unanswered. A gateway
-	// answers within 2 s, but TCP needs this long to deliver through heavy loss.
-	replyTimeout = 30 * time.Second
-	// maxDialTimeout limits the doubling of connectTimeout after timeouts.
-	maxDialTimeout = 32 * time.Second
 )
-
-// timeoutBackoff is the delay before the dial that follows a timeout.
-var timeoutBackoff = backoff{initial: 4 * time.Second, limit: time.Minute}
 
 // pairingGate pauses new pairs while the service is overloaded.
 type pairingGate struct {
@@ -51,48 +41,12 @@ func (g *pairingGate) postpone(dueAt time.Time) time.Time {
 	return dueAt
 }
 
-// dialPacer raises the delay before a dial, and the dial's timeout, after each timeout.
-// A dial that fails at once costs the network little, and does not count.
-type dialPacer struct {
-	// timeoutCount is the number of dials and links that have timed out since the
-	// last timely reply on a stable link.
-	timeoutCount int
-	// timedOut is set from a timeout until the next dial.
-	timedOut bool
-	// hasTriedReplacement allows one startDueReplacement until such a reply.
-	hasTriedReplacement bool
-}
-
-func (p *dialPacer) recordTimeout() {
-	p.timeoutCount++
-	p.timedOut = true
-}
-
-// runAttempt calls dial, after a back-off if the previous one timed out.
-func (p *dialPacer) runAttempt(ctx context.Context, dial func(context.Context) error) error {
-	if p.timedOut {
-		p.timedOut = false
-		if err := sleep.For(ctx, timeoutBackoff.drawDelay(p.timeoutCount, 0)); err != nil {
-			return err
-		}
-	}
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, min(connectTimeout<<min(p.timeoutCount, 16), maxDialTimeout))
-	defer cancel()
-	err := dial(ctx)
-	// An overloaded gateway closes a waiting connection before the dial's timeout.
-	if err != nil && time.Since(start) >= connectTimeout/2 {
-		p.recordTimeout()
-	}
-	return err
-}
-
 // recordReplyTime notes that the gateway answered a request after replyTime.
 func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 	link := n.link
 	link.minReplyTime = min(link.minReplyTime, replyTime)
-	if !n.detectCongestion(replyTime, now) && now.Sub(link.openedAt) >= stableConnectionAge {
-		n.dialPacer = dialPacer{}
+	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && now.Sub(link.openedAt) >= stableConnectionAge {
+		n.resetBackoff()
 	}
 }
 

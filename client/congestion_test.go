@@ -13,6 +13,10 @@ import (
 
 func (f *fixture) setReplyDelay(delay time.Duration) { f.update(func() { f.replyDelay = delay }) }
 
+func (f *fixture) setDialDelay(delay time.Duration) {
+	f.update(func() { f.dialDelays = map[string]time.Duration{"a:1": delay, "b:1": delay} })
+}
+
 func requireBalanceRead(t *testing.T, client *Client) {
 	t.Helper()
 	_, err := client.GetBalance(t.Context())
@@ -91,19 +95,18 @@ func TestDialsBecomeRareWhileTheyTimeOut(t *testing.T) {
 		f.dialDelays = map[string]time.Duration{"a:1": time.Hour, "b:1": time.Hour}
 		client := f.startClient("alice")
 		advanceTime(time.Hour)
-		// Back-to-back dials of connectTimeout would number 450.
-		if dialCount := f.countDials(); dialCount > 80 {
-			t.Errorf("%d dials in an hour, expected at most 80", dialCount)
+		if dialCount := f.countDials(); dialCount > 30 {
+			t.Errorf("%d dials in an hour, expected at most 30", dialCount)
 		}
 		f.update(func() { f.dialDelays = nil })
-		advanceTime(maxDialTimeout + reconnectBackoff.limit + timeoutBackoff.limit)
+		advanceTime(dialTimeout + findRetryLimit(acceptedDialPackets))
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
 }
 
 func TestClientConnectsThroughALongQueue(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.dialDelays = map[string]time.Duration{"a:1": 3 * connectTimeout, "b:1": 3 * connectTimeout}
+		f.setDialDelay(24 * time.Second)
 		client := f.startClient("alice")
 		advanceTime(2 * time.Minute)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)

@@ -10,25 +10,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const (
-	// connectTimeout limits each of the directory fetch, the login and a first dial.
-	connectTimeout = 8 * time.Second
-	// keepAliveInterval is the longest time between the frames of a client that waits for a
-	// reply. If the TCP reset of a crashed gateway is lost, such a frame triggers another.
-	keepAliveInterval = 3 * time.Second
-	// fallbacksPerRound limits the gateways that one round tries after the first.
-	fallbacksPerRound = 3
-	// stableConnectionAge is the age at which a connection resets the back-off.
-	stableConnectionAge = 10 * time.Second
-)
-
-// reconnectBackoff spreads an audience that lost its gateways over 8 s.
-var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
-
-// outageBackoff is how long a gateway may fail to reach the ledger before the
-// client tries another: 10 to 40 s at first. It grows, since the ledger itself
-// may be down, and then no gateway is better.
-var outageBackoff = backoff{initial: 40 * time.Second, limit: 10 * time.Minute}
+// stableConnectionAge is the age at which a connection resets the back-off.
+const stableConnectionAge = 10 * time.Second
 
 var errDisconnectCalled = errors.New("client: Disconnect was called")
 
@@ -50,14 +33,13 @@ type Conn interface {
 
 // link is the state that ends with one connection.
 type link struct {
-	conn      Conn
-	address   string
-	directory *Directory
-	openedAt  time.Time
+	conn     Conn
+	address  string
+	openedAt time.Time
 	// receivedAt and sentAt are the times of the last frame in each direction.
 	receivedAt, sentAt time.Time
-	// acknowledgedAt is the time of the last TCP acknowledgement that a hostMonitor has reported.
-	acknowledgedAt time.Time
+	// earlyInput holds the messages that were read before the link was installed.
+	earlyInput []byte
 	// minReplyTime is the shortest time from a request to its reply, and starts as replyTimeout.
 	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.
@@ -66,9 +48,7 @@ type link struct {
 	refreshingLogin             bool
 	// writing is set while a frame is being written with mutex released.
 	writing bool
-	// outageDeadline is zero unless every ledger reply since some time has been
-	// CodeUnavailable or CodeUnknown. The first such reply after it ends the link.
-	outageDeadline time.Time
+	outage  outage
 }
 
 // connectionHost supplies the contents of frames, and receives what is not a reply.
@@ -88,32 +68,34 @@ type connectionHost interface {
 type connection struct {
 	env       *environment
 	host      connectionHost
+	gateways  gatewayList
 	dialPacer dialPacer
+	replacer  replacer
 	// link is nil between connections.
 	link *link
-	// replacement is nil, except from the end of a silent link until its reader has noticed.
-	replacement *link
+	// cancelDial is nil unless maintainLink is dialing.
+	cancelDial context.CancelFunc
+	// loginFailoverAt is when that dial and its login count as failing, or zero.
+	loginFailoverAt time.Time
 	// lastErr is why the last attempt failed, or nil after a login.
 	lastErr    error
 	loginToken string
-	// gatewaySeed fixes the order in which the client tries the gateways.
-	gatewaySeed uint64
-	// avoidedAddress is tried last in the next round.
-	avoidedAddress string
-	// outageCount is the number of links that an outageDeadline has ended since the
-	// ledger last answered.
-	outageCount int
-	// connectNotBefore follows from Disconnect or from a gateway's retry time.
+	// connectNotBefore follows from the back-off, from Disconnect or from a gateway's retry time.
 	connectNotBefore time.Time
 }
 
 // Disconnect simulates the loss of the service: it drops the connection and
-// reconnects after duration. Pairs continue meanwhile.
+// reconnects after duration. Pairs continue meanwhile. A later call replaces duration.
 func (c *Client) Disconnect(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.connection.connectNotBefore = time.Now().Add(duration)
+	now := time.Now()
+	c.connection.connectNotBefore = now.Add(duration)
+	c.scheduleAt(now, now) // The timer wakes maintainLink.
 	c.connection.dropLink(errDisconnectCalled)
+	if cancel := c.connection.replacer.cancel; cancel != nil {
+		cancel()
+	}
 }
 
 func (n *connection) isLoggedIn() bool { return n.link != nil && n.link.loggedIn }
@@ -140,71 +122,84 @@ func (n *connection) waitForLogin(ctx context.Context) error {
 func (n *connection) maintainLink() {
 	n.env.mutex.Lock()
 	defer n.env.mutex.Unlock()
-	for failureCount := 0; !n.env.isStopped(); {
-		if delay := time.Until(n.connectNotBefore); delay > 0 {
-			n.sleep(delay)
+	for !n.env.isStopped() {
+		if notBefore := n.connectNotBefore; time.Until(notBefore) > 0 {
+			n.sleep(time.Until(notBefore), func() bool { return !n.connectNotBefore.Equal(notBefore) })
 			continue
 		}
-		for link := n.connect(failureCount); link != nil; link = n.startReplacement() {
-			n.readFrames(link)
-			if link.loggedIn && time.Since(link.openedAt) >= stableConnectionAge {
-				failureCount = 0
-			}
-		}
+		failure := n.serveLinks()
 		n.env.dispatch()
-		if err := n.lastErr; !errors.Is(err, errDisconnectCalled) {
-			n.env.config.Logger.Debug("no gateway connection", "error", err, "failure_count", failureCount)
-			failureCount++
-			var retryAfter time.Duration
-			if refusal, ok := errors.AsType[*Error](err); ok {
-				retryAfter = refusal.RetryAfter()
-			}
-			n.sleep(reconnectBackoff.drawDelay(failureCount, retryAfter))
+		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
+			n.env.config.Logger.Debug("no gateway connection", "error", failure.err, "failure_count", n.dialPacer.failureCount)
+			addressCount, now := len(n.gateways.listAddresses()), time.Now()
+			n.connectNotBefore = findLatest(n.connectNotBefore, now.Add(n.dialPacer.recordFailure(failure, addressCount, now)))
 		}
 	}
 }
 
-// sleep releases mutex for duration, or until the client stops.
-func (n *connection) sleep(duration time.Duration) {
-	n.env.mutex.Unlock()
-	defer n.env.mutex.Lock()
-	_ = sleep.For(n.env.lifetime, duration) // The caller checks isStopped.
+// serveLinks dials, and reads the link and each of its replacements. It returns why none is left.
+func (n *connection) serveLinks() dialFailure {
+	attempt := &dialAttempt{tcpTimeout: tcpHandshakeTimeout}
+	var failure dialFailure
+	for link := n.connect(attempt); ; {
+		if link != nil {
+			n.readFrames(link)
+		}
+		n.loginFailoverAt, failure = time.Time{}, attempt.describeFailure(n.lastErr, time.Now())
+		if link != nil && link.loggedIn {
+			failure = dialFailure{err: n.lastErr, isAccepted: true, wasLoggedIn: true}
+			if time.Since(link.openedAt) >= stableConnectionAge {
+				n.resetBackoff()
+			}
+		}
+		if link = n.installReplacement(); link == nil {
+			return failure
+		}
+	}
 }
 
-// connect makes one round of attempts with mutex released. It returns the new
-// link, or sets lastErr.
-func (n *connection) connect(failureCount int) *link {
-	attempt := dialRound{
-		config: &n.env.config, seed: n.gatewaySeed,
-		avoidedAddress: n.avoidedAddress, failureCount: failureCount, loginToken: n.loginToken, pacer: n.dialPacer,
-	}
-	attempt.startLink = func(link *link) error {
-		n.env.mutex.Lock()
-		defer n.env.mutex.Unlock()
-		return n.startLinkLocked(link, attempt.loginToken)
-	}
-	n.env.mutex.Unlock()
-	// A handshake needs a deep stack, which the long-lived reader should not keep.
-	result := make(chan error)
-	go func() { result <- attempt.dialGateway(n.env.lifetime) }()
-	err := <-result
-	n.env.mutex.Lock()
+func (n *connection) resetBackoff() { n.dialPacer, n.replacer.notBefore = dialPacer{}, time.Time{} }
 
-	n.loginToken, n.avoidedAddress, n.dialPacer = attempt.loginToken, "", attempt.pacer
-	if err != nil {
+// sleep releases mutex for duration, or until isInterrupted holds or the client stops.
+func (n *connection) sleep(duration time.Duration, isInterrupted func() bool) {
+	ctx, cancel := context.WithTimeout(n.env.lifetime, duration)
+	defer cancel()
+	_ = n.env.waitUntil(ctx, isInterrupted) // The caller checks the state again.
+}
+
+// connect makes attempt with mutex released. It returns the new link, or sets lastErr.
+func (n *connection) connect(attempt *dialAttempt) *link {
+	err := n.prepareAttempt(n.env.lifetime, attempt, n.gateways.needsDirectory(time.Now()))
+	if n.gateways.lastAddress = ""; err != nil {
 		n.lastErr = err
 		return nil
 	}
-	n.env.dispatch()
-	return attempt.link
+	ctx, cancel := context.WithTimeout(n.env.lifetime, dialTimeout)
+	defer cancel()
+	if n.cancelDial = cancel; n.dialPacer.allowsFallback() {
+		n.loginFailoverAt = attempt.startedAt.Add(loginFailoverDelay)
+		n.env.scheduleAt(n.loginFailoverAt, attempt.startedAt)
+	}
+	opened, err := n.openLink(ctx, attempt, func(opened *link) error {
+		n.env.mutex.Lock()
+		defer n.env.mutex.Unlock()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return n.startLink(opened)
+	})
+	if n.cancelDial = nil; err != nil {
+		n.lastErr = err
+	}
+	return opened
 }
 
-// startLinkLocked installs link and sends its first frame, which may be what completes the
+// startLink installs link and sends its first frame, which may be what completes the
 // connection. It returns an error if that fails.
-func (n *connection) startLinkLocked(link *link, loginToken string) error {
+func (n *connection) startLink(link *link) error {
 	now := time.Now()
 	link.openedAt, link.receivedAt, link.helloDue = now, now, link.helloID == 0
-	n.link, n.loginToken = link, loginToken
+	n.link, n.gateways.lastAddress = link, link.address
 	if n.env.isStopped() || now.Before(n.connectNotBefore) {
 		n.dropLink(errDisconnectCalled)
 		return nil
@@ -247,48 +242,17 @@ func (n *connection) findLinkDeadline() time.Time {
 		return time.Time{}
 	}
 	if !n.link.loggedIn {
-		return n.link.openedAt.Add(replyTimeout)
+		return n.link.openedAt.Add(dialTimeout)
 	}
-	deadline := n.link.receivedAt.Add(protocol.IdleTimeout)
-	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
-		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
-	}
-	return deadline
+	return n.link.receivedAt.Add(protocol.CongestedIdleTimeout)
 }
 
-// findKeepAliveDeadline returns when an unanswered request forces a frame, or zero.
-func (n *connection) findKeepAliveDeadline() time.Time {
-	if n.env.requests.findOldestAttempt().IsZero() {
-		return time.Time{}
-	}
-	return n.link.sentAt.Add(keepAliveInterval)
-}
-
-// dropSilentLink ends the link if its deadline has passed, or tries to replace it earlier.
-func (n *connection) dropSilentLink(now time.Time) {
+// checkLink tries to replace a failing link, and ends one that no gateway can still hold.
+func (n *connection) checkLink(now time.Time) {
 	n.startDueReplacement(now)
 	if isDue(n.findLinkDeadline(), now) {
-		n.dialPacer.recordTimeout()
-		n.avoidedAddress = n.link.address
 		n.dropLink(fmt.Errorf("client: gateway %s timed out", n.link.address))
 	}
-}
-
-// checkLedgerReply notes the outcome of a ledger request, and returns an error
-// if the gateway has not reached the ledger for too long.
-func (n *connection) checkLedgerReply(refusal *Error, now time.Time) error {
-	link := n.link
-	switch {
-	case refusal == nil || refusal.Reason != protocol.CodeUnavailable && refusal.Reason != CodeUnknown:
-		link.outageDeadline, n.outageCount = time.Time{}, 0
-	case link.outageDeadline.IsZero():
-		link.outageDeadline = now.Add(outageBackoff.drawDelay(n.outageCount+1, 0))
-	case now.After(link.outageDeadline) && len(link.directory.Gateways) > 1:
-		n.outageCount++
-		n.avoidedAddress = link.address
-		return fmt.Errorf("client: gateway %s cannot reach the ledger: %w", link.address, refusal)
-	}
-	return nil
 }
 
 // dropLink closes the connection, if there is one, because of cause.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -138,7 +137,7 @@ func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 		if dialCount := f.countDials(); dialCount > len(clients)/2 {
 			t.Errorf("%d of %d clients returned in the first second", dialCount, len(clients))
 		}
-		advanceTime(reconnectBackoff.limit)
+		advanceTime(time.Minute / 4)
 		for index, client := range clients {
 			testutil.RequireEqual(t, fmt.Sprint("Connected of client ", index), client.Connected(), true)
 		}
@@ -158,7 +157,7 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 			return refused[address]
 		}
 		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
-		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+fallbacksPerRound)
+		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+maxImmediateRetries)
 		advanceTime(10 * time.Minute)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
@@ -204,8 +203,8 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 		expectedConnections int64
 	}{
 		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 0, 3 * time.Second, 1},
-		"lost reply": {nil, true, 0, suspicionDelay, 2},
-		"congestion": {nil, true, 2 * promptHandshakeTimeout, replyTimeout, 2},
+		"lost reply": {nil, true, 0, requestFailoverDelay, 2},
+		"slow dial":  {nil, true, 5 * time.Second, requestFailoverDelay + 5*time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
@@ -234,18 +233,6 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestUnansweredRequestKeepsTheConnectionActive(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		client := f.startClient("alice")
-		f.takeFrames("alice")
-		f.setDialDelay(2 * promptHandshakeTimeout)
-		f.setReplyDelay(5 * keepAliveInterval / 2)
-		requireBalanceRead(t, client)
-		advanceTime(10 * keepAliveInterval)
-		f.requireFrames("alice", []protocol.Type{protocol.TypeGetBalance}, []protocol.Type{protocol.TypePong}, []protocol.Type{protocol.TypePong})
-	})
 }
 
 func TestCallOutcomes(t *testing.T) {
@@ -335,42 +322,4 @@ func FuzzGatewayFrame(fuzzer *testing.F) {
 			}
 		})
 	})
-}
-
-func TestClientLeavesGatewayThatCannotReachTheLedger(t *testing.T) {
-	for _, code := range []Code{protocol.CodeUnavailable, CodeUnknown} {
-		runSimulated(t, func(t *testing.T, f *fixture) {
-			client := f.startClient("alice")
-			f.update(func() {
-				f.intercept = func(message protocol.RawMessage) (*Error, bool) {
-					if message.Type() == protocol.TypeGetBalance && f.dials[len(f.dials)-1].address == f.dials[0].address {
-						return protocol.NewError(code), false
-					}
-					return nil, false
-				}
-			})
-			start := time.Now()
-			_, err := client.GetBalance(t.Context())
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
-			if elapsed := time.Since(start); elapsed < outageBackoff.initial/4 || elapsed > time.Minute {
-				t.Errorf("after %v, the read took %v, expected %v to a minute", code, elapsed, outageBackoff.initial/4)
-			}
-		})
-	}
-}
-
-func TestLedgerOutageCausesFewReconnections(t *testing.T) {
-	for outage, maxDialCount := range map[time.Duration]int{8 * time.Second: 1, time.Hour: 30} {
-		runSimulated(t, func(t *testing.T, f *fixture) {
-			client := f.startClient("alice")
-			f.interceptNext(math.MaxInt, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
-			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
-			_, err := client.GetBalance(t.Context())
-			testutil.RequireNoError(t, err)
-			if dialCount := f.countDials(); dialCount > maxDialCount {
-				t.Errorf("an outage of %v caused %d dials, expected at most %d", outage, dialCount, maxDialCount)
-			}
-		})
-	}
 }

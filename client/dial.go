@@ -4,94 +4,112 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// dialRound is one round of connection attempts. Its methods need no lock.
-type dialRound struct {
-	config         *Config
-	avoidedAddress string
-	seed           uint64
-	failureCount   int
-	pacer          dialPacer
-	// loginToken is fetched if it is empty.
-	loginToken string
-	link       *link
-	startLink  func(*link) error
-	// onAccepted, if not nil, follows the TCP handshake of a TLSDialer.
-	onAccepted func()
+const (
+	// fetchTimeout limits a call of Config.Login or Config.Directory.
+	fetchTimeout = 8 * time.Second
+	// tcpHandshakeTimeout is short, since a SYN that is not answered has cost almost nothing.
+	tcpHandshakeTimeout = 2900 * time.Millisecond
+	// dialTimeout is long, since a handshake that is abandoned has spent its packets in vain.
+	dialTimeout = 30 * time.Second
+)
+
+// dialAttempt is one attempt at a connection.
+type dialAttempt struct {
+	// fallbackAddress, unless it is empty, is tried too if the host at address is silent. Only a
+	// TLSDialer uses it and tcpTimeout, and leaves the address that has accepted in address.
+	address, fallbackAddress string
+	tcpTimeout               time.Duration
+	startedAt                time.Time
+	// The remaining fields are those of dialFailure.
+	isAccepted, hasFetchFailed bool
 }
 
-func (r *dialRound) dialGateway(ctx context.Context) error {
-	var err error
-	if r.loginToken == "" {
-		if r.loginToken, err = fetchLoginToken(ctx, r.config); err != nil {
+// describeFailure classifies err, which has ended the attempt before a login.
+func (a *dialAttempt) describeFailure(err error, now time.Time) dialFailure {
+	isTimeout := !a.startedAt.IsZero() && now.Sub(a.startedAt) >= slowFailureTime || errors.Is(err, context.DeadlineExceeded)
+	return dialFailure{err: err, isAccepted: a.isAccepted, isTimeout: isTimeout, hasFetchFailed: a.hasFetchFailed}
+}
+
+// runUnlocked calls work with mutex released, on another goroutine: a handshake needs a
+// deep stack, which the long-lived reader should not keep.
+func (n *connection) runUnlocked(work func() error) error {
+	n.env.mutex.Unlock()
+	defer n.env.mutex.Lock()
+	result := make(chan error)
+	go func() { result <- work() }()
+	return <-result
+}
+
+// prepareAttempt obtains a login token if there is none, and sets the addresses of attempt.
+// With fetchesDirectory, it first calls Config.Directory. It releases mutex meanwhile.
+func (n *connection) prepareAttempt(ctx context.Context, attempt *dialAttempt, fetchesDirectory bool) error {
+	config := &n.env.config
+	if n.loginToken == "" {
+		var token string
+		if err := n.runUnlocked(func() (err error) { token, err = fetchLoginToken(ctx, config); return err }); err != nil {
 			return err
 		}
+		n.loginToken = token
 	}
-	directory, err := callWithTimeout(ctx, r.config.Directory)
-	if err != nil {
-		return fmt.Errorf("client: directory: %w", err)
-	}
-	err = errors.New("client: the directory lists no gateway")
-	addresses := r.selectAddresses(directory)
-	for index, address := range addresses {
-		err = r.pacer.runAttempt(ctx, func(ctx context.Context) error { return r.openLink(ctx, directory, addresses[index:]) })
-		if err == nil {
-			return nil
+	if fetchesDirectory && config.Directory != nil {
+		err := n.fetchDirectory(ctx, attempt)
+		if attempt.hasFetchFailed = err != nil; err != nil && len(n.gateways.listAddresses()) == 0 {
+			return fmt.Errorf("client: directory: %w", err)
 		}
-		err = fmt.Errorf("client: gateway %s: %w", address, err)
+	}
+	if attempt.address, attempt.fallbackAddress = n.gateways.takeAddresses(); attempt.address == "" {
+		return errors.New("client: the directory lists no gateway")
+	}
+	if attempt.startedAt = time.Now(); !n.dialPacer.allowsFallback() {
+		attempt.fallbackAddress = ""
+	}
+	return nil
+}
+
+func (n *connection) fetchDirectory(ctx context.Context, attempt *dialAttempt) error {
+	timeout := fetchTimeout
+	if n.env.config.Address != "" {
+		timeout = attempt.tcpTimeout // The host that has just failed may be the one that serves it.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var directory *Directory
+	err := n.runUnlocked(func() (err error) { directory, err = n.env.config.Directory(ctx); return err })
+	if err == nil {
+		n.gateways.setDirectory(directory, time.Now())
 	}
 	return err
 }
 
-// openLink sets and starts link, to the first of addresses or, if its host is silent, the second.
-func (r *dialRound) openLink(ctx context.Context, directory *Directory, addresses []string) (err error) {
-	opened := &link{directory: directory, minReplyTime: replyTimeout}
-	var fallbackAddress string
-	if r.pacer.timeoutCount == 0 { // Otherwise the network may be congested.
-		fallbackAddress = addresses[min(1, len(addresses)-1)]
-	}
-	opened.conn, opened.address, err = dialWithFallback(ctx, r.config.Dialer, addresses[0], fallbackAddress, r.onAccepted)
-	if err != nil {
+// openLink dials, and passes the link to start, with mutex released. The end of ctx interrupts both.
+func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start func(*link) error) (*link, error) {
+	opened := &link{minReplyTime: replyTimeout}
+	err := n.runUnlocked(func() (err error) {
+		if opened.conn, err = dialGateway(ctx, n.env.config.Dialer, attempt); err != nil {
+			return err
+		}
+		opened.address = attempt.address
+		defer context.AfterFunc(ctx, func() { _ = opened.conn.Close() })()
+		if err = start(opened); err != nil {
+			_ = opened.conn.Close()
+		}
 		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("client: gateway %s: %w", attempt.address, err)
 	}
-	defer context.AfterFunc(ctx, func() { _ = opened.conn.Close() })()
-	r.link = opened
-	return r.startLink(opened)
-}
-
-// selectAddresses returns a random gateway and a few fallbacks. Consecutive
-// failed rounds move through all fallbacks, so none dials the whole directory.
-func (r *dialRound) selectAddresses(directory *Directory) []string {
-	order := slices.Clone(directory.Gateways)
-	rand.New(rand.NewPCG(r.seed, 0)).Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
-	if index := slices.Index(order, r.avoidedAddress); index >= 0 {
-		order = append(slices.Delete(order, index, index+1), r.avoidedAddress)
-	}
-	if len(order) <= 1+fallbacksPerRound {
-		return order
-	}
-	selected, fallbacks := order[:1:1], order[1:]
-	// The first failure is usually the loss of a connection, not a failed round.
-	offset := max(r.failureCount-1, 0) * fallbacksPerRound
-	for index := range fallbacksPerRound {
-		selected = append(selected, fallbacks[(offset+index)%len(fallbacks)])
-	}
-	return selected
-}
-
-func callWithTimeout[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	return call(ctx)
+	return opened, nil
 }
 
 func fetchLoginToken(ctx context.Context, config *Config) (string, error) {
-	token, err := callWithTimeout(ctx, config.Login)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	token, err := config.Login(ctx)
 	if err != nil {
 		return "", fmt.Errorf("client: login: %w", err)
 	}

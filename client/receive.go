@@ -10,10 +10,15 @@ import (
 // readFrames handles the frames of link until it is dropped. It releases mutex
 // while it reads.
 func (n *connection) readFrames(link *link) {
+	n.env.dispatch()
 	for n.link == link {
-		n.env.mutex.Unlock()
-		frame, err := link.conn.ReadFrame()
-		n.env.mutex.Lock()
+		var err error
+		frame := link.earlyInput
+		if link.earlyInput = nil; frame == nil {
+			n.env.mutex.Unlock()
+			frame, err = link.conn.ReadFrame()
+			n.env.mutex.Lock()
+		}
 		if n.link != link {
 			return
 		}
@@ -41,16 +46,15 @@ func (n *connection) handleFrame(frame []byte, now time.Time) error {
 		}
 		frame = rest
 	}
+	n.cancelNeedlessReplacement(now)
 	return nil
 }
 
 func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) error {
 	if request := n.env.requests.findRequest(message.RequestID()); request != nil {
-		refusal := n.handleReply(request, message, now)
-		if protocol.RawMessage(request.encoded).Type() < protocol.TypeStartSession {
-			return nil
-		}
-		return n.checkLedgerReply(refusal, now)
+		link, sentAt := n.link, request.attemptAt
+		link.outage.recordReply(request, sentAt, n.handleReply(request, message, now), now)
+		return nil
 	}
 	switch message.Type() {
 	case protocol.TypeWelcome:
@@ -62,6 +66,14 @@ func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) e
 		}
 		n.env.stats.SignalsReceived++
 		n.host.handleSignal(signal, now)
+	case protocol.TypeDirectory:
+		directory := new(Directory)
+		if err := message.Decode(directory); err != nil {
+			return err
+		}
+		if n.gateways.isConfirmed {
+			n.gateways.setDirectory(directory, now)
+		}
 	case protocol.TypeError:
 		return n.handleRefusal(message, now)
 	case protocol.TypePing:
@@ -81,6 +93,7 @@ func (n *connection) handleWelcome(message protocol.RawMessage, now time.Time) e
 		return err
 	}
 	n.lastErr = nil
+	n.gateways.isConfirmed = n.gateways.isConfirmed || n.link.address == n.gateways.configuredAddress
 	n.link.loggedIn, n.link.refreshingLogin = true, false
 	queueCallback(n.env, n.env.config.Handlers.Connected, welcome)
 	return nil
@@ -94,10 +107,8 @@ func (n *connection) handleRefusal(message protocol.RawMessage, now time.Time) e
 	}
 	switch id := message.RequestID(); {
 	case id == n.link.helloID || id == 0 && !n.link.loggedIn:
-		if refusal.Reason == protocol.CodeLoginExpired || refusal.Reason == protocol.CodeUnauthenticated {
+		if isLoginTokenRefusal(refusal) {
 			n.loginToken = ""
-		} else {
-			n.avoidedAddress = n.link.address
 		}
 		// The client continues to try, so only the first of equal refusals is reported.
 		if previous, _ := errors.AsType[*Error](n.lastErr); !refusal.Reason.Retryable() && (previous == nil || previous.Reason != refusal.Reason) {
@@ -117,4 +128,8 @@ func (n *connection) handleRefusal(message protocol.RawMessage, now time.Time) e
 		queueCallback(n.env, n.env.config.Handlers.Refused, refusal)
 	}
 	return nil
+}
+
+func isLoginTokenRefusal(refusal *Error) bool {
+	return refusal.Reason == protocol.CodeLoginExpired || refusal.Reason == protocol.CodeUnauthenticated
 }

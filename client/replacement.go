@@ -2,105 +2,237 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-// A gateway whose host has lost power sends no reset, and so looks like a congested network,
-// in which a new connection would only add load. The client tells them apart with one short
-// attempt at another connection, which a congested network does not complete.
-// journal/gateway-failover.md has the measurements.
+// A dead or hung gateway looks like a congested network, and one that is cut off from the
+// brokers looks like an outage of the ledger. A new connection helps only in the first case of
+// each pair. So the client keeps a failing link, makes one speculative dial, and moves only
+// if the new link works. journal/overload.md has the measurements.
 const (
-	// suspicionDelay is the silence after a request that starts the attempt. A gateway
-	// answers within 2 s.
-	suspicionDelay = 3 * time.Second
-	// maxHostSilence is the time without a TCP acknowledgement that starts it too.
-	maxHostSilence = 13 * time.Second
-	// promptHandshakeTimeout ends a TCP handshake before its first retransmission. A gateway
-	// that takes over many viewers is slow to do the rest, so only a Dialer that does not
-	// show that handshake has this limit on the whole attempt.
-	promptHandshakeTimeout = 900 * time.Millisecond
+	// requestFailoverDelay is the time for which a request has had no reply, or only
+	// CodeUnavailable and CodeUnknown, when that dial starts. A gateway answers within 2 s.
+	requestFailoverDelay = 3 * time.Second
+	// loginFailoverDelay is the same time for a dial and its login.
+	loginFailoverDelay = 2 * time.Second
+	// replyTimeout replaces requestFailoverDelay while other frames keep arriving.
+	replyTimeout = 30 * time.Second
+	// singleSYNTimeout ends a TCP handshake before its first retransmission. A congested
+	// network fails it, at the cost of one packet.
+	singleSYNTimeout = 900 * time.Millisecond
+	// replacementTimeout limits a speculative dial with its login.
+	replacementTimeout = 8 * time.Second
+	// lastRetryTimeout is the time that a link with an outage has once its replacement works.
+	lastRetryTimeout = 500 * time.Millisecond
 )
 
-// hostMonitor is a Conn that can tell an idle gateway from a lost one.
-type hostMonitor interface {
-	// readHostSilence returns the time since the host's last acknowledgement, or 0 if that is unknown.
-	readHostSilence() time.Duration
+var errLedgerOutage = errors.New("the gateway cannot reach the ledger either")
+
+// replacer is the state of the speculative dials.
+type replacer struct {
+	// cancel is nil unless a dial is in progress.
+	cancel context.CancelFunc
+	// link is nil, except from the success of that dial until maintainLink installs it.
+	link *link
+	// notBefore is cleared by a timely reply on a stable link.
+	notBefore time.Time
 }
 
-func findLatest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+// outage is a series of replies with CodeUnavailable or CodeUnknown on one link.
+type outage struct {
+	startedAt, lastFailedAt time.Time
+	// lastRequest is nil if there is no outage.
+	lastRequest *request
 }
 
-// findSuspicionDeadline returns when the link counts as silent, or zero.
-func (n *connection) findSuspicionDeadline() (deadline time.Time) {
-	if _, hasMonitor := n.link.conn.(hostMonitor); hasMonitor {
-		deadline = findLatest(n.link.acknowledgedAt, n.link.receivedAt).Add(maxHostSilence)
+func isUnavailable(refusal *Error) bool {
+	return refusal != nil && (refusal.Reason == protocol.CodeUnavailable || refusal.Reason == CodeUnknown)
+}
+
+// recordReply notes the outcome of an attempt at pending that left at sentAt.
+func (o *outage) recordReply(pending *request, sentAt time.Time, refusal *Error, now time.Time) {
+	getType := func(r *request) protocol.Type { return protocol.RawMessage(r.encoded).Type() }
+	switch {
+	case isUnavailable(refusal):
+		if o.lastRequest == nil {
+			o.startedAt = sentAt
+		}
+		o.lastRequest, o.lastFailedAt = pending, now
+	case o.lastRequest == nil:
+	case getType(pending) >= protocol.TypeStartSession || getType(pending) == getType(o.lastRequest):
+		// A gateway answers some of the other types without a broker.
+		*o = outage{}
 	}
-	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
-		deadline = findEarliest(deadline, findLatest(sentAt, n.link.receivedAt).Add(suspicionDelay))
+}
+
+// findOutageDeadline returns when the link's outage has lasted too long, or zero.
+func (n *connection) findOutageDeadline() time.Time {
+	o := &n.link.outage
+	if o.lastRequest == nil {
+		return time.Time{}
+	}
+	deadline := o.startedAt.Add(requestFailoverDelay)
+	if o.lastFailedAt.Before(deadline) && !slices.Contains(n.env.requests.requests, o.lastRequest) {
+		return time.Time{} // No retry will show whether the outage has ended.
 	}
 	return deadline
 }
 
-func (n *connection) isLinkSilent(now time.Time) bool {
-	if monitor, hasMonitor := n.link.conn.(hostMonitor); hasMonitor {
-		n.link.acknowledgedAt = now.Add(-monitor.readHostSilence())
-	}
-	return isDue(n.findSuspicionDeadline(), now)
-}
-
-// findReplacementDeadline returns when the client may try to replace its link, or zero.
-func (n *connection) findReplacementDeadline() time.Time {
-	if !n.isLoggedIn() || n.dialPacer.hasTriedReplacement || n.loginToken == "" {
+// findSilenceDeadline returns when a request has waited too long for any frame, or zero.
+func (n *connection) findSilenceDeadline() time.Time {
+	sentAt := n.env.requests.findOldestAttempt()
+	if sentAt.IsZero() {
 		return time.Time{}
 	}
-	return n.findSuspicionDeadline()
+	return findLatest(sentAt, n.link.receivedAt).Add(requestFailoverDelay)
 }
 
-// startDueReplacement dials in the background, and ends the link if that succeeds while the
-// link is still silent.
+// findFailoverDeadline returns when the link, or the dial in progress, counts as failing, or zero.
+func (n *connection) findFailoverDeadline() time.Time {
+	if !n.isLoggedIn() {
+		return n.loginFailoverAt
+	}
+	deadline := findEarliest(n.link.receivedAt.Add(protocol.IdleTimeout), n.findSilenceDeadline(), n.findOutageDeadline())
+	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
+		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
+	}
+	return deadline
+}
+
+// findReplacementDeadline returns when the next speculative dial starts, or zero.
+func (n *connection) findReplacementDeadline() time.Time {
+	deadline := n.findFailoverDeadline()
+	if deadline.IsZero() || n.replacer.cancel != nil || n.replacer.link != nil {
+		return time.Time{}
+	}
+	return findLatest(deadline, n.replacer.notBefore)
+}
+
+// cancelNeedlessReplacement ends a speculative dial if the link works again.
+func (n *connection) cancelNeedlessReplacement(now time.Time) {
+	if n.replacer.cancel != nil && n.isLoggedIn() && !isDue(n.findFailoverDeadline(), now) {
+		n.replacer.cancel()
+	}
+}
+
 func (n *connection) startDueReplacement(now time.Time) {
-	if !isDue(n.findReplacementDeadline(), now) || !n.isLinkSilent(now) {
+	if !isDue(n.findReplacementDeadline(), now) {
 		return
 	}
-	silent := n.link
-	n.dialPacer.hasTriedReplacement = true
-	round := dialRound{config: &n.env.config, seed: n.gatewaySeed, avoidedAddress: silent.address}
-	helloID := n.env.requests.allocateRequestID()
-	hello := n.appendHello(nil, helloID)
-	// In a browser, only the first frame makes the connection.
-	round.startLink = func(link *link) error {
-		link.helloID = helloID
-		return link.conn.WriteFrame(hello)
-	}
+	ctx, cancel := context.WithTimeout(n.env.lifetime, replacementTimeout)
+	n.replacer.cancel = cancel
+	checksLedger := n.isLoggedIn() && n.link.outage.lastRequest != nil
 	go func() {
-		ctx, cancel := context.WithTimeout(n.env.lifetime, connectTimeout)
 		defer cancel()
-		timer := time.AfterFunc(promptHandshakeTimeout, cancel)
-		defer timer.Stop()
-		round.onAccepted = func() { timer.Stop() }
-		err := round.openLink(ctx, silent.directory, round.selectAddresses(silent.directory))
 		n.env.mutex.Lock()
 		defer n.env.mutex.Unlock()
-		if err == nil && n.link == silent && n.isLinkSilent(time.Now()) {
-			n.replacement = round.link
-			n.dropLink(fmt.Errorf("client: gateway %s is silent, and %s is not", silent.address, round.link.address))
-		} else if round.link != nil {
-			_ = round.link.conn.Close()
-		}
+		delay := n.replaceLink(ctx, checksLedger)
+		n.replacer.cancel, n.replacer.notBefore = nil, time.Now().Add(delay)
+		n.env.dispatch()
 	}()
 }
 
-// startReplacement installs and returns the link that startDueReplacement has opened, or nil.
-func (n *connection) startReplacement() *link {
-	link := n.replacement
-	if n.replacement = nil; link == nil || n.startLinkLocked(link, n.loginToken) != nil {
-		return nil
+// replaceLink makes one speculative dial, and returns the least time until the next.
+func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Duration {
+	attempt := &dialAttempt{tcpTimeout: singleSYNTimeout}
+	opened, err := n.openVerifiedLink(ctx, attempt, checksLedger)
+	if err == nil && checksLedger {
+		// The ledger may just have recovered, so the old link has another attempt.
+		n.env.requests.advanceRetries(time.Now())
+		n.env.schedule(time.Now())
+		n.sleep(lastRetryTimeout, func() bool { return n.link == nil })
 	}
-	n.env.dispatch()
+	minDelay := drawJitteredDelay(findRetryLimit(unacceptedDialPackets), 0)
+	switch {
+	case err == nil && ctx.Err() == nil:
+		n.replacer.link = opened
+		n.env.requests.advanceRetries(time.Now())
+		n.dropLink(fmt.Errorf("client: the gateway does not serve, and %s does", opened.address))
+		if n.cancelDial != nil {
+			n.cancelDial()
+		}
+		return minDelay
+	case err == nil:
+		_ = opened.conn.Close()
+		return minDelay
+	case errors.Is(err, errLedgerOutage):
+		if n.link != nil {
+			n.link.outage.lastFailedAt = time.Time{} // The next dial needs new evidence.
+		}
+		return drawJitteredDelay(findRetryLimit(acceptedDialPackets), 0)
+	}
+	if refusal, ok := errors.AsType[*Error](err); ok && isLoginTokenRefusal(refusal) {
+		n.loginToken = ""
+	}
+	failure := attempt.describeFailure(err, time.Now())
+	failure.isTimeout = failure.isTimeout || ctx.Err() != nil
+	delay := n.dialPacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
+	if failure.isTimeout {
+		return max(delay, minDelay)
+	}
+	return delay
+}
+
+// openVerifiedLink returns a link whose gateway has accepted the login and, with checksLedger,
+// has read the balance. It releases mutex meanwhile.
+func (n *connection) openVerifiedLink(ctx context.Context, attempt *dialAttempt, checksLedger bool) (*link, error) {
+	if err := n.prepareAttempt(ctx, attempt, n.gateways.directory == nil && n.gateways.needsDirectory(time.Now())); err != nil {
+		return nil, err
+	}
+	helloID := n.env.requests.allocateRequestID()
+	frame, lastID := n.appendHello(nil, helloID), helloID
+	if checksLedger {
+		lastID = n.env.requests.allocateRequestID()
+		frame = protocol.AppendMessage(frame, lastID, &protocol.GetBalance{})
+	}
+	return n.openLink(ctx, attempt, func(opened *link) error {
+		opened.helloID = helloID
+		if err := opened.conn.WriteFrame(frame); err != nil {
+			return err
+		}
+		return opened.readUntilReply(lastID)
+	})
+}
+
+// readUntilReply keeps the input of l in earlyInput until the reply with requestID, and returns
+// an error if that or the reply to the Hello is a refusal. It needs no lock.
+func (l *link) readUntilReply(requestID uint32) error {
+	for len(l.earlyInput) < protocol.MaxFrameSize {
+		frame, err := l.conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		for l.earlyInput = append(l.earlyInput, frame...); len(frame) > 0; {
+			message, rest, refusal := protocol.SplitMessage(frame)
+			if refusal != nil {
+				return refusal
+			}
+			isRefusal := message.Type() == protocol.TypeError
+			switch id := message.RequestID(); {
+			case isRefusal && (id == l.helloID || id == 0):
+				return message.Decode(new(Welcome))
+			case isRefusal && id == requestID:
+				return errLedgerOutage
+			case id == requestID:
+				return nil
+			}
+			frame = rest
+		}
+	}
+	return fmt.Errorf("%d bytes have arrived without the reply to request %d", len(l.earlyInput), requestID)
+}
+
+// installReplacement waits for a speculative dial in progress, and returns its link or nil.
+func (n *connection) installReplacement() *link {
+	_ = n.env.waitUntil(n.env.lifetime, func() bool { return n.replacer.cancel == nil }) // A stop cancels the dial.
+	link := n.replacer.link
+	if n.replacer.link = nil; link != nil {
+		_ = n.startLink(link) // A failure has dropped the link, which readFrames notices.
+	}
 	return link
 }

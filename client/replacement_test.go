@@ -2,6 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,8 +13,101 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (f *fixture) setDialDelay(delay time.Duration) {
-	f.update(func() { f.dialDelays = map[string]time.Duration{"a:1": delay, "b:1": delay} })
+// failoverTarget is the time in which a request that meets a failed host completes elsewhere.
+const failoverTarget = 6 * time.Second
+
+// hostFault is the state of the first host of a faultyPool.
+type hostFault string
+
+const (
+	// hostDead answers no dial and no frame.
+	hostDead hostFault = "dead"
+	// hostHung accepts a dial, and answers no frame.
+	hostHung hostFault = "hung"
+	// hostCutOff refuses ledger requests at once, and hostBlackholed after the router's timeout.
+	hostCutOff     hostFault = "cut off"
+	hostBlackholed hostFault = "blackholed"
+	// hostWithoutKeys refuses logins.
+	hostWithoutKeys hostFault = "without login keys"
+)
+
+// faultyPool is a Dialer that shows no TCP handshake, as in a browser. With several addresses,
+// its first host is the address that is dialed first. With one, dials alternate between two hosts.
+type faultyPool struct {
+	service      *fakeService
+	firstAddress atomic.Pointer[string]
+	dialCount    atomic.Int32
+	fault        atomic.Value
+}
+
+type faultyConn struct {
+	*fakeConn
+	pool *faultyPool
+}
+
+const balancerAddress = "balancer:1"
+
+func (p *faultyPool) Dial(ctx context.Context, address string) (Conn, error) {
+	p.firstAddress.CompareAndSwap(nil, &address)
+	if address != *p.firstAddress.Load() || address == balancerAddress && p.dialCount.Add(1)%2 == 0 {
+		return p.service.Dial(ctx, address)
+	}
+	if p.fault.Load() == hostDead {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	conn, err := p.service.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return faultyConn{conn.(*fakeConn), p}, nil
+}
+
+func (c faultyConn) WriteFrame(frame []byte) error {
+	for len(frame) > 0 {
+		message, rest, _ := protocol.SplitMessage(frame)
+		refuse := func(refusal *Error, delay time.Duration) {
+			reply := protocol.AppendMessage(nil, message.RequestID(), refusal)
+			time.AfterFunc(delay, func() { c.output <- reply })
+		}
+		switch fault := c.pool.fault.Load(); {
+		case fault == hostDead || fault == hostHung:
+		case fault == hostWithoutKeys && message.Type() == protocol.TypeHello:
+			refuse(&Error{Reason: protocol.CodeUnavailable, RetryAfterMillis: 60_000}, 0)
+			return nil
+		case fault == hostCutOff && message.Type() != protocol.TypeHello:
+			refuse(protocol.NewError(protocol.CodeUnavailable), 0)
+		case fault == hostBlackholed && message.Type() != protocol.TypeHello:
+			refuse(protocol.NewError(CodeUnknown), 1400*time.Millisecond)
+		default:
+			_ = c.fakeConn.WriteFrame(message)
+		}
+		frame = rest
+	}
+	return nil
+}
+
+func TestRequestAndLoginCompleteElsewhere(t *testing.T) {
+	for _, addresses := range [][]string{{"a:1", "b:1"}, {balancerAddress}} {
+		for _, fault := range []hostFault{hostDead, hostHung, hostCutOff, hostBlackholed, hostWithoutKeys} {
+			for _, precedesLogin := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v/%s/precedesLogin=%v", addresses, fault, precedesLogin), func(t *testing.T) {
+					runSimulated(t, func(t *testing.T, f *fixture) {
+						pool := &faultyPool{service: f.fakeService}
+						if precedesLogin {
+							pool.fault.Store(fault)
+						}
+						client := f.startClient("alice", func(config *Config) { config.Directory, config.Dialer = StaticGateways(addresses...), pool })
+						pool.fault.Store(fault)
+						ctx, cancel := context.WithTimeout(t.Context(), failoverTarget)
+						defer cancel()
+						_, err := client.GetBalance(ctx)
+						testutil.RequireNoError(t, err)
+					})
+				})
+			}
+		}
+	}
 }
 
 func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
@@ -22,7 +119,7 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), suspicionDelay)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), requestFailoverDelay)
 		}
 		if len(f.dials) != 3 || f.dials[0].address == f.dials[1].address || f.dials[1].address == f.dials[2].address {
 			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.dials)
@@ -30,56 +127,108 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 	})
 }
 
-// monitoredDialer gives its first connection a host that is silent from lostAt.
-type monitoredDialer struct {
-	Dialer
-	lostAt time.Time
-}
-
-type monitoredConn struct {
-	Conn
-	lostAt time.Time
-}
-
-func (c monitoredConn) readHostSilence() time.Duration { return max(time.Since(c.lostAt), 0) }
-
-func (d *monitoredDialer) Dial(ctx context.Context, address string) (Conn, error) {
-	conn, err := d.Dialer.Dial(ctx, address)
-	monitored := monitoredConn{conn, d.lostAt}
-	d.lostAt = d.lostAt.Add(time.Hour)
-	return monitored, err
-}
-
-func TestIdleClientLeavesASilentHost(t *testing.T) {
+func TestIdleClientLeavesAGatewayThatSendsNoPing(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		client := f.startClient("alice", func(config *Config) {
-			config.Dialer = &monitoredDialer{config.Dialer, time.Now().Add(40 * time.Second)}
-		})
+		client := f.startClient("alice")
+		f.findConn(client).heartbeat.Stop()
 		f.takeFrames("alice")
-		advanceTime(50 * time.Second)
+		advanceTime(protocol.IdleTimeout - time.Second)
 		f.requireFrames("alice")
-		advanceTime(5 * time.Second)
+		advanceTime(2 * time.Second)
 		f.requireFrames("alice", []protocol.Type{protocol.TypeHello})
 		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 2)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
 }
 
-func TestCongestedLinkIsKeptAndCostsOneDial(t *testing.T) {
-	for _, delays := range []struct{ dial, reply time.Duration }{
-		{2 * promptHandshakeTimeout, replyTimeout - time.Second},
-		{promptHandshakeTimeout / 2, suspicionDelay + promptHandshakeTimeout/4},
+func TestCongestedLinkIsKept(t *testing.T) {
+	for _, testCase := range []struct {
+		dialDelay, replyDelay time.Duration
+		maxDialCount          int
+	}{
+		{time.Hour, 20 * time.Second, 2},
+		{time.Hour, 5 * time.Minute, 6},
+		// The new link is as slow as the old one.
+		{0, requestFailoverDelay + time.Second, 2},
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
+			f.setDialDelay(testCase.dialDelay)
+			f.setReplyDelay(testCase.replyDelay)
 			requireBalanceRead(t, client)
-			f.setDialDelay(delays.dial)
-			f.setReplyDelay(delays.reply)
-			for range 5 {
-				requireBalanceRead(t, client)
+			if dialCount := f.countDials(); dialCount > testCase.maxDialCount {
+				t.Errorf("%+v: dial count is %d", testCase, dialCount)
 			}
-			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 			testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
+		})
+	}
+}
+
+func TestBacklogOfASilentLinkSharesOneFrame(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		f.takeFrames("alice")
+		f.setDialDelay(time.Hour)
+		f.setReplyDelay(20 * time.Second)
+		for range 3 {
+			go func() { _, _ = client.GetBalance(t.Context()) }()
+			advanceTime(5 * time.Second)
+		}
+		advanceTime(30 * time.Second)
+		f.requireFrames("alice", []protocol.Type{protocol.TypeGetBalance}, []protocol.Type{protocol.TypeGetBalance, protocol.TypeGetBalance})
+	})
+}
+
+func TestLedgerOutageMovesNobody(t *testing.T) {
+	for outage, maxDialCount := range map[time.Duration]int{
+		time.Second: 1, requestFailoverDelay: 2, time.Minute: 2, time.Hour: 30,
+	} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			f.interceptNext(math.MaxInt, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
+			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
+			requireBalanceRead(t, client)
+			if dialCount := f.countDials(); dialCount > maxDialCount {
+				t.Errorf("an outage of %v caused %d dials, expected at most %d", outage, dialCount, maxDialCount)
+			}
+			// A constant back-off of at most 4 s would send about 1,400 frames in an hour.
+			if frameCount := client.Stats().FramesSent; frameCount > 200 {
+				t.Errorf("an outage of %v caused %d frames, expected at most 200", outage, frameCount)
+			}
+			testutil.RequireEqual(t, fmt.Sprint("Connections after ", outage), client.Stats().Connections, 1)
+		})
+	}
+}
+
+func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice", func(config *Config) {
+			config.Address = "a:1"
+			config.Directory = func(context.Context) (*Directory, error) {
+				t.Error("the directory was fetched")
+				return nil, errors.New("no directory")
+			}
+		})
+		conn := f.findConn(client)
+		conn.push(&Directory{Version: protocol.Version, Gateways: []string{"b:1"}})
+		completeExchange()
+		f.update(func() { f.refuseDial = func(address string) bool { return address == "a:1" } })
+		conn.Close()
+		advanceTime(time.Second)
+		testutil.RequireEqual(t, "Connected", client.Connected(), true)
+		testutil.RequireEqual(t, "last address", f.dials[len(f.dials)-1].address, "b:1")
+	})
+}
+
+func TestDirectoryIsFetchedAfterAFailure(t *testing.T) {
+	for _, dialDelay := range []time.Duration{0, time.Hour} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			f.dialDelays = map[string]time.Duration{"cdn:1": dialDelay}
+			f.refuseDial = func(address string) bool { return address == "cdn:1" }
+			client := f.startClient("alice", func(config *Config) { config.Address = "cdn:1" })
+			advanceTime(failoverTarget)
+			testutil.RequireEqual(t, "Connected", client.Connected(), true)
+			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 		})
 	}
 }

@@ -133,3 +133,10 @@ func (q *requestQueue) requeueRequests(cause error, now time.Time) {
 		pending.id = 0
 	}
 }
+
+// advanceRetries ends the back-off of every request.
+func (q *requestQueue) advanceRetries(now time.Time) {
+	for _, pending := range q.requests {
+		pending.attemptAt = findEarliest(pending.attemptAt, now)
+	}
+}

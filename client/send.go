@@ -20,7 +20,10 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if link.helloDue || link.pongDue {
 		return now
 	}
-	return findEarliest(n.env.requests.findRequestDeadline(), n.host.findMessageDeadline(now), n.findKeepAliveDeadline())
+	if isDue(n.findSilenceDeadline(), now) && !n.env.closing {
+		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
+	}
+	return findEarliest(n.env.requests.findRequestDeadline(), n.host.findMessageDeadline(now))
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -65,7 +68,7 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	}
 	frame = n.host.appendMessages(frame, now)
 	frame = n.env.requests.appendRequests(frame, now)
-	if len(frame) == 0 && (link.pongDue || isDue(n.findKeepAliveDeadline(), now)) {
+	if len(frame) == 0 && link.pongDue {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
 	}
 	link.pongDue = false

@@ -3,72 +3,127 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
-// fallbackDelay is how long a host has to accept a connection before another is tried
-// as well. A needless attempt costs three packets.
-const fallbackDelay = 150 * time.Millisecond
+const (
+	// fallbackDelay is how long a host has to accept a connection before another is tried
+	// as well. A needless attempt costs three packets.
+	fallbackDelay = 150 * time.Millisecond
+	// maxRecentHosts limits TLSDialer.recentHosts.
+	maxRecentHosts = 16
+)
 
-// dialResult is the outcome of one TCP handshake with a gateway's address.
+// NewTCPDialer returns the dialer that a TLSDialer uses by default. It sends no TCP
+// keep-alive, since a request detects a lost gateway, and an idle viewer needs none.
+func NewTCPDialer() *net.Dialer { return &net.Dialer{KeepAlive: -1, Control: configureSocket} }
+
+// destination is one of the hosts for which a gateway's address stands. Both are host:port.
+type destination struct{ address, host string }
+
+// dialResult is the outcome of one TCP handshake.
 type dialResult struct {
-	socket  net.Conn
-	address string
-	err     error
+	destination
+	socket net.Conn
+	err    error
 }
 
-// connectEither connects to address and, after fallbackDelay, also to any fallbackAddress. It
-// returns the first connection, or the error of address. No TLS handshake is wasted.
-func (d *TLSDialer) connectEither(ctx context.Context, address, fallbackAddress string) dialResult {
-	if fallbackAddress == "" {
-		socket, err := d.connect(ctx, address)
-		return dialResult{socket, address, err}
+// resolveAddress returns the hosts of address, the least recently dialed first.
+func (d *TLSDialer) resolveAddress(ctx context.Context, address string) ([]destination, error) {
+	lookupHost := d.LookupHost
+	if lookupHost == nil && d.DialTCP != nil {
+		return []destination{{address, address}}, nil
+	} else if lookupHost == nil {
+		lookupHost = net.DefaultResolver.LookupHost
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := lookupHost(ctx, name)
+	if len(hosts) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("the name %q has no IP address", name))
+	}
+	destinations := make([]destination, len(hosts))
+	for index, host := range hosts {
+		destinations[index] = destination{address, net.JoinHostPort(host, port)}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	slices.SortStableFunc(destinations, func(a, b destination) int {
+		return slices.Index(d.recentHosts, a.host) - slices.Index(d.recentHosts, b.host)
+	})
+	return destinations, nil
+}
+
+func (d *TLSDialer) recordHost(host string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.recentHosts = append(removeElement(d.recentHosts, host), host)
+	d.recentHosts = d.recentHosts[max(len(d.recentHosts)-maxRecentHosts, 0):]
+}
+
+// connectAny connects to a host of attempt.address and, after fallbackDelay, also to one of any
+// attempt.fallbackAddress. It returns the first connection, or the error of attempt.address. No
+// TLS handshake is wasted.
+func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialResult {
+	destinations, err := d.resolveAddress(ctx, attempt.address)
+	if err != nil {
+		return dialResult{err: err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, attempt.tcpTimeout)
 	defer cancel()
+	if attempt.fallbackAddress == "" {
+		return d.connectInOrder(ctx, destinations)
+	}
 	fallbackResult := make(chan dialResult)
 	timer := time.AfterFunc(fallbackDelay, func() {
-		ctx, cancelFallback := context.WithTimeout(ctx, promptHandshakeTimeout)
-		defer cancelFallback()
-		destination := fallbackAddress
-		if fallbackAddress == address && d.DialTCP == nil {
-			destination = resolveLastAddress(ctx, address)
-		}
-		socket, err := d.connect(ctx, destination)
-		if err == nil {
+		fallback := d.connectFallback(ctx, attempt.fallbackAddress)
+		if fallback.err == nil {
 			cancel()
 		}
-		fallbackResult <- dialResult{socket, fallbackAddress, err}
+		fallbackResult <- fallback
 	})
-	socket, err := d.connect(ctx, address)
-	if err == nil {
+	result := d.connectInOrder(ctx, destinations)
+	if result.err == nil {
 		cancel()
 	}
 	if !timer.Stop() {
-		if fallback := <-fallbackResult; fallback.err == nil && err != nil {
+		if fallback := <-fallbackResult; fallback.err == nil && result.err != nil {
 			return fallback
 		} else if fallback.err == nil {
 			_ = fallback.socket.Close()
 		}
 	}
-	return dialResult{socket, address, err}
+	return result
 }
 
-func (d *TLSDialer) connect(ctx context.Context, address string) (net.Conn, error) {
-	if d.DialTCP != nil {
-		return d.DialTCP(ctx, "tcp", address)
+func (d *TLSDialer) connectFallback(ctx context.Context, address string) dialResult {
+	ctx, cancel := context.WithTimeout(ctx, singleSYNTimeout)
+	defer cancel()
+	destinations, err := d.resolveAddress(ctx, address)
+	if err != nil {
+		return dialResult{err: err}
 	}
-	return NewTCPDialer().DialContext(ctx, "tcp", address)
+	return d.connectInOrder(ctx, destinations)
 }
 
-// resolveLastAddress returns the host of a pool that a net.Dialer would try last, after 2 s
-// for each of the others. After an error it returns address, whose dial reports the same.
-func resolveLastAddress(ctx context.Context, address string) string {
-	name, port, _ := net.SplitHostPort(address)
-	if hosts, _ := net.DefaultResolver.LookupHost(ctx, name); len(hosts) > 0 {
-		return net.JoinHostPort(hosts[len(hosts)-1], port)
+// connectInOrder passes over the destinations that refuse or have no route, until ctx ends.
+func (d *TLSDialer) connectInOrder(ctx context.Context, destinations []destination) (result dialResult) {
+	dialTCP := d.DialTCP
+	if dialTCP == nil {
+		dialTCP = NewTCPDialer().DialContext
 	}
-	return address
+	for _, result.destination = range destinations {
+		d.recordHost(result.host)
+		if result.socket, result.err = dialTCP(ctx, "tcp", result.host); result.err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return result
 }

@@ -34,11 +34,33 @@ func TestDialPassesOverASilentHost(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			result := dialer.connectEither(t.Context(), testCase.address, testCase.fallbackAddress)
+			result := dialer.connectAny(t.Context(), &dialAttempt{address: testCase.address, fallbackAddress: testCase.fallbackAddress, tcpTimeout: tcpHandshakeTimeout})
 			testutil.RequireNoError(t, result.err)
 			if result.address != testCase.expectedAddress || time.Since(start) != testCase.expectedDelay {
 				t.Errorf("%+v: connected to %s after %v", testCase, result.address, time.Since(start))
 			}
 		})
 	}
+}
+
+func TestDialsUseTheHostsOfOneNameInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialer := &TLSDialer{
+			LookupHost: func(context.Context, string) ([]string, error) {
+				return []string{"closed", "silent", "first", "second"}, nil
+			},
+			DialTCP: func(ctx context.Context, _, host string) (net.Conn, error) {
+				if host == "closed:1" {
+					return nil, errors.New("connection refused")
+				}
+				socket, _ := net.Pipe()
+				return socket, sleep.For(ctx, map[string]time.Duration{"silent:1": time.Hour}[host])
+			},
+		}
+		for _, expectedHost := range []string{"first:1", "second:1", "first:1"} {
+			result := dialer.connectAny(t.Context(), &dialAttempt{address: "pool:1", fallbackAddress: "pool:1", tcpTimeout: tcpHandshakeTimeout})
+			testutil.RequireNoError(t, result.err)
+			testutil.RequireEqual(t, "host", result.host, expectedHost)
+		}
+	})
 }

@@ -24,11 +24,11 @@ type BrowserDialer struct {
 
 func newDefaultDialer() Dialer { return BrowserDialer{} }
 
-// dialWithFallback has no use for the second address, since a browser does not show whether a
-// host has accepted a connection.
-func dialWithFallback(ctx context.Context, dialer Dialer, address, _ string, _ func()) (Conn, string, error) {
-	conn, err := dialer.Dial(ctx, address)
-	return conn, address, err
+// dialGateway assumes the full cost of a dial, since a browser does not show whether a host
+// has accepted a connection.
+func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (Conn, error) {
+	attempt.isAccepted = true
+	return dialer.Dial(ctx, attempt.address)
 }
 
 type browserSocket struct {

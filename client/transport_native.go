@@ -34,36 +34,38 @@ type TLSDialer struct {
 	TLS *tls.Config
 	// DialTCP defaults to the DialContext method of NewTCPDialer.
 	DialTCP func(ctx context.Context, network, address string) (net.Conn, error)
+	// LookupHost returns the IP addresses of a name, which consecutive dials use in turn. It
+	// defaults to that of net.DefaultResolver, unless DialTCP is set, which then receives the name.
+	LookupHost func(ctx context.Context, name string) ([]string, error)
 
 	once         sync.Once
 	sessionCache tls.ClientSessionCache
+	mutex        sync.Mutex
+	// recentHosts holds the hosts that have been dialed, the most recent last.
+	recentHosts []string
 }
 
 func newDefaultDialer() Dialer { return new(TLSDialer) }
 
 // Dial implements Dialer.
 func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
-	conn, _, err := dialWithFallback(ctx, d, address, address, nil)
-	return conn, err
+	return dialGateway(ctx, d, &dialAttempt{address: address, fallbackAddress: address, tcpTimeout: dialTimeout})
 }
 
-// dialWithFallback also returns the address to which it has connected. A TLSDialer tries
-// fallbackAddress if the host at address is silent.
-func dialWithFallback(ctx context.Context, dialer Dialer, address, fallbackAddress string, onAccepted func()) (Conn, string, error) {
+// dialGateway sets attempt.isAccepted. Only a TLSDialer shows that no host has accepted.
+func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (Conn, error) {
 	tlsDialer, isTLS := dialer.(*TLSDialer)
 	if !isTLS {
-		conn, err := dialer.Dial(ctx, address)
-		return conn, address, err
+		attempt.isAccepted = true
+		return dialer.Dial(ctx, attempt.address)
 	}
-	dialed := tlsDialer.connectEither(ctx, address, fallbackAddress)
+	dialed := tlsDialer.connectAny(ctx, attempt)
 	if dialed.err != nil {
-		return nil, "", dialed.err
+		return nil, dialed.err
 	}
-	if onAccepted != nil {
-		onAccepted()
-	}
-	conn, err := tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
-	return conn, dialed.address, err
+	tlsDialer.recordHost(dialed.host) // A later dial prefers even a fallback that has lost.
+	attempt.address, attempt.isAccepted = dialed.address, true
+	return tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
 }
 
 // startTLS closes socket if it fails.

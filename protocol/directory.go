@@ -52,6 +52,12 @@ func (NoWidths) Transcode(c *codec.Codec) {
 	}
 }
 
+// TypeDirectory follows the Welcome of a cluster with several addresses, and names some of them.
+const TypeDirectory Type = 31
+
+// Type implements Message.
+func (*Directory) Type() Type { return TypeDirectory }
+
 // Transcode implements the binary encoding.
 func (d *Directory) Transcode(c *codec.Codec) {
 	c.Uint16(&d.Version)

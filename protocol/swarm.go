@@ -30,9 +30,12 @@ const (
 	// gateway sends a Ping. A connection with regular requests sees none. Proxies
 	// close a connection that is silent for 60 s.
 	HeartbeatInterval = 57 * time.Second
-	// IdleTimeout is the time without a received frame after which either side
-	// closes the connection.
+	// IdleTimeout is the time without a received frame after which a gateway closes the
+	// connection, and a client tries to replace it.
 	IdleTimeout = 90 * time.Second
+	// CongestedIdleTimeout replaces IdleTimeout at a congested gateway. A client closes the
+	// connection only then.
+	CongestedIdleTimeout = 10 * time.Minute
 )
 
 // Limits on the fields of gateway messages.

@@ -35,6 +35,8 @@ type hubOptions struct {
 	// scheduleFlush is called, with the mutex held, at the end of each update. The
 	// I/O layer calls flushOutput then or soon after.
 	scheduleFlush func()
+	// readOccupancy, if not nil, returns the share of the connection limit that is in use.
+	readOccupancy func() float64
 	// holdTime is how long output may wait for other replies to the same viewer. If
 	// it is not 0, the I/O layer repeats flushOutput while dirtyViewers is not empty.
 	holdTime time.Duration
@@ -76,6 +78,7 @@ type hub struct {
 	sweepCount  int
 	// duePings holds, for each phase of the sweep, the viewers that may then need a Ping.
 	duePings [sweepsPerCycle][]*viewer
+	prober   latencyProber
 	// scratch is reused between the items for trackers.
 	scratch []byte
 }

@@ -144,6 +144,8 @@ func (v *fakeViewer) sendKeepAlive() bool {
 	return true
 }
 
+func (v *fakeViewer) sendProbe() bool { return true }
+
 func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }
 
 func (v *fakeViewer) prefetchWrite() {}

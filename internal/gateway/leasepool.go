@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/list"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -71,6 +72,20 @@ func (p *leasePool) release(c *acceptedConn) bool {
 	default:
 	}
 	return true
+}
+
+// countWaiters returns the number of waiting connections, or 0 if they have fewer than
+// minSourceCount sources.
+func (p *leasePool) countWaiters(minSourceCount int) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sources := map[netip.Addr]struct{}{}
+	for _, c := range p.waiting {
+		if sources[c.source] = struct{}{}; len(sources) >= minSourceCount {
+			return len(p.waiting)
+		}
+	}
+	return 0
 }
 
 // evictOldestWaiter closes the connection that has waited longest, and reports whether there was one.

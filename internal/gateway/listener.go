@@ -58,8 +58,9 @@ type limitListener struct {
 	// their connections wait for a complete ClientHello, with no buffer.
 	quietPool, busyPool, helloPool *leasePool
 
-	workers workerPool
-	sources sourceTable
+	workers   workerPool
+	sources   sourceTable
+	admission admissionControl
 }
 
 // newLimitListener returns a listener that calls serve concurrently for each connection.
@@ -71,6 +72,7 @@ func newLimitListener(listener net.Listener, limit int, metrics *metrics, serve 
 	}
 	// A handshake starts once those before it have released their permits.
 	startHandshake := func(c *acceptedConn) {
+		l.admission.handshakeCount.Add(1)
 		l.workers.start(c)
 		l.acquirePermit()
 		l.releasePermit()
@@ -115,10 +117,18 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
 	c.mayHaveProxyHeader = c.isFromProxy
 	// A header that arrives late leaves its connection counted under the proxy.
-	if viewer := c.readProxyHeader(false); viewer != nil {
+	if viewer := c.readProxyHeader(false); viewer != nil && findSource(viewer) != c.source {
+		// A health check names no viewer, or the proxy itself.
 		c.source = findSource(viewer)
+		l.admitProxied(c, maxProxiedDrawCount)
+	} else {
+		l.queueHandshake(c)
 	}
-	hasHello := waitForClientHello(connection, false)
+}
+
+func (l *limitListener) queueHandshake(c *acceptedConn) {
+	l.admission.admittedCount.Add(1)
+	hasHello := waitForClientHello(c.Conn, false)
 	if !hasHello || c.mayHaveProxyHeader {
 		c.stopPolling()
 	}
@@ -138,6 +148,10 @@ func (l *limitListener) awaitHello(c *acceptedConn) {
 	} else {
 		c.Close()
 	}
+}
+
+func (l *limitListener) readOccupancy() float64 {
+	return float64(l.openCount.Load()) / float64(l.limit)
 }
 
 func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }

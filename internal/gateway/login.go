@@ -106,12 +106,15 @@ func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
 }
 
 func (h *hub) answerHello(v *viewer, requestID uint32, result *loginResult) {
-	refusal := result.refusal
+	refusal, isFirstLogin := result.refusal, v.account == nil
 	if refusal == nil {
 		refusal = h.applyLogin(v, result.login)
 	}
 	if refusal == nil {
 		h.sendWelcome(v, requestID)
+		if isFirstLogin {
+			h.sendDirectory(v)
+		}
 	} else {
 		h.refuseRequest(v, requestID, refusal)
 	}
@@ -139,6 +142,9 @@ func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	if h.metadata == nil {
 		return newNoMetadataError()
+	}
+	if refusal := h.checkOccupancy(); refusal != nil {
+		return refusal
 	}
 	entry := h.accounts.findAccount(id)
 	if entry.connectionCount >= h.settings.MaxAccountConnections {

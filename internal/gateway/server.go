@@ -114,6 +114,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.listener = newLimitListener(acceptor, connectionLimit, s.metrics, s.serveConnection)
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
+	s.listener.admission.filterSYNs = func(share float64) error { return filterSYNs(listener, share, cluster.Gateway.TrustedProxies) }
+	s.hub.readOccupancy = s.listener.readOccupancy
 	// The copy keeps plain sockets.
 	s.control = controlClient{cluster, new(*network)}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
@@ -153,6 +155,7 @@ func (s *Server) addGauges() {
 	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers) })
 	s.metrics.addGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
 	s.metrics.addGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
+	s.metrics.addGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
 	s.metrics.addGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
 }
 
@@ -230,6 +233,9 @@ func (s *Server) runTimers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-sweepTicker.C:
+			if err := s.listener.adjustAdmission(s.hub); err != nil {
+				s.logger.Warn("cannot change the share of admitted connections", "error", err)
+			}
 			if err := packer.Review(s.hub.sweepViewers() >= minPackedViewerCount); err != nil {
 				s.logger.Debug("cannot change the CPU affinity", "error", err)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Like package rawsocket, the next two calls bypass the scheduler, since they never block.
@@ -59,11 +60,12 @@ func waitForClientHello(socket net.Conn, block bool) bool {
 }
 
 // configureListener delays accept until the ClientHello has arrived, which saves
-// one wake-up per connection.
+// one wake-up per connection, and lets connections outlast congestion.
 func configureListener(_, _ string, raw syscall.RawConn) (err error) {
 	const deferSeconds = 1
 	controlErr := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferSeconds)
+		rawsocket.LimitRetransmissionDelay(int(fd), protocol.CongestedIdleTimeout)
 	})
 	return errors.Join(err, controlErr)
 }

@@ -136,6 +136,10 @@ func (s *loopStream) close(lastData []byte) {
 		// With MSG_MORE, the records and the FIN share a packet.
 		_, _ = rawsocket.Send(s.fd, records, unix.MSG_MORE)
 	}
+	if s.webSocket.viewer.pinged {
+		// The viewer may be gone, and the kernel would retransmit to it for minutes after the close.
+		_ = rawsocket.SetUserTimeout(s.fd, 0)
+	}
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.

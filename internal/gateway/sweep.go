@@ -52,7 +52,7 @@ func (h *hub) checkViewer(v *viewer) {
 			h.rejectViewer(v, 0, protocol.Errorf(protocol.CodeUnauthenticated, "no valid Hello within %v", protocol.LoginTimeout))
 		}
 		return
-	case silence >= protocol.IdleTimeout:
+	case silence >= protocol.IdleTimeout && silence >= h.findIdleTimeout():
 		h.removeViewer(v, causeIdle)
 		return
 	case h.wallTime.Unix()-loginGraceSeconds >= v.loginExpiresAt:
@@ -80,9 +80,26 @@ func (h *hub) checkViewer(v *viewer) {
 	}
 }
 
+// findIdleTimeout keeps silent viewers while congestion may be the cause, since each would
+// return with a handshake. Near the connection limit it falls, which evicts the longest silent.
+func (h *hub) findIdleTimeout() time.Duration {
+	const evictionShare = 0.1
+	if h.now >= h.prober.congestedUntil {
+		return protocol.IdleTimeout
+	}
+	return time.Duration(min((1-h.getOccupancy())/evictionShare, 1) * float64(protocol.CongestedIdleTimeout))
+}
+
+func (h *hub) getOccupancy() float64 {
+	if h.readOccupancy == nil {
+		return 0
+	}
+	return h.readOccupancy()
+}
+
 // mustUnlist reports whether an introduction to v would be wasted.
 func (h *hub) mustUnlist(v *viewer) bool {
-	return h.hasLoginExpired(v) || v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout
+	return h.hasLoginExpired(v) || h.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout
 }
 
 // checkHeartbeat sends a Ping or a keep-alive if one is due, and otherwise returns the

@@ -48,7 +48,7 @@ func (u *upgrade) readSubprotocols(values []string) (selected bool, refusal *pro
 // serveConnection performs the TLS handshake, and passes the connection on.
 func (s *Server) serveConnection(socket *acceptedConn) {
 	var connection *tlsrecord.Conn
-	err := socket.SetDeadline(time.Now().Add(protocol.LoginTimeout))
+	err := socket.SetDeadline(time.Now().Add(s.listener.admission.getHandshakeTimeout()))
 	if err == nil && socket.isFromProxy {
 		socket.readProxyHeader(true)
 		connection, err = tlsrecord.AcceptOptional(socket, s.credentials.tls)

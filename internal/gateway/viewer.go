@@ -19,6 +19,8 @@ type link interface {
 	sendFrame(frame []byte) bool
 	// sendKeepAlive is sendFrame for data that only proxies notice.
 	sendKeepAlive() bool
+	// sendProbe is sendFrame for a ping whose answer calls hub.receiveProbeReply.
+	sendProbe() bool
 	// countQueuedBytes returns the size of the data that the socket has not accepted.
 	countQueuedBytes() int
 	// prefetchWrite requests the memory that sendFrame will read.
@@ -61,8 +63,10 @@ type viewer struct {
 	// pinged is true if a Ping has been sent since the last received frame.
 	pinged         bool
 	expiryReported bool
-	behindProxy    bool
-	peersEnabled   bool
+	// probed is true from a latency probe until its reply.
+	probed       bool
+	behindProxy  bool
+	peersEnabled bool
 
 	membership    membership
 	signals       signalLog

@@ -147,6 +147,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:
+		w.hub.receiveProbeReply(&w.viewer)
 	case !header.Fin:
 		w.fragments, w.fragmented = append(w.fragments, payload...), true
 	default:
@@ -172,6 +173,8 @@ func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 
 // sendKeepAlive sends a pong, which needs no reply (RFC 6455, section 5.5.3).
 func (w *webSocket) sendKeepAlive() bool { return w.writeMessage(ws.OpPong, nil) }
+
+func (w *webSocket) sendProbe() bool { return w.writeMessage(ws.OpPing, nil) }
 
 func (w *webSocket) sendFrame(frame []byte) bool { return w.writeMessage(ws.OpBinary, frame) }
 

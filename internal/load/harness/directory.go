@@ -10,20 +10,23 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// newDirectorySource returns what a shipped viewer derives from its gateway URL. It makes
-// the request of client.FetchDirectory, but on the viewer's simulated path.
-func (g *generator) newDirectorySource(dialer *client.TLSDialer) client.DirectorySource {
-	// The draw stands for the name servers, which spread viewers over the hosts.
+// drawGatewayAddress stands for the name servers, which spread viewers over the hosts.
+func (g *generator) drawGatewayAddress() string {
 	addresses := g.Cluster.ListPublicAddresses()
-	url := "https://" + addresses[rand.N(len(addresses))] + protocol.BinaryDirectoryPath
+	return addresses[rand.N(len(addresses))]
+}
+
+// newDirectorySource returns what a shipped viewer calls once its configured address has
+// failed. It makes the request of client.FetchDirectory, but on the viewer's simulated path.
+func (g *generator) newDirectorySource(dialer *client.TLSDialer) client.DirectorySource {
 	return func(ctx context.Context) (*client.Directory, error) {
+		url := "https://" + g.drawGatewayAddress() + protocol.BinaryDirectoryPath
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		if err != nil {
 			return nil, err
 		}
 		response, err := (&http.Transport{TLSClientConfig: dialer.TLS, DialContext: dialer.DialTCP, DisableKeepAlives: true}).RoundTrip(request)
 		if err != nil {
-			url = "https://" + addresses[rand.N(len(addresses))] + protocol.BinaryDirectoryPath
 			return nil, err
 		}
 		defer response.Body.Close()

@@ -34,13 +34,11 @@ type session struct {
 	generator *generator
 	account   *account
 	dueAt     time.Time
-	directory client.DirectorySource
 	// viewer is set before isStarted, and before the session is published in generator.sessions.
 	viewer    Viewer
 	isStarted atomic.Bool
 	// reconnectAt is the end of the session's last disconnect event, or nil.
-	reconnectAt       atomic.Pointer[time.Time]
-	needsReturnPermit atomic.Bool
+	reconnectAt atomic.Pointer[time.Time]
 	// loss is set once a fault has taken the session's gateway.
 	loss atomic.Pointer[gatewayLoss]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
@@ -93,12 +91,12 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	s := &session{generator: g, account: a, dueAt: dueAt}
 	s.isFirstCommitmentDue.Store(action.Kind == schedule.Arrive)
 	configuration := g.newClientConfig(a)
-	configuration.Wallet, configuration.Directory = a.wallet, s.getDirectory
+	configuration.Wallet, configuration.Address = a.wallet, g.drawGatewayAddress()
 	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
 	}
-	configuration.Dialer, s.directory = dialer, g.newDirectorySource(dialer)
+	configuration.Dialer, configuration.Directory = dialer, g.newDirectorySource(dialer)
 	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
 	if !a.reloadsWallet {
 		// Background saves are invisible unless the wallet is read again.
@@ -139,26 +137,18 @@ func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
 	s.reconnectAt.Store(&reconnectAt)
 	s.generator.reconnectAt.Store(&reconnectAt)
 	s.account.record.RecordOutage(reconnectAt)
-	s.needsReturnPermit.Store(true)
-	s.viewer.Client().Disconnect(time.Until(reconnectAt))
+	s.viewer.Client().Disconnect(time.Until(reconnectAt) + connectTimeout)
 	time.AfterFunc(time.Until(reconnectAt), func() {
+		// The wait for a permit counts in the latency.
+		s.generator.returnPermits <- struct{}{}
+		defer func() { <-s.generator.returnPermits }()
+		if s.reconnectAt.Load() == &reconnectAt && !s.viewer.Client().Connected() {
+			s.viewer.Client().Disconnect(0)
+		}
 		if s.viewer.Client().WaitConnected(ctx) == nil {
 			s.generator.Recorder.AddSample(reconnectAt, measure.ReconnectLatency, time.Since(reconnectAt))
 		}
 	})
-}
-
-// getDirectory begins each round of dials. The first after a disconnect event waits for a
-// permit, which counts in its latency, and holds it until the login.
-func (s *session) getDirectory(ctx context.Context) (*client.Directory, error) {
-	if s.needsReturnPermit.Swap(false) {
-		s.generator.returnPermits <- struct{}{}
-		go func() {
-			_ = s.viewer.Client().WaitConnected(context.WithoutCancel(ctx)) // It ends with the client.
-			<-s.generator.returnPermits
-		}()
-	}
-	return s.directory(ctx)
 }
 
 func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {

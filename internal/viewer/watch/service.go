@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -8,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -28,10 +30,11 @@ func ParsePublisherKeys(text string) (keys []ed25519.PublicKey, err error) {
 	return keys, nil
 }
 
-// NewClientConfig returns the Directory and Dialer for the gateways behind
+// NewClientConfig returns the Address, Directory and Dialer for the gateways behind
 // gatewayURL. If authorityPEM is empty, the system's certificate authorities apply.
 func NewClientConfig(gatewayURL string, authorityPEM []byte) (client.Config, error) {
-	if parsed, err := url.Parse(gatewayURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+	parsed, err := url.Parse(gatewayURL)
+	if err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 		return client.Config{}, fmt.Errorf("gateway URL %q is not of the form https://HOST", gatewayURL)
 	}
 	tlsConfig := new(tls.Config)
@@ -40,7 +43,12 @@ func NewClientConfig(gatewayURL string, authorityPEM []byte) (client.Config, err
 			return client.Config{}, errors.New("the certificate authority is not a certificate in PEM")
 		}
 	}
-	return client.Config{Directory: client.FetchDirectory(strings.TrimSuffix(gatewayURL, "/"), tlsConfig), Dialer: &client.TLSDialer{TLS: tlsConfig}}, nil
+	config := client.Config{Directory: client.FetchDirectory(strings.TrimSuffix(gatewayURL, "/"), tlsConfig), Dialer: &client.TLSDialer{TLS: tlsConfig}}
+	// A URL with a path is not that of a gateway, and serves only the directory.
+	if parsed.Path == "" || parsed.Path == "/" {
+		config.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
+	}
+	return config, nil
 }
 
 // CreateAccountDirectory returns the directory of an account's local files under

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+// The load of failing dials is bounded. Once its back-off has reached the limit, a dial of
+// at most P packets is followed by a mean delay of P times retryPacketInterval. N clients
+// that cannot connect therefore cause at most N / retryPacketInterval packets, which is less
+// than they would if they were connected. A congested network causes timeouts, and the second
+// timeout of a kind selects the limit. docs/overload.md states the bound.
+const (
+	retryPacketInterval = 8 * time.Second
+	// unacceptedDialPackets is the number of SYNs within tcpHandshakeTimeout.
+	unacceptedDialPackets = 3
+	// acceptedDialPackets counts both directions of the handshakes, a login and the close.
+	acceptedDialPackets = 24
+	// slowFailureTime is the duration from which a failed dial counts as a timeout. An
+	// overloaded gateway closes a waiting connection before the client's own timeout.
+	slowFailureTime = 2 * time.Second
+	// maxImmediateRetries limits the other addresses that are tried without a delay.
+	maxImmediateRetries = 3
+)
+
+var (
+	// reconnectBackoff spreads an audience that lost its gateways.
+	reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
+	// firstTimeoutBackoff follows a single timeout, whose likely cause is one failed host.
+	firstTimeoutBackoff = backoff{initial: 4 * time.Second, limit: 4 * time.Second}
+)
+
+// findRetryLimit returns the ceiling whose mean delay, which is 5/8 of it, covers packetCount.
+func findRetryLimit(packetCount int) time.Duration {
+	return time.Duration(packetCount) * retryPacketInterval * 8 / 5
+}
+
+// dialFailure describes a dial that has failed, or a link that has ended.
+type dialFailure struct {
+	err error
+	// isAccepted is false only if no TCP handshake can have completed.
+	isAccepted, isTimeout bool
+	// hasFetchFailed is set if a fetch of the directory has failed before the dial, at a like cost.
+	hasFetchFailed bool
+	// wasLoggedIn is set for the end of a link, which a whole audience may see at once.
+	wasLoggedIn bool
+}
+
+// dialPacer holds the failures since the last stable link.
+type dialPacer struct {
+	failingSince                                 time.Time
+	failureCount                                 int
+	unacceptedTimeoutCount, acceptedTimeoutCount int
+}
+
+// allowsFallback reports whether a dial may send a SYN to a second host.
+func (p *dialPacer) allowsFallback() bool {
+	return p.unacceptedTimeoutCount+p.acceptedTimeoutCount == 0 && p.failureCount <= maxImmediateRetries
+}
+
+// recordFailure returns the delay before the next dial to one of addressCount addresses.
+func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now time.Time) time.Duration {
+	if p.failureCount++; p.failureCount == 1 {
+		p.failingSince = now
+	}
+	packetCount, timeoutCount := unacceptedDialPackets, &p.unacceptedTimeoutCount
+	if failure.isAccepted {
+		packetCount, timeoutCount = acceptedDialPackets, &p.acceptedTimeoutCount
+	}
+	if failure.hasFetchFailed {
+		packetCount *= 2
+	}
+	limit := findRetryLimit(packetCount)
+	if failure.isTimeout {
+		if *timeoutCount++; *timeoutCount == 1 {
+			return firstTimeoutBackoff.drawDelay(1, 0)
+		}
+		return drawJitteredDelay(limit, 0)
+	}
+	if !failure.wasLoggedIn && p.failureCount <= maxImmediateRetries && p.failureCount < addressCount {
+		return drawJitteredDelay(0, findRetryAfter(failure.err, true))
+	}
+	ceiling := reconnectBackoff.findOutageCeiling(p.failureCount, now.Sub(p.failingSince), limit)
+	return drawJitteredDelay(ceiling, findRetryAfter(failure.err, p.failureCount <= maxImmediateRetries))
+}
+
+// findRetryAfter returns the retry time in err. With mayChangeHost, it ignores that of a
+// gateway that cannot serve, since one address may stand for many hosts.
+func findRetryAfter(err error, mayChangeHost bool) time.Duration {
+	if refusal, ok := errors.AsType[*Error](err); ok && (!mayChangeHost || !isUnavailable(refusal)) {
+		return refusal.RetryAfter()
+	}
+	return 0
+}

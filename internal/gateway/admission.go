@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Admission control lets in the share of new connections that the network and the CPU have to
+// spare, and drops the SYNs of the rest, which costs one packet and no system call. See
+// docs/overload.md and journal/overload.md.
+const (
+	minAdmittedShare = 1.0 / 256
+	// Congestion never lowers the admitted rate below one connection a second for
+	// viewersPerGuaranteedJoin viewers, or minGuaranteedJoinRate. That is several times the
+	// normal rate, so late probes whose cause is elsewhere do not keep viewers out.
+	viewersPerGuaranteedJoin = 500
+	minGuaranteedJoinRate    = 4
+	// minBacklogSourceCount is the number of quiet sources from which waiting handshakes count.
+	// A flood from fewer is confined by the lease pools.
+	minBacklogSourceCount = 64
+	// throttledHandshakeTimeout lets an admitted handshake complete through heavy loss.
+	throttledHandshakeTimeout = 30 * time.Second
+	// A proxy has already accepted the viewer's connection, so refusing it would waste those
+	// packets. It waits instead, for up to maxProxiedDrawCount draws.
+	proxiedDrawInterval = time.Second
+	maxProxiedDrawCount = 25
+)
+
+// loadSample describes one sweepPeriod.
+type loadSample struct {
+	path        pathState
+	viewerCount int
+	// admittedCount connections were let in, handshakeCount began their handshake, and
+	// waitingCount still wait for theirs.
+	admittedCount, handshakeCount, waitingCount int
+}
+
+// shareController computes the admitted share. Its zero value admits everything.
+type shareController struct {
+	droppedShare float64
+	// lastPath is the last verdict other than pathUnknown.
+	lastPath pathState
+}
+
+// findPathFactor returns the change of the share that the path to the viewers allows.
+func (c *shareController) findPathFactor(sample loadSample) float64 {
+	guaranteedRate := max(sample.viewerCount/viewersPerGuaranteedJoin, minGuaranteedJoinRate)
+	factor := 1.0
+	switch {
+	case sample.path == pathClear:
+		factor = 1.25
+	case sample.path == pathCongested && (c.lastPath == pathCongested || c.droppedShare > 0):
+		// A single sample may be congested by chance, and so cannot start the throttling.
+		factor = 0.5
+	}
+	if sample.path != pathUnknown {
+		c.lastPath = sample.path
+	}
+	return max(factor, min(float64(guaranteedRate)/float64(sample.admittedCount+1), 2))
+}
+
+// findCPUFactor returns the change of the share that leaves one period of handshakes waiting.
+// The CPU then never idles, and no connection waits until it is evicted.
+func findCPUFactor(sample loadSample) float64 {
+	if sample.waitingCount == 0 {
+		return math.Inf(1)
+	}
+	targetCount := float64(sample.handshakeCount) + float64(sample.handshakeCount-sample.waitingCount)/4
+	return max(targetCount/float64(sample.admittedCount+1), 0.5)
+}
+
+// update returns the share for the next period.
+func (c *shareController) update(sample loadSample) float64 {
+	factor := c.findPathFactor(sample)
+	if c.droppedShare > 0 || sample.waitingCount > sample.handshakeCount {
+		factor = min(factor, findCPUFactor(sample))
+	}
+	share := min(max((1-c.droppedShare)*factor, minAdmittedShare), 1)
+	c.droppedShare = 1 - share
+	return share
+}
+
+// admissionControl applies the share of a shareController. Its zero value admits everything.
+type admissionControl struct {
+	// Only adjustAdmission uses filterSYNs and controller.
+	filterSYNs func(share float64) error
+	controller shareController
+
+	droppedShareBits              atomic.Uint64
+	admittedCount, handshakeCount atomic.Int64
+}
+
+func (a *admissionControl) getShare() float64 {
+	return 1 - math.Float64frombits(a.droppedShareBits.Load())
+}
+
+func (a *admissionControl) getPercent() int { return int(100 * a.getShare()) }
+
+func (a *admissionControl) getHandshakeTimeout() time.Duration {
+	if a.getShare() < 1 {
+		return throttledHandshakeTimeout
+	}
+	return protocol.LoginTimeout
+}
+
+// setShare admits that share of new connections from now on.
+func (a *admissionControl) setShare(share float64) error {
+	if bits := math.Float64bits(1 - share); a.droppedShareBits.Swap(bits) == bits {
+		return nil
+	}
+	return a.filterSYNs(share)
+}
+
+// adjustAdmission is called once in sweepPeriod.
+func (l *limitListener) adjustAdmission(h *hub) error {
+	a := &l.admission
+	sample := loadSample{
+		admittedCount: int(a.admittedCount.Swap(0)), handshakeCount: int(a.handshakeCount.Swap(0)),
+		waitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
+	}
+	sample.path, sample.viewerCount = h.probeLatency(a.getShare() < 1)
+	return a.setShare(a.controller.update(sample))
+}
+
+// admitProxied applies the share to a viewer behind a proxy, whose SYN is never dropped.
+func (l *limitListener) admitProxied(c *acceptedConn, remainingDrawCount int) {
+	switch {
+	case rand.Float64() < l.admission.getShare():
+		l.queueHandshake(c)
+	case remainingDrawCount > 1:
+		time.AfterFunc(proxiedDrawInterval, func() { l.admitProxied(c, remainingDrawCount-1) })
+	default:
+		l.metrics.refusedConnections.Inc()
+		c.Conn.Close()
+		l.releaseSlot()
+	}
+}

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// connectAudience logs connectionCount connections in for each of accountCount accounts.
+func (f *hubFixture) connectAudience(prefix string, accountCount, connectionCount int) (viewers []*fakeViewer) {
+	for index := range accountCount * connectionCount {
+		v := f.connect()
+		v.send(newHello(fmt.Sprint(prefix, index%accountCount)))
+		v.expect(&protocol.Welcome{})
+		viewers = append(viewers, v)
+	}
+	return viewers
+}
+
+// runProbes has the responsive viewers answer each probe after replyDelay, during a flash crowd.
+// It returns the lowest and the last admitted share.
+func (f *hubFixture) runProbes(controller *shareController, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
+	minShare, share = 1, 1-controller.droppedShare
+	for range duration / sweepPeriod {
+		sample := loadSample{admittedCount: int(5000 * share)}
+		sample.path, sample.viewerCount = f.probeLatency(share < 1)
+		share = controller.update(sample)
+		minShare = min(minShare, share)
+		time.Sleep(replyDelay)
+		f.update(func() {
+			for _, v := range responsive {
+				f.receiveProbeReply(v.viewer)
+			}
+		})
+		time.Sleep(sweepPeriod - replyDelay)
+	}
+	return minShare, share
+}
+
+func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(shareController)
+		minShare, _ := f.runProbes(controller, time.Minute, lateProbeDelay, viewers)
+		testutil.RequireEqual(t, "share without congestion", minShare, 1)
+		if _, share := f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers); share > 0.02 {
+			t.Errorf("the share is %v after 20 s of congestion, expected at most 0.02", share)
+		}
+		_, share := f.runProbes(controller, time.Minute, 0, viewers)
+		testutil.RequireEqual(t, "share after the congestion", share, 1)
+	})
+}
+
+func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		// These 3% of the accounts hold every connection that they may, and answer no probe.
+		f.connectAudience("silent", 30, f.settings.MaxAccountConnections)
+		minShare, _ := f.runProbes(new(shareController), time.Hour, 0, f.connectAudience("viewer", 970, 1))
+		testutil.RequireEqual(t, "lowest share", minShare, 1)
+	})
+}
+
+func TestLastingLatenessBecomesNormal(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers, controller := f.connectAudience("distant", 200, 1), new(shareController)
+		_, share := f.runProbes(controller, 2*time.Hour, 2*lateProbeDelay, viewers)
+		testutil.RequireEqual(t, "share", share, 1)
+	})
+}
+
+func TestCongestionNeverThrottlesTheNormalJoinRate(t *testing.T) {
+	var controller shareController
+	for range 100 {
+		// A session of 40 minutes gives 7.5 joins a second.
+		testutil.RequireEqual(t, "share", controller.update(loadSample{path: pathCongested, viewerCount: 18_000, admittedCount: 8}), 1)
+	}
+}
+
+func TestAdmittedRateFollowsTheCPU(t *testing.T) {
+	const capacity, periodCount = 1000, 60
+	for _, offeredCount := range []int{capacity, 3 * capacity, 30 * capacity} {
+		var controller shareController
+		share, waitingCount, handshakeSum := 1.0, 0, 0
+		for range periodCount {
+			sample := loadSample{path: pathClear, admittedCount: int(share * float64(offeredCount))}
+			sample.handshakeCount = min(waitingCount+sample.admittedCount, capacity)
+			waitingCount = min(waitingCount+sample.admittedCount-sample.handshakeCount, capacity*int(maxLeaseWait/sweepPeriod))
+			sample.waitingCount, handshakeSum = waitingCount, handshakeSum+sample.handshakeCount
+			share = controller.update(sample)
+		}
+		if handshakeSum < capacity*periodCount*95/100 || waitingCount > 2*capacity || (share == 1) != (offeredCount == capacity) {
+			t.Errorf("with %d offered, %d handshakes ran, %d wait and the share is %v", offeredCount, handshakeSum, waitingCount, share)
+		}
+	}
+}
+
+func TestBacklogOfFewSourcesDoesNotCount(t *testing.T) {
+	for sourceCount, expectedCount := range map[int]int{minBacklogSourceCount - 1: 0, minBacklogSourceCount: 1000} {
+		var pool leasePool
+		for index := range 1000 {
+			pool.waiting = append(pool.waiting, &acceptedConn{source: netip.AddrFrom4([4]byte{192, 0, 2, byte(index % sourceCount)})})
+		}
+		testutil.RequireEqual(t, "waiter count", pool.countWaiters(minBacklogSourceCount), expectedCount)
+	}
+}
+
+func TestCongestedGatewayKeepsSilentViewers(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		viewers := f.connectAudience("viewer", 2*minProbedViewerCount, 1)
+		advanceSilence := func(duration time.Duration) {
+			for range duration / sweepPeriod {
+				f.probeLatency(false)
+				f.advanceClock(sweepPeriod)
+			}
+		}
+		advanceSilence(4 * time.Minute)
+		viewers[0].send(&protocol.Pong{})
+		advanceSilence(4 * time.Minute)
+		viewers[1].expectClosed(false)
+
+		f.readOccupancy = func() float64 { return 0.95 }
+		advanceSilence(sweepsPerCycle * sweepPeriod)
+		viewers[0].expectClosed(false)
+		viewers[1].expectClosed(true)
+	})
+}
+
+func TestGatewayOfSeveralNamesTheOthers(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		f.metadata.Directory.Gateways = []string{"a:1", "b:1", "c:1", "d:1", "e:1"}
+		v, directory := f.connectAudience("viewer", 1, 1)[0], new(protocol.Directory)
+		v.expect(directory)
+		testutil.RequireEqual(t, "address count", len(directory.Gateways), maxSentAddresses)
+
+		f.readOccupancy = func() float64 { return 0.99 }
+		v = f.connect()
+		v.send(newHello("late"))
+		v.expectRefusal(protocol.CodeGatewayFull)
+	})
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A gateway detects congestion by WebSocket pings to random viewers. Unlike TCP's statistics,
+// they cover the whole path, through any proxy and through the gateway's own event loop. A
+// browser answers them without running the page. Every account is equally likely to be
+// probed, so a set of viewers has only the weight of its share of the audience.
+const (
+	// lateProbeDelay exceeds a long round trip plus the longest tick of the event loop.
+	lateProbeDelay = 350 * time.Millisecond
+	// minProbedViewerCount is the audience below which a few viewers would be a large share.
+	minProbedViewerCount = 64
+	// minSampleSize is the number of probes that a verdict needs.
+	minSampleSize = 16
+	// In a second with a reason to measure, one viewer in viewersPerProbe is probed, within
+	// these limits. That adds about 5% to their packets. Any other second has one probe.
+	viewersPerProbe              = 200
+	minProbeCount, maxProbeCount = minSampleSize / 2, 2 * minSampleSize
+	// congestedLateShare and clearLateShare are excesses over the normal share of late probes.
+	congestedLateShare, clearLateShare = 0.3, 0.1
+	// The normal share is a moving average of about normalSampleSize probes. Those of a congested
+	// sample count congestedWeight times as much, so that a lasting change is normal in the end.
+	normalSampleSize, congestedWeight = 500, 0.02
+	// congestionMemory is the longest delay between two retransmissions of a viewer's TCP.
+	congestionMemory = 2 * time.Minute
+)
+
+// pathState is the verdict on a sample of probes.
+type pathState uint8
+
+const (
+	// pathUnknown means that the sample is not complete.
+	pathUnknown pathState = iota
+	pathClear
+	pathLoaded
+	pathCongested
+)
+
+// latencyProber is the state of the probes. The hub's mutex guards it.
+type latencyProber struct {
+	// round holds the viewers that were probed at sentAt and have not answered.
+	round  map[*viewer]struct{}
+	sentAt time.Duration
+	// probeCount and timelyCount describe the sample so far.
+	probeCount, timelyCount int
+	normalLateShare         float64
+	// isAlert is true from a late probe until the next verdict of pathClear.
+	isAlert        bool
+	congestedUntil time.Duration
+}
+
+// probeLatency ends the last round of probes and starts the next. It is called once in
+// sweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
+func (h *hub) probeLatency(isThrottling bool) (state pathState, viewerCount int) {
+	h.update(func() {
+		p := &h.prober
+		if viewerCount = h.viewers.countViewers(); viewerCount < minProbedViewerCount {
+			state, *p = pathClear, latencyProber{normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
+			return
+		}
+		state = p.evaluateSample(h.now)
+		probeCount := 1
+		if p.isAlert || isThrottling {
+			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
+		}
+		h.sendProbes(probeCount)
+	})
+	return state, viewerCount
+}
+
+func (p *latencyProber) evaluateSample(now time.Duration) pathState {
+	if p.isAlert = p.isAlert || p.timelyCount < p.probeCount; p.probeCount < minSampleSize {
+		return pathUnknown
+	}
+	excess := 1 - float64(p.timelyCount)/float64(p.probeCount) - p.normalLateShare
+	state, weight := pathLoaded, float64(p.probeCount)/normalSampleSize
+	switch {
+	case excess >= congestedLateShare:
+		state, weight, p.congestedUntil = pathCongested, weight*congestedWeight, now+congestionMemory
+	case excess < clearLateShare:
+		state, p.isAlert = pathClear, false
+	}
+	p.normalLateShare += excess * weight
+	p.probeCount, p.timelyCount = 0, 0
+	return state
+}
+
+func (h *hub) sendProbes(probeCount int) {
+	const maxDrawsPerProbe = 64
+	p := &h.prober
+	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), h.now
+	for drawCount := probeCount * maxDrawsPerProbe; probeCount > 0 && drawCount > 0; drawCount-- {
+		v := h.viewers.slots[rand.N(len(h.viewers.slots))]
+		if v == nil || v.account == nil || rand.N(v.account.connectionCount) != 0 {
+			continue
+		}
+		if _, isInRound := p.round[v]; isInRound {
+			continue
+		}
+		probeCount--
+		// A viewer that has not answered an earlier probe is late again, at no cost.
+		if p.probeCount++; !v.probed {
+			if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
+				h.removeViewer(v, causeWriteFailed)
+			}
+		}
+	}
+}
+
+func (h *hub) receiveProbeReply(v *viewer) {
+	p := &h.prober
+	if _, isInRound := p.round[v]; isInRound && h.now-p.sentAt <= lateProbeDelay {
+		p.timelyCount++
+	}
+	v.probed = false
+	delete(p.round, v)
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+)
+
+// isSYNAccepted sends one SYN, since the timeout precedes the first retransmission.
+func isSYNAccepted(listener net.Listener) bool {
+	socket, err := net.DialTimeout("tcp", listener.Addr().String(), 900*time.Millisecond)
+	if err == nil {
+		socket.Close()
+	}
+	return err == nil
+}
+
+func listenOnHost(t *testing.T, host string) *net.TCPListener {
+	t.Helper()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(host)})
+	if err != nil && strings.Contains(host, ":") {
+		t.Skipf("the host has no IPv6: %v", err)
+	}
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func TestSYNFilterExemptsTrustedProxies(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		host, prefix string
+		isAccepted   bool
+	}{
+		{"127.0.0.1", "127.0.0.0/8", true}, {"127.0.0.1", "127.0.0.2/31", false}, {"127.0.0.1", "::/0", false},
+		{"::1", "::1/128", true}, {"::1", "::2/127", false}, {"::1", "0.0.0.0/0", false},
+	} {
+		t.Run(testCase.host+" in "+testCase.prefix, func(t *testing.T) {
+			t.Parallel()
+			listener := listenOnHost(t, testCase.host)
+			exempt := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("fc00::/7"), netip.MustParsePrefix(testCase.prefix)}
+			testutil.RequireNoError(t, filterSYNs(listener, 0, exempt))
+			testutil.RequireEqual(t, "accepted", isSYNAccepted(listener), testCase.isAccepted)
+		})
+	}
+}
+
+func TestSYNFilterPassesItsShareAndAllOtherPackets(t *testing.T) {
+	t.Parallel()
+	listener := listenOnHost(t, "127.0.0.1")
+	testutil.RequireNoError(t, filterSYNs(listener, 0.25, nil))
+	var acceptedCount atomic.Int32
+	var dials sync.WaitGroup
+	for range 400 {
+		dials.Go(func() {
+			if isSYNAccepted(listener) {
+				acceptedCount.Add(1)
+			}
+		})
+	}
+	if dials.Wait(); acceptedCount.Load() < 50 || acceptedCount.Load() > 200 {
+		t.Fatalf("%d of 400 SYNs were accepted, expected about 100", acceptedCount.Load())
+	}
+	for range acceptedCount.Load() {
+		socket := testutil.Must(listener.Accept())
+		// A dropped FIN would not yet have been retransmitted often enough to reach every socket.
+		testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(time.Second)))
+		_, err := socket.Read(make([]byte, 1))
+		testutil.RequireEqual(t, "result of the read", err, io.EOF)
+		socket.Close()
+	}
+	testutil.RequireNoError(t, filterSYNs(listener, 1, nil))
+	for range 20 {
+		testutil.RequireEqual(t, "accepted without the filter", isSYNAccepted(listener), true)
+	}
+}
+
+func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
+	t.Parallel()
+	listener, served := listenOnHost(t, "127.0.0.1"), make(chan *acceptedConn, 1)
+	limited := newLimitListener(listener, 100, newMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
+	limited.trustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	limited.admission.filterSYNs = func(float64) error { return nil }
+	testutil.RequireNoError(t, limited.admission.setShare(0))
+	sendRequest := func(header string) {
+		socket := testutil.Must(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { socket.Close() })
+		testutil.Must(io.WriteString(socket, header+"HEAD /v1/directory HTTP/1.1\r\n\r\n"))
+		accepted := testutil.Must(listener.Accept())
+		waitForClientHello(accepted, true)
+		limited.admitConnection(accepted)
+	}
+	localHeader := testutil.Must((&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).Format())
+	for _, header := range []string{"", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
+		sendRequest(header)
+		testutil.RequireEqual(t, "admitted health checks", limited.admission.admittedCount.Swap(0), 1)
+		(<-served).Close()
+	}
+	sendRequest("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")
+	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
+	testutil.RequireNoError(t, limited.admission.setShare(1))
+	(<-served).Close()
+}
