@@ -157,7 +157,9 @@ func (n *connection) serveLinks() dialFailure {
 	}
 }
 
-func (n *connection) resetBackoff() { n.dialPacer, n.replacer.notBefore = dialPacer{}, time.Time{} }
+func (n *connection) resetBackoff() {
+	n.dialPacer, n.replacer.pacer, n.replacer.notBefore = dialPacer{}, dialPacer{}, time.Time{}
+}
 
 // sleep releases mutex for duration, or until isInterrupted holds or the client stops.
 func (n *connection) sleep(duration time.Duration, isInterrupted func() bool) {

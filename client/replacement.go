@@ -39,7 +39,8 @@ type replacer struct {
 	cancel context.CancelFunc
 	// link is nil, except from the success of that dial until maintainLink installs it.
 	link *link
-	// notBefore is cleared by a timely reply on a stable link.
+	// pacer and notBefore are cleared by a timely reply on a stable link.
+	pacer     dialPacer
 	notBefore time.Time
 }
 
@@ -171,7 +172,7 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 	}
 	failure := attempt.describeFailure(err, time.Now())
 	failure.isTimeout = failure.isTimeout || ctx.Err() != nil
-	delay := n.dialPacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
+	delay := n.replacer.pacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
 	if failure.isTimeout {
 		return max(delay, minDelay)
 	}

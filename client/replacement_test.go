@@ -147,7 +147,7 @@ func TestCongestedLinkIsKept(t *testing.T) {
 		maxDialCount          int
 	}{
 		{time.Hour, 20 * time.Second, 2},
-		{time.Hour, 5 * time.Minute, 6},
+		{time.Hour, 5 * time.Minute, 7},
 		// The new link is as slow as the old one.
 		{0, requestFailoverDelay + time.Second, 2},
 	} {

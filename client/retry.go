@@ -2,14 +2,15 @@ package client
 
 import (
 	"errors"
+	"math"
 	"time"
 )
 
 // The load of failing dials is bounded. Once its back-off has reached the limit, a dial of
 // at most P packets is followed by a mean delay of P times retryPacketInterval. N clients
 // that cannot connect therefore cause at most N / retryPacketInterval packets, which is less
-// than they would if they were connected. A congested network causes timeouts, and the second
-// timeout of a kind selects the limit. docs/overload.md states the bound.
+// than they would if they were connected. A congested network causes timeouts, which reach
+// the limit in three steps. docs/overload.md states the bound.
 const (
 	retryPacketInterval = 8 * time.Second
 	// unacceptedDialPackets is the number of SYNs within tcpHandshakeTimeout.
@@ -26,8 +27,8 @@ const (
 var (
 	// reconnectBackoff spreads an audience that lost its gateways.
 	reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
-	// firstTimeoutBackoff follows a single timeout, whose likely cause is one failed host.
-	firstTimeoutBackoff = backoff{initial: 4 * time.Second, limit: 4 * time.Second}
+	// timeoutCeilings follow consecutive timeouts. The likely cause of a single one is one failed host.
+	timeoutCeilings = [...]time.Duration{4 * time.Second, 40 * time.Second, math.MaxInt64}
 )
 
 // findRetryLimit returns the ceiling whose mean delay, which is 5/8 of it, covers packetCount.
@@ -72,10 +73,8 @@ func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now tim
 	}
 	limit := findRetryLimit(packetCount)
 	if failure.isTimeout {
-		if *timeoutCount++; *timeoutCount == 1 {
-			return firstTimeoutBackoff.drawDelay(1, 0)
-		}
-		return drawJitteredDelay(limit, 0)
+		*timeoutCount++
+		return drawJitteredDelay(min(timeoutCeilings[min(*timeoutCount, len(timeoutCeilings))-1], limit), 0)
 	}
 	if !failure.wasLoggedIn && p.failureCount <= maxImmediateRetries && p.failureCount < addressCount {
 		return drawJitteredDelay(0, findRetryAfter(failure.err, true))

@@ -29,7 +29,7 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 		"stalled handshake": {func(context.Context) (net.Conn, int) {
 			socket, _ := net.Pipe()
 			return socket, acceptedDialPackets
-		}, 35 * time.Second},
+		}, 2 * time.Minute},
 		"refused SYN": {func(context.Context) (net.Conn, int) { return nil, 2 }, 3 * time.Minute},
 		"closed handshake": {func(context.Context) (net.Conn, int) {
 			socket, host := net.Pipe()

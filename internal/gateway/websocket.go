@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/gobwas/ws"
 
@@ -160,9 +161,12 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 }
 
 // writeMessage writes header and payload together, so that they share one TLS
-// record and one system call. The payload is shorter than 64 KiB.
+// record and one system call. It fails for a payload of 64 KiB or more.
 func (w *webSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 	const length16 = 126
+	if len(payload) > math.MaxUint16 {
+		return false
+	}
 	output := append(append(w.scratch.output[:0], w.response...), finalBit|byte(operation), byte(min(len(payload), length16)))
 	if len(payload) >= length16 {
 		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Runs the overload scenarios of docs/overload.md, each in network namespaces of its own.
+# It needs Linux, root, iproute2, nftables and haproxy.
+#
+# Usage: scripts/test-overload.sh [OPTIONS OF go test]
+#   -run PATTERN        selects scenarios; TestShortCongestion is the one that CI runs
+#   -chunkpay FILE      tests that executable instead of the working tree
+#   -output DIRECTORY   receives a CSV timeline of each run
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+go build -o "$build_directory/chunkpay" ./cmd/chunkpay
+# The runs mostly wait. Their priority keeps other work on the host out of the latencies.
+go test -exec "nice -n -15" ./test/overload -v -count=1 -timeout 2h -chunkpay "$build_directory/chunkpay" "$@"

@@ -1,0 +1,168 @@
+//go:build linux
+
+package overload
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/report"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+var (
+	executable      = flag.String("chunkpay", "", "executable to test; without it, the tests are skipped")
+	outputDirectory = flag.String("output", "", "directory that receives a CSV file with the timeline of each run")
+	runCount        = flag.Int("runs", 3, "runs of each scenario without a proxy")
+)
+
+const (
+	viewerCount = 8000
+	// setUpTime is the time from the start of bench to second 0.
+	setUpTime = 30 * time.Second
+	// haproxyDefaults holds the timeouts of Debian's haproxy.cfg.
+	haproxyDefaults = "global\n nbthread 2\ndefaults\n timeout connect 5000\n timeout client 50000\n timeout server 50000\n"
+)
+
+// fixture is three brokers, a gateway pool and one run of bench.
+type fixture struct {
+	*network
+	directory     string
+	isBehindProxy bool
+	brokers       []*exec.Cmd
+	gatewayHosts  []*exec.Cmd
+	bench         *exec.Cmd
+	startTime     time.Time
+	secondCount   int
+	// queueHistory holds the counts of the router's queue at the start of each second so far.
+	queueHistory []queueCounts
+}
+
+// runVariants runs test several times without a proxy and once behind HAProxy, all in parallel.
+func runVariants(t *testing.T, test func(*testing.T, *fixture)) {
+	for index := range *runCount + 1 {
+		name, isBehindProxy := fmt.Sprint("direct-", index+1), index == *runCount
+		if isBehindProxy {
+			name = "haproxy"
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startService(t, isBehindProxy))
+		})
+	}
+}
+
+func startService(t *testing.T, isBehindProxy bool) *fixture {
+	if *executable == "" {
+		t.Skip("run scripts/test-overload.sh as root")
+	}
+	f := &fixture{network: createNetwork(t), directory: t.TempDir(), isBehindProxy: isBehindProxy}
+	f.runCommand("%s init --dir %s --brokers %[3]s,%[3]s,%[3]s --pool %[3]s:%[4]d --origin %[3]s:7080", *executable, f.getClusterDirectory(), serviceHost, publicPort)
+	for id := 1; id <= 3; id++ {
+		f.brokers = append(f.brokers, f.startChunkpay(f.service, "broker --id %d", id))
+	}
+	f.startGateways()
+	testutil.WaitUntil(t, time.Minute, "both gateway processes listen", func() bool {
+		log, _ := os.ReadFile(filepath.Join(f.directory, "gateway.log")) // An error leaves it empty.
+		return strings.Count(string(log), "gateway is listening") == 2
+	})
+	if isBehindProxy {
+		path := filepath.Join(f.directory, "haproxy.cfg")
+		recipe := strings.NewReplacer("edge1:443", "127.0.0.1:7210", "edge2:443", "127.0.0.1:7220").
+			Replace(string(testutil.Must(os.ReadFile("../../deploy/haproxy.cfg"))))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(haproxyDefaults+recipe), 0o600))
+		// Each viewer takes two of a process's open files. The processes share the port.
+		for range 4 {
+			f.startProcess(f.service, "haproxy", "haproxy -f "+path)
+		}
+	}
+	return f
+}
+
+func (f *fixture) getClusterDirectory() string { return filepath.Join(f.directory, "cluster") }
+
+// startGateways starts two processes: as two hosts behind the proxy, and otherwise as one.
+func (f *fixture) startGateways() {
+	hostFlags := []string{"--processes 2"}
+	if f.isBehindProxy {
+		hostFlags = []string{"--processes 1 --listen 127.0.0.1:7210", "--processes 1 --listen 127.0.0.1:7220 --admin-listen :7221"}
+	}
+	f.gatewayHosts = nil
+	for _, flags := range hostFlags {
+		f.gatewayHosts = append(f.gatewayHosts, f.startChunkpay(f.service, "gateway --shared-directory %s", flags))
+	}
+}
+
+func (f *fixture) startChunkpay(namespace, format string, arguments ...any) *exec.Cmd {
+	line := fmt.Sprintf(format, arguments...)
+	return f.startProcess(namespace, strings.Fields(line)[0], fmt.Sprintf("%s %s --dir %s", *executable, line, f.getClusterDirectory()))
+}
+
+// startProcess starts a process group that ends with the test.
+func (f *fixture) startProcess(namespace, logName, line string) *exec.Cmd {
+	log := testutil.Must(os.OpenFile(filepath.Join(f.directory, logName+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
+	defer log.Close()
+	command := exec.Command("ip", strings.Fields("netns exec "+namespace+" "+line)...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	testutil.RequireNoError(f.t, command.Start())
+	f.t.Cleanup(func() { killGroup(command) })
+	return command
+}
+
+func killGroup(command *exec.Cmd) {
+	if command.ProcessState == nil {
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It may have exited.
+		_ = command.Wait()
+	}
+}
+
+// startBench plays the audience of finale.json, with events instead of its own.
+func (f *fixture) startBench(initialCount, secondCount int, events ...workload.Event) {
+	audience := testutil.Must(workload.Load("finale.json"))
+	audience.Catalog.TitleCount = audience.Catalog.TitleCount * initialCount / audience.Viewers.InitialCount
+	audience.Viewers.InitialCount, audience.Duration, audience.Events = initialCount, workload.Seconds(secondCount), append([]workload.Event{}, events...)
+	path := filepath.Join(f.directory, "workload.json")
+	testutil.RequireNoError(f.t, os.WriteFile(path, testutil.Must(json.Marshal(audience)), 0o600))
+	f.startTime, f.secondCount = time.Now().Add(setUpTime).Truncate(time.Second), secondCount
+	f.bench = f.startChunkpay(f.viewers, "bench %s --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2 --start-at %d --report %s/report.json",
+		path, f.startTime.Unix(), f.directory)
+}
+
+// waitForSecond returns at the start of that second of the run.
+func (f *fixture) waitForSecond(second int) {
+	for len(f.queueHistory) <= second {
+		time.Sleep(time.Until(f.startTime.Add(time.Duration(len(f.queueHistory)) * time.Second)))
+		f.queueHistory = append(f.queueHistory, f.readQueueCounts(f.router))
+	}
+}
+
+// finishBench waits for the end of the run, and requires that nothing is lost or pending.
+func (f *fixture) finishBench() *timeline {
+	f.t.Helper()
+	f.waitForSecond(f.secondCount)
+	// bench ends all sessions at once, which is no part of a scenario.
+	f.setPacketBudget(unlimitedRate, time.Second)
+	exitErr := f.bench.Wait()
+	result, err := report.ReadFile(filepath.Join(f.directory, "report.json"))
+	if cmp.Or(err, exitErr) != nil {
+		f.t.Errorf("bench: %v\n%s", cmp.Or(err, exitErr), testutil.Must(os.ReadFile(filepath.Join(f.directory, "bench.log"))))
+	}
+	testutil.RequireNoError(f.t, err)
+	line := &timeline{f.t, result, f.queueHistory}
+	line.checkSettlement()
+	if *outputDirectory != "" {
+		path := filepath.Join(*outputDirectory, strings.ReplaceAll(f.t.Name(), "/", "_")+".csv")
+		testutil.RequireNoError(f.t, os.WriteFile(path, line.formatCSV(), 0o600))
+	}
+	return line
+}
