@@ -123,6 +123,12 @@ func TestWebSocketFramesWithoutARequestAreLimited(t *testing.T) {
 	}
 }
 
+func TestWebSocketRefusesAPayloadBeyondItsLengthField(t *testing.T) {
+	if new(webSocket).writeMessage(ws.OpBinary, make([]byte, 1<<16)) {
+		t.Error("writeMessage accepted 65,536 bytes")
+	}
+}
+
 func FuzzWebSocket(f *testing.F) {
 	f.Add(encodeClientFrame(ws.OpBinary, true, buildFrame(&protocol.GetBalance{}, &protocol.FindPeers{})), uint8(3))
 	f.Add(slices.Concat(encodeClientFrame(ws.OpBinary, false, []byte{1}), encodeClientFrame(ws.OpPing, true, nil)), uint8(0))
