@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/proxy"
 
 	"github.com/novellastream/chunkpay/internal/base/reload"
+	"github.com/novellastream/chunkpay/internal/base/resolve"
 	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/rpc/coalesce"
@@ -57,7 +58,7 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{Identity: identity, tls: settings, dialer: &net.Dialer{}}
+	network := &Network{Identity: identity, tls: settings, dialer: new(resolve.Dialer)}
 	if address := os.Getenv(ProxyVariable); address != "" {
 		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
 		if err != nil {
