@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -29,6 +30,9 @@ const (
 	drainTimeout = ledgerRetryTimeout + router.DefaultTimeout
 	// maxConcurrentRequests limits the memory of request bodies. Further requests wait.
 	maxConcurrentRequests = 16
+	// The server keeps at most maxConnectionCount connections, and one for every
+	// descriptorsPerConnection of the open-file limit, which the ledger's files share.
+	maxConnectionCount, descriptorsPerConnection = 2048, 4
 )
 
 // Backend performs the operations that concern the cluster as a whole.
@@ -160,7 +164,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 		Handler: s.mux, TLSConfig: tlsConfig, ReadTimeout: readTimeout,
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
-	drainer := httpserver.NewDrainer(server)
+	drainer, connectionLimit := httpserver.NewDrainer(server), maxConnectionCount
+	if fileLimit, err := filelimit.Read(); err == nil {
+		connectionLimit = min(connectionLimit, fileLimit/descriptorsPerConnection)
+	}
+	httpserver.LimitConnections(server, connectionLimit)
 	go func() {
 		if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
 			s.options.Logger.Error("admin server stopped", "error", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
@@ -92,7 +93,7 @@ func (x *Index) open() (err error) {
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Levels[0].FilterPolicy = filterPolicy
 	x.database, err = pebble.Open(x.directory, options)
-	x.isDamaged.Store(err != nil)
+	x.isDamaged.Store(err != nil && !filelimit.IsExhausted(err))
 	return err
 }
 
