@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
           runbook: docs/monitoring.md#historyincomplete
+      - alert: CertificateExpiring
+        expr: max by (file) (chunkpay_certificate_renewal_due) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate is about to expire.
+          runbook: docs/monitoring.md#certificateexpiring
       - alert: NoGateway
         expr: absent(chunkpay_gateway_viewers)
         for: 1m

@@ -163,3 +163,15 @@ tests:
             exp_annotations:
               summary: No gateway is serving.
               runbook: docs/monitoring.md#nogateway
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_certificate_renewal_due{file="public.crt"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CertificateExpiring}
+      - eval_time: 25m
+        alertname: CertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, file: public.crt}
+            exp_annotations:
+              summary: A certificate is about to expire.
+              runbook: docs/monitoring.md#certificateexpiring

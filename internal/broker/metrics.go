@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/novellastream/chunkpay/internal/config/keystore"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -72,6 +74,7 @@ func (b *broker) newRegistry() *prometheus.Registry {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
 		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, m.clockOffset, stateCollector{b}, b.newHistoryGauge(),
 	)
+	mtls.RegisterRenewalGauges(registry, b.cluster.KeyFiles(), keystore.AuthorityName, b.network.Identity.String())
 	return registry
 }
 

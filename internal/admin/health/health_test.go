@@ -1,6 +1,7 @@
 package health
 
 import (
+	"crypto/x509"
 	"strings"
 	"testing"
 	"time"
@@ -51,8 +52,11 @@ func TestJudgementOfAServingCluster(t *testing.T) {
 		"warning: 40 requests a second":                     func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.overloadsPerSecond = 40 },
 		"warning: Players stall for 2.0%":                   func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.RebufferShare = new(0.02) },
 		"critical: Payments have stopped on 1 of 2 shards.": func(_ *Report, o *observation, _ *auditOutcome) { o.status.Shards[1].Serving = false },
-		"warning: The certificate of edge1 expires": func(r *Report, o *observation, _ *auditOutcome) {
-			o.gateways[0].certificateExpiry = r.Time.Add(time.Hour)
+		"warning: A certificate of edge1 is about to expire": func(r *Report, o *observation, _ *auditOutcome) {
+			o.gateways[0].certificates = []*x509.Certificate{{NotBefore: r.Time.AddDate(0, 0, -80), NotAfter: r.Time.AddDate(0, 0, 10)}}
+		},
+		"ok: Everything": func(r *Report, o *observation, _ *auditOutcome) {
+			o.pool = &probe{certificates: []*x509.Certificate{{NotBefore: r.Time.AddDate(0, 0, -65), NotAfter: r.Time.AddDate(0, 0, 25)}}}
 		},
 		"warning: Above 90% of the connection limit": func(_ *Report, o *observation, _ *auditOutcome) {
 			o.gateways[0].metrics["edge1"].values[series{name: "chunkpay_gateway_connections"}] = 95

@@ -3,7 +3,6 @@ package health
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -16,9 +15,8 @@ const (
 	maxRebufferShare      = 0.01
 	maxConnectionShare    = 0.9
 
-	certificateRenewalTime = 30 * 24 * time.Hour
-	maxListedNames         = 4
-	viewersMetric          = "chunkpay_gateway_viewers"
+	maxListedNames = 4
+	viewersMetric  = "chunkpay_gateway_viewers"
 )
 
 // failures collects the nodes that have the same problem.
@@ -52,13 +50,7 @@ func (r *Report) judgeCluster(o *observation, audit *auditOutcome) {
 	r.judgeBackup(o.backup)
 	r.judgeAudit(audit)
 	r.judgeRates()
-	var expiring failures
-	for _, node := range o.listProbes() {
-		if !node.certificateExpiry.IsZero() && node.certificateExpiry.Sub(r.Time) < certificateRenewalTime && node != o.origin && node != o.pool {
-			expiring.add(node.name, "valid until "+node.certificateExpiry.Format(time.DateOnly))
-		}
-	}
-	expiring.report(r, Warning, "The certificate of %s expires within 30 days.", "Run `chunkpay renew-certificate`, and then `bundle` and `join` for each host.")
+	r.checkCertificates(o)
 }
 
 func (r *Report) judgeGateways(o *observation) {

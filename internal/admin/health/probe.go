@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,8 @@ type probe struct {
 	// err is set if the node has not answered, and readinessErr if it is not ready.
 	err, readinessErr error
 	metrics           scrape
-	// certificateExpiry is zero without TLS.
-	certificateExpiry time.Time
+	// certificates is the verified chain, which is empty without TLS.
+	certificates []*x509.Certificate
 }
 
 // prober makes the requests of one probe, on one connection.
@@ -68,7 +69,7 @@ func (p prober) fetch(method, url string) (status int, body string, err error) {
 	}
 	defer response.Body.Close()
 	if response.TLS != nil {
-		p.certificateExpiry = response.TLS.PeerCertificates[0].NotAfter
+		p.certificates = response.TLS.VerifiedChains[0]
 	}
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize))
 	return response.StatusCode, string(data), err

@@ -24,9 +24,9 @@ import (
 const (
 	fetchTimeout    = 20 * time.Second
 	refreshInterval = time.Minute
-	// minFetchInterval limits the load that retries and unknown key IDs put on the issuer.
+	// minFetchInterval limits the load that retries and tokens of unknown keys put on the issuer.
 	minFetchInterval = 2 * time.Second
-	// maxFetchWait is how long a token with an unknown key ID waits for the next fetch.
+	// maxFetchWait is how long a token of an unknown key waits for the next fetch.
 	maxFetchWait  = 3 * time.Second
 	maxKeySetSize = 1 << 20
 )
@@ -37,6 +37,8 @@ var errKeysUnavailable = errors.New("the key set is unavailable")
 // KeySet is a JSON Web Key Set that follows the changes of its source.
 type KeySet interface {
 	findKey(token *jwt.Token) (any, error)
+	// waitForRefresh returns once the keys are at least as recent as the call, or with errKeysUnavailable.
+	waitForRefresh() error
 	// CheckLoaded returns an error until the set has keys.
 	CheckLoaded() error
 }
@@ -102,6 +104,9 @@ func LoadKeySet(path string) (KeySet, error) {
 }
 
 func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get().Keyfunc(token) }
+
+// waitForRefresh does not wait, since reload.Value follows the file within a second.
+func (s fileKeySet) waitForRefresh() error { return nil }
 
 func (s fileKeySet) CheckLoaded() error { return nil }
 
@@ -194,28 +199,28 @@ func (s *remoteKeySet) readState() (keys keyfunc.Keyfunc, nextFetchDone <-chan s
 	return s.keys, s.nextFetchDone, s.fetchErr
 }
 
-// findKey calls a key ID unknown only after a fetch that started later than the call,
-// so a token of a newly rotated key is never reported as invalid.
 func (s *remoteKeySet) findKey(token *jwt.Token) (any, error) {
-	keys, nextFetchDone, _ := s.readState()
+	keys, _, _ := s.readState()
 	if keys == nil {
 		return nil, errKeysUnavailable
 	}
-	if key, err := keys.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
-		return key, err
-	}
+	return keys.Keyfunc(token)
+}
+
+func (s *remoteKeySet) waitForRefresh() error {
+	_, nextFetchDone, _ := s.readState()
 	select {
 	case s.fetchRequests <- struct{}{}:
 	default:
 	}
 	select {
 	case <-nextFetchDone:
-		if keys, _, fetchErr := s.readState(); fetchErr == nil {
-			return keys.Keyfunc(token)
+		if _, _, fetchErr := s.readState(); fetchErr == nil {
+			return nil
 		}
 	case <-time.After(maxFetchWait):
 	}
-	return nil, errKeysUnavailable
+	return errKeysUnavailable
 }
 
 func (s *remoteKeySet) CheckLoaded() error {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -107,5 +108,24 @@ func TestValidTokenIsNeverCalledInvalidBecauseOfItsIssuer(t *testing.T) {
 		if count := issuer.configure(nil, 0) - fetchCount; count > 3 {
 			t.Errorf("101 tokens with unknown keys caused %d fetches, expected at most 3", count)
 		}
+	})
+}
+
+func TestKeyThatIsReplacedUnderItsIDWorksAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer, nextKey := new(fakeIssuer), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+		keyID := regexp.MustCompile(`"kid": *"[^"]+"`)
+		issuer.configure(keyID.ReplaceAllLiteral(marshalKeySet(testKey), keyID.Find(marshalKeySet(nextKey))), 0)
+		verifier := auth.NewVerifier(auth.FollowKeySet(t.Context(), &http.Client{Transport: issuer}, "https://issuer.example/keys"), testRules)
+		time.Sleep(5 * time.Second)
+		var logins sync.WaitGroup
+		for range 100 {
+			logins.Go(func() { requireCode(t, verifier, nextKey, protocol.CodeUnauthenticated) })
+		}
+		logins.Wait()
+		if count := issuer.configure(marshalKeySet(nextKey), 0); count > 4 {
+			t.Errorf("100 tokens with a wrong signature caused %d fetches, expected at most 4", count)
+		}
+		requireCode(t, verifier, nextKey, protocol.CodeOK)
 	})
 }

@@ -56,8 +56,7 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	if len(token) > protocol.MaxLoginTokenSize {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
 	}
-	content := jwt.MapClaims{}
-	_, err := v.parser.ParseWithClaims(token, content, v.findKey)
+	content, err := v.parseToken(token)
 	claims := new(Claims)
 	// The parser has reported an invalid expiry in err.
 	claims.ExpiresAt, _ = content.GetExpirationTime()
@@ -83,6 +82,19 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	default:
 		return nil, protocol.Errorf(protocol.CodeUnauthenticated, "%v", err)
 	}
+}
+
+// parseToken refuses a signature only with keys that are more recent than the call. The
+// issuer may have just added the key, or replaced another under the same ID.
+func (v *Verifier) parseToken(token string) (jwt.MapClaims, error) {
+	content := jwt.MapClaims{}
+	_, err := v.parser.ParseWithClaims(token, content, v.findKey)
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) || errors.Is(err, jwt.ErrTokenUnverifiable) && !errors.Is(err, errKeysUnavailable) {
+		if err = v.waitForRefresh(); err == nil {
+			_, err = v.parser.ParseWithClaims(token, content, v.findKey)
+		}
+	}
+	return content, err
 }
 
 func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {

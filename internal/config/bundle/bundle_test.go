@@ -1,10 +1,15 @@
 package bundle_test
 
 import (
+	"archive/tar"
 	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -105,5 +110,41 @@ func TestDamagedBundleInstallsNothing(t *testing.T) {
 		if err := installBundle(data, directory); err == nil || listFiles(t, directory) != "" {
 			t.Errorf("%s: Install = %v with files %q, expected an error and none", name, err, listFiles(t, directory))
 		}
+	}
+}
+
+// replaceEntries returns the bundle data with the content of each of names taken from source.
+func replaceEntries(t *testing.T, data []byte, source *config.Cluster, names []string) []byte {
+	var output bytes.Buffer
+	compressor := gzip.NewWriter(&output)
+	reader, writer := tar.NewReader(testutil.Must(gzip.NewReader(bytes.NewReader(data)))), tar.NewWriter(compressor)
+	for header, err := reader.Next(); err == nil; header, err = reader.Next() {
+		content := testutil.Must(io.ReadAll(reader))
+		if slices.Contains(names, header.Name) {
+			content = testutil.Must(os.ReadFile(source.ResolvePath(header.Name)))
+		}
+		header.Size = int64(len(content))
+		testutil.RequireNoError(t, writer.WriteHeader(header))
+		testutil.Must(writer.Write(content))
+	}
+	testutil.RequireNoError(t, errors.Join(writer.Close(), compressor.Close()))
+	return output.Bytes()
+}
+
+func TestUnusableCertificateIsNeitherBundledNorInstalled(t *testing.T) {
+	other := createCluster(t)
+	for _, testCase := range []struct{ node, replacedNames, expectedMessage string }{
+		{"gateway", "keys/public.key", "does not match"},
+		{"gateway", "keys/gateway-0.crt", "does not match"},
+		{"broker-1", "keys/broker-1.key", "does not match"},
+		{"broker-1", "keys/broker-1.key keys/broker-1.crt", "no authority"},
+	} {
+		cluster, directory, names := createCluster(t), t.TempDir(), strings.Fields(testCase.replacedNames)
+		requireError(t, installBundle(replaceEntries(t, writeBundle(t, cluster, testCase.node), other, names), directory), testCase.expectedMessage)
+		testutil.RequireEqual(t, "installed files", listFiles(t, directory), "")
+		for _, name := range names {
+			testutil.RequireNoError(t, os.WriteFile(cluster.ResolvePath(name), testutil.Must(os.ReadFile(other.ResolvePath(name))), 0o600))
+		}
+		requireError(t, bundle.Write(io.Discard, cluster, testutil.Must(bundle.ParseName(testCase.node))), testCase.expectedMessage)
 	}
 }

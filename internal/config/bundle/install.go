@@ -107,7 +107,7 @@ func (r *Reader) extractFiles(staging string) (names []string, err error) {
 	}
 }
 
-// checkDirectory refuses to mix two clusters, or a public role with privileged keys.
+// checkDirectory refuses to mix two clusters, a public role with privileged keys, and unusable certificates.
 func (r *Reader) checkDirectory(directory, staging string) error {
 	incoming, err := config.Load(staging)
 	if err != nil {
@@ -119,7 +119,7 @@ func (r *Reader) checkDirectory(directory, staging string) error {
 	if names := listPrivilegedKeys(directory); isPublic(r.Node.Role) && len(names) > 0 {
 		return fmt.Errorf("%s holds %s, which the %s must not read; choose another --dir", directory, strings.Join(names, ", "), r.Node.Role)
 	}
-	return nil
+	return checkCertificates(incoming, r.Node)
 }
 
 // moveFile moves name from staging to directory, with the parents that directory lacks.

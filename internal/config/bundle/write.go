@@ -29,6 +29,9 @@ func formatDataPath(node config.Identity) string { return path.Join("data", node
 // if the cluster directory has one, as it does after `init` and `restore`.
 func Write(output io.Writer, cluster *config.Cluster, node config.Identity) error {
 	paths, err := listPaths(cluster, node)
+	if err == nil {
+		err = checkCertificates(cluster, node)
+	}
 	if err != nil {
 		return err
 	}
