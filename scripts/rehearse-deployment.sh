@@ -8,7 +8,7 @@ set -euo pipefail
 
 binary=$(realpath "$1")
 recipe=$(awk '/^```sh/ {inside = 1; next} /^```/ && inside {exit} inside' "$(dirname "$0")/../docs/operations.md")
-readonly hosts=(operator db{1..3} edge{1..8}) switch=chunkpay-switch-$$
+readonly hosts=(operator db{1..4} edge{1..8}) switch=chunkpay-switch-$$
 REHEARSAL=$(mktemp -d)
 export REHEARSAL
 chmod 755 "$REHEARSAL"

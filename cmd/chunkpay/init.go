@@ -32,7 +32,7 @@ func newInitCommand() *cobra.Command {
 			"On each host, brokers take ports from 7100 and listed gateways from 7200, two for each process.\n" +
 			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
 		Example: "  chunkpay init\n" +
-			"  chunkpay init --dir prod --brokers db1,db2,db3 --pool peers.example.com:443",
+			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if settings.GatewayPool.Address != "" && !command.Flags().Changed("gateways") {

@@ -18,7 +18,8 @@ const overrideRisks = `An override makes one replica the only voter of a shard, 
 Writes that this replica lacks are lost for good, even acknowledged ones: deposits, earnings and
 spends can vanish, and tokens whose credit was lost can be redeemed again. Chains that it lacks are
 refused. Their amount cannot be known; the command and the audit print the time after which they were made.
-If the missing brokers can come back with their disks, start them instead: nothing is lost then.`
+If the missing brokers can come back with their disks, start them instead: nothing is lost then.
+If each shard has a majority of other disks, the same holds for a start with an empty data directory.`
 
 func newBrokerOverrideCommand() *cobra.Command {
 	var shards []uint
@@ -36,6 +37,7 @@ func newBrokerOverrideCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
+		losslessRecovery := status.DescribeLosslessRecovery()
 		selected := slices.DeleteFunc(status.Shards, func(shard admin.ShardStatus) bool {
 			return shard.Serving || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
 				!slices.ContainsFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == id })
@@ -46,7 +48,9 @@ func newBrokerOverrideCommand() *cobra.Command {
 		for _, shard := range selected {
 			command.PrintErrln(describeWaitingShard(shard))
 		}
-		if !*accepted {
+		if !*accepted && losslessRecovery != "" {
+			return "", fmt.Errorf("nothing was changed. %s", losslessRecovery)
+		} else if !*accepted {
 			command.PrintErrf("\n%s\n\n", overrideRisks)
 			return "", errors.New("nothing was changed; repeat with --accept-data-loss to override")
 		}

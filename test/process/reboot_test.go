@@ -4,12 +4,16 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 func TestBrokerRefusesARuntimeDirectoryThatRollsBackWithItsDisk(t *testing.T) {
@@ -45,9 +49,7 @@ func TestStatusWarnsWhileOneRebootWouldStopAShard(t *testing.T) {
 	h.waitForOutput("status", warning)
 	h.waitUntil("a metric warns", hasWarning)
 
-	testutil.RequireNoError(t, h.Kill(cluster.Broker(2)))
-	testutil.RequireNoError(t, broker.RemoveRuntimeRecord(h.Config, 2))
-	testutil.RequireNoError(t, h.Restart(cluster.Broker(2)))
+	h.rebootBroker(2)
 	h.waitForOutput("status", "for nodes [3] to answer")
 
 	testutil.RequireNoError(t, h.Restart(cluster.Broker(3)))
@@ -56,4 +58,52 @@ func TestStatusWarnsWhileOneRebootWouldStopAShard(t *testing.T) {
 		output, err := h.runCommand("status")
 		return err == nil && !regexp.MustCompile(warning).MatchString(output) && !hasWarning()
 	})
+}
+
+// rebootBroker restarts a broker without its runtime record.
+func (h *harness) rebootBroker(id uint16) {
+	h.t.Helper()
+	testutil.RequireNoError(h.t, h.Kill(cluster.Broker(id)))
+	testutil.RequireNoError(h.t, broker.RemoveRuntimeRecord(h.Config, id))
+	testutil.RequireNoError(h.t, h.Restart(cluster.Broker(id)))
+}
+
+func TestDocumentedDeploymentSurvivesADeadBrokerAndAReboot(t *testing.T) {
+	t.Parallel()
+	hosts := regexp.MustCompile(`chunkpay init .*--brokers (\S+)`).FindSubmatch(testutil.Must(os.ReadFile("../../docs/operations.md")))[1]
+	h := startClusterWith(t, cluster.Options{BrokerCount: 1 + strings.Count(string(hosts), ","), GatewayCount: 1, Configure: func(settings *config.Cluster) {
+		settings.ShardCount, settings.Broker.RebuildDelay = 4, 2*time.Second
+	}})
+	subject := h.createAccount(payword.Cash, 777)
+	testutil.RequireNoError(t, h.Kill(cluster.Broker(3)))
+	h.waitUntil("the dead broker's replicas are rebuilt", func() bool {
+		status, err := h.admin.GetStatus(h.ctx)
+		return err == nil && status.Serving && status.Brokers[2].ReplicaCount == 0
+	})
+	h.rebootBroker(2)
+	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, cluster.Broker(2)))
+	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, subject)).Cash, 777)
+	h.requireBalancedAudit()
+}
+
+func TestStatusGivesTheLosslessRecoveryFirst(t *testing.T) {
+	const advice = "Start brokers [3], on new hosts if necessary. If a disk is lost, start its broker with an empty data directory"
+	t.Parallel()
+	h := startCluster(t)
+	subject := h.createAccount(payword.Cash, 777)
+	h.applyToBrokers(h.Kill)
+	h.rebootBroker(1)
+	h.waitForOutput("status", "for nodes [2 3] to answer")
+	if output, _ := h.runCommand("status"); strings.Contains(output, "empty data directory") {
+		t.Errorf("status advises an empty disk although only one disk of three answers:\n%s", output)
+	}
+	h.rebootBroker(2)
+	h.waitForOutput("status", advice)
+	h.requireOutput("broker override 1", false, advice)
+
+	testutil.RequireNoError(t, h.WipeDisk(cluster.Broker(3)))
+	h.rebootBroker(3)
+	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, subject)).Cash, 777)
+	testutil.RequireEqual(t, "loss count", len(testutil.Must(h.admin.RunAudit(h.ctx)).Losses), 0)
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,7 +62,8 @@ func (r *Report) judgeShards() {
 	if len(waiting) > 0 {
 		r.addProblem(Critical, fmt.Sprintf("Payments have stopped on %s.", r.formatShardCount(len(waiting))),
 			fmt.Sprintf("Shard %d: %s", waiting[0].Shard, waiting[0].WaitReason),
-			"Bring back the brokers that the shards wait for; nothing is lost then. Playback continues, and uploaders keep their tokens.")
+			cmp.Or(r.DescribeLosslessRecovery(), "Bring back the brokers that the shards wait for, with their disks; nothing is lost then.")+
+				" Playback continues, and uploaders keep their tokens.")
 	}
 	if minimumQuorumCount > 0 {
 		r.addProblem(Warning, fmt.Sprintf("No replica is spare, so one more reboot would stop %s.", r.formatShardCount(minimumQuorumCount)), "",
