@@ -4,4 +4,4 @@ description: The brokers and the gateway pool of a chunkpay cluster
 type: application
 version: 0.3.0
 appVersion: 0.3.0
-kubeVersion: ">=1.28.0-0"
+kubeVersion: ">=1.30.0-0"

@@ -7,8 +7,10 @@ image:
 
 broker:
   # Pod N runs broker N, from the key broker-N of the Secret.
-  count: 3
+  count: 4
   secret: chunkpay-brokers
+  # If true, each new pod waits for its bundle on standard input, since a Secret holds at most 1 MiB.
+  restore: false
   storage: 100Gi
   storageClassName: ""
   resources:

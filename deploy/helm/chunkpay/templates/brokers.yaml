@@ -19,8 +19,13 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-broker
   replicas: {{ .Values.broker.count }}
-  # The first start needs every broker. Updates still replace one pod at a time.
+  # The first start needs every broker.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods ignores the disruption budget, and would stop a second
+  # broker while one is down. deploy/helm/roll-brokers.sh replaces the pods instead.
+  updateStrategy: {type: OnDelete}
+  # The cluster's DNS may serve a pod's previous address for 30 s.
+  minReadySeconds: 45
   # Each pod's index is then its broker's ID.
   ordinals: {start: 1}
   selector:
@@ -39,7 +44,13 @@ spec:
       initContainers:
         - name: join
           {{- include "chunkpay.container" . | nindent 10 }}
+          {{- if .Values.broker.restore }}
+          args: [join]
+          stdin: true
+          stdinOnce: true
+          {{- else }}
           args: [join, "/bundles/broker-$(CHUNKPAY_ID)"]
+          {{- end }}
           env: &environment
             - name: CHUNKPAY_ID
               valueFrom:

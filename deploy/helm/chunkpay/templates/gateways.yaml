@@ -29,8 +29,8 @@ spec:
       labels: {{- $labels | nindent 8 }}
     spec:
       {{- include "chunkpay.podSecurity" . | nindent 6 }}
-      # A gateway drains for at most 20 s.
-      terminationGracePeriodSeconds: 40
+      # After the preStop hook, a gateway drains for at most 20 s.
+      terminationGracePeriodSeconds: 70
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -51,6 +51,10 @@ spec:
           ports:
             - {name: viewers, containerPort: 7200}
             - {name: admin, containerPort: 7201}
+          # SIGTERM closes the listener, so it must wait until the load balancer has dropped the pod.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 30}
           readinessProbe:
             httpGet: {path: /readyz, port: admin, scheme: HTTPS}
             periodSeconds: 2

@@ -1,0 +1,127 @@
+package kubernetes_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+)
+
+const (
+	brokerCount = 4
+	chartPath   = "deploy/helm/chunkpay"
+)
+
+var repositoryDirectory = testutil.Must(filepath.Abs("../.."))
+
+// applyChart installs or upgrades to the chart in the source tree sourceDirectory.
+func (c controlPlane) applyChart(sourceDirectory, values string) {
+	c.Helper()
+	c.runCommand("helm", "upgrade", "--install", "pay", filepath.Join(sourceDirectory, chartPath),
+		"--set", fmt.Sprintf("image.repository=chunkpay,broker.count=%d,%s", brokerCount, values))
+}
+
+func formatPodName(id int) string { return fmt.Sprint("pod/pay-broker-", id) }
+
+// markReady waits for the broker's pod of the current template, and makes it ready since readyTime.
+func (c controlPlane) markReady(id int, readyTime time.Time) {
+	c.Helper()
+	const imagePath = ".spec.containers[0].image"
+	c.waitForField(formatPodName(id), imagePath, c.readField("statefulset/pay-broker", ".spec.template"+imagePath))
+	c.setReadiness(id, "True", readyTime)
+}
+
+func (c controlPlane) setReadiness(id int, status string, changeTime time.Time) {
+	c.Helper()
+	c.runCommand("kubectl", "patch", formatPodName(id), "--subresource=status", "--patch", fmt.Sprintf(
+		`{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": %q, "lastTransitionTime": %q}]}}`, status, changeTime.UTC().Format(time.RFC3339)))
+}
+
+func (c controlPlane) readSeconds(object, path string) int {
+	seconds, _ := strconv.Atoi(c.readField(object, path)) // An absent field is 0.
+	return seconds
+}
+
+func TestChart(t *testing.T) {
+	directory := startControlPlane(t).directory
+	for _, step := range []struct {
+		name string
+		run  func(controlPlane)
+	}{
+		{"an upgrade never stops a second broker", checkBrokerUpgrade},
+		{"pods outlast the caches of their addresses", checkDelays},
+		{"a restored disk bypasses the Secret", checkRestore},
+	} {
+		t.Run(step.name, func(t *testing.T) { step.run(controlPlane{t, directory}) })
+	}
+}
+
+func checkBrokerUpgrade(c controlPlane) {
+	longAgo := time.Now().Add(-time.Hour)
+	c.runCommand("git", "-C", repositoryDirectory, "archive", "--output", filepath.Join(c.directory, "chart.tar"), clustertest.PreviousRelease, chartPath)
+	c.runCommand("tar", "-xf", "chart.tar")
+	c.applyChart(c.directory, "image.tag=old")
+	for id := 1; id <= brokerCount; id++ {
+		c.markReady(id, longAgo)
+	}
+	c.setReadiness(2, "False", time.Now())
+	c.waitForField("poddisruptionbudget/pay-broker", ".status.currentHealthy", fmt.Sprint(brokerCount-1))
+	c.applyChart(repositoryDirectory, "image.tag=new")
+	c.waitForField("statefulset/pay-broker", ".status.observedGeneration", "2")
+	requireOldCount := func(expected int) {
+		c.Helper()
+		testutil.RequireEqual(c, "count of pods with the old image", strings.Count(c.readField("pods", ".items[*].spec.containers[0].image"), ":old"), expected)
+	}
+	requireOldCount(brokerCount)
+
+	readOutput := c.startProcess(filepath.Join(repositoryDirectory, "deploy/helm/roll-brokers.sh"), "pay")
+	for replacedCount, id := range []int{2, 1, 3, 4} {
+		testutil.WaitUntil(c, waitTimeout, fmt.Sprintf("the script waits for broker %d", id), func() bool {
+			_, rest, _ := strings.Cut(readOutput(), fmt.Sprintf("Replacing pay-broker-%d.", id))
+			return strings.Contains(rest, "Waiting: 3 of 4")
+		})
+		requireOldCount(brokerCount - replacedCount - 1)
+		c.markReady(id, longAgo)
+	}
+	testutil.WaitUntil(c, waitTimeout, "the script ends", func() bool { return strings.HasSuffix(readOutput(), "Every broker is current.") })
+}
+
+func checkDelays(c controlPlane) {
+	const nameCacheSeconds, balancerCheckSeconds, drainSeconds = 30, 10, 20
+	if seconds := c.readSeconds("statefulset/pay-broker", ".spec.minReadySeconds"); seconds <= nameCacheSeconds {
+		c.Errorf("minReadySeconds of the brokers is %d, expected more than %d", seconds, nameCacheSeconds)
+	}
+	delay := c.readSeconds("deployment/pay-gateway", ".spec.template.spec.containers[0].lifecycle.preStop.sleep.seconds")
+	if grace := c.readSeconds("deployment/pay-gateway", ".spec.template.spec.terminationGracePeriodSeconds"); delay <= balancerCheckSeconds || grace <= delay+drainSeconds {
+		c.Errorf("a gateway gets SIGTERM after %d s and SIGKILL after %d s, expected more than %d s and a further %d s", delay, grace, balancerCheckSeconds, drainSeconds)
+	}
+}
+
+// checkRestore runs the init container's command on this host, with a bundle that no Secret could hold.
+func checkRestore(c controlPlane) {
+	const container, snapshotPath = ".spec.template.spec.initContainers[0]", "data/broker-1/snapshots/large"
+	c.applyChart(repositoryDirectory, "broker.restore=true")
+	testutil.RequireEqual(c, "stdin and stdinOnce", c.readField("statefulset/pay-broker", container+"['stdin','stdinOnce']"), "true true")
+	var arguments []string
+	testutil.RequireNoError(c, json.Unmarshal([]byte(c.readField("statefulset/pay-broker", container+".args")), &arguments))
+
+	executable, snapshot := clustertest.BuildExecutable(c), make([]byte, 4<<20)
+	testutil.Must(rand.Read(snapshot))
+	c.runCommand(executable, "init", "--dir", "operator")
+	testutil.RequireNoError(c, os.WriteFile(filepath.Join(c.directory, "operator", snapshotPath), snapshot, 0o600))
+	join := c.buildCommand(executable, append(arguments, "--dir", "volume")...)
+	join.Stdin = strings.NewReader(c.runCommand(executable, "bundle", "broker-1", "--dir", "operator"))
+	testutil.RequireNoError(c, join.Run())
+	if !bytes.Equal(testutil.Must(os.ReadFile(filepath.Join(c.directory, "volume", snapshotPath))), snapshot) {
+		c.Error("the installed snapshot differs from the restored one")
+	}
+}
