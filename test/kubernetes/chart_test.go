@@ -75,8 +75,10 @@ func checkBrokerUpgrade(c controlPlane) {
 	}
 	c.setReadiness(2, "False", time.Now())
 	c.waitForField("poddisruptionbudget/pay-broker", ".status.currentHealthy", fmt.Sprint(brokerCount-1))
+	// This is the changelog's upgrade step. Helm cannot remove the default that the API server has stored.
+	c.runCommand("kubectl", "patch", "statefulset/pay-broker", "--patch", `{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}`)
 	c.applyChart(repositoryDirectory, "image.tag=new")
-	c.waitForField("statefulset/pay-broker", ".status.observedGeneration", "2")
+	c.waitForField("statefulset/pay-broker", ".status.observedGeneration", c.readField("statefulset/pay-broker", ".metadata.generation"))
 	requireOldCount := func(expected int) {
 		c.Helper()
 		testutil.RequireEqual(c, "count of pods with the old image", strings.Count(c.readField("pods", ".items[*].spec.containers[0].image"), ":old"), expected)
