@@ -266,9 +266,9 @@ func (c *fakeConn) applyMessage(message protocol.RawMessage) Message {
 		})
 	case protocol.TypeRetireHandles:
 		return new(protocol.HandlesRetired)
-	case protocol.TypeRedeem:
+	case protocol.TypePackedRedeem:
 		reply := new(protocol.Redeemed)
-		for _, redemption := range decodeMessage[protocol.Redeem](message).Redemptions {
+		for _, redemption := range decodeMessage[protocol.PackedRedeem](message).Redemptions {
 			reply.HasBalance = redemption.Terms.Payee.Account == c.account
 			reply.Results = append(reply.Results, s.applyRedemption(&redemption, reply.HasBalance))
 		}

@@ -27,7 +27,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 			testutil.RequireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
 			completeExchange()
 		}
-		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypeRedeem})
+		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypePackedRedeem})
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
 		testutil.RequireEqual(t, "second chain is closed", f.chains[1].closed, true)
 	})
@@ -71,7 +71,7 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 		var periodicCount, withOpenCount, withAnswerCount float64
 		for _, frame := range f.takeFrames("uploader") {
 			switch types := frame.listTypes(); {
-			case !slices.Contains(types, protocol.TypeRedeem):
+			case !slices.Contains(types, protocol.TypePackedRedeem):
 			case slices.Contains(types, protocol.TypeOpen):
 				withOpenCount++
 			case slices.Contains(types, protocol.TypeSignal):
@@ -101,7 +101,7 @@ func TestReceiptBecomesTheNextAnchor(t *testing.T) {
 			f.takeFrames("uploader")
 			pair.transferChunks(5)
 			testutil.RequireNoError(t, uploader.Flush(t.Context()))
-			redeem := decodeMessage[protocol.Redeem](f.takeFrames("uploader")[0].messages[0])
+			redeem := decodeMessage[protocol.PackedRedeem](f.takeFrames("uploader")[0].messages[0])
 			testutil.RequireEqual(t, "anchor index", redeem.Redemptions[0].Anchor.Index, expectedAnchorIndex)
 		}
 	})
@@ -112,7 +112,7 @@ func TestLostReplyToAFinalRedemptionIsAcknowledged(t *testing.T) {
 		var events []RedeemEvent
 		uploader := f.startClient("uploader", withRedeemLog(&events))
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
-		f.interceptNext(1, protocol.TypeRedeem, nil, true)
+		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
 		testutil.RequireNoError(t, uploader.Close(t.Context()))
 		if len(events) != 1 || !events[0].Acknowledged || events[0].Code != CodeAlreadyFinal || events[0].TokenCount != 5 {
 			t.Errorf("events are %+v, expected one that acknowledges 5 tokens by already_final", events)
@@ -126,7 +126,7 @@ func TestTokensAcceptedDuringARedemptionAreKept(t *testing.T) {
 		uploader := f.startClient("uploader")
 		pair := f.startPair(f.startClient("downloader"), uploader)
 		pair.transferChunks(5)
-		f.interceptNext(1, protocol.TypeRedeem, nil, true)
+		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
 		advanceTime(time.Minute)
 		pair.transferChunks(2)
 		testutil.RequireNoError(t, uploader.Close(t.Context()))
@@ -142,7 +142,7 @@ func TestOnlyARefusalOfTheTokenDropsIt(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				uploader := f.startClient("uploader")
 				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
-				f.interceptNext(3, protocol.TypeRedeem, protocol.NewError(code), false)
+				f.interceptNext(3, protocol.TypePackedRedeem, protocol.NewError(code), false)
 				testutil.RequireEqual(t, "Flush reports a loss", uploader.Flush(t.Context()) != nil, expectedCount == 0)
 				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
 				testutil.RequireEqual(t, "PendingRedemptions", uploader.Stats().PendingRedemptions, 0)
@@ -190,7 +190,7 @@ func TestRandomFaultsLoseNoAcceptedToken(t *testing.T) {
 				uploader := f.startClient("uploader", withWallet(wallet))
 				pair, paidCount := f.startPair(downloader, uploader), 0
 				for range 400 {
-					messageType := []protocol.Type{protocol.TypeOpen, protocol.TypeRedeem}[random.IntN(2)]
+					messageType := []protocol.Type{protocol.TypeOpen, protocol.TypePackedRedeem}[random.IntN(2)]
 					switch random.IntN(30) {
 					case 0:
 						f.interceptNext(2, messageType, nil, true)

@@ -40,7 +40,7 @@ func (r *redeemer) startRedemptions(now, horizon time.Time) {
 
 // submitClaims queues one request for claims, which all have the same payee.
 func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
-	redeem := &protocol.Redeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
+	redeem := &protocol.PackedRedeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
 	submissions := make([]submission, len(claims))
 	for index, claim := range claims {
 		redeem.Redemptions[index] = claim.redemption

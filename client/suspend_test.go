@@ -28,9 +28,9 @@ func (f *fixture) requireSettlement(tokenCount int) {
 func TestSuspendSettlesWithoutAReplyOrATimer(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture){
 		"idle":                     func(*fixture) {},
-		"redemption without reply": func(f *fixture) { f.interceptNext(1, protocol.TypeRedeem, nil, true) },
+		"redemption without reply": func(f *fixture) { f.interceptNext(1, protocol.TypePackedRedeem, nil, true) },
 		"redemption in back-off": func(f *fixture) {
-			f.interceptNext(1, protocol.TypeRedeem, &Error{Reason: CodeUnknown, RetryAfterMillis: 60_000}, false)
+			f.interceptNext(1, protocol.TypePackedRedeem, &Error{Reason: CodeUnknown, RetryAfterMillis: 60_000}, false)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -159,7 +159,7 @@ func TestExpiredTokensAreReported(t *testing.T) {
 				uploader := f.startClient("uploader", withWallet(wallet), recordRefusals)
 				f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 				uploader.Disconnect(time.Minute)
-				f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(CodeExpired), false)
+				f.interceptNext(1, protocol.TypePackedRedeem, protocol.NewError(CodeExpired), false)
 				if restart {
 					closePage(uploader)
 					uploader = f.startClient("uploader", withWallet(wallet), recordRefusals)
@@ -180,10 +180,10 @@ func TestLateReturnAfterAClosedPageReportsNoLoss(t *testing.T) {
 		wallet := new(MemoryStore)
 		uploader := f.startClient("uploader", withWallet(wallet))
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
-		f.interceptNext(1, protocol.TypeRedeem, nil, true)
+		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
 		closePage(uploader)
 		f.requireSettlement(5)
-		f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(CodeExpired), false)
+		f.interceptNext(1, protocol.TypePackedRedeem, protocol.NewError(CodeExpired), false)
 		testutil.RequireNoError(t, f.startClient("uploader", withWallet(wallet)).Close(t.Context()))
 	})
 }

@@ -86,7 +86,7 @@ func TestWalletOfAnotherAccountIsLeftIntact(t *testing.T) {
 		completeExchange()
 		uploader.Abort()
 
-		f.interceptNext(1, protocol.TypeRedeem, protocol.NewError(protocol.CodeBadTag), false)
+		f.interceptNext(1, protocol.TypePackedRedeem, protocol.NewError(protocol.CodeBadTag), false)
 		otherClient := f.startClient("other", withWallet(wallet))
 		requireError(t, otherClient.WaitConnected(t.Context()), ErrWalletAccount)
 		requireError(t, otherClient.Close(t.Context()), ErrWalletAccount)

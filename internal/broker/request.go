@@ -78,10 +78,8 @@ var requestHandlers = [256]*requestHandler{
 		name: "open", replyType: wire.TypeAssignedOpened, needsTariff: true,
 		decode: decodeOpenAssigned, propose: proposeOpenAssigned, encodeReply: encodeAssignedOpened, countUnpaid: countNoUnpaidWrites,
 	},
-	protocol.TypeRedeem: {
-		name: "redeem", replyType: protocol.TypeRedeemed,
-		decode: decodeRedeem, propose: proposeRedeem, encodeReply: encodeRedeemed, countUnpaid: countUnpaidRedemptions,
-	},
+	protocol.TypeRedeem:       redeemHandler,
+	protocol.TypePackedRedeem: redeemHandler,
 	protocol.TypeGetBalance: {
 		name: "balance", replyType: protocol.TypeBalance, decode: decodeAccountRead, encodeReply: encodeBalance,
 	},

@@ -16,10 +16,19 @@ const hashesPerRequest = 256
 
 var redeemDefinition = new(op.Redeem).Definition()
 
+var redeemHandler = &requestHandler{
+	name: "redeem", replyType: protocol.TypeRedeemed,
+	decode: decodeRedeem, propose: proposeRedeem, encodeReply: encodeRedeemed, countUnpaid: countUnpaidRedemptions,
+}
+
 func decodeRedeem(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	p.redemptions = slices.Grow(p.redemptions, protocol.MaxRedemptionsPerRedeem)
 	redeem := protocol.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
-	redeem.Transcode(c)
+	if r.messageType == protocol.TypePackedRedeem {
+		(*protocol.PackedRedeem)(&redeem).Transcode(c)
+	} else {
+		redeem.Transcode(c)
+	}
 	var payee *payword.AccountID
 	if len(redeem.Redemptions) > 0 {
 		payee = &redeem.Redemptions[0].Terms.Payee.Account

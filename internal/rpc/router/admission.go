@@ -41,7 +41,7 @@ func (a *admissionLimit) admits(message protocol.RawMessage) bool {
 		return true
 	case isUrgent(message):
 		return a.queuedBytes < a.maxBytes+urgentReserveBytes
-	case message.Type() == protocol.TypeRedeem && !wire.HasFinalRedemption(message):
+	case (message.Type() == protocol.TypeRedeem || message.Type() == protocol.TypePackedRedeem) && !wire.HasFinalRedemption(message):
 		return false
 	default:
 		return a.queuedBytes < a.maxBytes

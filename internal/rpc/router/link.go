@@ -21,10 +21,6 @@ const (
 	minRedialDelay = 25 * time.Millisecond
 	maxRedialDelay = 400 * time.Millisecond
 	readBufferSize = 64 << 10
-	// Packing needs a batch of minPackedSize, and unanswered requests of minPackedBacklog.
-	// These exceed steady load, whose bytes cost less than packing them.
-	minPackedSize    = 4 << 10
-	minPackedBacklog = 64 << 10
 )
 
 // link is the router's connection to one broker, across reconnections.
@@ -164,11 +160,7 @@ func (l *link) sendLocked(b *batch) {
 		l.silentSince = b.sentAt
 	}
 	l.inFlight[b.id] = b
-	if l.tracker != nil && len(b.packet) >= minPackedSize && l.router.queuedBytes >= minPackedBacklog {
-		l.output = wire.AppendPackedRequests(l.output, b.packet)
-	} else {
-		l.output = append(l.output, b.packet...)
-	}
+	l.output = append(l.output, b.packet...)
 	l.wakeWriter()
 }
 

@@ -55,9 +55,9 @@ func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardC
 	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend, protocol.TypeGetEntitlement, protocol.TypePurchase,
 		protocol.TypeRetireHandles:
 		return account.Shard(shardCount), nil
-	case protocol.TypeRedeem:
+	case protocol.TypeRedeem, protocol.TypePackedRedeem:
 		if len(message.Body()) < 2 {
-			return 0, protocol.ClassifyDecodeError(protocol.TypeRedeem, codec.ErrTruncated)
+			return 0, protocol.ClassifyDecodeError(message.Type(), codec.ErrTruncated)
 		}
 		shard := binary.LittleEndian.Uint16(message.Body())
 		if shard >= shardCount {

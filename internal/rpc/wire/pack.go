@@ -8,8 +8,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Redemptions are most of what brokers receive when an audience leaves, and a quarter of
-// their bytes can be predicted. A PacketPackedRequests is a PacketRequests in which each
+// Gateways of release 0.3.0 pack their requests under a backlog, and so may during a
+// rolling upgrade. A PacketPackedRequests is a PacketRequests in which each
 // redemption is a mask of 2 bytes and the fields whose bit is set. The other fields equal
 // the prediction: the previous redemption of the packet, with the sender as payee and the
 // anchor as token. Any bytes survive packing unchanged. See journal/congestion.md.
@@ -40,8 +40,11 @@ func countRedemptions(header protocol.RawMessage) int {
 	return size / redemptionSize
 }
 
-// HasFinalRedemption reports whether message is a protocol.Redeem that closes a chain.
+// HasFinalRedemption reports whether message is a redemption request that closes a chain.
 func HasFinalRedemption(message protocol.RawMessage) bool {
+	if body := message.Body(); message.Type() == protocol.TypePackedRedeem {
+		return len(body) > 2 && body[2] != 0
+	}
 	for index := range countRedemptions(message) {
 		if message[redeemPrefixSize+index*redemptionSize+finalOffset] != 0 {
 			return true
@@ -60,38 +63,6 @@ func (p *prediction) predictField(index int) []byte {
 		copy(p[start:end], p[anchorOffset:])
 	}
 	return p[start:end]
-}
-
-// AppendPackedRequests appends the packed form of a complete PacketRequests to output,
-// or packet itself if that is shorter, so that the limit on its size still holds.
-func AppendPackedRequests(output, packet []byte) []byte {
-	const headerSize = PacketHeaderSize + RequestsHeaderSize
-	start := len(output)
-	output = append(BeginPacket(output, PacketPackedRequests), packet[PacketHeaderSize:headerSize]...)
-	var predicted prediction
-	for requests := packet[headerSize:]; len(requests) > 0; {
-		account, message, rest, _ := SplitRequest(requests) // The router has built the framing.
-		requests = rest
-		prefixSize := len(message) - countRedemptions(message)*redemptionSize
-		output = append(append(output, account[:]...), message[:prefixSize]...)
-		copy(predicted[payeeOffset:], account[:])
-		for redemptions := message[prefixSize:]; len(redemptions) > 0; redemptions = redemptions[redemptionSize:] {
-			maskOffset, mask := len(output), uint16(0)
-			output = append(output, 0, 0)
-			for index := range len(fieldOffsets) - 1 {
-				expected := predicted.predictField(index)
-				if field := redemptions[fieldOffsets[index]:][:len(expected)]; string(field) != string(expected) {
-					output, mask = append(output, field...), mask|1<<index
-					copy(expected, field)
-				}
-			}
-			binary.LittleEndian.PutUint16(output[maskOffset:], mask)
-		}
-	}
-	if len(output)-start > len(packet) {
-		return append(output[:start], packet...)
-	}
-	return FinishPacket(output, start)
 }
 
 // UnpackRequests appends to output the payload of the PacketRequests whose packed payload is packed.

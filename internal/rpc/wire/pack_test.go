@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 
@@ -40,7 +41,7 @@ func buildBurstPacket() []byte {
 }
 
 func requireRoundTrip(t *testing.T, packet []byte) (packedSize int) {
-	packed := AppendPackedRequests(nil, packet)
+	packed := appendPackedRequests(nil, packet)
 	if len(packed) > len(packet) {
 		t.Fatalf("%d bytes packed to %d", len(packet), len(packed))
 	} else if bytes.Equal(packed, packet) {
@@ -58,15 +59,17 @@ func TestPackingSavesAQuarterOfABurst(t *testing.T) {
 	if t.Logf("%d bytes pack to %d", len(packet), packedSize); 4*packedSize > 3*len(packet) {
 		t.Error("expected at most three quarters")
 	}
-	if _, err := UnpackRequests(nil, AppendPackedRequests(nil, packet)[PacketHeaderSize:packedSize-1]); err == nil {
+	if _, err := UnpackRequests(nil, appendPackedRequests(nil, packet)[PacketHeaderSize:packedSize-1]); err == nil {
 		t.Error("a truncated packet was accepted")
 	}
 }
 
 func TestHasFinalRedemption(t *testing.T) {
 	for _, expected := range []bool{false, true} {
-		message := protocol.AppendMessage(nil, 1, &protocol.Redeem{Redemptions: []payword.Redemption{{}, {Final: expected}, {}}})
-		testutil.RequireEqual(t, "result", HasFinalRedemption(message), expected)
+		redeem := &protocol.Redeem{Redemptions: []payword.Redemption{{}, {Final: expected}, {}}}
+		for _, message := range []protocol.Message{redeem, (*protocol.PackedRedeem)(redeem)} {
+			testutil.RequireEqual(t, "result", HasFinalRedemption(protocol.AppendMessage(nil, 1, message)), expected)
+		}
 	}
 }
 
@@ -85,12 +88,35 @@ func FuzzPackRequests(f *testing.F) {
 	})
 }
 
-func BenchmarkPackAndUnpack(b *testing.B) {
-	packet := buildBurstPacket()
-	var packed, unpacked []byte
-	for b.Loop() {
-		packed = AppendPackedRequests(packed[:0], packet)
-		unpacked = testutil.Must(UnpackRequests(unpacked[:0], packed[PacketHeaderSize:]))
+// appendPackedRequests appends the packed form of a complete PacketRequests to output,
+// or packet itself if that is shorter, so that the limit on its size still holds.
+// It is what a gateway of release 0.3.0 does.
+func appendPackedRequests(output, packet []byte) []byte {
+	const headerSize = PacketHeaderSize + RequestsHeaderSize
+	start := len(output)
+	output = append(BeginPacket(output, PacketPackedRequests), packet[PacketHeaderSize:headerSize]...)
+	var predicted prediction
+	for requests := packet[headerSize:]; len(requests) > 0; {
+		account, message, rest, _ := SplitRequest(requests) // The router has built the framing.
+		requests = rest
+		prefixSize := len(message) - countRedemptions(message)*redemptionSize
+		output = append(append(output, account[:]...), message[:prefixSize]...)
+		copy(predicted[payeeOffset:], account[:])
+		for redemptions := message[prefixSize:]; len(redemptions) > 0; redemptions = redemptions[redemptionSize:] {
+			maskOffset, mask := len(output), uint16(0)
+			output = append(output, 0, 0)
+			for index := range len(fieldOffsets) - 1 {
+				expected := predicted.predictField(index)
+				if field := redemptions[fieldOffsets[index]:][:len(expected)]; string(field) != string(expected) {
+					output, mask = append(output, field...), mask|1<<index
+					copy(expected, field)
+				}
+			}
+			binary.LittleEndian.PutUint16(output[maskOffset:], mask)
+		}
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(packet)/redemptionSize), "ns/redemption")
+	if len(output)-start > len(packet) {
+		return append(output[:start], packet...)
+	}
+	return FinishPacket(output, start)
 }
