@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"slices"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/protocol"
@@ -14,6 +16,22 @@ import (
 func (g *generator) drawGatewayAddress() string {
 	addresses := g.Cluster.ListPublicAddresses()
 	return addresses[rand.N(len(addresses))]
+}
+
+// lookupHost returns the addresses of name in random order, as a name server that rotates
+// its records does. It resolves each name once, since a generator has thousands of viewers.
+func (g *generator) lookupHost(ctx context.Context, name string) ([]string, error) {
+	cached, isCached := g.hostsByName.Load(name)
+	if !isCached {
+		resolved, err := net.DefaultResolver.LookupHost(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		cached, _ = g.hostsByName.LoadOrStore(name, resolved)
+	}
+	hosts := slices.Clone(cached.([]string))
+	rand.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
+	return hosts, nil
 }
 
 // newDirectorySource returns what a shipped viewer calls once its configured address has

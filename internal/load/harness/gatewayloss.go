@@ -68,8 +68,8 @@ func (s *session) recordDial(now time.Time) {
 }
 
 // isSparedByFault reports whether, at dueAt, other viewers are returning from the fault of a
-// gateway that this session did not use.
+// gateway that this session did not use. A later joiner may have dialed that gateway, and does not count.
 func (s *session) isSparedByFault(dueAt time.Time) bool {
 	faultAt := s.generator.findGatewayFault(dueAt)
-	return !faultAt.IsZero() && dueAt.Sub(faultAt) < returnPeriod && s.loss.Load() == nil
+	return s.dueAt.Before(faultAt) && dueAt.Sub(faultAt) < returnPeriod && s.loss.Load() == nil
 }

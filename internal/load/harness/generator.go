@@ -43,6 +43,8 @@ type generator struct {
 	viewerTLS    *tls.Config
 	segments     network.SegmentCounter
 	clientLogger *slog.Logger
+	// hostsByName maps a host name to its IP addresses, a []string.
+	hostsByName sync.Map
 	// abort ends the run with an error that makes its figures meaningless.
 	abort context.CancelCauseFunc
 

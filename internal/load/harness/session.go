@@ -24,7 +24,7 @@ const (
 	// balance read. The read follows an acknowledgement at once, to expose a stale one.
 	balanceReadInterval = 128
 	// returnPeriod is the time after a disconnect event or a gateway fault that UndisturbedLatency covers.
-	returnPeriod = 15 * time.Second
+	returnPeriod = 90 * time.Second
 	// matchTimeout is the time after which a joiner without a commitment counts as unmatched.
 	matchTimeout = 5 * time.Second
 )
@@ -54,7 +54,7 @@ func (g *generator) newClientConfig(a *account) client.Config {
 		Login: func(context.Context) (string, error) {
 			return g.issuer.IssueToken(a.subject, loginLifetime, auth.Claims{})
 		},
-		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: g.dialService},
+		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: g.dialService, LookupHost: g.lookupHost},
 		Logger: g.clientLogger,
 	}
 }
@@ -92,7 +92,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	s.isFirstCommitmentDue.Store(action.Kind == schedule.Arrive)
 	configuration := g.newClientConfig(a)
 	configuration.Wallet, configuration.Address = a.wallet, g.drawGatewayAddress()
-	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway}
+	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway, LookupHost: g.lookupHost}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
 	}

@@ -103,7 +103,7 @@ func (s delayedSocket) Close() error {
 // DelayDialer returns a copy of dialer in which every exchange, the TCP and TLS
 // handshakes included, takes roundTrip longer. dialer.DialTCP must not be nil.
 func DelayDialer(dialer *client.TLSDialer, roundTrip time.Duration) *client.TLSDialer {
-	return &client.TLSDialer{TLS: dialer.TLS, DialTCP: func(ctx context.Context, network, address string) (net.Conn, error) {
+	return &client.TLSDialer{TLS: dialer.TLS, LookupHost: dialer.LookupHost, DialTCP: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if err := sleep.For(ctx, roundTrip); err != nil {
 			return nil, err
 		}
