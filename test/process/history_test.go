@@ -163,3 +163,17 @@ func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(writer.Fetch(h.ctx, source), writer.Close()))
 	h.requireOutput("audit --offline", true, "Balanced: 1 accounts")
 }
+
+func TestRestoreKeepsAReferenceWhoseEntryWasJustArchived(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("deposit alice 5 --reference invoice-1", true, "")
+	writer := testutil.Must(archive.OpenWriter(filepath.Join(h.Config.Directory, "archive"), h.Config.ID, h.Config.ShardCount))
+	testutil.RequireNoError(t, errors.Join(writer.Fetch(h.ctx, h.admin.NewFeedClient()), writer.Close()))
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore", true, "Restored")
+	h.restartBrokers()
+	h.requireOutput("statement --json alice", true, `"reference": "invoice-1"`)
+}

@@ -22,8 +22,8 @@ const archivedDepositCount = 8
 
 // startClusterWithFiles returns a cluster of one shard whose history and references are in
 // files that its log can no longer recreate.
-func startClusterWithFiles(t *testing.T) *harness {
-	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+func startClusterWithFiles(t *testing.T, brokerCount int) *harness {
+	h := startClusterWith(t, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
 	for round := range archivedDepositCount {
 		deposits := make([]admin.Deposit, 5000)
 		for index := range deposits {
@@ -77,7 +77,7 @@ func (h *harness) findReplica(brokerID uint16) admin.ReplicaStatus {
 
 func TestRebuiltReplicaVotesAndLeadsOnlyWithEveryFile(t *testing.T) {
 	t.Parallel()
-	h := startClusterWithFiles(t)
+	h := startClusterWithFiles(t, 3)
 	fileCount := h.countShardFiles(1)
 	for _, broker := range h.ListRole(config.RoleBroker) {
 		testutil.RequireNoError(t, h.Kill(broker))
@@ -95,7 +95,7 @@ func TestRebuiltReplicaVotesAndLeadsOnlyWithEveryFile(t *testing.T) {
 
 func TestReplicaWaitsForHistoryThatAnUnreachableBrokerMayHave(t *testing.T) {
 	t.Parallel()
-	h := startClusterWithFiles(t)
+	h := startClusterWithFiles(t, 3)
 	h.applyToBrokers(h.Kill)
 	for _, broker := range h.ListRole(config.RoleBroker)[:2] {
 		testutil.RequireNoError(t, h.deleteHistory(broker))
@@ -119,7 +119,7 @@ func TestReplicaWaitsForHistoryThatAnUnreachableBrokerMayHave(t *testing.T) {
 
 func TestLostHistoryIsReportedAndStopsNothing(t *testing.T) {
 	t.Parallel()
-	h := startClusterWithFiles(t)
+	h := startClusterWithFiles(t, 3)
 	h.requireOutput("backup --archive "+filepath.Join(h.Config.Directory, "copy"), true, "Archived")
 	h.applyToBrokers(h.Kill)
 	h.applyToBrokers(h.deleteHistory)
@@ -138,4 +138,19 @@ func TestLostHistoryIsReportedAndStopsNothing(t *testing.T) {
 		return h.countShardFiles(1) == h.countShardFiles(2) && h.countShardFiles(3) == h.countShardFiles(2)
 	})
 	h.waitUntil("a statement is available", func() bool { return h.checkStatement() == nil })
+}
+
+func TestFilesFollowAShardThatMoves(t *testing.T) {
+	t.Parallel()
+	h := startClusterWithFiles(t, 4)
+	drainedID := testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Replicas[0].Broker
+	fileCount := h.countShardFiles(drainedID)
+	h.requireOutput(fmt.Sprint("broker drain ", drainedID), true, "")
+	h.waitUntil("the drained broker has deleted its files", func() bool { return h.countShardFiles(drainedID) == 0 })
+	for _, broker := range h.Config.Brokers {
+		if broker.ID != drainedID {
+			testutil.RequireEqual(t, fmt.Sprint("file count of broker ", broker.ID), h.countShardFiles(broker.ID), fileCount)
+		}
+	}
+	h.requireOutput("erase alice", true, "erased on every broker")
 }
