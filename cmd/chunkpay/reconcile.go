@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,12 +28,16 @@ func newReconcileCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	since := command.Flags().Time("since", time.Time{}, []string{time.DateOnly, time.RFC3339}, "skip the operations before this UTC `date` or RFC 3339 time")
+	subjectsPath := command.Flags().String("subjects", "", "`file` with one login subject on each line, to name the accounts")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		stored, err := openArchive(command)
 		if err != nil {
 			return err
 		}
 		reconciler, err := loadReconciler(command, paths)
+		if err == nil && *subjectsPath != "" {
+			err = addSubjectFile(reconciler, *subjectsPath)
+		}
 		if err != nil {
 			return err
 		}
@@ -95,4 +100,12 @@ func addDepositFile(reconciler *reconcile.Reconciler, path string) error {
 		reconciler.AddDeposit(row.Deposit)
 	}
 	return nil
+}
+
+func addSubjectFile(reconciler *reconcile.Reconciler, path string) error {
+	text, err := os.ReadFile(path)
+	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+		reconciler.AddSubject(strings.TrimRight(line, "\r\n"))
+	}
+	return err
 }

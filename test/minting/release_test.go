@@ -90,6 +90,15 @@ func TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(f.Config.Directory, "archive")))
 	testutil.Must(f.runCommand("backup"))
 	f.requireFindings(expected, files...)
+
+	subjectsPath := filepath.Join(t.TempDir(), "subjects.txt")
+	testutil.RequireNoError(t, os.WriteFile(subjectsPath, []byte("alice\r\n"+subject+"\r\n"), 0o600))
+	if output, _ := f.runCommand(append([]string{"reconcile", "--subjects", subjectsPath}, files...)...); !bytes.Contains(output, fmt.Appendf(nil, `"subject":%q`, subject)) {
+		t.Errorf("reconcile does not name %s:\n%s", subject, output)
+	}
+	testutil.Must(f.runCommand("freeze", subject))
+	testutil.Must(f.runCommand("adjust", subject, "--class", "cash", fmt.Sprint("--amount=", -mintedAmount), "--reference", "reversal", "--reason", "minted"))
+	testutil.RequireEqual(t, "cash after the adjustment", testutil.Must(f.admin.GetAccount(f.ctx, subject)).Cash, 0)
 }
 
 // depositThrough deposits 1 for alice through the admin API of entry alone.

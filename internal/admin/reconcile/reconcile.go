@@ -33,6 +33,8 @@ const (
 // Finding is an event of an admin operation that the files do not explain.
 type Finding struct {
 	Cause Cause `json:"cause"`
+	// Subject is the login subject of the account, if AddSubject has received it.
+	Subject string `json:"subject,omitempty"`
 	*archive.Event
 }
 
@@ -53,12 +55,16 @@ type expectedDeposit struct {
 type Reconciler struct {
 	deriveAccountID func(subject string) payword.AccountID
 	deposits        map[op.Reference]expectedDeposit
+	subjects        map[payword.AccountID]string
 }
 
 // New returns a Reconciler without deposits, for the cluster with accountKey.
 func New(accountKey []byte) *Reconciler {
-	return &Reconciler{payword.NewAccountIDDeriver(accountKey), map[op.Reference]expectedDeposit{}}
+	return &Reconciler{payword.NewAccountIDDeriver(accountKey), map[op.Reference]expectedDeposit{}, map[payword.AccountID]string{}}
 }
+
+// AddSubject makes findings name the account of subject. The ledger holds only its opaque ID.
+func (r *Reconciler) AddSubject(subject string) { r.subjects[r.deriveAccountID(subject)] = subject }
 
 // AddDeposit adds a row of a billing file. It replaces an earlier row with the same reference.
 func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
@@ -81,7 +87,7 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 				summary.MatchedCount++
 			} else {
 				summary.FindingCount++
-				report(Finding{cause, event})
+				report(Finding{cause, r.subjects[event.Account], event})
 			}
 		}))
 	}
