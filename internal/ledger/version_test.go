@@ -15,20 +15,31 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// replayVersion1Log applies a log with every kind of operation that commit c3204ff
-// wrote, and checks the hash that it computed after each entry.
-func replayVersion1Log(t *testing.T) *fixture {
+// replayStoredLog applies a log with every operation of version, and checks the hash after each
+// entry. Commit c3204ff wrote the log and the hashes of version 1, and 4105654 those of version 2.
+func replayStoredLog(t *testing.T, version uint16) *fixture {
 	var records []struct {
 		Shard uint16
 		Entry []byte
 		Hash  uint64 `json:",string"`
 	}
-	file := testutil.Must(gzip.NewReader(bytes.NewReader(testutil.Must(os.ReadFile("testdata/version-1-log.json.gz")))))
+	file := testutil.Must(gzip.NewReader(bytes.NewReader(testutil.Must(os.ReadFile(fmt.Sprintf("testdata/version-%d-log.json.gz", version))))))
 	testutil.RequireNoError(t, json.NewDecoder(file).Decode(&records))
 	f := newFixture(t, 2)
+	isInLog := map[*op.Definition]bool{}
 	for index, record := range records {
+		var decoded decodedEntry
+		testutil.RequireNoError(t, decoded.decode(record.Entry))
+		for _, operation := range decoded.operations {
+			isInLog[operation.Definition()] = true
+		}
 		testutil.RequireNoError(t, f.shards[record.Shard].Apply(record.Entry, nil))
 		expectEqual(t, fmt.Sprint("hash after entry ", index), hashShard(f.shards[record.Shard]), record.Hash)
+	}
+	for definition := range op.ListDefinitions() {
+		if !isInLog[definition] && !definition.IsRead && definition.MinVersion <= version && definition.Name != "upgrade" {
+			t.Errorf("the log of version %d lacks operation %s", version, definition.Name)
+		}
 	}
 	return f
 }
@@ -39,15 +50,17 @@ func (f *fixture) upgradeShards() {
 	}
 }
 
-func TestVersion1LogReplaysToTheSameStateAndUpgrades(t *testing.T) {
-	f := replayVersion1Log(t)
-	before := f.expectBalanced()
-	f.upgradeShards()
-	for _, shard := range f.shards {
-		restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
-		expectEqual(t, "version", shard.Version(), op.LatestVersion)
+func TestStoredLogsReplayToTheSameStateAndUpgrade(t *testing.T) {
+	for version := op.Version1; version < op.LatestVersion; version++ {
+		f := replayStoredLog(t, version)
+		before := f.expectBalanced()
+		f.upgradeShards()
+		for _, shard := range f.shards {
+			restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+			expectEqual(t, "version", shard.Version(), op.LatestVersion)
+		}
+		expectEqual(t, "available credit after the upgrade", f.expectBalanced().Available, before.Available)
 	}
-	expectEqual(t, "available credit after the upgrade", f.expectBalanced().Available, before.Available)
 }
 
 func TestEveryOperationHasAHandlerAndWaitsForItsVersion(t *testing.T) {
@@ -120,7 +133,7 @@ func TestDelayedCopiesInAClientNamedSessionNeverSpendTwice(t *testing.T) {
 }
 
 func TestUpgradeThroughVersion2EqualsADirectUpgrade(t *testing.T) {
-	direct, stepwise := replayVersion1Log(t), replayVersion1Log(t)
+	direct, stepwise := replayStoredLog(t, op.Version1), replayStoredLog(t, op.Version1)
 	for _, f := range []*fixture{direct, stepwise} {
 		f.fundAccount(makeAccountID(50), payword.Promo, 1e6)
 		f.startDevice(makeAccountID(50)).openChain(payee, 10)

@@ -24,7 +24,7 @@ import (
 )
 
 // Add a stored cluster whenever a disk format changes, and never replace one.
-var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v2.zip")
+var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v3.zip")
 
 const expectationName = "expected.json"
 
@@ -47,6 +47,8 @@ type expectation struct {
 	// one at 15 for a chain that is redeemed up to 10. Both are encoded.
 	ClosedRedeem []byte `json:"closed_redeem"`
 	OpenRedeem   []byte `json:"open_redeem"`
+	// Unfinished is absent from the cluster of release 0.2.
+	Unfinished *unfinishedRequests `json:"unfinished"`
 }
 
 func (h *harness) readContent(subjects []string) (content ledgerContent) {
@@ -110,9 +112,10 @@ func storeCluster(t *testing.T, path string) {
 	runCommands("backup", "deposit frozen 300 --class promo --reference gift", "freeze frozen", "bill-amount frozen 200")
 	h.redeemUntilFinal(payee, closed.buildRedeem(30, true))
 	h.waitUntil("the closed chain is settled", func() bool { return h.readBalance(payer).Escrow == 100*price })
+	unfinished := h.startUnfinishedRequests()
 	runCommands("backup")
 	expected, err := json.MarshalIndent(expectation{
-		Content:      h.readContent([]string{payer.subject, payee.subject, "debtor", "frozen"}),
+		Content: h.readContent([]string{payer.subject, payee.subject, "debtor", "frozen", "subscriber", "uploader"}), Unfinished: unfinished,
 		ClosedRedeem: codec.Append(nil, closed.buildRedeem(90, false)), OpenRedeem: codec.Append(nil, open.buildRedeem(15, true)),
 	}, "", "  ")
 	testutil.RequireNoError(t, err)
@@ -176,6 +179,9 @@ func (h *harness) requireStoredContent(expected expectation) {
 	testutil.RequireEqual(h.t, "code of the open chain", h.redeemUntilFinal(payee, &open).Code, protocol.CodeOK)
 	testutil.RequireEqual(h.t, "payee's cash", h.readBalance(payee).Cash, 45*earning)
 	testutil.RequireEqual(h.t, "payer's balance", h.waitForSettlement(payer), protocol.Balance{Allowance: ampleFunds - 45*price})
+	if expected.Unfinished != nil {
+		h.finishRequests(expected.Unfinished)
+	}
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
@@ -188,6 +194,7 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			h, expected := startStoredCluster(t, path)
 			h.requireStoredContent(expected)
 
