@@ -3,6 +3,7 @@ package process_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -111,4 +113,21 @@ func TestDuplicateIsExactDuringFailovers(t *testing.T) {
 	}
 	stop()
 	testutil.RequireNoError(t, callers.Wait())
+}
+
+func TestStatementOfAnAccountWith300000Items(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	deposits := make([]admin.Deposit, 300_000)
+	for index := range deposits {
+		deposits[index] = admin.Deposit{Account: "reseller", Amount: 1, Class: payword.Cash, Reference: fmt.Sprint("order-", index)}
+	}
+	testutil.Must(h.admin.Deposit(h.ctx, deposits))
+	output, err := h.runCommand("statement reseller --json")
+	var statement history.Statement
+	if err != nil || json.Unmarshal([]byte(output), &statement) != nil {
+		t.Fatalf("statement ended with %v: %.300s", err, output)
+	}
+	testutil.RequireEqual(t, "totals", [2]int64{statement.OpeningTotal, statement.ClosingTotal}, [2]int64{0, 300_000})
+	testutil.RequireEqual(t, "listed and omitted movements", [2]int{len(statement.Movements), statement.OmittedMovementCount}, [2]int{10_000, 290_000})
 }

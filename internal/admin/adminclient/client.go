@@ -41,6 +41,8 @@ const (
 	retryDelay         = 200 * time.Millisecond
 	bulkConcurrency    = 6
 	localTokenLifetime = 24 * time.Hour
+	// maxResponseSize covers an account's history whose items all have the longest note and operator.
+	maxResponseSize = 64 << 20
 )
 
 // Client calls the admin API. After a network error or a retryable code, it
@@ -294,7 +296,10 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 		failure = new(protocol.Error)
 		output = failure
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, admin.MaxBodySize)).Decode(output); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(nil, response.Body, maxResponseSize)).Decode(output); err != nil {
+		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge && method == http.MethodGet {
+			return true, protocol.Errorf(protocol.CodeTooLarge, "%s %s: the response exceeds %d bytes", method, target, maxResponseSize)
+		}
 		return false, protocol.Errorf(protocol.CodeUnknown, "%s %s: decode the response with status %d: %v", method, target, response.StatusCode, err)
 	}
 	return true, failure

@@ -187,6 +187,7 @@ func (k *Keeper) ReadAccount(account payword.AccountID) *AccountHistory {
 		history.Parts = append(history.Parts, part)
 	}
 	history.Parts = append(history.Parts, NewPart(catalog.Open, open))
+	history.limitItems()
 	return history
 }
 

@@ -76,6 +76,8 @@ type Part struct {
 	ClosingTotal *int64 `json:"closing_total,omitempty"`
 	Totals       Totals `json:"totals,omitzero"`
 	Items        []Item `json:"items,omitempty"`
+	// OmittedItemCount counts the items before Items, which only Totals includes.
+	OmittedItemCount int `json:"omitted_item_count,omitempty"`
 }
 
 // NewPart returns the part with record, which may be nil.
@@ -97,6 +99,17 @@ type AccountHistory struct {
 	// Total is the account's current total.
 	Total  int64         `json:"total"`
 	Losses []ledger.Loss `json:"losses"`
+}
+
+// limitItems keeps only the last MaxMovementCount items, which are all that a statement lists.
+func (h *AccountHistory) limitItems() {
+	remainingCount := MaxMovementCount
+	for index := range slices.Backward(h.Parts) {
+		part := &h.Parts[index]
+		part.OmittedItemCount = max(0, len(part.Items)-remainingCount)
+		part.Items = part.Items[part.OmittedItemCount:]
+		remainingCount -= len(part.Items)
+	}
 }
 
 // ListUnreadableGaps returns one gap for each unreadable part.
@@ -204,14 +217,18 @@ func (h *AccountHistory) BuildStatement(now time.Time, dayCount int) *Statement 
 	statement.OpeningTotal = total
 
 	for _, part := range h.Parts {
+		if !convertMillis(part.StartMillis).Before(since) { // A segment lies within one day.
+			statement.OmittedMovementCount += part.OmittedItemCount
+		}
 		for _, item := range part.Items {
 			if !convertMillis(item.TimeMillis).Before(since) {
 				statement.Movements = append(statement.Movements, newMovement(&item))
 			}
 		}
 	}
-	statement.OmittedMovementCount = max(0, len(statement.Movements)-MaxMovementCount)
-	statement.Movements = statement.Movements[statement.OmittedMovementCount:]
+	excessCount := max(0, len(statement.Movements)-MaxMovementCount)
+	statement.Movements = statement.Movements[excessCount:]
+	statement.OmittedMovementCount += excessCount
 
 	for _, loss := range h.Losses {
 		gaps = append(gaps, Gap{Cause: CauseLostWrites, After: loss.LostAfter, Until: loss.ResumedAt})
