@@ -55,11 +55,19 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// releaseVersion is also that of the npm package and of the Helm chart.
+const releaseVersion = "0.4.0"
+
+// readVersion returns releaseVersion with the commit, if the build recorded one.
 func readVersion() string {
-	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
-		return info.Main.Version
+	if info, exists := debug.ReadBuildInfo(); exists {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s (commit %.7s)", releaseVersion, setting.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return releaseVersion
 }
 
 // applyEnvironment sets each flag that the command line omits from its variable.
