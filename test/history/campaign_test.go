@@ -24,7 +24,7 @@ var (
 	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
 	slowDiskFlag = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
 	directFlag   = flag.Bool("direct", false, "in TestCampaign, connect services without a proxy, and omit partitions")
-	releaseFlag  = flag.String("other-release", "", "`binary` of release 0.2, from which TestCampaign upgrades under faults")
+	releaseFlag  = flag.String("other-release", "", "`binary` of the previous release, from which TestCampaign upgrades under faults")
 	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
 )
 
@@ -42,7 +42,8 @@ func TestCampaign(t *testing.T) {
 		clusterOptions.Executable = planted.BuildExecutable(t, slowDisk)
 	}
 	if *releaseFlag != "" {
-		options.Upgrade = PrepareUpgrade(&clusterOptions, *releaseFlag, cmp.Or(clusterOptions.Executable, clustertest.BuildExecutable(t)), t.TempDir())
+		options.Upgrade = &Upgrade{Released: *releaseFlag, Current: cmp.Or(clusterOptions.Executable, clustertest.BuildExecutable(t))}
+		clusterOptions.Executable = *releaseFlag
 	}
 	requireValidRun(t, clustertest.Start(t, clusterOptions), options)
 }
@@ -67,6 +68,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			requireValidRun(t, clustertest.Start(t, options), Options{Seed: 1, Faults: testCase.faults, DeviceCount: 1})
 		})
 	}
+}
+
+func TestPromisesHoldInARestoredCluster(t *testing.T) {
+	t.Parallel()
+	running := clustertest.StartRestored(t, NewClusterOptions(3, 3))
+	requireValidRun(t, running, Options{Seed: 1, Faults: []string{"kill", "wipe"}, DeviceCount: 1, IsRestored: true})
 }
 
 func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {

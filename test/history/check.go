@@ -79,21 +79,24 @@ func (c *checker) report(rule Rule, format string, arguments ...any) {
 // permittedRefusals lists the final codes that a valid request may receive. The
 // models check that the state justified those of a redemption or a spend.
 var permittedRefusals = map[Kind][]protocol.Code{
-	KindDeposit: {protocol.CodeDisputeLimit, protocol.CodeExpired},
+	KindDeposit: {protocol.CodeDisputeLimit},
 	KindOpen:    {protocol.CodeInsufficientFunds, protocol.CodeEscrowLimit, protocol.CodeInDebt},
 	KindSpend:   {protocol.CodeInsufficientFunds, protocol.CodeInDebt},
-	KindRedeem:  {protocol.CodeAlreadyFinal, protocol.CodeExpired},
+	KindRedeem:  {protocol.CodeAlreadyFinal},
 }
 
 // maxSessionCount is the number of live sessions at which an account can name no further one.
 const maxSessionCount = 256
 
-func (c *checker) permitsRefusal(o *Operation, code protocol.Code) bool {
+func (c *checker) permitsRefusal(o *Operation, attempt *Attempt, code protocol.Code) bool {
 	switch code {
 	case protocol.CodeAlreadyPurchased:
 		return o.Quote != nil // checkPurchase checks the cause.
 	case protocol.CodeNotFound:
 		return o.JoinPayee != nil // A tracker that failed has lost the uploader.
+	case protocol.CodeExpired:
+		// checkExpiry checks the time of a redemption.
+		return o.Kind == KindRedeem || o.Kind == KindDeposit && !o.Deposit.ExpiresAt.IsZero() && !c.StartTime.Add(attempt.Return).Before(o.Deposit.ExpiresAt)
 	case protocol.CodeUnknownSession:
 		return o.startsNamedSession() && c.countPossibleSessions(o.Account, o.findDefiniteAttempt().Return) >= maxSessionCount
 	default:
@@ -128,7 +131,7 @@ func (a *Attempt) listCodes() (codes []protocol.Code) {
 }
 
 func (c *checker) checkOutcome(o *Operation) {
-	if o.changesBalance() && !o.IsProbe && o.findUnknownAttempt() != nil && o.findDefiniteAttempt() == nil {
+	if o.changesBalance() && o.findUnknownAttempt() != nil && o.findDefiniteAttempt() == nil {
 		c.report(RuleOutcome, "%v is still unknown after all faults ended", o)
 	}
 	for _, attempt := range o.Attempts {
@@ -145,7 +148,7 @@ func (c *checker) checkOutcome(o *Operation) {
 			switch {
 			case o.Invalid != "" && code == protocol.CodeOK:
 				c.report(RuleInvalid, "%v was acknowledged, but %s", o, o.Invalid)
-			case o.Invalid == "" && code != protocol.CodeOK && !code.Retryable() && !c.permitsRefusal(o, code):
+			case o.Invalid == "" && code != protocol.CodeOK && !code.Retryable() && !c.permitsRefusal(o, &attempt, code):
 				c.report(RuleRefusal, "%v was refused with %v: %s", o, code, attempt.Message)
 			}
 		}

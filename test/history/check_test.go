@@ -160,6 +160,12 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"named session is refused below the limit", RuleRefusal, func(e *example) {
 			e.add(Operation{Kind: KindOpen, Open: &protocol.Open{Session: payword.NewClientSession(), Sequence: 1}}, Attempt{Code: protocol.CodeUnknownSession})
 		}},
+		{"deposit without an expiry is refused as expired", RuleRefusal, func(e *example) {
+			e.add(Operation{Kind: KindDeposit, Deposit: &admin.Deposit{}}, Attempt{Code: protocol.CodeExpired})
+		}},
+		{"deposit is refused before its expiry", RuleRefusal, func(e *example) {
+			e.add(Operation{Kind: KindDeposit, Deposit: &admin.Deposit{ExpiresAt: e.StartTime.Add(time.Hour)}}, Attempt{Code: protocol.CodeExpired})
+		}},
 		{"funded spend is refused", RuleRefusal, func(e *example) { e.refusedSpend.Spend.Amount = 4000 }},
 		{"quote buys twice", RulePurchase, func(e *example) {
 			e.secondClick.Attempts[0].Code, e.secondClick.Attempts[0].Quote = protocol.CodeOK, e.laterQuote.Attempts[0].Quote

@@ -27,9 +27,6 @@ func (d *device) addBilling(kind Kind, class payword.Class, amount int64) *Opera
 
 // sendBilling sends an operation that suits an account with chains.
 func (d *device) sendBilling(ctx context.Context) {
-	if d.isMixed.Load() {
-		return
-	}
 	kind := drawElement(d.random, []Kind{KindAdjust, KindInvoice, KindInvoice, KindGrant})
 	if drawPercent(d.random, 3) {
 		kind = KindErase
@@ -42,8 +39,6 @@ func (d *device) runCorrections(ctx, load context.Context) {
 	for load.Err() == nil {
 		class, amount := drawElement(d.random, []payword.Class{payword.Allowance, payword.Cash}), 1+d.random.Int64N(50_000)
 		switch percentile := d.random.IntN(100); {
-		case d.isMixed.Load():
-			_ = sleep.For(load, retryInterval)
 		case percentile < 45:
 			d.sendWrite(ctx, d.addBilling(KindAdjust, class, amount))
 		case percentile < 80:

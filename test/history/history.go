@@ -43,8 +43,9 @@ const (
 )
 
 // History is everything that the clients of one run sent and received. All
-// times are monotonic offsets from the start of the run.
+// times are monotonic offsets from StartTime.
 type History struct {
+	StartTime  time.Time
 	Accounts   []payword.AccountID
 	Parameters protocol.Parameters
 	// ExpiryWindow is the sum of the spend window and the redemption window.
@@ -58,8 +59,8 @@ type History struct {
 	RollingRestarts []Interval
 	// LongWindows lists the intervals in which the redemption window was longer by windowExtension.
 	LongWindows []Interval
-	// IsUpgraded is true if the cluster started on an earlier release.
-	IsUpgraded bool
+	// IsRestored is true if the cluster was restored from a backup before the run.
+	IsRestored bool
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
 	FinalBalances []protocol.Balance
 	Audit         *admin.Audit
@@ -96,8 +97,6 @@ type Operation struct {
 	JoinPayee *int `json:",omitempty"`
 	// IsReleased sends an open as a protocol.ReleaseOpen, if the endpoint is a WebSocket.
 	IsReleased bool `json:",omitempty"`
-	// IsProbe marks an invalid request that is sent once, so its outcome may stay unknown.
-	IsProbe bool `json:",omitempty"`
 	// Permission, if set, is the retirement that lets the payer send this final redemption.
 	Permission *protocol.RetireHandles `json:",omitempty"`
 

@@ -117,8 +117,7 @@ func (n *injector) waitUntilReady(target config.Identity) error {
 	return n.cluster.WaitUntilReady(n.ctx, target)
 }
 
-// restartAllInTurn is the rolling restart of docs/operations.md. Another release
-// may fail requests meanwhile, but not break any other rule.
+// restartAllInTurn is the rolling restart of docs/operations.md.
 func (n *injector) restartAllInTurn() {
 	targets := slices.Concat(n.shuffled, n.cluster.ListRole(config.RoleGateway))
 	n.apply(targets, n.waitUntilReady)
@@ -126,9 +125,7 @@ func (n *injector) restartAllInTurn() {
 	for _, target := range targets {
 		n.apply(nodes{target}, n.cluster.Terminate, n.restart, n.waitUntilReady)
 	}
-	if !n.isMixed.Load() {
-		n.history.RollingRestarts = append(n.history.RollingRestarts, Interval{Start: start, End: n.readClock()})
-	}
+	n.history.RollingRestarts = append(n.history.RollingRestarts, Interval{Start: start, End: n.readClock()})
 }
 
 // rotateAuthority replaces the certificate authority, and kills a broker after each step.

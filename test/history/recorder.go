@@ -23,8 +23,8 @@ const (
 	// replyTimeout is far longer than any pause, so it ends only dropped requests.
 	replyTimeout  = 30 * time.Second
 	retryInterval = 50 * time.Millisecond
-	// maxIdleTime is just below the 300 ms after which a stopping server of release 0.2.0 closes idle connections.
-	maxIdleTime = 250 * time.Millisecond
+	// maxIdleTime is just below the 3 s for which a stopping server keeps an idle connection open.
+	maxIdleTime = 2500 * time.Millisecond
 )
 
 // recorder sends operations and records their attempts.
@@ -48,6 +48,7 @@ type recorder struct {
 // newRecorder prepares accountCount accounts. Its connections end with ctx.
 func newRecorder(ctx context.Context, settings *config.Cluster, accountCount int) (*recorder, error) {
 	r := &recorder{startTime: time.Now()}
+	r.history.StartTime = r.startTime
 	r.history.ExpiryWindow = settings.Payments.SpendWindow + settings.Payments.RedemptionWindow
 	issuer, err := settings.LoadLoginIssuer()
 	if err != nil {
@@ -128,7 +129,7 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 		}
 		attempt.Unanswered = timeout == replyTimeout && attemptContext.Err() != nil && ctx.Err() == nil
 	}
-	if r.isTemporaryRefusal(o, &attempt) {
+	if isTemporaryRefusal(o, &attempt) {
 		attempt = Attempt{Call: attempt.Call, Code: protocol.CodeUnavailable, Message: "refused for now with " + attempt.listCodes()[0].String()}
 		sent.Store(false)
 	}
@@ -143,17 +144,9 @@ func (r *recorder) sendOnce(ctx context.Context, o *Operation, target endpoint, 
 
 // isTemporaryRefusal reports whether attempt has a final code that does not decide the
 // outcome of o, because another copy of o may still succeed.
-func (r *recorder) isTemporaryRefusal(o *Operation, attempt *Attempt) bool {
-	switch attempt.listCodes()[0] {
-	case protocol.CodeForbidden:
-		// Only one leader knows of a retirement.
-		return o.Permission != nil
-	case protocol.CodeUnknownSession:
-		// A shard starts the sessions that clients name only once it is upgraded.
-		return r.isMixed.Load() && !o.IsProbe && o.startsNamedSession()
-	default:
-		return false
-	}
+// Only one leader knows of a retirement.
+func isTemporaryRefusal(o *Operation, attempt *Attempt) bool {
+	return o.Permission != nil && attempt.listCodes()[0] == protocol.CodeForbidden
 }
 
 // traceRequest sets sent once an HTTP request is written, unless its connection

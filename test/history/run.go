@@ -34,6 +34,8 @@ type Options struct {
 	DeviceCount int
 	// Upgrade, if set, describes a cluster that starts on an earlier release.
 	Upgrade *Upgrade
+	// IsRestored says that the cluster was restored from a backup of its empty ledger.
+	IsRestored bool
 	// Logf receives one line for each fault and phase.
 	Logf func(format string, arguments ...any)
 }
@@ -98,6 +100,7 @@ func newInjector(ctx context.Context, running *cluster.Cluster, options Options)
 	if err != nil {
 		return nil, err
 	}
+	r.history.IsRestored = options.IsRestored
 	r.isMixed.Store(options.Upgrade != nil)
 	r.holdsUpgrade.Store(options.Upgrade != nil)
 	client, err := adminclient.New(running.Config, "")

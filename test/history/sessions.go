@@ -11,7 +11,7 @@ import (
 // drawSequence returns the identity of the next open. Half of the opens use a session
 // that the device has named, and a fifth of those start a new one.
 func (d *device) drawSequence() (payword.SessionID, uint32) {
-	if d.holdsUpgrade.Load() || drawPercent(d.random, 50) {
+	if drawPercent(d.random, 50) {
 		d.sequence++
 		return d.session, d.sequence
 	}
@@ -25,7 +25,7 @@ func (d *device) drawSequence() (payword.SessionID, uint32) {
 // sendOpen sends open to payee as an Open, a ReleaseOpen or a Join.
 func (d *device) sendOpen(ctx context.Context, open *protocol.Open, payee int) *Operation {
 	isMixed, isNamed := d.isMixed.Load(), open.Session.IsClientSession()
-	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open, IsReleased: !isMixed && drawPercent(d.random, 15)})
+	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open, IsReleased: drawPercent(d.random, 15)})
 	if o.startsNamedSession() && !isMixed && len(open.Chains) == 1 {
 		// A gateway releases the chain of a join whose connection ends before the reply.
 		o.JoinPayee, o.IsReleased = &payee, true
@@ -48,7 +48,7 @@ func (d *device) sendOpen(ctx context.Context, open *protocol.Open, payee int) *
 // retireChains lets the payee of chains leave at times, keeping only some. The payer
 // then tries to finalize all of them. It returns the chains that the payee keeps.
 func (d *device) retireChains(ctx context.Context, chains []*heldChain) (kept []*heldChain) {
-	if len(chains) == 0 || d.isMixed.Load() || drawPercent(d.random, 75) {
+	if len(chains) == 0 || drawPercent(d.random, 75) {
 		return chains
 	}
 	payee, retirement := chains[0].payee, &protocol.RetireHandles{Nonces: []payword.Nonce{chains[0].terms.Payee.Nonce}}

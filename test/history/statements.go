@@ -50,9 +50,7 @@ func (r *recorder) readStatement(ctx context.Context, random *rand.Rand, account
 // readStatements reads the statements of random accounts until load ends.
 func (r *recorder) readStatements(load context.Context, random *rand.Rand) {
 	for sleep.For(load, statementInterval) == nil {
-		if !r.isMixed.Load() {
-			r.readStatement(load, random, random.IntN(len(r.logins)))
-		}
+		r.readStatement(load, random, random.IntN(len(r.logins)))
 	}
 }
 
@@ -134,14 +132,18 @@ func (c *checker) checkStatements(account int) {
 
 func (c *checker) describeStatementProblem(statement *Statement, limits statementLimits, final protocol.Balance) string {
 	sum, low, high := statement.sumDays(), limits.low, limits.high
+	gaps := slices.Clone(statement.Gaps)
+	if index := slices.Index(gaps, StatementGap{"lost_writes"}); index >= 0 && c.IsRestored {
+		gaps = slices.Delete(gaps, index, index+1) // The restore precedes every write.
+	}
 	switch total := measureFunds(final).sum(); {
 	case limits.isLast && statement.ClosingTotal != total:
 		return fmt.Sprintf("the final total is %d", total)
 	case sum.Deposited > high.Deposited || sum.Earned > high.Earned || sum.SpentQuality > high.SpentQuality:
 		return fmt.Sprintf("the sums can be at most %+v", high)
-	case statement.hasGap("lost_writes") || statement.hasGap("not_kept") && !c.IsUpgraded:
+	case slices.Contains(gaps, StatementGap{"lost_writes"}) || statement.hasGap("not_kept"):
 		return "the cluster has kept all writes"
-	case len(statement.Gaps) > 0:
+	case len(gaps) > 0:
 		return ""
 	case sum.Deposited < low.Deposited || sum.Earned < low.Earned || sum.SpentQuality < low.SpentQuality:
 		return fmt.Sprintf("the sums must be at least %+v", low)

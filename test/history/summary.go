@@ -22,8 +22,6 @@ func (h *History) CountOutcomes() map[string]int {
 // describeKind distinguishes the ways in which a kind of operation is sent.
 func (o *Operation) describeKind(attempt *Attempt) Kind {
 	switch {
-	case o.IsProbe:
-		return "probe"
 	case o.Quote != nil:
 		return "purchase"
 	case o.Permission != nil:
