@@ -179,6 +179,7 @@ func (s *session) observeOpen(event client.OpenEvent) {
 	s.recordLatency(measure.OpenLatency, event.DueAt, event.DoneAt)
 	if event.Code != protocol.CodeOK {
 		recorder.AddCountAt(event.DoneAt, measure.OpensRefused, 1)
+		s.account.record.RecordRefusedOpen(event.Code)
 		isEscrowed := event.Code == protocol.CodeEscrowLimit || event.Code == protocol.CodeInsufficientFunds && event.Balance.Escrow > 0
 		if isEscrowed && isFundedAndHonest && !s.isRefusedByEscrow {
 			s.isRefusedByEscrow = true
@@ -198,7 +199,7 @@ func (s *session) observeRedemption(event client.RedeemEvent) {
 	g.Book.RecordOpened(&event.Terms)
 	g.Book.RecordRedemption(verify.Redemption{
 		Chain: event.Terms.Chain, Index: event.Index, Final: event.Final,
-		IsValid: event.Source != client.SourcePayer, Code: event.Code, CreditedCount: event.CreditedCount,
+		IsValid: true, FromPayer: event.Source == client.SourcePayer, Code: event.Code, CreditedCount: event.CreditedCount,
 	})
 	if event.Code.Retryable() {
 		return

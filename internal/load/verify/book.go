@@ -141,10 +141,23 @@ type Redemption struct {
 	Chain payword.ChainID
 	Index uint16
 	Final bool
-	// IsValid marks a token that the payee's unmodified client submitted.
-	IsValid       bool
-	Code          protocol.Code
-	CreditedCount uint16
+	// IsValid marks a redemption that an unmodified client submitted, and FromPayer one that it submitted as the payer.
+	IsValid, FromPayer bool
+	Code               protocol.Code
+	CreditedCount      uint16
+}
+
+// isPermittedPayerRefusal reports a refusal that a correct ledger may give a payer: the payee has
+// closed the chain, has no account, or has not retired its handle.
+func (r *Redemption) isPermittedPayerRefusal() bool {
+	return r.FromPayer && (r.Code == protocol.CodeAlreadyFinal || r.Code == protocol.CodeNotFound || r.Code == protocol.CodeForbidden && r.Final)
+}
+
+// RecordRefusedOpen checks the code with which a chain of an unmodified client was refused.
+func (a *Account) RecordRefusedOpen(code protocol.Code) {
+	if isDefined := code.Description() != ""; !isDefined || code == protocol.CodeMalformed || code == protocol.CodeInvalidArgument || code == protocol.CodeOverflow {
+		a.book.recorder.AddViolation(measure.ValidRefused, "an open of account %v was refused with %v", a.id, code)
+	}
 }
 
 // RecordRedemption records an acknowledgement or a refusal.
@@ -160,13 +173,13 @@ func (b *Book) RecordRedemption(redemption Redemption) {
 	case redemption.Code == protocol.CodeAlreadyFinal && redeemed.sentIndex == 0:
 		// An earlier copy of a cancellation took effect, and its reply was lost.
 		redeemed.isClosed = true
-	case !redemption.IsValid:
+	case !redemption.IsValid, redemption.isPermittedPayerRefusal():
 	case redemption.Code == protocol.CodeAlreadyFinal:
 		// The payee's own final redemption took effect, and its reply was lost. If
 		// the token was not credited, the account's final check finds it lost.
 		b.acknowledgeLocked(redeemed, redemption.Index, true)
-	case redemption.Index > redeemed.acknowledgedIndex:
-		redeemed.isExcused = true
+	case redemption.Code != protocol.CodeExpired || redemption.Index > redeemed.acknowledgedIndex:
+		redeemed.isExcused = redeemed.isExcused || !redemption.FromPayer
 		b.recorder.AddViolation(measure.ValidRefused, "token %d of chain %v was refused with %v", redemption.Index, redeemed.id, redemption.Code)
 	}
 }

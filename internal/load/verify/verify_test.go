@@ -87,6 +87,10 @@ func TestViolations(t *testing.T) {
 			f.openUnusedChain()
 			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Final: true, Code: protocol.CodeAlreadyFinal})
 		}, counts{}},
+		{"payer submits a token of a closed chain", func(f *fixture) {
+			f.closeChain()
+			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Index: 6, IsValid: true, FromPayer: true, Code: protocol.CodeAlreadyFinal})
+		}, counts{}},
 		{"crash during a cancellation", func(f *fixture) { f.openUnusedChain(); f.payer.RecordCrash() }, counts{}},
 		{"cancellation by the gateway", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(0); f.payee.RecordExit(0) }, counts{}},
 		{"read that overlaps a redemption", func(f *fixture) {
@@ -126,6 +130,20 @@ func TestViolations(t *testing.T) {
 		}, counts{measure.Overdrafts: 1, measure.Unbalanced: 1}},
 		{"token leaves the wallet unanswered", func(f *fixture) { f.payee.RecordExit(0) }, counts{measure.Dropped: 1}},
 		{"honest token is refused", func(f *fixture) { f.redeem(false, protocol.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
+		{"token from an honest payer is refused", func(f *fixture) {
+			f.payee.RecordCrash()
+			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Index: 5, IsValid: true, FromPayer: true, Code: protocol.CodeChainLost})
+		}, counts{measure.ValidRefused: 1}},
+		{"honest cancellation is refused", func(f *fixture) {
+			f.payee.RecordCrash()
+			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Final: true, IsValid: true, Code: protocol.CodeChainLost})
+		}, counts{measure.ValidRefused: 1}},
+		{"open has an undefined code", func(f *fixture) {
+			f.closeChain()
+			for _, code := range []protocol.Code{249, 25, protocol.CodeEscrowLimit, protocol.CodeOverloaded} {
+				f.payer.RecordRefusedOpen(code)
+			}
+		}, counts{measure.ValidRefused: 2}},
 		{"unused chain is refunded unasked", (*fixture).openUnusedChain, counts{measure.Unbalanced: 1}},
 		{"refund is doubled", func(f *fixture) { f.closeChain(); f.payerBalance.Allowance += 15 * price }, counts{measure.Unbalanced: 1}},
 		{"closed chain is never settled", func(f *fixture) { f.redeem(true, protocol.CodeOK, 5); f.setLedger(5, false) }, counts{measure.Unbalanced: 1}},
