@@ -47,6 +47,7 @@ type opener struct {
 	refusedOpenCount int
 	// abandonedPayees lists the most recent payees that left a chain open.
 	abandonedPayees []payword.AccountID
+	exposure        exposure
 	join            joinState
 }
 
@@ -125,8 +126,14 @@ func (o *opener) beginOpen(orders []chainOrder, now time.Time) protocol.Open {
 
 // buildChainRequests generates the chains of orders, for the current session and sequence.
 func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protocol.ChainRequest {
+	orderedTokens := 0
 	for index := range orders {
-		length, idealLength := o.chooseChainLength(cmp.Or(orders[index].payer, new(Payer)), now)
+		payer := cmp.Or(orders[index].payer, new(Payer))
+		length, idealLength := o.chooseChainLength(payer, now)
+		if !payer.hasProvenPayee() {
+			length = max(o.limitUnprovenChain(payer, length, orderedTokens), min(length, minChainLength))
+			orderedTokens += length
+		}
 		orders[index].tokens = tokenCursor{salt: payword.DeriveSalt(o.session, o.sequence, uint8(index)), length: uint16(length)}
 		orders[index].idealLength = idealLength
 	}
@@ -294,6 +301,7 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 	queueCallback(o.env, o.env.config.Observer.Open, event)
 	payer.setRefusal(nil)
 	if payer.closed {
+		o.exposure.closedTokens += int64(commitment.Terms.Length)
 		o.releaseCommitment(payer.peer, commitment, now)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ErrUnfunded reports bytes that the commitments of a pair do not cover.
@@ -74,7 +75,9 @@ type Payer struct {
 	opener *opener
 	peer   PeerID
 	payee  payword.Handle
-	notify func()
+	// standing is the tracker's, from the time of the introduction.
+	standing protocol.Standing
+	notify   func()
 	// firstPaidAt is the time of the first call of Pay.
 	firstPaidAt time.Time
 
@@ -155,7 +158,7 @@ func (p *Payer) RequestFunds(delay time.Duration) {
 }
 
 func (o *opener) newPayer(candidate Candidate, notify func()) *Payer {
-	payer := &Payer{opener: o, peer: candidate.Peer, payee: candidate.Handle, notify: notify, closed: o.env.closing}
+	payer := &Payer{opener: o, peer: candidate.Peer, payee: candidate.Handle, standing: candidate.Standing, notify: notify, closed: o.env.closing}
 	if !payer.closed {
 		o.payers = append(o.payers, payer)
 	}
@@ -237,7 +240,7 @@ func (p *Payer) appendPayments(payments []Payment, verifiedBytes int) ([]Payment
 		chain := p.chains[0]
 		tokenCount := min(int(payword.CountTokens(int64(-p.prepaidBytes))), chain.countRemaining())
 		chain.revealedIndex, chain.signed = chain.revealedIndex+uint16(tokenCount), nil
-		p.paidTokenCount += tokenCount
+		p.recordPaidTokens(tokenCount)
 		p.opener.env.stats.TokensPaid += int64(tokenCount)
 		p.opener.env.stats.CreditPaid += int64(tokenCount) * int64(chain.terms.Price)
 		p.prepaidBytes += tokenCount * payword.ChunkSize
@@ -352,6 +355,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		return
 	}
 	o := p.opener
+	o.exposure.recordClosedPayer(p, abandoned)
 	for _, chain := range slices.Concat(p.retiredChains, p.chains) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
 			o.releaseCommitment(p.peer, chain.buildCommitment(), now)

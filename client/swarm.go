@@ -29,6 +29,7 @@ type swarm struct {
 	// deferredCandidateCount is the argument of FindPeersLater, or 0.
 	deferredCandidateCount int
 	report                 Report
+	outcomes               []protocol.Outcome
 	tickets                ticketKeeper
 	// signals and releases hold encoded messages. Only releases outlive a connection.
 	signals, releases [][]byte
@@ -186,5 +187,5 @@ func (s *swarm) appendReport(frame []byte) []byte {
 		frame = protocol.AppendMessage(frame, 0, &s.report)
 		s.report = Report{}
 	}
-	return frame
+	return s.appendOutcomes(frame)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // When a crowd starts a title together, nobody is far enough ahead to serve the
@@ -25,6 +26,7 @@ const maxPlayheadStandstill = 2 * time.Second
 // electSeederLocked makes the Peer a seeder if candidates show that its
 // neighbourhood needs one. It remains one until a peer delivers a chunk, or a seek.
 func (p *Peer) electSeederLocked(candidates []client.Candidate, now time.Time) {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(other client.Candidate) bool { return other.Standing == protocol.StandingSuspect })
 	track := p.getTrackLocked()
 	streamKbps := uint32(track.ByteCount * 8 / max(track.Duration.Milliseconds(), 1))
 	self := client.Candidate{Handle: p.client.Handle(), Position: p.window.cursor.Index, SpareKbps: p.computeSpareKbpsLocked(now)}

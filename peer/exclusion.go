@@ -24,7 +24,7 @@ type exclusionList map[payword.AccountID]exclusion
 
 type exclusion struct {
 	until time.Time
-	// unusedPairCount is the number of consecutive pairs that delivered nothing.
+	// unusedPairCount is the number of consecutive pairs that ended unproven.
 	unusedPairCount int
 	// banned also refuses the account's own offers.
 	banned bool
@@ -36,7 +36,7 @@ func (l exclusionList) ban(account payword.AccountID, now time.Time) {
 
 // recordPairEnd excludes the account of an ended source. Each offer escrows a
 // chain that only the payee can release early, so the duration doubles with every
-// pair that delivered nothing.
+// pair that ended before protocol.ProofChunkCount chunks.
 func (l exclusionList) recordPairEnd(account payword.AccountID, orderly, delivered bool, now time.Time) {
 	if l.isBanned(account, now) {
 		return

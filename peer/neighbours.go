@@ -33,10 +33,10 @@ type neighbour struct {
 	statusAt time.Time
 	// ticket is the last that was verified, or nil.
 	ticket *protocol.Ticket
-	// hasTraded is set by the first paid chunk. Only such a neighbour is introduced, so an
+	// tradedCount is the number of paid chunks. A neighbour with none is not introduced, so an
 	// account cannot attract offers through pairs that cost it nothing.
-	hasTraded bool
-	limiter   *rate.Limiter
+	tradedCount int
+	limiter     *rate.Limiter
 	// relayedOffers were passed to this neighbour, oldest first.
 	relayedOffers []relayedOffer
 }
@@ -106,9 +106,9 @@ func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.
 	var reply peerwire.Neighbours
 	for r := range s.peer.listNeighboursLocked() {
 		status := r.status.Extrapolate(now.Sub(r.statusAt))
-		if s.relayBudget > 0 && r.hasTraded && r.account != s.account && r.hasValidTicketLocked(now) &&
+		if s.relayBudget > 0 && r.tradedCount > 0 && r.account != s.account && r.hasValidTicketLocked(now) &&
 			status.Track == s.track && status.SpareKbps >= usefulSpareKbps && status.HoldsNext(need) {
-			status.Ticket, status.Peer = *r.ticket, 0
+			status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)
 			reply.Statuses = append(reply.Statuses, status)
 		}
 	}
@@ -124,7 +124,7 @@ func (s *source) addIntroductionsLocked(reply *peerwire.Neighbours, now time.Tim
 	p, need := s.peer, s.peer.describeNeedLocked()
 	var candidates []pairing.Candidate
 	for _, status := range reply.Statuses {
-		if status.Track == s.track {
+		if status.SpareKbps = s.limitClaim(status.SpareKbps); status.Track == s.track {
 			candidates = append(candidates, pairing.Candidate{Candidate: convertStatus(&status, need), Ticket: &status.Ticket})
 		}
 	}
@@ -140,7 +140,7 @@ func (s *sink) relayOfferLocked(offer *peerwire.SealedOffer, now time.Time) erro
 	for r := range s.peer.listNeighboursLocked() {
 		r.relayedOffers = slices.DeleteFunc(r.relayedOffers, func(old relayedOffer) bool { return now.Sub(old.relayedAt) > pairing.ConnectTimeout })
 		// Half the outbox stays free, so that others' offers cannot end the pair.
-		if r.hasTraded && r.ticket != nil && r.ticket.Key == offer.Receiver && offer.Sender == s.ticket.Key &&
+		if r.tradedCount > 0 && r.ticket != nil && r.ticket.Key == offer.Receiver && offer.Sender == s.ticket.Key &&
 			len(r.relayedOffers) < maxRelayedOffers && len(r.outbox) < maxOutboxSize/2 {
 			r.relayedOffers = append(r.relayedOffers, relayedOffer{offer.Nonce, &s.pair, now})
 			r.sendLocked(offer)

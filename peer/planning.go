@@ -127,7 +127,8 @@ func (h pairingHost) ScoreCandidate(candidate *pairing.Candidate, isStandby bool
 	case !h.hasTicketLocked(now) || account == h.ticket.Ticket.Account || h.exclusions.contains(account, now),
 		!h.mayHoldNextLocked(candidate.Candidate) || h.findTransport(candidate.Transports) == nil,
 		needsSpare && candidate.SpareKbps < usefulSpareKbps,
-		slices.ContainsFunc(h.sources, func(s *source) bool { return s.account == account }):
+		slices.ContainsFunc(h.sources, func(s *source) bool { return s.account == account }),
+		!h.isWorthOfferLocked(candidate, isStandby, now):
 		return 0
 	case candidate.Ticket == nil:
 		return 1

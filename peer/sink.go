@@ -177,7 +177,7 @@ func classifyPaymentError(err error) error {
 func (s *sink) recordTokensLocked(count int, now time.Time) {
 	if count > 0 {
 		s.tokenCount += int64(count)
-		s.paidAt, s.owedSince, s.hasTraded = now, now, true
+		s.paidAt, s.owedSince, s.tradedCount = now, now, s.tradedCount+1
 	}
 }
 

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -58,6 +57,10 @@ type source struct {
 	staysEligible bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
+	// refusedCount is the number of requests that were answered with NotHeld or Busy.
+	refusedCount int
+	// isReceiving is true from the first piece of a chunk until its payment.
+	isReceiving bool
 	// finished is set by the uploader's Goodbye.
 	finished bool
 }
@@ -79,7 +82,8 @@ func (s *source) estimateDelay() time.Duration {
 }
 
 func (s *source) canRequestLocked(size int, now time.Time) bool {
-	depth := s.peer.policy.PipelineDepth
+	// An uploader that has answered nothing can hold back only one chunk.
+	depth := min(s.peer.policy.PipelineDepth, 1+s.tradedCount+s.refusedCount)
 	if s.delay > slowDelay {
 		depth = min(depth, 2)
 	}
@@ -197,8 +201,9 @@ func (s *source) release(cause error) {
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
 	p.planner.Remove(s.plan, now)
 	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
-		p.exclusions.recordPairEnd(s.account, orderly, s.hasTraded, now)
+		p.exclusions.recordPairEnd(s.account, orderly, s.isProven(), now)
 	}
+	s.reportEndLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
 	case orderly:
@@ -260,11 +265,7 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 	if len(s.requests) == 0 {
 		s.delay -= s.delay / 20
 	}
-	for _, outstanding := range s.requests {
-		if min(now.Sub(outstanding.deadline), now.Sub(s.pieceAt)) > responseTimeout {
-			s.cancel(fmt.Errorf("request for chunk %d is unanswered after %v", outstanding.chunk.ID.Index, now.Sub(outstanding.sentAt)))
-		}
-	}
+	s.checkRequestsLocked(now)
 	if !bufferLow || s.holdsMissingChunkLocked() {
 		s.usefulAt = now
 	}

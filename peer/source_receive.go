@@ -117,6 +117,7 @@ func (s *source) removeRefusedLocked(index uint32, current *assembly) error {
 		return fmt.Errorf("%w: refusal of chunk %d, which is not requested or has begun", peerwire.ErrViolation, index)
 	}
 	s.requests = slices.Delete(s.requests, position, position+1)
+	s.refusedCount++
 	return nil
 }
 
@@ -152,7 +153,7 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 func (s *source) recordPiece() {
 	s.peer.mutex.Lock()
 	defer s.peer.mutex.Unlock()
-	s.pieceAt = time.Now()
+	s.pieceAt, s.isReceiving = time.Now(), true
 }
 
 func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {
@@ -183,7 +184,7 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)
 		s.deliveredAt, s.usefulAt, s.peer.discovery.seeding = now, now, false
 	}
-	s.requests = slices.Delete(s.requests, position, position+1)
+	s.requests, s.isReceiving = slices.Delete(s.requests, position, position+1), false
 	s.recentBytes += float64(chunk.Size)
 	s.peer.statistics.PeerBytes += int64(chunk.Size)
 
@@ -191,8 +192,7 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	if err != nil {
 		return fmt.Errorf("pay for chunk %d: %w", chunk.ID.Index, err)
 	}
-	s.hasTraded = true
-	s.peer.planner.MarkDelivered(s.plan)
+	s.recordDeliveryLocked()
 	for _, payment := range payments {
 		if observe := s.peer.observer.TokenSent; observe != nil {
 			observe(payment)

@@ -87,11 +87,12 @@ func (h *hub) handleJoinCandidates(j *join, reply protocol.RawMessage) {
 func holdsNext(candidate protocol.Candidate) bool { return candidate.HoldsNext }
 
 // assignPayees gives chains, in order, to the candidates that hold the next chunk, or else to
-// the best one, which in a crowd soon will. It returns the addresses of those payees.
+// the best one, which in a crowd soon will. A suspect one gets a chain only as the first.
+// It returns the addresses of those payees.
 func assignPayees(chains []protocol.ChainRequest, candidates []protocol.Candidate) (payees []protocol.PeerID) {
 	hasHolder := slices.ContainsFunc(candidates, holdsNext)
 	for index, candidate := range candidates {
-		if len(payees) == len(chains) || !candidate.HoldsNext && (hasHolder || index > 0) {
+		if len(payees) == len(chains) || !candidate.HoldsNext && (hasHolder || index > 0) || candidate.Standing == protocol.StandingSuspect && len(payees) > 0 {
 			continue
 		}
 		chain := &chains[len(payees)]

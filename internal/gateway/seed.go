@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -29,7 +30,8 @@ func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *proto
 	}
 	trackers := slices.Clone(h.trackers)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
-	return h.askNextSeedTracker(v, &seedSearch{slices.Clone(message), trackers[:min(len(trackers), maxSeedTrackers)]})
+	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.id})
+	return h.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 
 func (h *hub) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {

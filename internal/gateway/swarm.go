@@ -25,6 +25,8 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.handleFindSeedRange(v, message)
 	case protocol.TypeReleaseOpen:
 		return h.handleReleaseOpen(v, message)
+	case protocol.TypeOutcomes:
+		return h.handleOutcomes(v, message)
 	case protocol.TypeReport:
 		return h.handleReport(v, message)
 	default:

@@ -118,7 +118,7 @@ func testStandbyPairsLockAtMostHalfTheBalance(t *testing.T, f *fixture) {
 	f.startNeighbourhood(t, viewerOptions{}, false)
 	subject := formatSwarm(t) + "-downloader"
 	config := f.buildClientConfig(t, subject, initialAllowance)
-	config.Policy = client.Policy{ChainLength: 4096, BalanceShareDivisor: 8}
+	config.Policy = client.Policy{ChainLength: 4096, BalanceShareDivisor: 1}
 	device := &rawDownloader{t: t, client: startClient(t, config, client.Announce{})}
 	for index := range 14 { // Each chain holds 4% of the funds.
 		device.openChain(client.Candidate{Handle: payword.Handle{Account: payword.DeriveAccountID(nil, fmt.Sprint("payee", index))}})

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,23 +18,17 @@ const (
 	minLeadChunks = 2
 	// probesPerCandidate bounds the uploaders that a scan examines.
 	probesPerCandidate = 4
-	// introductionDecay is how long one introduction lowers an uploader's score.
-	introductionDecay = 2 * time.Second
-	// maxIntroductionBacklog bounds how long a past burst lowers the score.
-	maxIntroductionBacklog = 15 * introductionDecay
-	// maxSpareKbps bounds the benefit of announcing more capacity than is real.
-	maxSpareKbps = 50_000
-	// sameNetworkFactor multiplies the score of an uploader with the asker's label.
-	sameNetworkFactor = 8
+	// lastTierHolderCount is the number of holders that a search takes from lastTier. It
+	// leaves room for fillers, by which viewers in a crowd find their neighbours.
+	lastTierHolderCount = 4
 )
 
 // match is an uploader that a search found acceptable.
 type match struct {
 	uploader *Member
 	position int64
-	// score is positive if the uploader holds, or will hold, the asker's next chunk.
-	// Otherwise it is not, and falls with the distance of the uploader's range from that chunk.
-	score float64
+	// The score of a filler falls with the distance of its range from the asker's next chunk.
+	rank rank
 }
 
 // search is the state of one FindCandidates call.
@@ -53,10 +46,9 @@ type search struct {
 
 // FindCandidates appends up to count uploaders for asker to output, best first.
 //
-// Uploaders that hold the asker's next chunk come first, by spare capacity per
-// recent introduction, with a preference for the asker's network. The rest are
-// the nearest others of a sample. Sampling and the introduction count spread a
-// flash crowd over all uploaders.
+// Uploaders that hold the asker's next chunk come first, in the order of rankHolder, and
+// at most one of each account. The rest are the nearest others of a sample. Sampling
+// and the introduction count spread a flash crowd over all uploaders.
 func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, count int, now time.Duration) []protocol.Candidate {
 	if asker.swarm == nil {
 		return output
@@ -65,31 +57,49 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, cou
 	*s = search{number: s.number + 1, asker: asker, now: now, matches: s.matches[:0], probes: s.probes}
 	_, s.position, s.nextChunk = asker.estimateRange(now)
 
-	if list := asker.swarm.networks[asker.network]; list != nil {
-		t.scanForHolders(list, count)
-	}
-	t.scanForHolders(&asker.swarm.uploaders, 2*count)
+	t.scanTier(provenTier, 2*count)
+	// New uploaders are always examined, in case the proven ones have little to spare.
+	t.scanTier(trialTier, max(2*count-s.holderCount, count/3))
+	t.scanTier(unresolvedTier, 2*count-s.holderCount)
 	if s.holderCount < count {
-		t.sampleFillers(asker.swarm.uploaders.members, count)
+		t.scanTier(lastTier, lastTierHolderCount)
+		t.sampleFillers(asker.swarm, count)
 	}
 
-	slices.SortFunc(s.matches, func(a, b match) int { return cmp.Compare(b.score, a.score) })
-	for _, found := range s.matches[:min(count, len(s.matches))] {
-		uploader := found.uploader
-		uploader.introducedUntil = min(max(uploader.introducedUntil, now)+introductionDecay, now+maxIntroductionBacklog)
+	slices.SortFunc(s.matches, func(a, b match) int { return compareRanks(b.rank, a.rank) })
+	isCounted := asker.account.recordSearch(now)
+	for index, found := range s.matches[:min(count, len(s.matches))] {
+		uploader, standing := found.uploader, found.uploader.account.standing
+		if found.rank.class == discreditedClass {
+			standing = protocol.StandingSuspect
+		}
+		if asker.account.candidates.addAccount(uploader.Handle.Account); isCounted {
+			uploader.account.recordIntroduction(index < offeredCandidateCount && found.rank.class != fillerClass, now)
+		}
 		output = append(output, protocol.Candidate{
 			Peer:       uploader.Peer,
 			Handle:     uploader.Handle,
 			Position:   clampChunk(found.position),
 			SpareKbps:  uploader.spareKbps,
 			Transports: uploader.transports,
-			HoldsNext:  found.score > 0,
+			HoldsNext:  found.rank.class != fillerClass,
+			Standing:   standing,
 		})
 	}
 	// Stale pointers would keep closed connections from being collected.
 	clear(s.matches)
 	s.asker = nil
 	return output
+}
+
+// scanTier adds up to addedCount holders of one tier to the search, up to half of them from
+// the asker's network.
+func (t *Tracker) scanTier(selected tier, addedCount int) {
+	asker, previousCount := t.search.asker, t.search.holderCount
+	if list := asker.swarm.findNetworkList(asker.network, selected); list != nil {
+		t.scanForHolders(list, previousCount+addedCount/2)
+	}
+	t.scanForHolders(&asker.swarm.uploaders[selected], previousCount+addedCount)
 }
 
 // scanForHolders examines the uploaders whose range suits the asker, from a random
@@ -115,6 +125,9 @@ func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
 			}
 		}
 		for _, uploader := range probes {
+			prefetch.Value(&uploader.account.reputation)
+		}
+		for _, uploader := range probes {
 			s.examineUploader(uploader)
 		}
 		remainingProbes -= len(probes)
@@ -123,38 +136,47 @@ func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
 	}
 }
 
-// sampleFillers examines consecutive members from a random index, whatever they hold.
-func (t *Tracker) sampleFillers(members []*Member, count int) {
-	if len(members) == 0 {
-		return
+// sampleFillers examines consecutive members from a random index of each tier, whatever they
+// hold. The other tiers share the sample in proportion to their sizes, and lastTier gets the rest.
+func (t *Tracker) sampleFillers(s *swarm, count int) {
+	sampleSize, uploaderCount := max(minFillerSample, 2*count), 0
+	for selected := range lastTier {
+		uploaderCount += len(s.uploaders[selected].members)
 	}
-	start, sampleSize := t.random.IntN(len(members)), min(len(members), max(minFillerSample, 2*count))
-	for offset := range sampleSize {
-		prefetch.Value(members[(start+offset)%len(members)])
-	}
-	for offset := range sampleSize {
-		t.search.examineUploader(members[(start+offset)%len(members)])
+	for selected := range tierCount {
+		members := s.uploaders[selected].members
+		if len(members) == 0 {
+			continue
+		}
+		tierSampleSize := min(sampleSize-uploaderCount, lastTierHolderCount)
+		if selected != lastTier {
+			tierSampleSize = (sampleSize*len(members) + uploaderCount - 1) / uploaderCount
+		}
+		start := t.random.IntN(len(members))
+		for offset := range min(tierSampleSize, len(members)) {
+			prefetch.Value(members[(start+offset)%len(members)])
+		}
+		for offset := range min(tierSampleSize, len(members)) {
+			t.search.examineUploader(members[(start+offset)%len(members)])
+		}
 	}
 }
 
-// examineUploader adds uploader to the matches, once, if the asker can use it.
+// examineUploader adds uploader to the matches if the asker can use it, unless they hold
+// its account already.
 func (s *search) examineUploader(uploader *Member) {
-	if uploader.lastSearch == s.number || uploader.transports&s.asker.transports == 0 ||
-		uploader.Handle.Account == s.asker.Handle.Account {
+	if uploader.account.lastSearch == s.number || uploader.transports&s.asker.transports == 0 ||
+		uploader.account == s.asker.account || uploader.session != nil && uploader.session.isSilent() {
 		return
 	}
-	uploader.lastSearch = s.number
+	uploader.account.lastSearch = s.number
 	first, position, end := uploader.estimateRange(s.now)
 	found := match{uploader: uploader, position: position}
 	if first <= s.nextChunk && (s.nextChunk < end || position >= s.position+minLeadChunks) {
 		s.holderCount++
-		introductionCount := float64(max(uploader.introducedUntil-s.now, 0)) / float64(introductionDecay)
-		found.score = float64(min(uploader.spareKbps, maxSpareKbps)) / (1 + introductionCount)
-		if uploader.network != 0 && uploader.network == s.asker.network {
-			found.score *= sameNetworkFactor
-		}
+		found.rank = rankHolder(uploader, s.asker, s.now)
 	} else {
-		found.score = -float64(max(first-s.nextChunk, s.nextChunk-end))
+		found.rank = rank{fillerClass, -float64(max(first-s.nextChunk, s.nextChunk-end))}
 	}
 	s.matches = append(s.matches, found)
 }

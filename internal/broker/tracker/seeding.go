@@ -20,10 +20,10 @@ const (
 	// demandTimeConstant is the averaging time of demand.
 	demandTimeConstant = time.Minute
 	// minSeededMembers is the size below which a swarm has too few viewers in any
-	// range to repay it. A false report thus needs that many connections.
-	minSeededMembers = 32
-	// maxMemberDemand bounds the rate that one member can report.
-	maxMemberDemand = 8
+	// range to repay it. An account counts with at most maxAudienceMembers.
+	minSeededMembers, maxAudienceMembers = 32, 4
+	// maxAccountDemand bounds one account's part of all demand. It is below minShortage.
+	maxAccountDemand = 5.5
 	// minShortage is the demand below which a bucket is not seeded.
 	minShortage = 6
 	// A range is expected to be served minReturn times, and to have demandMargin
@@ -39,9 +39,42 @@ const (
 	shortageInterval = 2 * time.Second
 	// drawCount is the number of shortages of which a seeder gets the largest.
 	drawCount = 4
+	// maxSpareSampleSize bounds the uploaders of one tier from which spare capacity is estimated.
+	maxSpareSampleSize = 1024
 
 	kbpsPerChunkRate = payword.ChunkSize * 8 / 1000.0
 )
+
+// decayingRate is one account's part of a sum that decays like demand.
+type decayingRate struct {
+	rate      float64
+	decayedAt time.Duration
+}
+
+func (d *decayingRate) getRate(now time.Duration) float64 {
+	if d.rate == 0 {
+		return 0
+	}
+	return d.rate * computeDecayFactor(now-d.decayedAt)
+}
+
+// addUpTo adds and returns as much of rate as keeps the total within limit.
+func (d *decayingRate) addUpTo(rate, limit float64, now time.Duration) float64 {
+	previous := d.getRate(now)
+	rate = max(min(rate, limit-previous), 0)
+	d.rate, d.decayedAt = previous+rate, now
+	return rate
+}
+
+// computeSupplyLimit returns the most demand that the ranges and the announced capacity of a
+// together offset. It is twice what matching believes, since a low estimate costs origin bytes.
+func (a *account) computeSupplyLimit() float64 {
+	return min(2*a.computeCreditLimit(), maxSpareKbps) / kbpsPerChunkRate
+}
+
+func computeDecayFactor(elapsed time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(demandTimeConstant))
+}
 
 // demand is the rate at which a swarm's members fetch from the origin, by bucket.
 type demand struct {
@@ -50,7 +83,7 @@ type demand struct {
 }
 
 func (d *demand) decay(now time.Duration) {
-	factor := math.Exp(-float64(now-d.decayedAt) / float64(demandTimeConstant))
+	factor := computeDecayFactor(now - d.decayedAt)
 	for index := range d.rates {
 		d.rates[index] *= factor
 	}
@@ -74,10 +107,8 @@ type shortageList struct {
 // RecordOriginBytes records that member has fetched originKiB from the origin since
 // the last call. A member that is not playing has no demand.
 func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.Duration) {
-	elapsed := min(now-member.reportedAt, 2*demandTimeConstant)
-	member.reportedAt = now
 	s := member.swarm
-	if s == nil || s.memberCount < minSeededMembers || s.key.premium || member.chunksPerMinute == 0 || originKiB == 0 {
+	if s == nil || s.audienceCount < minSeededMembers || s.key.premium || member.chunksPerMinute == 0 || originKiB == 0 {
 		return
 	}
 	_, position, _ := member.estimateRange(now)
@@ -89,8 +120,7 @@ func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.D
 		s.demand.decay(now)
 	}
 	s.demand.rates = append(s.demand.rates, make([]float64, max(bucket+1-len(s.demand.rates), 0))...)
-	chunkCount := min(float64(originKiB)*1024/payword.ChunkSize, maxMemberDemand*elapsed.Seconds())
-	s.demand.rates[bucket] += chunkCount / demandTimeConstant.Seconds()
+	s.demand.rates[bucket] += member.account.demand.addUpTo(float64(originKiB)*1024/payword.ChunkSize/demandTimeConstant.Seconds(), maxAccountDemand, now)
 }
 
 func (t *Tracker) listShortages(now time.Duration) []shortage {
@@ -102,7 +132,7 @@ func (t *Tracker) listShortages(now time.Duration) []shortage {
 	list.shortages, list.expiresAt = list.shortages[:0], now+shortageInterval
 	var cumulativeRate float64
 	for _, s := range t.swarms {
-		if s.memberCount < minSeededMembers {
+		if s.audienceCount < minSeededMembers {
 			continue
 		}
 		s.demand.decay(now)
@@ -118,21 +148,27 @@ func (t *Tracker) listShortages(now time.Duration) []shortage {
 
 // estimateSpareRate returns the spare capacity that the swarm's uploaders have for a
 // bucket. Origin bytes beside spare capacity are those of start-ups, which no seeder saves.
-func (s *swarm) estimateSpareRate(bucket int) (rate float64) {
+// Suspect accounts do not count, and the members of another share its supply limit.
+func (s *swarm) estimateSpareRate(bucket int, now time.Duration) (rate float64) {
 	first, end := uint32(bucket*bucketLength), uint32((bucket+1)*bucketLength)
-	sample := s.uploaders.ranges[:min(len(s.uploaders.ranges), maxScanCount)]
-	for index, held := range sample {
-		if held.first < end && first < held.end {
-			overlap := float64(min(held.end, end)-max(held.first, first)) / float64(held.end-held.first)
-			rate += overlap * float64(min(s.uploaders.members[index].spareKbps, maxSpareKbps)) / kbpsPerChunkRate
+	for _, list := range s.uploaders[:lastTier] {
+		var sampledKbps float64
+		sample := list.ranges[:min(len(list.ranges), maxSpareSampleSize)]
+		for index, held := range sample {
+			if member := list.members[index]; held.first < end && first < held.end {
+				overlap := float64(min(held.end, end)-max(held.first, first)) / float64(held.end-held.first)
+				accountRate := max(member.account.computeSupplyLimit()-member.account.seeded.getRate(now), 0)
+				sampledKbps += overlap * member.computeCreditedKbps(accountRate*kbpsPerChunkRate)
+			}
 		}
+		rate += sampledKbps / kbpsPerChunkRate * float64(len(list.ranges)) / float64(max(len(sample), 1))
 	}
-	return rate * float64(len(s.uploaders.ranges)) / float64(max(len(sample), 1))
+	return rate
 }
 
 // AssignSeedRange returns a range that an uploader with the offered capacity should
 // serve minReturn times, or the zero value. It never names a premium rendition.
-func (t *Tracker) AssignSeedRange(offer *protocol.FindSeedRange, now time.Duration) protocol.SeedRange {
+func (t *Tracker) AssignSeedRange(seederID payword.AccountID, offer *protocol.FindSeedRange, now time.Duration) protocol.SeedRange {
 	shortages := t.listShortages(now)
 	if len(shortages) == 0 {
 		return protocol.SeedRange{}
@@ -142,7 +178,7 @@ func (t *Tracker) AssignSeedRange(offer *protocol.FindSeedRange, now time.Durati
 	for range drawCount {
 		threshold := t.random.Float64() * shortages[len(shortages)-1].cumulativeRate
 		drawn := shortages[sort.Search(len(shortages)-1, func(index int) bool { return shortages[index].cumulativeRate > threshold })]
-		if rate := drawn.swarm.demand.rates[drawn.bucket] - drawn.swarm.estimateSpareRate(drawn.bucket); rate > unmetRate {
+		if rate := drawn.swarm.demand.rates[drawn.bucket] - drawn.swarm.estimateSpareRate(drawn.bucket, now); rate > unmetRate {
 			best, unmetRate = drawn, rate
 		}
 	}
@@ -152,10 +188,13 @@ func (t *Tracker) AssignSeedRange(offer *protocol.FindSeedRange, now time.Durati
 	capacity, onlineSeconds := float64(min(offer.SpareKbps, maxSpareKbps))/kbpsPerChunkRate, float64(offer.OnlineSeconds)
 	length := min(max(bucketLength*demandMargin*capacity/unmetRate, usualSeedLength), maxSeedLength,
 		float64(offer.MaxChunkCount), capacity*onlineSeconds/minReturn)
-	servedRate := min(capacity, unmetRate*length/bucketLength)
 	if length < minSeedLength || unmetRate*onlineSeconds/bucketLength < minReturn {
 		return protocol.SeedRange{}
 	}
+	seeder := t.accountTable.acquireAccount(seederID)
+	defer t.accountTable.releaseAccount(seeder)
+	t.evaluateAccount(seeder, now)
+	servedRate := seeder.seeded.addUpTo(min(capacity, unmetRate*length/bucketLength), seeder.computeSupplyLimit(), now)
 	first := max(best.bucket*bucketLength+t.random.IntN(bucketLength)-int(length)/2, 0)
 	best.swarm.demand.subtract(first, int(length), servedRate)
 	return protocol.SeedRange{Title: best.swarm.key.title, Rendition: best.swarm.key.rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -33,10 +34,14 @@ func (f *fixture) addAudience(count int, originKiB uint32, modify func(*protocol
 
 func keepAnnounce(*protocol.Announce) {}
 
+func buildSeederID(index int) payword.AccountID {
+	return payword.AccountID{0: byte(index), 1: byte(index >> 8), 15: 1}
+}
+
 // countAssignments makes offers until the tracker has refused many in a row.
 func (f *fixture) countAssignments(now time.Duration) (count int) {
-	for range 1000 {
-		if f.AssignSeedRange(&idleOffer, now).Title != "" {
+	for index := range 1000 {
+		if f.AssignSeedRange(buildSeederID(index), &idleOffer, now).Title != "" {
 			count++
 		}
 	}
@@ -47,7 +52,7 @@ func TestSeedRangeCoversTheDemand(t *testing.T) {
 	f := newFixture()
 	f.addAudience(40, streamKiB, func(a *protocol.Announce) { a.Rendition = 2 })
 	f.addAudience(40, 0, func(a *protocol.Announce) { a.Title = "supplied" })
-	assigned := f.AssignSeedRange(&idleOffer, reportTime)
+	assigned := f.AssignSeedRange(buildSeederID(0), &idleOffer, reportTime)
 	distance := math.Abs(float64(assigned.FirstChunk) + float64(assigned.ChunkCount)/2 - demandPosition)
 	if assigned.Title != "finale" || assigned.Rendition != 2 || distance > bucketLength || assigned.ChunkCount < minSeedLength {
 		t.Errorf("range is %+v, expected one of rendition 2 of \"finale\" near chunk %d", assigned, demandPosition)
@@ -78,7 +83,7 @@ func TestNoSeedRangeWithoutReturn(t *testing.T) {
 	} {
 		f := newFixture()
 		f.addAudience(testCase.viewerCount, streamKiB, testCase.modify)
-		if assigned := f.AssignSeedRange(&testCase.offer, reportTime+testCase.delay); assigned.Title != "" {
+		if assigned := f.AssignSeedRange(buildSeederID(0), &testCase.offer, reportTime+testCase.delay); assigned.Title != "" {
 			t.Errorf("%s: range is %+v, expected none", name, assigned)
 		}
 	}

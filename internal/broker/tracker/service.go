@@ -20,15 +20,15 @@ import (
 )
 
 const (
-	sweepPeriod = time.Second
+	// sweepPeriod equals the gateways' heartbeat interval, at which the broker wakes anyway.
+	sweepPeriod = 400 * time.Millisecond
 	// sweepsPerCycle is the number of sweeps that refresh every member once.
 	sweepsPerCycle = int(RefreshInterval / sweepPeriod)
-	// maxSilentSweeps ends the session of a gateway that has lost power, and with it the
-	// introductions to its viewers. Gateways send a packet at least once a second.
-	maxSilentSweeps = 3
-	// maxAccountUploaders keeps an account that connects to many gateways from crowding
-	// the other uploaders out of a swarm.
-	maxAccountUploaders = 16
+	// Gateways send a packet at least once a second. The viewers of one that has lost power are
+	// not introduced after more than maxListedSilentSweeps, which is 1.2 to 1.6 s, and its
+	// session ends after more than maxSilentSweeps. Unlike a duration, a count is not reached
+	// by a pause of this process.
+	maxListedSilentSweeps, maxSilentSweeps = 3, 9
 	// prefetchDistance is the number of members by which a sweep's memory requests lead.
 	prefetchDistance = 8
 )
@@ -50,14 +50,13 @@ type Service struct {
 	routes map[wire.Route]*Session
 	// offerBuckets holds only the buckets that were not full at the last sweep.
 	offerBuckets map[payword.AccountID]ratelimit.Bucket
-	// uploaderCounts holds the number of admitted members of each account that has any.
-	uploaderCounts map[payword.AccountID]uint8
 	// unflushed holds the sessions whose output waits for flushTimer.
 	unflushed   []*Session
 	pacer       pacing.Pacer
 	memberCount int
-	// candidates and scratch are reused between items.
+	// candidates, outcomes and scratch are reused between items.
 	candidates []protocol.Candidate
+	outcomes   protocol.Outcomes
 	scratch    []byte
 }
 
@@ -67,7 +66,7 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s := &Service{
 		startTime: time.Now(), offerLimit: offerLimit, flushDelay: window / 2, pacer: pacing.NewRouterPacer(window),
 		tracker: New(rand.Uint64()), sessions: make(map[*Session]struct{}), routes: make(map[wire.Route]*Session),
-		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket), uploaderCounts: make(map[payword.AccountID]uint8),
+		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket),
 	}
 	s.flushTimer = pacing.NewStoppedTimer(func() {
 		s.mutex.Lock()
@@ -86,29 +85,13 @@ func (s *Service) flushLocked() {
 	s.unflushed = s.unflushed[:0]
 }
 
-// admitUploader reports whether member is, or may become, one of its account's uploaders.
-func (s *Service) admitUploader(member *Member) bool {
-	if account := member.Handle.Account; !member.admitted && s.uploaderCounts[account] < maxAccountUploaders {
-		member.admitted = true
-		s.uploaderCounts[account]++
-	}
-	return member.admitted
-}
-
-func (s *Service) releaseUploader(member *Member) {
-	if account := member.Handle.Account; member.admitted {
-		if s.uploaderCounts[account]--; s.uploaderCounts[account] == 0 {
-			delete(s.uploaderCounts, account)
-		}
-	}
-}
-
 // Run keeps the index current until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	for phase := 0; sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), sweepPeriod)) == nil; phase = (phase + 1) % sweepsPerCycle {
 		s.mutex.Lock()
 		sessions := slices.Collect(maps.Keys(s.sessions))
-		if now := time.Since(s.startTime); phase == 0 {
+		now := time.Since(s.startTime)
+		if s.tracker.ExpireAccounts(now); phase == 0 {
 			maps.DeleteFunc(s.offerBuckets, func(_ payword.AccountID, bucket ratelimit.Bucket) bool { return bucket.IsFull(now) })
 		}
 		s.mutex.Unlock()
@@ -149,5 +132,6 @@ func (s *Service) Collectors() []prometheus.Collector {
 		newGauge("viewers", "Viewers of the titles that this tracker has.", func() int { return s.memberCount }),
 		newGauge("swarms", "Swarms with at least one member.", s.tracker.SwarmCount),
 		newGauge("uploaders", "Viewers that the tracker can introduce.", s.tracker.UploaderCount),
+		newGauge("suspects", "Accounts that mostly fail the viewers that are sent to them.", func() int { return len(s.tracker.suspects) }),
 	}
 }

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,9 @@ func (g *Session) unregister() {
 // RecordPacket must be called for each packet of any kind that the gateway sends.
 func (g *Session) RecordPacket() { g.silentSweeps.Store(0) }
 
+// isSilent reports whether the gateway is likely to be down or cut off.
+func (g *Session) isSilent() bool { return g.silentSweeps.Load() > maxListedSilentSweeps }
+
 // AppendOutput moves the output of g to packets, as at most one wire.PacketTracker.
 func (g *Session) AppendOutput(packets []byte) []byte {
 	g.outputMutex.Lock()
@@ -137,12 +141,10 @@ func (g *Session) handleItem(peer protocol.PeerID, message protocol.RawMessage, 
 		err = g.handleRelay(peer, message, now)
 	case protocol.TypeFindPeers:
 		err = g.handleFindPeers(peer, message, now)
-	case protocol.TypeFindSeedRange:
-		var offer protocol.FindSeedRange
-		if err = codec.Decode(message.Body(), &offer); err == nil {
-			assigned := g.service.tracker.AssignSeedRange(&offer, now)
-			g.queueReply(peer, protocol.AppendMessage(nil, message.RequestID(), &assigned))
-		}
+	case protocol.TypeOutcomes:
+		err = g.handleOutcomes(peer, message, now)
+	case wire.TypeSeedOffer, protocol.TypeFindSeedRange:
+		err = g.handleSeedOffer(peer, message, now)
 	default:
 		// This is a viewer's request that a later release has added.
 		g.queueReply(peer, protocol.AppendMessage(nil, message.RequestID(), protocol.Errorf(protocol.CodeUnavailable, "the tracker does not know type %d", message.Type())))
@@ -182,7 +184,6 @@ func (g *Session) findMember(slot int) *Member {
 func (g *Session) removeMember(slot int) {
 	if member := g.findMember(slot); member != nil {
 		g.service.tracker.Remove(member)
-		g.service.releaseUploader(member)
 		g.members[slot] = nil
 		g.service.memberCount--
 	}
@@ -196,7 +197,7 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 		if slot >= len(g.members) {
 			g.members = append(g.members, make([]*Member, slot+1-len(g.members))...)
 		}
-		member = &Member{Peer: peer}
+		member = &Member{Peer: peer, session: g}
 		g.members[slot] = member
 		g.service.memberCount++
 	}
@@ -207,9 +208,12 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	if member.Handle.Account = state.Account; state.Announce.SpareKbps > 0 && !g.service.admitUploader(member) {
-		state.Announce.SpareKbps = 0
+	if title := state.Announce.Title; title != member.Title() && protocol.ValidateTitle(title) != nil {
+		// A gateway of release 0.3 forwards such titles, and must keep its connection.
+		g.removeMember(slot)
+		return nil
 	}
+	member.Handle.Account = state.Account
 	g.service.tracker.Announce(member, &state.Announce, now-time.Duration(state.AgeMillis)*time.Millisecond)
 	if state.AgeMillis > 0 {
 		g.service.tracker.Refresh(member, now)
@@ -235,6 +239,36 @@ func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMess
 	reply.Transcode(&encoder)
 	s.scratch = protocol.FinishMessage(encoder.Buffer(), 0)
 	g.queueReply(peer, s.scratch)
+	return nil
+}
+
+func (g *Session) handleOutcomes(peer protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
+	s, decoder := g.service, codec.NewDecoder(message.Body())
+	s.outcomes.Transcode(&decoder)
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	if reporter := g.findMember(wire.FindSlot(peer)); reporter != nil {
+		for _, outcome := range s.outcomes.Outcomes {
+			s.tracker.RecordOutcome(reporter, outcome, now)
+		}
+	}
+	return nil
+}
+
+func (g *Session) handleSeedOffer(peer protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
+	var offer wire.SeedOffer
+	var body codec.Value = &offer
+	if message.Type() == protocol.TypeFindSeedRange {
+		// A gateway of release 0.3 names no account, so each connection counts as one.
+		body = &offer.FindSeedRange
+		binary.LittleEndian.PutUint64(offer.Account[:], uint64(peer))
+	}
+	if err := codec.Decode(message.Body(), body); err != nil {
+		return err
+	}
+	assigned := g.service.tracker.AssignSeedRange(offer.Account, &offer.FindSeedRange, now)
+	g.queueReply(peer, protocol.AppendMessage(nil, message.RequestID(), &assigned))
 	return nil
 }
 

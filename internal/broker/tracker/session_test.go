@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -83,7 +84,8 @@ func TestUploadersOfAnAccountAreLimitedAcrossGateways(t *testing.T) {
 	for _, g := range gateways {
 		g.Session.Close()
 	}
-	testutil.RequireEqual(t, "remaining accounts", len(service.uploaderCounts), 0)
+	service.tracker.ExpireAccounts(voteLifetime)
+	testutil.RequireEqual(t, "remaining accounts", len(service.tracker.accountTable.accounts), 0)
 }
 
 func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
@@ -116,6 +118,7 @@ func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
 func FuzzHandleItems(f *testing.F) {
 	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.FindPeers{Count: 200})...))
 	f.Add(append(encodeItem(0, &wire.Relay{}), encodeItem(0, &protocol.FindSeedRange{})...))
+	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.Outcomes{Outcomes: make([]protocol.Outcome, 2)})...))
 	f.Fuzz(func(t *testing.T, items []byte) {
 		service := newTestService()
 		g := connectGateway(t, service, 0)
@@ -124,4 +127,26 @@ func FuzzHandleItems(f *testing.F) {
 		g.Session.Close()
 		testutil.RequireEqual(t, "remaining state", service.memberCount+service.tracker.SwarmCount()+len(service.routes), 0)
 	})
+}
+
+func TestViewersOfASilentGatewayAreNotIntroducedAfterTwoSeconds(t *testing.T) {
+	for phase := time.Millisecond; phase < time.Second; phase += 130 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			service := newTestService()
+			go service.Run(t.Context())
+			time.Sleep(phase)
+			silent, active := connectGateway(t, service, 1), connectGateway(t, service, 2)
+			silent.send(wire.BuildPeerID(1, 0, 0), &wire.Member{Account: payword.AccountID{1}, Announce: newAnnounce(200, 5000)}, false)
+			active.send(wire.BuildPeerID(2, 0, 0), &wire.Member{Announce: newAnnounce(100, 0)}, false)
+			countCandidatesAfter := func(silence time.Duration) int {
+				silent.RecordPacket()
+				time.Sleep(silence)
+				var reply protocol.Peers
+				active.call(wire.BuildPeerID(2, 0, 0), &protocol.FindPeers{Count: 4}, &reply)
+				return len(reply.Candidates)
+			}
+			testutil.RequireEqual(t, "candidates after 2 s of silence", countCandidatesAfter(2*time.Second), 0)
+			testutil.RequireEqual(t, "candidates 1 s after the next packet", countCandidatesAfter(time.Second), 1)
+		})
+	}
 }

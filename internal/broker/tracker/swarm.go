@@ -10,11 +10,17 @@ type swarmKey struct {
 type swarm struct {
 	key swarmKey
 	// memberCount includes the members that do not upload.
-	memberCount int
-	uploaders   uploaderList
-	demand      demand
+	// audienceCount leaves out those of an account beyond maxAudienceMembers.
+	memberCount, audienceCount int
+	uploaders                  [tierCount]uploaderList
+	demand                     demand
 	// networks lists again the uploaders that have a label. Invariant: no list is empty.
-	networks map[uint32]*uploaderList
+	networks map[networkKey]*uploaderList
+}
+
+type networkKey struct {
+	network uint32
+	tier    tier
 }
 
 // listKind names one of the lists that an uploader is in.
@@ -52,31 +58,46 @@ func (l *uploaderList) removeMember(member *Member, kind listKind) {
 	l.members, l.ranges = l.members[:lastIndex], l.ranges[:lastIndex]
 }
 
-func (s *swarm) addUploader(member *Member) {
-	member.listed = true
-	s.uploaders.addMember(member, swarmList)
+func (s *swarm) addUploader(member *Member, selected tier) {
+	member.listed, member.tier = true, selected
+	if member.account.listedCount++; selected != lastTier {
+		member.account.preferredCount++
+	}
+	s.uploaders[selected].addMember(member, swarmList)
 	if member.network == 0 {
 		return
 	}
-	if s.networks[member.network] == nil {
-		s.networks[member.network] = new(uploaderList)
+	key := networkKey{member.network, selected}
+	if s.networks[key] == nil {
+		s.networks[key] = new(uploaderList)
 	}
-	s.networks[member.network].addMember(member, networkList)
+	s.networks[key].addMember(member, networkList)
 }
 
 func (s *swarm) removeUploader(member *Member) {
 	member.listed = false
-	s.uploaders.removeMember(member, swarmList)
-	if list := s.networks[member.network]; list != nil {
+	if member.account.listedCount--; member.tier != lastTier {
+		member.account.preferredCount--
+	}
+	s.uploaders[member.tier].removeMember(member, swarmList)
+	if list := s.findNetworkList(member.network, member.tier); list != nil {
 		if list.removeMember(member, networkList); len(list.members) == 0 {
-			delete(s.networks, member.network)
+			delete(s.networks, networkKey{member.network, member.tier})
 		}
 	}
 }
 
+// findNetworkList returns nil if no uploader of the tier has the label network.
+func (s *swarm) findNetworkList(network uint32, selected tier) *uploaderList {
+	if network == 0 {
+		return nil
+	}
+	return s.networks[networkKey{network, selected}]
+}
+
 func (s *swarm) setRange(member *Member, held chunkRange) {
-	s.uploaders.ranges[member.slots[swarmList]] = held
-	if list := s.networks[member.network]; list != nil {
+	s.uploaders[member.tier].ranges[member.slots[swarmList]] = held
+	if list := s.findNetworkList(member.network, member.tier); list != nil {
 		list.ranges[member.slots[networkList]] = held
 	}
 }

@@ -1,5 +1,6 @@
 // Package tracker matches viewers with uploaders that hold the chunks they need next.
-// Its state is soft: gateways rebuild it by repeating their viewers' announcements.
+// Its state is soft: gateways rebuild it by repeating their viewers' announcements, and
+// viewers by reporting the outcomes of further introductions.
 //
 // [Tracker] is the index. The time of each of its operations has a bound that is
 // independent of the size of the swarm. It reads no clock, so now is the time since any
@@ -25,6 +26,8 @@ const (
 	// minIndexedKbps is the spare capacity below which an uploader's range is not
 	// indexed. Where upload is scarce, most are saturated and would hide the rest.
 	minIndexedKbps = 500
+	// maxAccountUploaders limits the listed members of an account that connects to many gateways.
+	maxAccountUploaders = 16
 )
 
 // Tracker holds the swarms of some titles.
@@ -32,7 +35,10 @@ type Tracker struct {
 	// Invariant: every swarm has at least one member.
 	swarms        map[swarmKey]*swarm
 	uploaderCount int
-	random        *rand.Rand
+	accountTable  accountTable
+	// suspects holds the accounts of accountTable whose standing is protocol.StandingSuspect.
+	suspects map[*account]struct{}
+	random   *rand.Rand
 	// search is reused by FindCandidates, which therefore allocates nothing.
 	search       search
 	shortageList shortageList
@@ -40,7 +46,10 @@ type Tracker struct {
 
 // New returns an empty Tracker whose random choices are fixed by seed.
 func New(seed uint64) *Tracker {
-	return &Tracker{swarms: make(map[swarmKey]*swarm), random: rand.New(rand.NewPCG(seed, 0))}
+	return &Tracker{
+		swarms: make(map[swarmKey]*swarm), random: rand.New(rand.NewPCG(seed, 0)),
+		accountTable: accountTable{accounts: make(map[payword.AccountID]*account)}, suspects: make(map[*account]struct{}),
+	}
 }
 
 // SwarmCount returns the number of swarms.
@@ -55,24 +64,21 @@ type Member struct {
 	Peer   protocol.PeerID
 	Handle payword.Handle
 
-	// swarm is nil outside a swarm.
-	swarm       *swarm
-	announcedAt time.Duration
-	// reportedAt is the time of the last RecordOriginBytes.
-	reportedAt time.Duration
-	// introducedUntil is a leaky bucket: each recent introduction moves it
-	// introductionDecay further past the present.
-	introducedUntil time.Duration
-	// lastSearch is the number of the last search that examined the member.
-	lastSearch                      uint32
+	// session is that of the member's gateway. It is nil without a Service.
+	session *Session
+	// swarm and account are nil outside a swarm.
+	swarm                           *swarm
+	account                         *account
+	announcedAt                     time.Duration
 	position, heldBehind, heldAhead uint32
 	spareKbps, network              uint32
 	chunksPerMinute                 uint16
 	transports                      uint8
-	// listed is true while the member is in the lists of swarm.
+	// listed is true while the member is in the lists of swarm for tier.
 	listed bool
-	// admitted is true if a Service counts the member among the uploaders of its account.
-	admitted bool
+	tier   tier
+	// isAudience is true if the member counts in swarm.audienceCount.
+	isAudience bool
 	// slots holds the member's index in each list that contains it.
 	slots [listKindCount]int32
 }
@@ -131,19 +137,29 @@ func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time
 func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
 	member.swarm = t.swarms[key]
 	if member.swarm == nil {
-		member.swarm = &swarm{key: key, networks: make(map[uint32]*uploaderList)}
+		member.swarm = &swarm{key: key, networks: make(map[networkKey]*uploaderList)}
 		t.swarms[key] = member.swarm
 	}
 	member.swarm.memberCount++
+	member.account = t.accountTable.acquireAccount(member.Handle.Account)
+	if member.isAudience = member.account.memberCount <= maxAudienceMembers; member.isAudience {
+		member.swarm.audienceCount++
+	}
 }
 
-// Refresh lists member under its extrapolated position, if it has spare upload.
+// Refresh lists member under its extrapolated position and its present tier, if it has spare upload.
 func (t *Tracker) Refresh(member *Member, now time.Duration) {
 	if member.swarm == nil || member.spareKbps == 0 {
 		return
 	}
-	if !member.listed {
-		member.swarm.addUploader(member)
+	if now >= member.account.nextEvaluationAt {
+		t.evaluateAccount(member.account, now)
+	}
+	if selected := member.selectTier(now); !member.listed || selected != member.tier {
+		if t.unlist(member); member.account.listedCount == maxAccountUploaders {
+			return
+		}
+		member.swarm.addUploader(member, selected)
 		t.uploaderCount++
 	}
 	member.swarm.setRange(member, member.computeIndexedRange(now))
@@ -163,9 +179,12 @@ func (t *Tracker) Remove(member *Member) {
 		return
 	}
 	t.unlist(member)
-	member.swarm.memberCount--
+	if member.swarm.memberCount--; member.isAudience {
+		member.swarm.audienceCount--
+	}
 	if member.swarm.memberCount == 0 {
 		delete(t.swarms, member.swarm.key)
 	}
-	member.swarm = nil
+	t.accountTable.releaseAccount(member.account)
+	member.swarm, member.account = nil, nil
 }

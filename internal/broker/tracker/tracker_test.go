@@ -200,8 +200,8 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	for _, member := range f.members {
 		current := member.swarm
 		f.Remove(member)
-		if current != nil && current.memberCount == 0 && len(current.networks)+len(current.uploaders.members) != 0 {
-			t.Errorf("empty swarm has %d networks and %d uploaders", len(current.networks), len(current.uploaders.members))
+		if current != nil && current.memberCount == 0 && (len(current.networks) > 0 || slices.ContainsFunc(current.uploaders[:], func(list uploaderList) bool { return len(list.members) > 0 })) {
+			t.Errorf("empty swarm has %d networks and the uploaders %v", len(current.networks), current.uploaders)
 		}
 	}
 	if f.SwarmCount() != 0 || f.UploaderCount() != 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // nonpayerTrustCount is the number of chunks that every second nonpayer pays
@@ -127,6 +128,8 @@ func (p *pair) transferChunk(now time.Time) bool {
 	}
 	if p.paidCount++; p.paidCount == 1 {
 		v.planner.MarkDelivered(p.plan)
+	} else if p.paidCount == protocol.ProofChunkCount && !p.plan.IsRelayed() {
+		v.client.ReportOutcome(p.plan.Handle.Account, protocol.PairServed)
 	}
 	return true
 }

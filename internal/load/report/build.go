@@ -68,6 +68,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		UnearnedCredit:               findCount(whole, measure.UnearnedCredit),
 		HonestBanned:                 findCount(whole, measure.HonestBanned),
 		RefusedWhileEscrowedFraction: computeRatio(whole, measure.EscrowRefusedViewers, measure.FundedViewers),
+		FalseSupplyFraction:          computeRatio(steady, measure.FalseSupplyChains, measure.FirstChains),
 		Cheaters:                     measurements.Cheaters,
 	}
 	r.Playback = buildPlayback(steady, during, withDrain)

@@ -96,6 +96,7 @@ type Economy struct {
 	UnearnedCredit               *int64                                      `json:"unearned_credit"`
 	HonestBanned                 *int64                                      `json:"honest_banned"`
 	RefusedWhileEscrowedFraction *float64                                    `json:"refused_while_escrowed_fraction"`
+	FalseSupplyFraction          *float64                                    `json:"false_supply_fraction"`
 	Cheaters                     map[workload.Behavior]measure.CheaterResult `json:"cheaters"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
 // The conditions under which the load of a run without faults counts as carried.
@@ -85,6 +86,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, behavior := range slices.Sorted(maps.Keys(r.Economy.Cheaters)) {
 		result := r.Economy.Cheaters[behavior]
 		printRow(string(behavior), "%d cheaters, %d attempts, gain %d micro-credits", result.Count, result.AttemptCount, result.Gain)
+	}
+	if _, hasLiars := r.Economy.Cheaters[workload.FalseSupply]; hasLiars {
+		printRow("first chains", "%s went to false_supply accounts", formatPercent(r.Economy.FalseSupplyFraction))
 	}
 	printRow("violations", "%s", r.describeViolations())
 	for _, example := range r.Measurements.ViolationExamples {

@@ -21,6 +21,7 @@ const (
 	TypeMember
 	TypeLeave
 	TypeRelay
+	TypeSeedOffer
 )
 
 // A protocol.PeerID consists of the route of its gateway, a serial number, and the slot of
@@ -110,6 +111,21 @@ func (m *Member) Transcode(c *codec.Codec) {
 	c.Bool(&premium)
 	m.Announce.Premium = premium
 	c.Fields(24).Array16((*[16]byte)(&m.Account)).Uint32(&m.AgeMillis).Uint32(&m.OriginKiB).End()
+}
+
+// SeedOffer is the protocol.FindSeedRange of the item's viewer, which need not be a member.
+type SeedOffer struct {
+	protocol.FindSeedRange
+	Account payword.AccountID
+}
+
+// Type implements protocol.Message.
+func (*SeedOffer) Type() protocol.Type { return TypeSeedOffer }
+
+// Transcode implements protocol.Message.
+func (m *SeedOffer) Transcode(c *codec.Codec) {
+	m.FindSeedRange.Transcode(c)
+	c.Array(m.Account[:])
 }
 
 // Relay carries a signal to the item's viewer. Any tracker passes it on.

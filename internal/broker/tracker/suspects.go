@@ -1,0 +1,46 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Suspect is an account whose standing is protocol.StandingSuspect.
+type Suspect struct {
+	Account payword.AccountID
+	// Weight is the net negative weight of the votes on it.
+	Weight float64
+	// ServedCount, UnusedCount and FailedCount count those votes by result.
+	ServedCount, UnusedCount, FailedCount int
+	ConnectionCount                       int
+}
+
+// ListSuspects returns the suspect accounts that are in a swarm, in no order.
+func (t *Tracker) ListSuspects(now time.Duration) (suspects []Suspect) {
+	for a := range t.suspects {
+		if now >= a.nextEvaluationAt {
+			t.evaluateAccount(a, now)
+		}
+		if a.standing != protocol.StandingSuspect || a.memberCount == 0 {
+			continue
+		}
+		var counts [protocol.PairFailed + 1]int
+		for _, v := range a.votes {
+			counts[v.result]++
+		}
+		suspects = append(suspects, Suspect{
+			Account: a.id, Weight: -a.computeNetWeight(), ConnectionCount: int(a.memberCount),
+			ServedCount: counts[protocol.PairServed], UnusedCount: counts[protocol.PairUnused], FailedCount: counts[protocol.PairFailed],
+		})
+	}
+	return suspects
+}
+
+// ListSuspects is Tracker.ListSuspects.
+func (s *Service) ListSuspects() []Suspect {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tracker.ListSuspects(time.Since(s.startTime))
+}

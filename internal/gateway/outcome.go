@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// handleOutcomes passes valid outcomes to the tracker of v's title. Outside a swarm it drops
+// them, since they may have waited for a frame while v left.
+func (h *hub) handleOutcomes(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var storage [protocol.MaxOutcomes]protocol.Outcome
+	report, decoder := protocol.Outcomes{Outcomes: storage[:0]}, codec.NewDecoder(message.Body())
+	report.Transcode(&decoder)
+	if refusal := protocol.ClassifyDecodeError(protocol.TypeOutcomes, decoder.Finish()); refusal != nil {
+		return refusal
+	}
+	if h.syncMember(v); v.membership.tracker != nil {
+		h.scratch = append(wire.BeginItem(h.scratch[:0], v.peer), message...)
+		v.membership.tracker.Send(h.scratch, false)
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// A Peer relies on a remote viewer in proportion to the chunks that they have traded, and
+// tells the tracker what became of its candidates.
+
+const (
+	// A neighbour's spare capacity is believed up to initialCreditedKbps, and
+	// creditedKbpsPerChunk more for each traded chunk.
+	initialCreditedKbps, creditedKbpsPerChunk = 1000, 1000
+	// firstPieceMargin is added to Policy.MaxQueueDelay, within which an uploader starts or
+	// refuses a request.
+	firstPieceMargin = time.Second
+)
+
+var errUnanswered = errors.New("request is unanswered")
+
+func (n *neighbour) isProven() bool { return n.tradedCount >= protocol.ProofChunkCount }
+
+// limitClaim returns the part of claimedKbps that the trade with n supports.
+func (n *neighbour) limitClaim(claimedKbps uint32) uint32 {
+	return uint32(min(int64(claimedKbps), initialCreditedKbps+creditedKbpsPerChunk*int64(n.tradedCount)))
+}
+
+// isWorthOfferLocked applies the limit on escrow, and the tracker's standing of candidate.
+func (p *Peer) isWorthOfferLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
+	switch {
+	case candidate.Standing == protocol.StandingProven, p.client.IsFunded(candidate.Candidate):
+		return true
+	case candidate.Standing == protocol.StandingSuspect:
+		// Others may have buried an honest uploader, so one is tried if the origin would serve otherwise.
+		return !isStandby && p.isBufferLowLocked(now) && p.client.CanFundUnproven()
+	default:
+		return p.client.CanFundUnproven()
+	}
+}
+
+// checkRequestsLocked ends the pair if a request is unanswered. An unproven uploader's
+// timeout runs from the request, which leaves time to buy the chunk from another.
+func (s *source) checkRequestsLocked(now time.Time) {
+	for _, outstanding := range s.requests {
+		start, timeout := outstanding.deadline, responseTimeout
+		if !s.isProven() && !s.isReceiving {
+			start, timeout = outstanding.sentAt, s.peer.policy.MaxQueueDelay+firstPieceMargin
+		}
+		if min(now.Sub(start), now.Sub(s.pieceAt)) > timeout {
+			s.cancel(fmt.Errorf("%w: chunk %d, after %v", errUnanswered, outstanding.chunk.ID.Index, now.Sub(outstanding.sentAt)))
+		}
+	}
+}
+
+// recordDeliveryLocked counts a verified and paid chunk.
+func (s *source) recordDeliveryLocked() {
+	if s.tradedCount++; s.tradedCount == protocol.ProofChunkCount {
+		s.peer.planner.MarkDelivered(s.plan)
+		s.reportOutcomeLocked(protocol.PairServed)
+	}
+}
+
+// reportEndLocked reports the outcome of a pair that has ended with cause, unless the end
+// says nothing of the uploader.
+func (s *source) reportEndLocked(cause error, now time.Time) {
+	switch {
+	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
+		s.reportOutcomeLocked(protocol.PairFailed)
+	case !s.isProven() && s.hasReachedUploader && !s.staysEligible && s.peer.canOfferLocked(now):
+		s.reportOutcomeLocked(protocol.PairUnused)
+	}
+}
+
+func (s *source) reportOutcomeLocked(result protocol.PairResult) {
+	if !s.plan.IsRelayed() {
+		s.peer.client.ReportOutcome(s.account, result)
+	}
+}
