@@ -126,7 +126,7 @@ func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture
 		return countChunks(n.buyer.Statistics().PeerBytes) >= 24
 	})
 	downloader.waitFor(0, "a standby pair is funded", func(s peer.Statistics) bool {
-		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= 2*256
+		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= protocol.UnprovenChainLength+256
 	})
 	if signalCount := downloader.Client().Stats().SignalsSent; signalCount != 1 {
 		t.Errorf("the downloader sent %d signals through the gateway, expected only its first offer", signalCount)

@@ -38,7 +38,7 @@ func testRelayThatTampersOnlyDelaysAPair(t *testing.T, f *fixture) {
 			// The third offer shows that the second, a relayed one, has failed.
 			downloader.waitFor(0, "relayed offers fail", func(s peer.Statistics) bool { return s.OfferCount >= 3 || s.StandbyCount > 0 })
 			statistics, escrow := downloader.Statistics(), f.getBalance(t, downloader.subject).Escrow
-			if statistics.StandbyCount != 0 || statistics.BanCount != 0 || escrow > 2*256*int64(f.settings.Price) {
+			if statistics.StandbyCount != 0 || statistics.BanCount != 0 || escrow > (protocol.UnprovenChainLength+2*256)*int64(f.settings.Price) {
 				t.Fatalf("statistics = %+v and Escrow = %d, expected no standby pair, no ban, and only the first pair's chains", statistics, escrow)
 			}
 			n.findFirstSource().close()
