@@ -175,7 +175,7 @@ func BenchmarkApply(b *testing.B) {
 	for _, viewers := range g.viewers {
 		for _, d := range viewers {
 			d.session, d.sequence = payword.NewClientSession(), 0
-			d.applyOpen(d.buildOpen(d.account, 1))
+			d.applyOpen(d.buildOpen(makeAccountID(2*benchmarkAccountCount+int(d.findShard(d.account))), 1))
 		}
 	}
 	g.runBatchBenchmarks(b, "client-sessions/batch=")
