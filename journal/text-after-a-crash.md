@@ -24,7 +24,11 @@ A restore printed the time of the last entry, although 3 of the test's 4 deposit
 | **Fetch the new items, and store them before the entries** | Chosen: one more small request for each shard and second |
 
 Each fetch writes its own file, because rewriting one file would be quadratic during an import. They are deleted when the periodic update has covered them.
-That does not cover a backup that fails while it is catching up across a closed segment, so the restore also looks for the first item whose text was never
+That needs a leader, and does not cover a backup that has just continued from a snapshot, so the restore also looks for the first item whose text was never
 archived, and prints the time before it.
+
+The first version fetched only the open segment's items, and only together with entries from the leader. A process test then failed intermittently.
+The first guess was that a follower had served the entries. That was a real gap, but the test still failed in 2 of 6 runs once it was closed. A segment can also close
+with the very entry that has the text, so the request now reads a closed segment too.
 
 Account names are still copied only by the periodic update, since they are one table without an order. The restore says when they are outdated.

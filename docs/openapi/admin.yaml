@@ -344,7 +344,7 @@ paths:
     - {name: shard, in: path, required: true, schema: {type: integer, format: int64}}
     get:
       operationId: readRecentItems
-      summary: Read the items after a position that are in no history file yet, from the leader
+      summary: Read the items from a position to the end of its history file, from the leader
       x-roles: [billing, operator]
       parameters:
       - {name: after, in: query, required: true, schema: {type: string, description: A value of the response header Chunkpay-Position.}}

@@ -45,8 +45,8 @@ var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ 
 })
 
 // ReadRecentItems implements adminserver.FeedBackend.
-func (b *broker) ReadRecentItems(shard uint16, after ledger.Position) []byte {
-	return history.EncodeFile(b.shards[shard].history.ListOpenItemsAfter(after))
+func (b *broker) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
+	return b.shards[shard].history.ReadItemsAfter(after)
 }
 
 // ReadHistoryFile implements adminserver.FeedBackend.

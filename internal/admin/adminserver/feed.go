@@ -26,8 +26,8 @@ type FeedBackend interface {
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
-	// ReadRecentItems returns the items of the open segment that follow after, as a history file.
-	ReadRecentItems(shard uint16, after ledger.Position) []byte
+	// ReadRecentItems is history.Keeper.ReadItemsAfter.
+	ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error)
 	// RecallReferences sets op.Request.Recall in those of requests that need it.
 	RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error
 	// ListAdminAddresses returns those of the reachable brokers.
@@ -97,11 +97,16 @@ func (s *Server) serveRecentItems(writer http.ResponseWriter, request *http.Requ
 		return protocol.Errorf(protocol.CodeInvalidArgument, "after: %v", err)
 	}
 	position, failure := s.options.Backend.ReadPosition(shard)
-	if failure == nil {
-		writer.Header().Set(admin.HeaderPosition, admin.FormatPosition(position))
-		_, _ = writer.Write(s.options.Backend.ReadRecentItems(shard, after)) // fails only if the client has gone
+	if failure != nil {
+		return failure
 	}
-	return failure
+	data, err := s.options.Backend.ReadRecentItems(shard, after)
+	if err != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "items of shard %d: %v", shard, err)
+	}
+	writer.Header().Set(admin.HeaderPosition, admin.FormatPosition(position))
+	_, _ = writer.Write(data) // fails only if the client has gone
+	return nil
 }
 
 func (s *Server) serveSnapshot(writer http.ResponseWriter, request *http.Request, shard uint16) *protocol.Error {

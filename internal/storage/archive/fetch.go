@@ -124,12 +124,13 @@ func hasCode(err error, codes ...protocol.Code) bool {
 func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
 	timeline, end := s.findReadableEnd()
 	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
-	if err != nil || len(records) == 0 {
-		return current, err
+	if err != nil {
+		return nil, err
 	}
-	// Entries never wait for their notes. Summarize fetches those that this misses, and until then a restore lowers its cutoff.
-	if current != nil {
-		_ = s.fetchRecentNotes(ctx, source, end, *current)
+	// Entries never wait for their notes. A later fetch stores those that this one misses,
+	// and until then a restore lowers its cutoff.
+	if _ = s.fetchRecentNotes(ctx, source, end, current); len(records) == 0 {
+		return current, nil
 	}
 	if err := errors.Join(timeline.log.Append(records), timeline.log.Sync()); err != nil {
 		return nil, err

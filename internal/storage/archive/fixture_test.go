@@ -34,6 +34,8 @@ type testCluster struct {
 	t *testing.T
 	// stepsPerRead lets traffic continue while the archive reads.
 	stepsPerRead int
+	// servesFromFollower omits the shard's position from each response with records.
+	servesFromFollower bool
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -178,6 +180,9 @@ func (c *testCluster) ReadEntries(_ context.Context, shard uint16, after ledger.
 	if len(data) == 0 && after != current {
 		return nil, nil, protocol.NewError(protocol.CodeNotFound)
 	}
+	if len(data) > 0 && c.servesFromFollower {
+		return data, nil, nil
+	}
 	return data, &current, nil
 }
 
@@ -217,7 +222,7 @@ func (c *testCluster) ReadOpenItems(_ context.Context, shard uint16) ([]byte, er
 }
 
 func (c *testCluster) ReadRecentItems(_ context.Context, shard uint16, after ledger.Position) ([]byte, error) {
-	return history.EncodeFile(c.keepers[shard].ListOpenItemsAfter(after)), nil
+	return c.keepers[shard].ReadItemsAfter(after)
 }
 
 // updateArchive opens the archive as a new process would.

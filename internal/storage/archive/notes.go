@@ -84,32 +84,39 @@ func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history
 	return s.getOpenNotesFile().writeContent(history.EncodeFile(segment, records), *s.getCatalog())
 }
 
-// fetchRecentNotes stores the notes of the open segment from the archive's end up to at least current.
-func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end, current ledger.Position) error {
-	// After a failed request, notesEnd is before end.
-	if s.notesEnd == (ledger.Position{}) || s.notesEnd.Generation != current.Generation {
-		s.notesEnd = end
+// fetchRecentNotes stores the notes that this process has not fetched.
+// end is that of the archived entries. current is the leader's position, or nil if no leader has answered.
+func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end ledger.Position, current *ledger.Position) error {
+	if s.notesEnd == nil || current != nil && s.notesEnd.Generation != current.Generation {
+		s.notesEnd = &end
 	}
-	data, err := source.ReadRecentItems(ctx, s.id, s.notesEnd)
-	if err != nil {
-		return err
+	for current != nil && s.notesEnd.EntryCount < current.EntryCount {
+		data, err := source.ReadRecentItems(ctx, s.id, *s.notesEnd)
+		if err != nil {
+			return err
+		}
+		segment, records, err := history.DecodeFile(data)
+		records = slices.DeleteFunc(records, func(record history.Record) bool { return !slices.ContainsFunc(record.Items, mayHaveNote) })
+		if err == nil && len(records) > 0 {
+			err = s.recentNotes.Write(segment, records, nil)
+		}
+		// After an override, the shard may end before current.
+		if err != nil || segment.End.EntryCount <= s.notesEnd.EntryCount {
+			return err
+		}
+		s.notesEnd = &segment.End
 	}
-	segment, records, err := history.DecodeFile(data)
-	records = slices.DeleteFunc(records, func(record history.Record) bool { return !slices.ContainsFunc(record.Items, mayHaveNote) })
-	if err == nil && len(records) > 0 {
-		err = s.recentNotes.Write(segment, records, nil)
-	}
-	if err == nil {
-		s.notesEnd = segment.End
-	}
-	return err
+	return nil
 }
 
 // deleteRecentNotes is called once the other files have the notes up to position. A file that
-// ends later was fetched after every erasure up to position.
+// ends later reflects every erasure up to position.
 func (s *shardArchive) deleteRecentNotes(position ledger.Position) error {
 	s.fetchMutex.Lock()
 	defer s.fetchMutex.Unlock()
+	if s.notesEnd != nil && s.notesEnd.EntryCount < position.EntryCount {
+		s.notesEnd = &position
+	}
 	return s.recentNotes.DeleteOthers(nil, position)
 }
 

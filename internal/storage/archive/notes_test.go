@@ -11,18 +11,20 @@ import (
 func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		// fetchesEachWrite is false if a segment closes before the backup reads its entries.
-		fetchesEachWrite, dropsRecords bool
-		expectedReferenceCount         int
+		fetchesEachWrite, dropsRecords, servesFromFollower bool
+		expectedReferenceCount                             int
 	}{
-		"backup follows":                   {true, false, 4},
-		"backup is behind":                 {false, false, 2},
-		"backup continues from a snapshot": {false, true, 1},
+		"backup follows":                   {true, false, false, 4},
+		"a follower serves the entries":    {true, false, true, 4},
+		"backup is behind":                 {false, false, false, 4},
+		"backup continues from a snapshot": {false, true, false, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, directory, account := newTestCluster(t, 1), t.TempDir(), payword.AccountID{0, 3}
 			fetchEntries := func() {
 				c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
 			}
+			c.servesFromFollower = testCase.servesFromFollower
 			c.upgradeShards()
 			c.writeTexts(account, "first")
 			c.backUp(directory)
@@ -52,7 +54,7 @@ func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
 			}
 			testutil.RequireEqual(t, "has outdated names", restored.HasOutdatedNames, true)
 			testutil.RequireEqual(t, "reference count", referenceCount, testCase.expectedReferenceCount)
-			testutil.RequireEqual(t, "cutoff is the last entry", restored.LostAfter.Equal(c.now), testCase.fetchesEachWrite)
+			testutil.RequireEqual(t, "cutoff is the last entry", restored.LostAfter.Equal(c.now), !testCase.dropsRecords)
 		})
 	}
 }

@@ -41,8 +41,8 @@ type shardArchive struct {
 	recentNotes history.Store
 	// fetchMutex admits one fetch at a time, and guards notesEnd and the writes to recentNotes.
 	fetchMutex sync.Mutex
-	// notesEnd is the position up to which this process has fetched recent notes.
-	notesEnd ledger.Position
+	// notesEnd is the position up to which this process has fetched recent notes, or nil.
+	notesEnd *ledger.Position
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
 	currentAsOf atomic.Int64
 	// indexer is created by the first update of the history.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -169,6 +170,22 @@ func (k *Keeper) ReadFile(segment Segment) ([]byte, error) {
 	}
 	k.setDamaged(segment, err != nil && !errors.Is(err, os.ErrNotExist))
 	return data, k.Store.describeFailure(segment, err)
+}
+
+// ReadItemsAfter returns, in the format of a file, the items from position to the end of the
+// segment with the next entry.
+func (k *Keeper) ReadItemsAfter(position ledger.Position) ([]byte, error) {
+	open, records := k.listOpenItemsAfter(position)
+	for _, segment := range k.GetCatalog().Closed {
+		if segment.End.EntryCount > position.EntryCount {
+			flushErr := k.Flush()
+			records, err := k.Store.Read(segment)
+			return EncodeFile(segment, slices.DeleteFunc(records, func(record Record) bool {
+				return len(record.Items) == 0 || record.Items[len(record.Items)-1].EntryCount <= position.EntryCount
+			})), errors.Join(flushErr, err)
+		}
+	}
+	return EncodeFile(open, records), nil
 }
 
 // ReadAccount returns the history of account. It marks the parts whose file it cannot read.

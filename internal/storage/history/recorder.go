@@ -239,11 +239,11 @@ func (r *Recorder) CountOpenItems() int {
 // ListOpenItems returns the open segment, and one record for each of its items.
 // The records have neither totals nor a closing total.
 func (r *Recorder) ListOpenItems() (segment Segment, records []Record) {
-	return r.ListOpenItemsAfter(ledger.Position{})
+	return r.listOpenItemsAfter(ledger.Position{})
 }
 
-// ListOpenItemsAfter is ListOpenItems for the part of the open segment that follows position.
-func (r *Recorder) ListOpenItemsAfter(position ledger.Position) (segment Segment, records []Record) {
+// listOpenItemsAfter is ListOpenItems for the part of the open segment that follows position.
+func (r *Recorder) listOpenItemsAfter(position ledger.Position) (segment Segment, records []Record) {
 	r.mutex.Lock()
 	segment, items := r.catalog.Open, r.items
 	r.mutex.Unlock()
