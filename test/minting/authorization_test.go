@@ -1,8 +1,10 @@
 package minting_test
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -35,6 +37,17 @@ func TestBrokersDenyEveryOperationByDefault(t *testing.T) {
 	if statement := string(testutil.Must(f.runCommand("statement", "alice"))); !strings.Contains(statement, `operator "tester"`) {
 		t.Errorf("the statement does not name the token's subject:\n%s", statement)
 	}
+
+	// The token of these concurrent repeats must not authorize any other request of their router.
+	repeating, stopRepeating := context.WithCancel(f.ctx)
+	var repeater sync.WaitGroup
+	defer repeater.Wait()
+	defer stopRepeating()
+	repeater.Go(func() {
+		for repeating.Err() == nil {
+			privileged.CallAll(router.WithAdminToken(repeating, validToken), slices.Repeat([]router.Request{{Message: deposit}}, 1000))
+		}
+	})
 
 	withoutToken := []string{"deliver", "get_account", "get_metadata"}
 	for name, testCase := range map[string]struct {

@@ -62,7 +62,10 @@ func (r *Router) CallAll(ctx context.Context, requests []Request) []protocol.Raw
 
 func (r *Router) startCall(ctx context.Context, requests []Request) *call {
 	c := newCall(len(requests))
-	c.adminToken, _ = ctx.Value(adminTokenKey{}).(string)
+	if c.adminToken, _ = ctx.Value(adminTokenKey{}).(string); c.adminToken != "" {
+		adminCallMutex.Lock()
+		defer adminCallMutex.Unlock()
+	}
 	var message []byte
 	for index, request := range requests {
 		message = protocol.AppendMessage(message[:0], 1, request.Message)

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -9,6 +10,10 @@ import (
 )
 
 type adminTokenKey struct{}
+
+// adminCallMutex keeps calls with admin tokens from interleaving their requests, which would end
+// a batch at every change of token. It is locked before Router.mutex. A process has one router for such calls.
+var adminCallMutex sync.Mutex
 
 // WithAdminToken returns a context whose requests Call and CallAll send in batches that
 // start with a wire.Credential for token, and that hold no request without that token.
