@@ -74,7 +74,7 @@ groups:
           summary: No gateway is serving.
           runbook: docs/monitoring.md#nogateway
       - alert: GatewayNearLimit
-        expr: chunkpay_gateway_connections / chunkpay_gateway_connection_limit > 0.9
+        expr: sum without (process) (chunkpay_gateway_connections) / sum without (process) (chunkpay_gateway_connection_limit) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -67,8 +67,10 @@ tests:
               runbook: docs/monitoring.md#settlementbacklog
   - interval: 1m
     input_series:
-      - {series: 'chunkpay_gateway_connections', values: 100x10 19000x20}
-      - {series: 'chunkpay_gateway_connection_limit', values: 19744x31}
+      - {series: 'chunkpay_gateway_connections{process="1"}', values: 19400x31}
+      - {series: 'chunkpay_gateway_connections{process="2"}', values: 100x10 17000x20}
+      - {series: 'chunkpay_gateway_connection_limit{process="1"}', values: 19744x31}
+      - {series: 'chunkpay_gateway_connection_limit{process="2"}', values: 19744x31}
     alert_rule_test:
       - {eval_time: 10m, alertname: GatewayNearLimit}
       - eval_time: 25m

@@ -28,7 +28,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.Listen, "listen", "", "`address` to bind for viewers (default: from chunkpay.toml)")
 	flags.StringVar(&options.AdminListen, "admin-listen", "", "`address` to bind for metrics and health (default: from chunkpay.toml)")
 	flags.IntVar(&options.ProcessCount, "processes", 0, "number of processes (default: sized for the host in the pool, otherwise 1)")
-	isWorker := flags.Bool("worker", false, "run as a child process of this command")
+	workerIndex := flags.Int("worker", 0, "run as the child process of this command with this index")
 	cobra.CheckErr(flags.MarkHidden("worker"))
 	addSharedDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -38,8 +38,8 @@ func newGatewayCommand() *cobra.Command {
 		if !flags.Changed("id") && options.Cluster.GatewayPool.Address == "" {
 			options.Identity.ID = 1
 		}
-		if *isWorker {
-			return fleet.RunWorker(command.Context(), options, command.InOrStdin(), command.OutOrStdout())
+		if flags.Changed("worker") {
+			return fleet.RunWorker(command.Context(), options, *workerIndex, command.InOrStdin(), command.OutOrStdout())
 		}
 		executable, err := os.Executable()
 		if err != nil {

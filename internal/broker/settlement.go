@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -14,13 +16,16 @@ import (
 
 const (
 	// settlementInterval is the usual delay of a refund. Each interval costs one
-	// message for every pair of shards with closed chains.
-	settlementInterval = 250 * time.Millisecond
+	// message for every pair of shards with closed chains. It is a multiple of the period
+	// of the slow lane, whose rounds have an entry for every shard anyway.
+	settlementInterval = 500 * time.Millisecond
+	// settlementLead lets the messages join the window that ends with their interval.
+	settlementLead = 4 * time.Millisecond
 	// tickInterval is the resolution of serving time.
 	tickInterval = time.Second
 	// maxTickElapsed keeps the time for which a process was paused, and so not
 	// serving, from counting towards a seal.
-	maxTickElapsed = tickInterval + 2*settlementInterval
+	maxTickElapsed = tickInterval + settlementInterval
 )
 
 // A settlement message must fit a request; otherwise this does not compile.
@@ -85,7 +90,7 @@ func newSettler(b *broker) *settler {
 }
 
 func (s *settler) run(ctx context.Context) {
-	for round := 1; waitForAlignedTime(ctx, settlementInterval); round++ {
+	for round := 1; sleep.For(ctx, pacing.FindAlignedDelay(time.Now().Add(settlementLead), settlementInterval)) == nil; round++ {
 		s.runRound(round%int(tickInterval/settlementInterval) == 0)
 		s.broker.router.Flush()
 	}
@@ -136,8 +141,7 @@ func (s *settler) sendLocked(from, destination uint16) {
 	if itemCount == 0 {
 		return
 	}
-	request, _ := s.broker.BuildRequest(destination, &op.Request{Operation: &op.Deliver{Message: s.payload}}) // Every release has this operation.
-	s.message = protocol.AppendMessage(s.message[:0], 1, request.Message)
+	s.message = protocol.AppendMessage(s.message[:0], 1, &op.Request{Operation: &op.Deliver{Message: s.payload}})
 	tag := source.servingChanges<<32 | uint64(from)<<16 | uint64(destination)
 	stream.inFlight = s.broker.router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
 	stream.backlogged = len(s.payload) > ledger.MaxSettlementSize/2

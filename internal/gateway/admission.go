@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
@@ -116,14 +117,34 @@ func (a *admissionControl) setShare(share float64) error {
 }
 
 // adjustAdmission is called once in sweepPeriod.
-func (l *limitListener) adjustAdmission(h *hub) error {
-	a := &l.admission
+func (s *Server) adjustAdmission() error {
+	l, a := s.listener, &s.listener.admission
 	sample := loadSample{
 		admittedCount: int(a.admittedCount.Swap(0)), handshakeCount: int(a.handshakeCount.Swap(0)),
 		waitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
 	}
-	sample.path, sample.viewerCount = h.probeLatency(a.getShare() < 1)
+	sample.path, sample.viewerCount = s.hub.probeLatency(a.getShare() < 1)
+	if s.member != nil {
+		return s.adjustHostAdmission(sample)
+	}
 	return a.setShare(a.controller.update(sample))
+}
+
+// adjustHostAdmission serves a process that shares its socket. Only acceptors steer the share,
+// and the lowest applies. The others follow it, so that a successor continues from there.
+func (s *Server) adjustHostAdmission(sample loadSample) error {
+	a, host := &s.listener.admission, s.member.GetHostLoad()
+	if s.member.IsAccepting() {
+		sample.viewerCount = host.ConnectionCount / host.AcceptorCount
+		a.controller.update(sample)
+	} else {
+		a.controller.droppedShare = host.DroppedShare
+	}
+	a.droppedShareBits.Store(math.Float64bits(a.controller.droppedShare))
+	s.reviewElection()
+	// An unchanged share is attached again, since a process that has ended may have left another.
+	share := 1 - s.member.GetHostLoad().DroppedShare
+	return s.member.ConfigureSocket(func(socket syscall.Conn) error { return filterSYNs(socket, share, s.listener.trustedProxies) })
 }
 
 // admitProxied applies the share to a viewer behind a proxy, whose SYN is never dropped.

@@ -86,9 +86,9 @@ func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
 	return d, nil
 }
 
-func (d *loopDriver) start(brokers *router.Router) {
+func (d *loopDriver) start(brokers *router.Router, expectsJoiners func() bool) {
 	d.router, d.schedule = brokers, brokers.NewPollSchedule()
-	go d.runLoop()
+	go d.runLoop(expectsJoiners)
 }
 
 func (d *loopDriver) stop() {
@@ -143,7 +143,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	})
 }
 
-func (d *loopDriver) runLoop() {
+func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 	defer close(d.stopped)
 	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
 	for events, poll, endsWindow := buffer[:0], pacing.PollAll, false; ; {
@@ -173,6 +173,7 @@ func (d *loopDriver) runLoop() {
 			events = d.poller.pollEvents(buffer)
 		case backlog.Paced:
 			var delay time.Duration
+			state.IsInSlowLane = !backlog.NeedsNextWindow && !expectsJoiners()
 			poll, delay = d.schedule.PlanPoll(time.Now(), previous, state)
 			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll
 		case backlog.LongestWait > d.tick/2:

@@ -58,6 +58,8 @@ type limitListener struct {
 	// their connections wait for a complete ClientHello, with no buffer.
 	quietPool, busyPool, helloPool *leasePool
 
+	// onFull, if set, is called before a connection is accepted at the limit.
+	onFull    func()
 	workers   workerPool
 	sources   sourceTable
 	admission admissionControl
@@ -87,6 +89,9 @@ func newLimitListener(listener net.Listener, limit int, metrics *metrics, serve 
 func (l *limitListener) acceptConnections(logger *slog.Logger) {
 	defer l.workers.close()
 	for count := 1; ; count++ {
+		if l.onFull != nil && l.openCount.Load() >= l.limit {
+			l.onFull()
+		}
 		connection, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

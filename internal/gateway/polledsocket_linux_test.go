@@ -24,7 +24,7 @@ func startLoopDriver(t *testing.T) driver {
 	h := newHub(hubOptions{settings: &config.NewCluster().Gateway, metrics: newMetrics(prometheus.NewRegistry())})
 	loop, brokers := testutil.Must(newLoopDriver(h, time.Millisecond)), router.New(router.Options{Logger: slog.New(slog.DiscardHandler)})
 	h.scheduleFlush = loop.scheduleFlush
-	loop.start(brokers)
+	loop.start(brokers, func() bool { return true })
 	t.Cleanup(func() { h.update(h.close); loop.stop(); brokers.Close() })
 	return loop
 }

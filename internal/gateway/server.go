@@ -24,6 +24,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -42,8 +44,9 @@ const (
 
 // driver is an I/O layer.
 type driver interface {
-	// start begins to serve. brokers receives the requests that the hub submits.
-	start(brokers *router.Router)
+	// start begins to serve. brokers receives the requests that the hub submits. While
+	// expectsJoiners returns false, the driver may read only for a pacing.SlowLane.
+	start(brokers *router.Router, expectsJoiners func() bool)
 	// attach takes over a connection whose upgrade has been accepted.
 	attach(connection *tlsrecord.Conn, start upgrade)
 	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
@@ -72,6 +75,8 @@ type Server struct {
 	logins       *loginVerifier
 
 	listener *limitListener
+	// member is the source of listener if the host has several processes, and otherwise nil.
+	member *acceptors.Member
 	// httpListener carries the connections of listener that are not WebSockets.
 	httpListener  *handoffListener
 	adminListener net.Listener
@@ -79,8 +84,9 @@ type Server struct {
 }
 
 // newServer loads the keys and connects to the brokers. The caller must call serve.
+// listener is a *net.TCPListener or an *acceptors.Member.
 func newServer(ctx context.Context, cluster *config.Cluster, identity config.Identity,
-	listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger,
+	listener, adminListener net.Listener, logger *slog.Logger,
 ) (*Server, error) {
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	credentials, credentialsErr := loadCredentials(cluster)
@@ -108,23 +114,27 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
-	acceptor, err := s.driver.wrapListener(listener)
-	if err != nil {
+	s.listener = newLimitListener(listener, connectionLimit, s.metrics, s.serveConnection)
+	if s.member, _ = listener.(*acceptors.Member); s.member != nil {
+		s.member.WrapListener, s.listener.onFull = s.driver.wrapListener, s.reviewElection
+	} else if s.listener.Listener, err = s.driver.wrapListener(listener.(*net.TCPListener)); err != nil {
 		return nil, err
 	}
-	s.listener = newLimitListener(acceptor, connectionLimit, s.metrics, s.serveConnection)
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
-	s.listener.admission.filterSYNs = func(share float64) error { return filterSYNs(listener, share, cluster.Gateway.TrustedProxies) }
-	s.hub.readOccupancy = s.listener.readOccupancy
+	s.listener.admission.filterSYNs = func(share float64) error {
+		return filterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
+	}
+	s.hub.readOccupancy = s.readOccupancy
 	// The copy keeps plain sockets.
 	s.control = controlClient{cluster, new(*network)}
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
 		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, Trackers: s.hub,
-		FlushDelay: flushDelay, ShedLoad: true, Logger: logger,
+		FlushDelay: flushDelay, UsesSlowLane: flushDelay == 0, ShedLoad: true, Logger: logger,
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()
+	mtls.RegisterRenewalGauges(s.registry, cluster.KeyFiles(), keystore.AuthorityName, keystore.PublicName, identity.String())
 	return s, nil
 }
 
@@ -198,7 +208,13 @@ func (s *Server) serve(ctx context.Context) error {
 	drainer := httpserver.NewDrainer(public)
 	drainer.HasHandshakes = s.listener.sources.hasConnections
 	group, ctx := errgroup.WithContext(ctx)
-	s.driver.start(s.router)
+	s.driver.start(s.router, s.expectsJoiners)
+	if s.member != nil {
+		// Reviews outlive ctx, or the supervisor would take the drain for a hang.
+		running, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		go s.runElection(running)
+	}
 	go s.listener.acceptConnections(s.logger)
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
@@ -233,7 +249,7 @@ func (s *Server) runTimers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-sweepTicker.C:
-			if err := s.listener.adjustAdmission(s.hub); err != nil {
+			if err := s.adjustAdmission(); err != nil {
 				s.logger.Warn("cannot change the share of admitted connections", "error", err)
 			}
 			if err := packer.Review(s.hub.sweepViewers() >= minPackedViewerCount); err != nil {

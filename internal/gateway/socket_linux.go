@@ -70,11 +70,6 @@ func configureListener(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(err, controlErr)
 }
 
-func sharePort(raw syscall.RawConn) (err error) {
-	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-	return errors.Join(err, controlErr)
-}
-
 // peekInput passes the start of the unread input to inspect, and reports whether that
 // has returned true. With block, it repeats that for more input until the read deadline.
 // A polledSocket never blocks.

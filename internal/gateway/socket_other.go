@@ -19,9 +19,5 @@ func waitForClientHello(net.Conn, bool) bool { return true }
 
 func moveToRuntime(socket net.Conn) (net.Conn, error) { return socket, nil }
 
-func sharePort(syscall.RawConn) error {
-	return errors.New("only Linux divides one port among processes")
-}
-
 // peekInput inspects nothing, so only Linux reads PROXY headers.
 func peekInput(net.Conn, []byte, bool, func(int, []byte) bool) bool { return true }

@@ -35,6 +35,8 @@ type sourceTable struct {
 	mutex sync.Mutex
 	// anonymousCounts holds the number of connections without a login, by source.
 	anonymousCounts map[netip.Addr]int
+	// totalCount is the sum of anonymousCounts.
+	totalCount int
 	// evicted holds the sources with an eviction in the period that began at
 	// periodStart, and previouslyEvicted those of the period before.
 	evicted, previouslyEvicted map[netip.Addr]struct{}
@@ -49,6 +51,7 @@ func (t *sourceTable) addConnection(source netip.Addr) bool {
 		t.anonymousCounts = make(map[netip.Addr]int)
 	}
 	t.anonymousCounts[source]++
+	t.totalCount++
 	t.advancePeriodLocked()
 	_, isEvicted := t.evicted[source]
 	_, wasEvicted := t.previouslyEvicted[source]
@@ -58,7 +61,7 @@ func (t *sourceTable) addConnection(source netip.Addr) bool {
 func (t *sourceTable) removeConnection(source netip.Addr) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.anonymousCounts[source] > 1 {
+	if t.totalCount--; t.anonymousCounts[source] > 1 {
 		t.anonymousCounts[source]--
 	} else {
 		delete(t.anonymousCounts, source)
@@ -66,10 +69,12 @@ func (t *sourceTable) removeConnection(source netip.Addr) {
 }
 
 // hasConnections reports whether any connection is without a login.
-func (t *sourceTable) hasConnections() bool {
+func (t *sourceTable) hasConnections() bool { return t.countConnections() > 0 }
+
+func (t *sourceTable) countConnections() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.anonymousCounts) > 0
+	return t.totalCount
 }
 
 func (t *sourceTable) recordEviction(source netip.Addr) {

@@ -36,10 +36,13 @@ type pool struct {
 	bundlePath string
 }
 
-func startPool(t *testing.T) *pool {
+func startPool(t *testing.T, changes ...func(*config.Cluster)) *pool {
 	p := &pool{t: t, bundlePath: filepath.Join(t.TempDir(), "gateway.bundle")}
 	p.Cluster = clustertest.Start(t, cluster.Options{Configure: func(settings *config.Cluster) {
 		settings.ShardCount, settings.GatewayPool.Address, settings.Gateways = 4, settings.Gateways[0].Address, nil
+		for _, change := range changes {
+			change(settings)
+		}
 	}})
 	p.requireCommand("bundle", "gateway", "--output", p.bundlePath)
 	return p

@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 )
 
 func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
@@ -28,7 +29,7 @@ func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
 	}
 	p.waitForStatus(serving)
 	metrics := testutil.Must(p.fetchText("https://" + h.adminAddress + "/metrics"))
-	testutil.RequireEqual(t, "processes with viewers", len(regexp.MustCompile(`chunkpay_gateway_viewers\{process="\d"\} [1-9]`).FindAllString(metrics, -1)), 3)
+	testutil.RequireEqual(t, "processes with metrics", len(regexp.MustCompile(`chunkpay_gateway_viewers\{process="\d"\} `).FindAllString(metrics, -1)), 3)
 	if output, err := p.runCommand("gateway", "--admin-listen", h.adminAddress, "--processes", "2"); err == nil || !strings.Contains(output, "address already in use") {
 		t.Errorf("a second copy of the command returned %v:\n%s", err, output)
 	}
@@ -54,6 +55,17 @@ func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
 	if output, err := p.runCommand("status"); err == nil || !strings.Contains(output, "No gateway is serving") {
 		t.Errorf("status without gateways returned %v:\n%s", err, output)
 	}
+}
+
+func TestHostServesUpToTheLimitOfEveryProcess(t *testing.T) {
+	t.Parallel()
+	const processCount, connectionLimit = 3, 8
+	p := startPool(t, func(settings *config.Cluster) { settings.Gateway.MaxConnections = connectionLimit })
+	p.startHost(p.Config.GatewayPool.Address, processCount)
+	for range processCount * connectionLimit {
+		p.connectViewer(testutil.Must(p.Config.LoadViewerTLS()), client.Handlers{})
+	}
+	p.waitForStatus("24 viewers in 3 processes")
 }
 
 func TestHostWhoseProcessesCannotStartFails(t *testing.T) {

@@ -39,7 +39,7 @@ const (
 type Service struct {
 	startTime  time.Time
 	offerLimit ratelimit.Limit
-	flushDelay time.Duration
+	window     time.Duration
 	flushTimer *time.Timer
 
 	// mutex is locked before the outputMutex of a Session.
@@ -61,10 +61,10 @@ type Service struct {
 }
 
 // NewService returns a Service that allows each account offerLimit. Under load, output
-// waits for up to half of the batch window, to share a write with the ledger's replies.
+// waits until the ledger has answered the slow lane, to share the write of those replies.
 func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s := &Service{
-		startTime: time.Now(), offerLimit: offerLimit, flushDelay: window / 2, pacer: pacing.NewRouterPacer(window),
+		startTime: time.Now(), offerLimit: offerLimit, window: window, pacer: pacing.NewRouterPacer(window),
 		tracker: New(rand.Uint64()), sessions: make(map[*Session]struct{}), routes: make(map[wire.Route]*Session),
 		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket),
 	}
@@ -74,6 +74,11 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 		s.flushLocked()
 	})
 	return s
+}
+
+// findFlushDelay returns the time until half a window into the next period of the slow lane.
+func (s *Service) findFlushDelay(now time.Time) time.Duration {
+	return pacing.FindAlignedDelay(now.Add(-s.window/2), pacing.SlowWindowCount*s.window)
 }
 
 func (s *Service) flushLocked() {

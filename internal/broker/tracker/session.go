@@ -124,7 +124,7 @@ func (g *Session) HandleItems(items []byte, urgent bool) (err error) {
 	if s.pacer.RecordRequests(wallTime, itemCount); s.pacer.IsLight(wallTime) {
 		s.flushLocked()
 	} else if wasFlushed && len(s.unflushed) > 0 {
-		s.flushTimer.Reset(s.flushDelay)
+		s.flushTimer.Reset(s.findFlushDelay(wallTime))
 	}
 	return err
 }

@@ -15,17 +15,17 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
 
 const (
-	// connectionsPerCore is what one core serves at the peak of a finale, with slack.
-	connectionsPerCore = 55_000
+	// connectionsPerCore is 1.5 times what one core serves at the peak of a finale, which
+	// covers the loss of one zone in three.
+	connectionsPerCore = 87_000
 	// maxProcessesPerCore bounds the processes under a very low open-file limit.
-	maxProcessesPerCore = 4
-	// MaxProcessCount is the limit on Options.ProcessCount.
-	MaxProcessCount = 1024
+	maxProcessesPerCore = 5
 )
 
 // Options configures RunHost.
@@ -37,15 +37,16 @@ type Options struct {
 	// ProcessCount is 0 for the default: one process for a listed gateway, and as
 	// many as the host can use for a gateway of the pool.
 	ProcessCount int
-	// WorkerCommand is a command line that calls RunWorker with the same options.
+	// WorkerCommand is a command line that calls RunWorker with the same options, and with
+	// the index that is appended to it.
 	WorkerCommand []string
 }
 
 // computeProcessCount returns the number of single-threaded processes whose
 // connections keep coreCount cores busy.
 func computeProcessCount(coreCount, connectionLimit int) int {
-	processesPerCore := (connectionsPerCore + connectionLimit - 1) / connectionLimit
-	return min(coreCount*min(processesPerCore, maxProcessesPerCore), MaxProcessCount)
+	count := (coreCount*connectionsPerCore + connectionLimit - 1) / connectionLimit
+	return min(max(count, coreCount), coreCount*maxProcessesPerCore, acceptors.MaxProcessCount)
 }
 
 // resolveDefaults fills the addresses and the process count in.
@@ -55,8 +56,8 @@ func (o *Options) resolveDefaults() error {
 		return err
 	}
 	o.Listen, o.AdminListen = cmp.Or(o.Listen, node.ListenAddress()), cmp.Or(o.AdminListen, node.AdminListenAddress())
-	if o.ProcessCount < 0 || o.ProcessCount > MaxProcessCount {
-		return fmt.Errorf("the process count is %d, expected 1 to %d", o.ProcessCount, MaxProcessCount)
+	if o.ProcessCount < 0 || o.ProcessCount > acceptors.MaxProcessCount {
+		return fmt.Errorf("the process count is %d, expected 1 to %d", o.ProcessCount, acceptors.MaxProcessCount)
 	}
 	if o.ProcessCount == 0 && o.Identity == config.PoolIdentity && runtime.GOOS == "linux" {
 		connectionLimit, err := gateway.FindConnectionLimit(&o.Cluster.Gateway)
@@ -83,7 +84,11 @@ func RunHost(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	// Unlike the shared port, this one refuses a second copy of the command.
+	listener, err := gateway.Listen(ctx, options.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	adminListener, err := net.Listen("tcp", options.AdminListen)
 	if err != nil {
 		return err
@@ -104,20 +109,21 @@ func RunHost(ctx context.Context, options Options) error {
 	adminListener = tls.NewListener(adminListener, network.AdminServerTLS())
 	logger := slog.With("gateway", options.Identity.ID)
 	if options.ProcessCount > 1 {
-		return superviseWorkers(ctx, options, adminListener, logger)
+		return superviseWorkers(ctx, options, listener, adminListener, logger)
 	}
 	return gateway.Run(ctx, gateway.Options{
-		Cluster: options.Cluster, Identity: options.Identity, ListenAddress: options.Listen, AdminListener: adminListener, Logger: logger,
+		Cluster: options.Cluster, Identity: options.Identity, Listener: listener, AdminListener: adminListener, Logger: logger,
 	})
 }
 
 // RunWorker is one child process of RunHost. It writes its own admin address, on
 // loopback, to output. It drains when input ends, so it never outlives its parent.
-func RunWorker(ctx context.Context, options Options, input io.Reader, output io.Writer) error {
-	if err := options.resolveDefaults(); err != nil {
+func RunWorker(ctx context.Context, options Options, index int, input io.Reader, output io.Writer) error {
+	if err := gateway.TuneRuntime(&options.Cluster.Gateway); err != nil {
 		return err
 	}
-	if err := gateway.TuneRuntime(&options.Cluster.Gateway); err != nil {
+	member, err := acceptors.Join(index)
+	if err != nil {
 		return err
 	}
 	adminListener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -135,7 +141,7 @@ func RunWorker(ctx context.Context, options Options, input io.Reader, output io.
 		cancel()
 	}()
 	return gateway.Run(ctx, gateway.Options{
-		Cluster: options.Cluster, Identity: options.Identity, ListenAddress: options.Listen, SharePort: true,
+		Cluster: options.Cluster, Identity: options.Identity, Listener: member,
 		AdminListener: adminListener, Logger: slog.With("gateway", options.Identity.ID, "pid", os.Getpid()),
 	})
 }

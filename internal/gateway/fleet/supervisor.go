@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 )
 
 // supervisor answers the monitoring requests of a host for all of its workers.
@@ -30,12 +32,23 @@ type supervisor struct {
 	registry *prometheus.Registry
 }
 
-func superviseWorkers(ctx context.Context, options Options, adminListener net.Listener, logger *slog.Logger) error {
+func superviseWorkers(ctx context.Context, options Options, listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger) error {
 	logger.Info("starting gateway processes", "count", options.ProcessCount, "address", options.Listen, "admin_address", adminListener.Addr())
+	// Further threads would only add wake-ups.
+	runtime.GOMAXPROCS(1)
+	acceptorGroup, err := acceptors.NewGroup(listener, options.ProcessCount)
+	if err != nil {
+		return err
+	}
+	defer acceptorGroup.Close()
 	s := &supervisor{registry: prometheus.NewRegistry()}
 	group, ctx := errgroup.WithContext(ctx)
-	for range options.ProcessCount {
-		w := &worker{command: options.WorkerCommand, logger: logger}
+	group.Go(func() error {
+		<-ctx.Done()
+		return acceptorGroup.StopListening()
+	})
+	for index := range options.ProcessCount {
+		w := &worker{command: options.WorkerCommand, acceptors: acceptorGroup, index: index, logger: logger}
 		s.workers = append(s.workers, w)
 		group.Go(func() error { return w.supervise(ctx) })
 	}
@@ -46,7 +59,7 @@ func superviseWorkers(ctx context.Context, options Options, adminListener net.Li
 	monitoring, stopMonitoring := context.WithCancel(context.WithoutCancel(ctx))
 	served := make(chan error, 1)
 	go func() { served <- httpserver.Serve(monitoring, adminListener, mux) }()
-	err := group.Wait()
+	err = group.Wait()
 	stopMonitoring()
 	return errors.Join(err, <-served)
 }

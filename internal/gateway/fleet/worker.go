@@ -10,20 +10,23 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/gateway"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
 const (
-	probeTimeout  = 2 * time.Second
-	probeInterval = time.Second
+	requestTimeout = 2 * time.Second
+	probeInterval  = 250 * time.Millisecond
 	// maxFailedProbes is the number of probes in a row after which a process counts as
-	// hung. The kernel keeps giving such a process its share of the new connections.
-	maxFailedProbes = 5
+	// hung. Unlike a duration, a count is not reached by a pause of the whole host.
+	maxFailedProbes = 48
 	// startTimeout is the time in which a new process must have answered.
 	startTimeout = time.Minute
 	// stopTimeout is the time after which a draining process is killed.
@@ -32,12 +35,15 @@ const (
 	restartDelay = time.Second
 )
 
-var workerClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{}}
+var workerClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{}}
 
 // worker keeps one child process running.
 type worker struct {
 	command []string
-	logger  *slog.Logger
+	// index is that of the process among acceptors.
+	acceptors *acceptors.Group
+	index     int
+	logger    *slog.Logger
 	// adminAddress is nil unless the process runs and has answered.
 	adminAddress atomic.Pointer[string]
 	hasStarted   atomic.Bool
@@ -66,6 +72,7 @@ func (w *worker) supervise(ctx context.Context) error {
 
 func (w *worker) runProcess(ctx context.Context) error {
 	process := exec.CommandContext(ctx, w.command[0], w.command[1:]...)
+	process.Args, process.ExtraFiles = append(process.Args, strconv.Itoa(w.index)), w.acceptors.ListFiles()
 	// One thread for each process costs the fewest wake-ups; see journal/gateway-io.md.
 	process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
 	input, inputErr := process.StdinPipe()
@@ -84,6 +91,7 @@ func (w *worker) runProcess(ctx context.Context) error {
 		w.watchProcess(running, process.Process, output)
 	}()
 	err := process.Wait()
+	w.acceptors.RecordExit(w.index)
 	endRunning()
 	<-watched
 	w.adminAddress.Store(nil)
@@ -101,8 +109,8 @@ func (w *worker) watchProcess(running context.Context, process *os.Process, outp
 	// If the process ends first, the probes fail and running ends.
 	line, _ := bufio.NewReader(output).ReadString('\n')
 	address := strings.TrimSpace(line)
-	for failureCount := 0; running.Err() == nil; _ = sleep.For(running, probeInterval) {
-		if _, err := fetchText(running, address, "/healthz"); err == nil {
+	for failureCount := 0; running.Err() == nil; _ = sleep.For(running, pacing.FindAlignedDelay(time.Now(), probeInterval)) {
+		if w.acceptors.IsLive(w.index) {
 			startTimer.Stop()
 			failureCount = 0
 			w.adminAddress.Store(&address)

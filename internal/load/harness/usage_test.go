@@ -9,14 +9,14 @@ import (
 
 func TestParseServiceCommand(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"chunkpay broker --dir d --id 2":                  "broker-2 d",
-		"bin/chunkpay gateway --id=17 --log x --dir=/d":   "gateway-17 /d",
-		"chunkpay gateway --dir d --processes 4 --worker": "gateway-0 d",
-		"chunkpay gateway pool host:443 --dir d":          "",
-		"chunkpay broker add --dir d":                     "",
-		"chunkpay bench finale.json --dir d --id 1":       "",
-		"nohup chunkpay gateway --dir d --id 1":           "",
-		"chunkpay gateway --dir d --id larger-than-zero":  "",
+		"chunkpay broker --dir d --id 2":                    "broker-2 d",
+		"bin/chunkpay gateway --id=17 --log x --dir=/d":     "gateway-17 /d",
+		"chunkpay gateway --dir d --processes 4 --worker 0": "gateway-0 d",
+		"chunkpay gateway pool host:443 --dir d":            "",
+		"chunkpay broker add --dir d":                       "",
+		"chunkpay bench finale.json --dir d --id 1":         "",
+		"nohup chunkpay gateway --dir d --id 1":             "",
+		"chunkpay gateway --dir d --id larger-than-zero":    "",
 		"chunkpay": "",
 	} {
 		var actual string

@@ -55,6 +55,9 @@ func (p *Pacer) RecordRequests(now time.Time, count int) {
 	p.lightAt, p.lastAction = now.Add(min(excess, 2*lightBurst)), now
 }
 
+// AssumeLoad makes IsLight false for the next lightBurst.
+func (p *Pacer) AssumeLoad(now time.Time) { p.lightAt = now.Add(2 * lightBurst) }
+
 // IsLight reports whether the load is too light for actions to wait.
 func (p *Pacer) IsLight(now time.Time) bool {
 	return p.Interval == 0 || p.lightAt.Sub(now) <= lightBurst

@@ -18,6 +18,8 @@ const (
 type PollState struct {
 	// HoldsRequests is true if the window's requests wait for the reply to a search.
 	HoldsRequests bool
+	// IsInSlowLane is true if no joiner needs the windows within a period of the SlowLane.
+	IsInSlowLane bool
 	// ExpectsOpen is true if a joiner is about to request its first commitment.
 	ExpectsOpen bool
 	// LongestWait is the longest time for which a broker has had a batch, or 0.
@@ -26,7 +28,8 @@ type PollState struct {
 
 // PollSchedule times the polls of a gateway under load. In each window, it reads the viewers
 // once, just before the router's writes, and the brokers once, when their round has
-// usually ended. It is not safe for concurrent use. See journal/window-schedule.md.
+// usually ended. Without joiners, it uses only the last window of each period of the
+// SlowLane. It is not safe for concurrent use. See journal/window-schedule.md.
 type PollSchedule struct {
 	window time.Duration
 	// replyOffset is the time, from the start of a window, of the first poll for replies.
@@ -62,6 +65,9 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 	}
 	s.testsOffset, s.wasHolding = false, state.HoldsRequests
 	untilPollAll := untilEnd + s.window - lead - s.searchLead
+	if state.IsInSlowLane {
+		untilPollAll += FindAlignedDelay(s.windowEnd.Add(s.window/2), SlowWindowCount*s.window) - s.window/2
+	}
 	switch {
 	case state.HoldsRequests:
 		delay = lead / 3

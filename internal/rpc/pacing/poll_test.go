@@ -109,3 +109,17 @@ func TestSlackEndsBeforeTheRound(t *testing.T) {
 		testutil.RequireEqual(t, "slack", pacer.FindSlack(testWindowEnd.Add(offset*time.Millisecond)), expected*time.Millisecond)
 	}
 }
+
+func TestSlowLaneReadsViewersOnceInEachPeriod(t *testing.T) {
+	const period = SlowWindowCount * testWindow
+	schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(testWindow-maxWriteLead), 0
+	for now.Before(testWindowEnd.Add(100*period - maxWriteLead)) {
+		var delay time.Duration
+		poll, delay = schedule.PlanPoll(now, poll, PollState{IsInSlowLane: true})
+		if now = now.Add(delay); poll == PollAll {
+			count++
+			testutil.RequireEqual(t, "time until the period ends", FindAlignedDelay(now, period), maxWriteLead)
+		}
+	}
+	testutil.RequireEqual(t, "reads in 100 periods", count, 100)
+}

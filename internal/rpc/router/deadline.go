@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -35,18 +37,16 @@ func (r *Router) startSweepingLocked() {
 
 // enforceDeadlines polls while requests or pings are outstanding, and otherwise sleeps.
 func (r *Router) enforceDeadlines() {
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-r.lifetime.Done():
-			return
-		case <-r.sweepSignal:
-			ticker.Reset(sweepInterval)
-		case <-ticker.C:
-			if !r.sweep(time.Now()) {
-				ticker.Stop()
+	for isSweeping := false; ; isSweeping = r.sweep(time.Now()) {
+		if !isSweeping {
+			select {
+			case <-r.lifetime.Done():
+			case <-r.sweepSignal:
 			}
+		}
+		// At a multiple of the interval, a process under load is about to wake anyway.
+		if sleep.For(r.lifetime, pacing.FindAlignedDelay(time.Now(), sweepInterval)) != nil {
+			return
 		}
 	}
 }

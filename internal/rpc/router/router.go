@@ -30,9 +30,6 @@ const (
 	DefaultMaxQueuedBytes = 32 << 20
 )
 
-// maxPacedBytes is the size of requests that is worth a write before the window ends.
-const maxPacedBytes = 256 << 10
-
 // Options configures a Router.
 type Options struct {
 	ShardCount uint16
@@ -56,6 +53,9 @@ type Options struct {
 	// Window is the cluster's batch window. Under load, Flush takes effect at the
 	// next window, since a broker would hold the requests until then anyway.
 	Window time.Duration
+	// UsesSlowLane lets requests that are not urgent wait for a pacing.SlowLane. It
+	// requires a FlushDelay of 0.
+	UsesSlowLane bool
 	// Timeout limits the time from Submit to the reply.
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
@@ -102,12 +102,15 @@ type Router struct {
 	lastBatchID uint32
 	lastClaim   uint64
 	pacer       pacing.Pacer
+	slowLane    pacing.SlowLane
 	// openBytes is the size of the open batches.
 	openBytes int
 	// hasTrackerItems is true if a tracker may have items that wait for the window.
 	hasTrackerItems bool
 	// flushScheduled and sendScheduled are true while their timers run.
 	flushScheduled, sendScheduled bool
+	// isUrgentScheduled is true if sendTimer ends at the next window, for an urgent request.
+	isUrgentScheduled bool
 	// isWindowDue is true while requests that are due wait for the reply to a search.
 	isWindowDue bool
 	// sweeping is true while the deadline goroutine polls.
@@ -123,6 +126,8 @@ type shardState struct {
 	admission admissionLimit
 }
 
+func (s *shardState) hasUrgentRequest() bool { return s.open != nil && s.open.urgent }
+
 // New starts a Router. It connects in the background.
 func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
@@ -131,6 +136,9 @@ func New(options Options) *Router {
 	r := &Router{
 		options: options, pacer: pacing.NewRouterPacer(options.Window),
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
+	}
+	if options.UsesSlowLane {
+		r.slowLane.Window = options.Window
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
@@ -194,6 +202,8 @@ type Backlog struct {
 	Held bool
 	// Urgent is true if a broker has a request that a joiner waits for.
 	Urgent bool
+	// NeedsNextWindow is true if an urgent request is unsent, or a batch waits for a leader.
+	NeedsNextWindow bool
 	// LongestWait is the longest time for which a broker has had a request.
 	LongestWait time.Duration
 }
@@ -204,6 +214,7 @@ func (r *Router) InspectBacklog() Backlog {
 	defer r.mutex.Unlock()
 	now := time.Now()
 	backlog := Backlog{Unanswered: r.queuedBytes > 0, Paced: !r.pacer.IsLight(now), Held: r.isWindowDue}
+	backlog.NeedsNextWindow = slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() || len(s.held) > 0 })
 	for _, l := range r.links {
 		for _, b := range l.inFlight {
 			backlog.Urgent, backlog.LongestWait = backlog.Urgent || b.urgent, max(backlog.LongestWait, now.Sub(b.sentAt))
@@ -260,73 +271,6 @@ func (r *Router) scheduleFlushLocked(isUrgent bool) {
 func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
 	r.queuedBytes += size
 	r.shards[shard].admission.queuedBytes += size
-}
-
-// Flush sends all submitted requests, with one write per broker. It never blocks.
-func (r *Router) Flush() { r.FlushWith(FlushOptions{}) }
-
-// FlushOptions tells FlushWith what a caller that follows NewPollSchedule knows.
-type FlushOptions struct {
-	// EndsWindow makes the requests due, even if the caller is too late for the window.
-	EndsWindow bool
-	// AwaitsSearch states that a request will follow a tracker's reply to an urgent item.
-	// Requests that are due then wait for the next flush, as long as the window allows.
-	AwaitsSearch bool
-}
-
-// FlushWith is Flush with options.
-func (r *Router) FlushWith(options FlushOptions) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.flushScheduled = false
-	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch {
-		return
-	}
-	now := time.Now()
-	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
-	isLateUrgent := slack > 0 && slack < 2*r.pacer.Tolerance &&
-		slices.ContainsFunc(r.shards, func(s shardState) bool { return s.open != nil && s.open.urgent })
-	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
-	case r.openBytes >= maxPacedBytes || r.isWindowDue && (!options.AwaitsSearch || slack == 0):
-		r.dispatchAllLocked()
-		return
-	case r.isWindowDue:
-		r.sendTimer.Reset(slack)
-	case !r.sendScheduled:
-		r.sendTimer.Reset(delay)
-	}
-	r.sendScheduled = true
-	// A joiner's search is then answered in time for its Open to join the window. Sending
-	// each search at once costs both processes a wake-up; see journal/first-open.md.
-	for _, l := range r.links {
-		if l.tracker != nil && l.tracker.urgent {
-			l.tracker.dispatchLocked(true)
-		}
-	}
-}
-
-func (r *Router) sendAtWindow() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.dispatchAllLocked()
-}
-
-func (r *Router) dispatchAllLocked() {
-	r.sendScheduled, r.isWindowDue = false, false
-	r.sendTimer.Stop()
-	for shard := range r.options.ShardCount {
-		if r.shards[shard].open != nil {
-			r.dispatchLocked(shard)
-		}
-	}
-	// A broker reads in order, and the ledger's requests have a round to catch.
-	r.hasTrackerItems = false
-	for _, l := range r.links {
-		if l.tracker != nil {
-			// The tracker's replies share the write of the ledger's, if there are any.
-			l.tracker.dispatchLocked(l.tracker.urgent && len(l.inFlight) == 0)
-		}
-	}
 }
 
 // dispatchLocked completes the open batch of shard, and sends it if it can.

@@ -55,3 +55,45 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 		f.expectReply(6, protocol.CodeOK, 0)
 	})
 }
+
+func TestOnlyUrgentRequestsLeaveWithinAPeriodOfTheSlowLane(t *testing.T) {
+	const window, lead = 50 * time.Millisecond, 6 * time.Millisecond
+	handler := new(fakeTrackerHandler)
+	runWithRouter(t, Options{Trackers: handler, Window: window, UsesSlowLane: true}, func(f *fixture) {
+		trackers, _ := handler.readAfter(0)
+		endWindow := func(tag uint64) {
+			time.Sleep(pacing.FindAlignedDelay(time.Now().Add(lead), window))
+			f.router.AssumeLoad()
+			testutil.RequireEqual(f, "refusal", f.submit(tag), nil)
+			f.router.FlushWith(FlushOptions{EndsWindow: true})
+			synctest.Wait()
+		}
+		time.Sleep(window)
+		endWindow(1)
+		f.expectReply(1, protocol.CodeOK, 0)
+
+		trackers[0].Send([]byte("a"), false)
+		endWindow(2)
+		_, echo := handler.readAfter(0)
+		testutil.RequireEqual(f, "replies and echoed items", len(f.replies)+len(echo), 0)
+		endWindow(3)
+		f.expectReply(2, protocol.CodeOK, 0)
+		f.expectReply(3, protocol.CodeOK, 0)
+		_, echo = handler.readAfter(0)
+		testutil.RequireEqual(f, "echo", echo, "a")
+
+		open := protocol.AppendMessage(nil, 104, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)})
+		testutil.RequireEqual(f, "refusal", f.router.Submit(0, payword.AccountID{4}, open, 4), nil)
+		testutil.RequireEqual(f, "NeedsNextWindow", f.router.InspectBacklog().NeedsNextWindow, true)
+		endWindow(5)
+		f.expectReply(4, protocol.CodeOK, 0)
+		f.expectReply(5, protocol.CodeOK, 0)
+		endWindow(6)
+		f.expectReply(6, protocol.CodeOK, 0)
+
+		// No further flush follows this request.
+		endWindow(7)
+		testutil.RequireEqual(f, "replies", len(f.replies), 0)
+		f.expectReply(7, protocol.CodeOK, window+lead)
+	})
+}

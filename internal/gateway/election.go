@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+)
+
+const (
+	// busyLoginCount is the number of connections without a login at which an acceptor asks
+	// for help. It stands for about 700 joins a second, or a third of a core.
+	busyLoginCount = 64
+	// minLoadedHostConnections is the audience of a host whose requests exceed a light load.
+	minLoadedHostConnections = 2000
+)
+
+// runElection takes part in the election of the host's acceptors until ctx ends.
+func (s *Server) runElection(ctx context.Context) {
+	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; delay = pacing.FindAlignedDelay(time.Now(), acceptors.ReviewInterval) {
+		s.reviewElection()
+		// A process with few viewers would otherwise cause rounds between the windows.
+		if s.member.GetHostLoad().ConnectionCount >= minLoadedHostConnections {
+			s.router.AssumeLoad()
+		}
+	}
+}
+
+func (s *Server) reviewElection() {
+	load := acceptors.Load{
+		ConnectionCount: int(s.listener.openCount.Load()), IsBusy: s.listener.sources.countConnections() >= busyLoginCount,
+		DroppedShare: 1 - s.listener.admission.getShare(),
+	}
+	if _, err := s.checkReadiness(); err == nil {
+		load.ConnectionLimit = int(s.listener.limit)
+	}
+	if err := s.member.Review(load); err != nil {
+		s.logger.Warn("cannot start or stop accepting connections", "error", err)
+	}
+}
+
+// readOccupancy returns the share of the host's connections that is in use. That of one
+// process says nothing, since each fills up before the next.
+func (s *Server) readOccupancy() float64 {
+	if s.member == nil {
+		return s.listener.readOccupancy()
+	}
+	host := s.member.GetHostLoad()
+	// A process that is not ready offers no free connection, but is not full.
+	return min(float64(host.ConnectionCount)/float64(max(host.ConnectionCount+host.FreeConnectionCount, 1)), s.listener.readOccupancy())
+}
+
+// expectsJoiners reports whether a login may arrive within the next window.
+func (s *Server) expectsJoiners() bool {
+	return s.member == nil || s.member.IsAccepting() || s.listener.sources.hasConnections()
+}

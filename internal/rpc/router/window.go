@@ -1,0 +1,111 @@
+package router
+
+import (
+	"slices"
+	"time"
+)
+
+// maxPacedBytes is the size of requests that is worth a write before the window ends.
+const maxPacedBytes = 256 << 10
+
+// AssumeLoad paces r for the next 500 ms, however few requests it has. It suits a caller
+// that knows the brokers to be under load, where each unpaced request causes a round.
+func (r *Router) AssumeLoad() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pacer.AssumeLoad(time.Now())
+}
+
+// Flush sends all submitted requests, with one write per broker. It never blocks.
+func (r *Router) Flush() { r.FlushWith(FlushOptions{}) }
+
+// FlushOptions tells FlushWith what a caller that follows NewPollSchedule knows.
+type FlushOptions struct {
+	// EndsWindow makes the requests due, even if the caller is too late for the window.
+	EndsWindow bool
+	// AwaitsSearch states that a request will follow a tracker's reply to an urgent item.
+	// Requests that are due then wait for the next flush, as long as the window allows.
+	AwaitsSearch bool
+}
+
+// FlushWith is Flush with options.
+func (r *Router) FlushWith(options FlushOptions) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flushScheduled = false
+	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch {
+		return
+	}
+	now := time.Now()
+	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
+	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
+	isLateUrgent := isUrgent && slack > 0 && slack < 2*r.pacer.Tolerance
+	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
+	case r.openBytes >= maxPacedBytes:
+		r.dispatchWindowLocked(now, 0)
+		return
+	case r.isWindowDue && (!options.AwaitsSearch || slack == 0):
+		r.dispatchWindowLocked(now, r.findSlowDelayLocked(now))
+		return
+	case r.isWindowDue:
+		r.sendTimer.Reset(slack)
+	case isUrgent && !r.isUrgentScheduled:
+		r.isUrgentScheduled = true
+		r.sendTimer.Reset(delay)
+	case !r.sendScheduled:
+		r.sendTimer.Reset(max(delay, r.findSlowDelayLocked(now)))
+	}
+	r.sendScheduled = true
+	// A joiner's search is then answered in time for its Open to join the window. Sending
+	// each search at once costs both processes a wake-up; see journal/first-open.md.
+	for _, l := range r.links {
+		if l.tracker != nil && l.tracker.urgent {
+			l.tracker.dispatchLocked(true)
+		}
+	}
+}
+
+// findSlowDelayLocked returns how long the requests that are not urgent must still wait.
+func (r *Router) findSlowDelayLocked(now time.Time) time.Duration {
+	if r.pacer.IsLight(now) {
+		return 0
+	}
+	return r.slowLane.FindDelay(now)
+}
+
+func (r *Router) sendAtWindow() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	r.dispatchWindowLocked(now, r.findSlowDelayLocked(now))
+}
+
+// dispatchWindowLocked sends the urgent batches now, and the others after slowDelay.
+func (r *Router) dispatchWindowLocked(now time.Time, slowDelay time.Duration) {
+	for shard := range r.options.ShardCount {
+		if state := &r.shards[shard]; state.hasUrgentRequest() || state.open != nil && slowDelay == 0 {
+			r.dispatchLocked(shard)
+		}
+	}
+	// A broker reads in order, and the ledger's requests have a round to catch.
+	r.hasTrackerItems = false
+	for _, l := range r.links {
+		switch {
+		case l.tracker == nil:
+		case slowDelay == 0 || l.tracker.urgent || len(l.output) > 0:
+			// The tracker's replies share the write of the ledger's, if there are any.
+			l.tracker.dispatchLocked(l.tracker.urgent && len(l.inFlight) == 0)
+		case len(l.tracker.items) > 0:
+			r.hasTrackerItems = true
+		}
+	}
+	if slowDelay == 0 {
+		r.slowLane.RecordDispatch(now)
+	}
+	r.isWindowDue, r.isUrgentScheduled = false, false
+	if r.sendScheduled = r.openBytes > 0 || r.hasTrackerItems; r.sendScheduled {
+		r.sendTimer.Reset(slowDelay)
+	} else {
+		r.sendTimer.Stop()
+	}
+}
