@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,6 +59,9 @@ type loopDriver struct {
 	// Only the loop uses schedule and deferredEvents, which wait for the next pacing.PollAll.
 	schedule       pacing.PollSchedule
 	deferredEvents []unix.EpollEvent
+	// While batchesAccepts is true, a polledListener waits for acceptSignal.
+	batchesAccepts atomic.Bool
+	acceptSignal   chan struct{}
 	// stopped is closed when the loop has ended.
 	stopped chan struct{}
 
@@ -75,7 +79,7 @@ type loopDriver struct {
 }
 
 func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
-	d := &loopDriver{hub: h, tick: tick, stopped: make(chan struct{})}
+	d := &loopDriver{hub: h, tick: tick, acceptSignal: make(chan struct{}, 1), stopped: make(chan struct{})}
 	var err error
 	if d.poller, err = newPoller(); err != nil {
 		return nil, err
@@ -86,9 +90,9 @@ func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
 	return d, nil
 }
 
-func (d *loopDriver) start(brokers *router.Router, expectsJoiners func() bool) {
+func (d *loopDriver) start(brokers *router.Router, getRole func() acceptRole) {
 	d.router, d.schedule = brokers, brokers.NewPollSchedule()
-	go d.runLoop(expectsJoiners)
+	go d.runLoop(getRole)
 }
 
 func (d *loopDriver) stop() {
@@ -143,7 +147,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	})
 }
 
-func (d *loopDriver) runLoop(expectsJoiners func() bool) {
+func (d *loopDriver) runLoop(getRole func() acceptRole) {
 	defer close(d.stopped)
 	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
 	for events, poll, endsWindow := buffer[:0], pacing.PollAll, false; ; {
@@ -163,7 +167,11 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 		d.hub.flushOutput()
 		d.hub.unlock()
 
-		previous := poll
+		role, previous := getRole(), poll
+		if idle || !backlog.Held {
+			// Among several acceptors, the first to wake would take every batch.
+			d.scheduleAccepts(backlog.Paced && !idle && role == roleSoleAcceptor)
+		}
 		switch poll, endsWindow = pacing.PollAll, false; {
 		case closed:
 			return
@@ -173,7 +181,7 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 			events = d.poller.pollEvents(buffer)
 		case backlog.Paced:
 			var delay time.Duration
-			state.IsInSlowLane = !backlog.NeedsNextWindow && !expectsJoiners()
+			state.IsInSlowLane = !backlog.NeedsNextWindow && role == roleEstablished
 			poll, delay = d.schedule.PlanPoll(time.Now(), previous, state)
 			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll
 		case backlog.LongestWait > d.tick/2:
@@ -184,6 +192,16 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 		default:
 			events = d.pollOnTick(buffer, d.tick, d.tick)
 		}
+	}
+}
+
+// scheduleAccepts has the pending connections accepted once the loop sleeps. With inBatches,
+// later ones wait for the next call.
+func (d *loopDriver) scheduleAccepts(inBatches bool) {
+	d.batchesAccepts.Store(inBatches)
+	select {
+	case d.acceptSignal <- struct{}{}:
+	default:
 	}
 }
 
