@@ -22,8 +22,6 @@ type Config struct {
 	// Login returns the viewer's JWT. It is called for the first connection, and
 	// again whenever a gateway refuses the token or reports its expiry.
 	Login func(ctx context.Context) (string, error)
-	// Deprecated: Title has no effect, since any gateway serves any title.
-	Title string
 	// Dialer defaults to a new TLSDialer, or to the browser's WebSocket.
 	Dialer Dialer
 	// Wallet defaults to a new MemoryStore. The client closes it when it stops.

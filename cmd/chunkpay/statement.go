@@ -40,8 +40,6 @@ func newStatementCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	dayCount := command.Flags().Uint16("days", history.DefaultDayCount, "number of days to itemize")
-	command.Flags().Duration("timeout", 0, "")
-	_ = command.Flags().MarkDeprecated("timeout", "a statement no longer replays the feed") // the flag exists
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {

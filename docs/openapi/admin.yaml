@@ -714,7 +714,7 @@ components:
     Settings:
       type: object
       additionalProperties: false
-      required: [revision, price, fee, quality_price, key_id, public_keys, rollout_percent, gateways, title_widths, brokers]
+      required: [revision, price, fee, quality_price, key_id, public_keys, rollout_percent, gateways, brokers]
       properties:
         revision: {type: integer, format: int64}
         price: {type: integer, format: int64}
@@ -724,7 +724,6 @@ components:
         public_keys: {type: array, items: {$ref: '#/components/schemas/PublicKey'}, maxItems: 16}
         rollout_percent: {type: integer, format: int64}
         gateways: {type: array, items: {type: string}}
-        title_widths: {type: array, items: {}, deprecated: true, description: Always empty.}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
         redemption_window_s: {type: integer, format: int64, description: At least 3600.}

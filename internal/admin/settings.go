@@ -30,8 +30,7 @@ type Settings struct {
 	// RolloutPercent is the share of accounts that may use peers.
 	RolloutPercent uint8 `json:"rollout_percent"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
-	Gateways    []string          `json:"gateways"`
-	TitleWidths protocol.NoWidths `json:"title_widths"`
+	Gateways []string `json:"gateways"`
 	// Brokers tells running services where brokers are that their
 	// configuration files do not list.
 	Brokers []wire.BrokerAddress `json:"brokers"`

@@ -3,7 +3,6 @@ package broker
 import (
 	"context"
 	"errors"
-	"net/rpc"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -48,13 +47,10 @@ func (b *broker) isSettled() bool {
 
 // getSupportedVersion returns the highest ledger version that every member is known to support.
 func (b *broker) getSupportedVersion() uint16 {
-	switch {
-	case b.supportsLatestVersion.Load():
+	if b.supportsLatestVersion.Load() {
 		return op.LatestVersion
-	case b.canUpgrade.Load():
-		return op.Version2
 	}
-	return op.Version1
+	return op.Version2
 }
 
 func (b *broker) greetMembers(ctx context.Context) {
@@ -68,8 +64,6 @@ func (b *broker) greetMembers(ctx context.Context) {
 			b.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
 			versions[answer.node.ID] = answer.result.LatestVersion
-		} else if _, lacksMethod := errors.AsType[rpc.ServerError](answer.err); lacksMethod {
-			minClockCount = 1 // A broker of an earlier release cannot confirm the time.
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
@@ -95,9 +89,6 @@ func (b *broker) recordMemberVersions(members []replica.Member, versions map[uin
 	for _, shard := range b.shards {
 		supported = max(supported, shard.ledger.Version())
 	}
-	if supported >= op.Version2 {
-		b.canUpgrade.Store(true)
-	}
 	if supported >= op.LatestVersion {
 		b.supportsLatestVersion.Store(true)
 	}
@@ -122,15 +113,14 @@ func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {
 	}
 }
 
-// finishUpgrade returns an error while every member supports the latest version,
-// but this broker does not yet see the settings that record the upgrade.
+// finishUpgrade learns the members' versions, and returns an error until the stored settings have windows.
 func (b *broker) finishUpgrade(ctx context.Context) error {
 	if !b.isSettled() {
 		b.greetMembers(ctx)
 	}
-	if b.canUpgrade.Load() && !b.settings.Load().hasWindows {
+	if !b.settings.Load().hasWindows {
 		if b.refreshSettings(ctx); !b.settings.Load().hasWindows {
-			return errors.New("the upgrade of the ledger is not recorded yet; the leader of shard 0 records it once the brokers' clocks agree")
+			return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
 		}
 	}
 	return nil

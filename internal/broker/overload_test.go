@@ -136,7 +136,7 @@ func TestAuditReportsDivergentReplica(t *testing.T) {
 // each request receives exactly one reply.
 func FuzzBatch(f *testing.F) {
 	f.Add(requestsByPriority, false)
-	f.Add(encodeRequests(&protocol.Spend{}, &protocol.Purchase{}, &op.Command{},
+	f.Add(encodeRequests(&protocol.Spend{}, &protocol.Purchase{},
 		&op.Request{Operation: &op.Deliver{}, Operator: "name", Note: []byte("note")}, &op.Request{Operation: &op.GetAccount{}}), true)
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
 		b := newOfflineBroker()

@@ -157,7 +157,6 @@ func testBadRequests(f *fixture) {
 	}{
 		{"deposit from a gateway", 0, &op.Request{Operation: &op.Deposit{Account: sender.id, Amount: 5, Class: payword.Cash}}, protocol.CodeForbidden},
 		{"settlement from a gateway", 0, &op.Request{Operation: &op.Deliver{}}, protocol.CodeForbidden},
-		{"command from a gateway", 0, &op.Command{}, protocol.CodeForbidden},
 		{"reply as a request", 0, &op.Outcome{}, protocol.CodeMalformed},
 		{"balance on another shard", 1, &protocol.GetBalance{}, protocol.CodeInvalidArgument},
 		{"open without chains", 0, &protocol.Open{Session: sender.session, Sequence: 9}, protocol.CodeInvalidArgument},

@@ -102,10 +102,6 @@ var requestHandlers = [256]*requestHandler{
 		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
 		decode: decodeServiceRequest, propose: proposeServiceRequest, encodeReply: encodeOutcome,
 	},
-	op.TypeCommand: {
-		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
-		decode: decodeCommand, propose: proposeServiceRequest, encodeReply: encodeOutcome,
-	},
 }
 
 // demand is what overload control needs to know about a request.

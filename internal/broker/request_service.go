@@ -13,9 +13,9 @@ import (
 )
 
 // WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
-// would otherwise use the earlier form, which cannot carry the recall of a spilled reference.
+// would otherwise omit the write ID.
 func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); !b.canUpgrade.Load() && b.settings.Load() == nil; {
+	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.settings.Load() == nil; {
 		if time.Now().After(deadline) || sleep.For(ctx, settingsRetryInterval) != nil {
 			return
 		}
@@ -26,19 +26,12 @@ func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration
 }
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
-// op.Version2, it uses the form that earlier releases read, which has no operator or note.
+// op.Version3, it omits the write ID.
 func (b *broker) BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error) {
 	if b.getSupportedVersion() < op.Version3 {
 		request.WriteID = op.WriteID{}
 	}
-	if b.canUpgrade.Load() {
-		return router.Request{Shard: shard, Message: request}, nil
-	}
-	command, account := op.BuildCommand(request.Operation)
-	if command == nil {
-		return router.Request{}, newUpgradeRefusal(request.Operation.Definition())
-	}
-	return router.Request{Shard: shard, Account: account, Message: command}, nil
+	return router.Request{Shard: shard, Message: request}, nil
 }
 
 // callShard sends operation to the leader of shard.
@@ -53,20 +46,6 @@ func (b *broker) callShard(ctx context.Context, shard uint16, operation op.Opera
 func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var request op.Request
 	request.Transcode(c)
-	if c.Err() == nil {
-		// Its sender has seen every member support op.Version2.
-		p.pipeline.broker.canUpgrade.Store(true)
-	}
-	return p.acceptServiceRequest(r, c, request)
-}
-
-func decodeCommand(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
-	var command op.Command
-	command.Transcode(c)
-	return p.acceptServiceRequest(r, c, op.Request{Operation: command.BuildOperation(r.account)})
-}
-
-func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.Request) (demand, *protocol.Error) {
 	if request.Operation == nil {
 		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "broker %d does not know the operation", p.pipeline.broker.id)
 	}
@@ -92,11 +71,7 @@ func proposeServiceRequest(p *proposal, r *request) {
 	if p.version < op.Version3 {
 		p.operations[r.first].WriteID = op.WriteID{}
 	}
-	if p.version >= op.Version2 {
-		p.batch.AppendRequest(&p.operations[r.first])
-	} else {
-		proposeOperation(p, r)
-	}
+	p.batch.AppendRequest(&p.operations[r.first])
 }
 
 func encodeOutcome(_ *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error {

@@ -41,8 +41,7 @@ type storedSettings struct {
 // activeSettings is an immutable version of the settings.
 type activeSettings struct {
 	storedSettings
-	// hasWindows is false until the upgrade of the ledger. Until then, the record
-	// may be rewritten by a broker that would drop the windows.
+	// hasWindows is false until maintainWindows has first stored them.
 	hasWindows bool
 	policy     ledger.Policy
 	// stamp is the Number of an op.GetMetadata.
@@ -176,9 +175,7 @@ func (b *broker) activateSettings(stamp uint64, record []byte) *protocol.Error {
 		settings.Settings = *b.buildDefaultSettings()
 		settings.Windows = windows
 	}
-	if settings.hasWindows = settings.Windows != (admin.Windows{}); settings.hasWindows {
-		b.canUpgrade.Store(true)
-	} else {
+	if settings.hasWindows = settings.Windows != (admin.Windows{}); !settings.hasWindows {
 		b.adoptFileWindows(&settings.storedSettings)
 	}
 	if settings.Revision == 0 && settings.Windows != b.readFileWindows() {

@@ -70,12 +70,12 @@ func (b *broker) adoptFileWindows(settings *storedSettings) {
 	settings.changeWindows(b.readFileWindows(), b.clock.now())
 }
 
-// maintainWindows stores the windows once the ledger can be upgraded, and ends a
+// maintainWindows stores the windows if the settings have none, and ends a
 // transition that is due. Only the leader of the settings shard does so.
 func (b *broker) maintainWindows(ctx context.Context) {
 	current := b.settings.Load()
 	now, isAgreed := b.clock.read()
-	if current == nil || !isAgreed || !b.canUpgrade.Load() || !b.shards[settingsShard].isServing() {
+	if current == nil || !isAgreed || !b.shards[settingsShard].isServing() {
 		return
 	}
 	next := current.storedSettings

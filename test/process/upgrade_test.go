@@ -198,6 +198,7 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
 	h := startPopulatedCluster(t, release)
+	h.requireOutput("backup", true, "Archived")
 	connectedUploader := h.startUploader(release)
 	h.runUnderTraffic(func() {
 		h.restartInTurn(current, h.ListRole(config.RoleBroker))

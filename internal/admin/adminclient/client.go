@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/resolve"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -79,7 +80,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 		Timeout: attemptTimeout,
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
-			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			DialContext: dialBroker,
 			// A new handshake for each request detects a paused broker within
 			// connectTimeout, and before the request is sent to it.
 			DisableKeepAlives: true,
@@ -90,6 +91,15 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 	}
 	client.preferred.Store(rand.Int64N(int64(len(client.addresses))))
 	return client, nil
+}
+
+// brokerDialer is shared, so that a new Client knows the addresses that an earlier one has resolved.
+var brokerDialer resolve.Dialer
+
+func dialBroker(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return brokerDialer.DialContext(ctx, network, address)
 }
 
 // newLocalTokenSource signs a token for each request, so a client never outlives its token.

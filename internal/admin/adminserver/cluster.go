@@ -24,10 +24,16 @@ func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *pr
 }
 
 func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var settings admin.Settings
-	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &settings); failure != nil {
+	var body struct {
+		admin.Settings
+		// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
+		// no request without it suits every broker.
+		TitleWidths []any `json:"title_widths,omitempty"`
+	}
+	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &body); failure != nil {
 		return nil, failure
 	}
+	settings := body.Settings
 	log.recordStart("settings", settings)
 	ctx := request.Context()
 	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })

@@ -5,9 +5,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Types of the messages that only brokers may send.
+// Types of the messages that only brokers may send. Type 64 is retired.
 const (
-	TypeCommand protocol.Type = 64
 	TypeOutcome protocol.Type = 65
 	TypeRequest protocol.Type = 66
 )

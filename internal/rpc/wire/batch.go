@@ -28,7 +28,7 @@ type PacketKind uint8
 // The kinds of packet.
 const (
 	// PacketHello is the first packet of a router: BatchVersion and the shard
-	// count, 2 bytes each. A byte of flags may follow, which older brokers ignore.
+	// count, 2 bytes each. A byte of flags may follow.
 	PacketHello PacketKind = iota + 1
 	// PacketRefusal ends a connection. Its payload is the cause, as text.
 	PacketRefusal

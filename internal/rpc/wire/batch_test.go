@@ -30,7 +30,7 @@ func FuzzPacket(f *testing.F) {
 		if encoded := AppendPacket(nil, kind, payload); !bytes.HasPrefix(input, encoded) {
 			t.Errorf("packet %x is encoded as %x", input, encoded)
 		}
-		for _, value := range []codec.Value{new(Metadata), new(op.Command), new(op.Request), new(op.Outcome), new(op.AccountState)} {
+		for _, value := range []codec.Value{new(Metadata), new(op.Request), new(op.Outcome), new(op.AccountState)} {
 			if codec.Decode(payload, value) == nil && !bytes.Equal(codec.Append(nil, value), payload) {
 				t.Errorf("%T %x is encoded as %x", value, payload, codec.Append(nil, value))
 			}
