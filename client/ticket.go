@@ -91,7 +91,7 @@ func (k *ticketKeeper) startDueRenewal(now time.Time) {
 	}
 	k.isRequested = true
 	issued := new(Ticket)
-	k.env.requests.startRequest(now, &protocol.IssueTicket{Key: k.env.config.PeerKey}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
+	k.env.requests.startRequest(now, &protocol.IssueTicket{Key: k.env.config.PeerKey, Batched: true}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
 		k.isRequested, issued.receivedAt = false, timing.DoneAt
 		if refusal != nil {
 			k.refusalCount++

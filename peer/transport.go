@@ -9,10 +9,10 @@ import (
 // peer announces to the tracker.
 type TransportKind uint8
 
-// The transport kinds. The other bits up to 8 belong to earlier formats, so the
+// The transport kinds. The bits up to 8 belong to earlier formats, so the
 // tracker never matches viewers that could not pair.
 const (
-	TransportTLS    TransportKind = 4
+	TransportTLS    TransportKind = 32
 	TransportWebRTC TransportKind = 16
 )
 

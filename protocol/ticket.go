@@ -22,8 +22,6 @@ const (
 	MaxTicketLifetime = 10 * time.Minute
 	// MaxTicketKeys is the limit on TicketIssued.Keys.
 	MaxTicketKeys = 4
-
-	ticketDomain = "chunkpay peer ticket 1"
 )
 
 // Refusals of Ticket.Verify.
@@ -56,6 +54,7 @@ type Ticket struct {
 	Premium bool
 	// ExpiresAt is in Unix seconds, by the gateways' clock.
 	ExpiresAt int64
+	proof     ticketProof
 	Signature payword.Signature
 }
 
@@ -64,20 +63,16 @@ func (t *Ticket) Transcode(c *codec.Codec) {
 	c.Array(t.Account[:])
 	c.Array(t.Key[:])
 	c.Array(t.Title[:])
-	c.Bool(&t.Premium)
+	t.transcodeFlags(c)
 	c.Int64(&t.ExpiresAt)
+	for level := range t.proof.depth {
+		c.Array(t.proof.siblings[level][:])
+	}
 	c.Array(t.Signature[:])
 }
 
-func (t *Ticket) buildSignedMessage() []byte {
-	message := codec.Append(append(make([]byte, 0, 192), ticketDomain...), t)
-	return message[:len(message)-len(t.Signature)]
-}
-
-// Sign sets Signature.
-func (t *Ticket) Sign(privateKey ed25519.PrivateKey) {
-	t.Signature = payword.Signature(ed25519.Sign(privateKey, t.buildSignedMessage()))
-}
+// Sign is SignTickets for t alone.
+func (t *Ticket) Sign(privateKey ed25519.PrivateKey) { SignTickets(privateKey, t) }
 
 // Verify checks the expiry against now, a time by the gateways' clock, and the
 // signature against keys.
@@ -85,7 +80,7 @@ func (t *Ticket) Verify(keys []TicketKey, now time.Time) error {
 	if now.Unix() >= t.ExpiresAt {
 		return ErrTicketExpired
 	}
-	message := t.buildSignedMessage()
+	message := t.encodeRoot()
 	if !slices.ContainsFunc(keys, func(key TicketKey) bool { return ed25519.Verify(key[:], message, t.Signature[:]) }) {
 		return ErrTicketSignature
 	}
@@ -97,13 +92,21 @@ type TicketKey [ed25519.PublicKeySize]byte
 
 // IssueTicket asks for a Ticket for the title of the connection's last accepted
 // Announce. The ticket is premium if that announcement was.
-type IssueTicket struct{ Key PeerKey }
+type IssueTicket struct {
+	Key PeerKey
+	// Batched lets the ticket share its signature with those of other viewers. It is encoded only if set.
+	Batched bool
+}
 
 // Type implements Message.
 func (*IssueTicket) Type() Type { return TypeIssueTicket }
 
 // Transcode implements Message.
-func (m *IssueTicket) Transcode(c *codec.Codec) { c.Array(m.Key[:]) }
+func (m *IssueTicket) Transcode(c *codec.Codec) {
+	if c.Array(m.Key[:]); c.HasSuffix(m.Batched) {
+		c.Bool(&m.Batched)
+	}
+}
 
 // TicketIssued answers IssueTicket.
 type TicketIssued struct {

@@ -4,17 +4,48 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 )
 
+var privateKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func buildTickets(count int) (tickets []*Ticket) {
+	for index := range count {
+		tickets = append(tickets, &Ticket{Key: PeerKey{byte(index)}, Title: DigestTitle("finale"), Premium: index%3 == 0, ExpiresAt: 1000})
+	}
+	return tickets
+}
+
+func BenchmarkSignTickets(b *testing.B) {
+	for _, count := range []int{1, 4, MaxTicketsPerSignature} {
+		b.Run(strconv.Itoa(count), func(b *testing.B) {
+			for tickets := buildTickets(count); b.Loop(); {
+				SignTickets(privateKey, tickets...)
+			}
+		})
+	}
+}
+
 func TestTicketVerifiesOnlyUnalteredAndUnexpired(t *testing.T) {
-	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for count := 1; count <= MaxTicketsPerSignature; count++ {
+		tickets := buildTickets(count)
+		SignTickets(privateKey, tickets...)
+		for _, ticket := range tickets {
+			checkTicket(t, *ticket)
+		}
+	}
+}
+
+func checkTicket(t *testing.T, ticket Ticket) {
+	var decoded Ticket
+	if err := codec.Decode(codec.Append(nil, &ticket), &decoded); err != nil || decoded != ticket {
+		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, ticket)
+	}
 	keys := []TicketKey{{1}, TicketKey(privateKey.Public().(ed25519.PublicKey))}
-	ticket := Ticket{Key: PeerKey{2}, Title: DigestTitle("finale"), ExpiresAt: 1000}
-	ticket.Sign(privateKey)
 	if err := ticket.Verify(keys, time.Unix(999, 0)); err != nil {
 		t.Fatal(err)
 	}

@@ -68,8 +68,9 @@ type hub struct {
 	instance   uint64
 	deliveries savings.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
-	releasedOpens map[requestKey][]protocol.PeerID
-	joins         joinTable
+	releasedOpens   map[requestKey][]protocol.PeerID
+	joins           joinTable
+	unsignedTickets []unsignedTicket
 	// dirtyViewers holds every viewer with output, and may hold others.
 	dirtyViewers []*viewer
 	// dueViewers is reused between calls of writeOutputs.

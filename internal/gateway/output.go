@@ -15,6 +15,9 @@ const (
 // beginOutput returns the next frame of v. The caller appends one message and
 // passes the result to commitOutput. An idle viewer holds no buffer.
 func (h *hub) beginOutput(v *viewer) []byte {
+	if v.awaitsTicket {
+		h.flushTickets()
+	}
 	if v.output != nil {
 		return v.output
 	}
@@ -93,12 +96,17 @@ func (h *hub) beginRequest(v *viewer) {
 	}
 }
 
+func (h *hub) mustHoldOutput(v *viewer) bool {
+	return h.now < v.holdUntil && v.awaitsReplies()
+}
+
 // flushOutput sends one frame to each viewer with output, except those that
 // briefly wait for further replies.
 func (h *hub) flushOutput() {
+	h.flushDueTickets()
 	held, due := h.dirtyViewers[:0], h.dueViewers[:0]
 	for _, v := range h.dirtyViewers {
-		if v.output != nil && h.now < v.holdUntil && v.awaitsReplies() {
+		if v.output != nil && h.mustHoldOutput(v) {
 			v.held = true
 			held = append(held, v)
 		} else if v.dirty = false; v.output != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -36,10 +37,50 @@ func (h *hub) handleIssueTicket(v *viewer, message protocol.RawMessage) *protoco
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
-	ticket.Sign(h.peerTicketKey)
-	h.sendMessage(v, message.RequestID(), &protocol.TicketIssued{
-		Ticket: ticket, IssuedAt: h.wallTime.Unix(), Peer: v.peer,
-		Keys: []protocol.TicketKey{protocol.TicketKey(h.peerTicketKey.Public().(ed25519.PublicKey))},
-	})
+	unsigned := unsignedTicket{v, message.RequestID(), ticket}
+	if !request.Batched {
+		h.sendTickets([]unsignedTicket{unsigned})
+		return nil
+	}
+	if v.awaitsTicket, h.unsignedTickets = true, append(h.unsignedTickets, unsigned); len(h.unsignedTickets) == protocol.MaxTicketsPerSignature {
+		h.flushTickets()
+	}
 	return nil
+}
+
+// unsignedTicket waits for others to share its signature, but only until its viewer gets other
+// output, or would have had this reply. It therefore delays nothing.
+type unsignedTicket struct {
+	viewer    *viewer
+	requestID uint32
+	ticket    protocol.Ticket
+}
+
+// flushDueTickets calls flushTickets if a ticket has no other reply to wait for.
+func (h *hub) flushDueTickets() {
+	if slices.ContainsFunc(h.unsignedTickets, func(unsigned unsignedTicket) bool { return !h.mustHoldOutput(unsigned.viewer) }) {
+		h.flushTickets()
+	}
+}
+
+func (h *hub) flushTickets() {
+	batch := h.unsignedTickets
+	h.unsignedTickets = batch[:0]
+	for index := range batch {
+		batch[index].viewer.awaitsTicket = false
+	}
+	h.sendTickets(batch)
+	clear(batch)
+}
+
+func (h *hub) sendTickets(batch []unsignedTicket) {
+	tickets := make([]*protocol.Ticket, len(batch))
+	for index := range batch {
+		tickets[index] = &batch[index].ticket
+	}
+	protocol.SignTickets(h.peerTicketKey, tickets...)
+	keys := []protocol.TicketKey{protocol.TicketKey(h.peerTicketKey.Public().(ed25519.PublicKey))}
+	for _, signed := range batch {
+		h.sendMessage(signed.viewer, signed.requestID, &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: h.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys})
+	}
 }

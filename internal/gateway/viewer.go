@@ -56,6 +56,8 @@ type viewer struct {
 	closed       bool
 	// dirty is true while the viewer is in hub.dirtyViewers.
 	dirty bool
+	// awaitsTicket is true while hub.unsignedTickets has a ticket of the viewer.
+	awaitsTicket bool
 	// held is true if a flush has skipped output.
 	held bool
 	// verifying is true while a Hello is being checked. Later input waits in deferredInput.

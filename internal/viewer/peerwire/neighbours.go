@@ -19,7 +19,7 @@ const (
 
 const (
 	// maxBoxSize holds an Offer with the largest transport payload.
-	maxBoxSize = protocol.MaxSignalSize + 256
+	maxBoxSize = protocol.MaxSignalSize + 352
 	// minLeadChunks is how far ahead an uploader must play to be expected to fetch
 	// chunks before the asker does.
 	minLeadChunks = 2
