@@ -31,5 +31,11 @@ the claim would race a delayed copy of the write. So the server now reads the ac
 
 ## Cost
 
-One pair of runs on a saturated host, with 500,000 rows and one broker: deposits took 10.4 s of the broker's CPU before and 9.4 s after, and invoices 10.6 s and 14.3 s.
-Of four further pairs, at least three included an import that timed out, so only the cost of the additional read is evident.
+The broker's CPU seconds for 200,000 rows, with one replica, in three alternating runs on a busy host:
+
+| Import | Release 0.3 | Now |
+| --- | --- | --- |
+| Deposits, which gain write IDs | 3.65, 2.97, 3.38 | 3.32, 4.19, 3.21 |
+| Invoices, which also gain the read | 3.80, 3.92, 3.84 | 5.09, 4.47, 5.33 |
+
+Only the read's cost, about 30%, exceeds the noise. An earlier attempt at a load average of 300 was discarded, because several imports timed out.

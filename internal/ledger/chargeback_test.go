@@ -47,6 +47,7 @@ func listPermutations(elements []string) (permutations [][]string) {
 }
 
 func TestCorrectionAndChargebackTakeADepositOnceInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		class   payword.Class
 		correct func(*device)

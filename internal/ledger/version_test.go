@@ -51,6 +51,7 @@ func (f *fixture) upgradeShards() {
 }
 
 func TestStoredLogsReplayToTheSameStateAndUpgrade(t *testing.T) {
+	t.Parallel()
 	for version := op.Version1; version < op.LatestVersion; version++ {
 		f := replayStoredLog(t, version)
 		before := f.expectBalanced()

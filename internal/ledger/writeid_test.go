@@ -8,6 +8,7 @@ import (
 )
 
 func TestWriteIDSurvivesOneRotationAndASnapshot(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	f.upgradeShards()
 	buildRequest := func() *op.Request {
