@@ -131,6 +131,7 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	payer.sendMessage(0, &protocol.Announce{Title: "title", Transports: 1})
 	payer.sendMessage(0, &protocol.Report{PlayMillis: 1})
 	payer.sendMessage(0, new(protocol.Pong))
+	payer.sendMessage(0, &protocol.Outcomes{Outcomes: []protocol.Outcome{{Result: protocol.PairUnused}}})
 	var peers protocol.Peers
 	for payer.call(&protocol.FindPeers{Count: 1}, &peers); len(peers.Candidates) == 0; payer.call(&protocol.FindPeers{Count: 1}, &peers) {
 		time.Sleep(200 * time.Millisecond)
