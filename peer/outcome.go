@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -44,6 +45,18 @@ func (p *Peer) isWorthOfferLocked(candidate *pairing.Candidate, isStandby bool, 
 	}
 }
 
+// findSponsor returns source.sponsor for a pair that has not connected yet.
+func findSponsor(plan *pairing.Pair) payword.AccountID {
+	if plan.Relay == nil {
+		return payword.AccountID{}
+	}
+	relay := plan.Relay.Link.(*source)
+	if relay.isProven() || !relay.plan.IsRelayed() {
+		return relay.account
+	}
+	return relay.sponsor
+}
+
 // checkRequestsLocked ends the pair if a request is unanswered. An unproven uploader's
 // timeout runs from the request, which leaves time to buy the chunk from another.
 func (s *source) checkRequestsLocked(now time.Time) {
@@ -66,12 +79,18 @@ func (s *source) recordDeliveryLocked() {
 	}
 }
 
-// reportEndLocked reports the outcome of a pair that has ended with cause, unless the end
+// judgeEndLocked acts on the outcome of a pair that has ended with cause, unless the end
 // says nothing of the uploader.
-func (s *source) reportEndLocked(cause error, now time.Time) {
+func (s *source) judgeEndLocked(cause error, now time.Time) {
 	switch {
 	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
 		s.reportOutcomeLocked(protocol.PairFailed)
+		// Those whom it has introduced are likely to be its accomplices.
+		for _, other := range s.peer.sources {
+			if other.sponsor == s.account && !other.isProven() {
+				other.stopLocked(now)
+			}
+		}
 	case !s.isProven() && s.hasReachedUploader && !s.staysEligible && s.peer.canOfferLocked(now):
 		s.reportOutcomeLocked(protocol.PairUnused)
 	}

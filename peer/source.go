@@ -57,6 +57,9 @@ type source struct {
 	staysEligible bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
+	// sponsor is the nearest uploader in the line of introductions to this one that was proven
+	// or came from the tracker. It is zero for the tracker's candidates.
+	sponsor payword.AccountID
 	// refusedCount is the number of requests that were answered with NotHeld or Busy.
 	refusedCount int
 	// isReceiving is true from the first piece of a chunk until its payment.
@@ -150,7 +153,7 @@ func (s *source) handlePayerEvent() {
 func (p *Peer) startSourceLocked(plan *pairing.Pair, now time.Time) {
 	s := &source{
 		pair:       p.newPair(plan.Handle.Account, p.window.cursor.Track, now),
-		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay,
+		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay, sponsor: findSponsor(plan),
 	}
 	plan.Link, p.sources = s, append(p.sources, s)
 	transport := p.findTransport(plan.Transports)
@@ -203,7 +206,7 @@ func (s *source) release(cause error) {
 	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
 		p.exclusions.recordPairEnd(s.account, orderly, s.isProven(), now)
 	}
-	s.reportEndLocked(cause, now)
+	s.judgeEndLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
 	case orderly:

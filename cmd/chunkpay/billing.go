@@ -62,13 +62,14 @@ func newFreezeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "freeze ACCOUNT",
 		GroupID: groupMoney,
-		Short:   "Stop an account's opens and spends; its open chains stay redeemable",
+		Short:   "Stop an account's opens and spends, and remove it from swarms; its open chains stay redeemable",
 		Example: "  chunkpay freeze alice\n  chunkpay freeze alice --undo",
 		Args:    cobra.ExactArgs(1),
 	}
 	undo := command.Flags().Bool("undo", false, "unfreeze the account")
+	byID := command.Flags().Bool("by-id", false, "ACCOUNT is an account ID, as the suspects and rings commands print it")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		return writeItem(command, client, admin.Freeze{Account: arguments[0], Frozen: !*undo}, func(admin.Result) string {
+		return writeItem(command, client, admin.Freeze{Account: arguments[0], Frozen: !*undo, ByID: *byID}, func(admin.Result) string {
 			if *undo {
 				return arguments[0] + " is not frozen."
 			}

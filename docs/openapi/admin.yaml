@@ -295,6 +295,16 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Statement'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/suspects:
+    get:
+      operationId: listSuspects
+      summary: List the accounts that attract viewers and do not serve them
+      x-roles: [support, billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SuspectList'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/savings:
     get:
       operationId: getSavings
@@ -445,6 +455,26 @@ components:
       properties:
         account: {type: string, minLength: 1, maxLength: 255}
         frozen: {type: boolean}
+        by_id: {type: boolean, description: '`account` is an account ID in hexadecimal.'}
+    SuspectList:
+      type: object
+      additionalProperties: false
+      required: [suspects, truncated, missing_brokers]
+      properties:
+        suspects: {type: array, items: {$ref: '#/components/schemas/Suspect'}, maxItems: 1000, description: By descending weight.}
+        truncated: {type: boolean}
+        missing_brokers: {type: array, items: {type: integer}, description: Brokers that did not answer.}
+    Suspect:
+      type: object
+      additionalProperties: false
+      required: [account_id, weight, served_count, unused_count, failed_count, connection_count]
+      properties:
+        account_id: {type: string, description: In hexadecimal.}
+        weight: {type: number, description: The weight of the negative reports less that of the positive ones.}
+        served_count: {type: integer}
+        unused_count: {type: integer, description: 'Pairs that were declined, busy or unreachable.'}
+        failed_count: {type: integer, description: Pairs with an unanswered request or an altered chunk.}
+        connection_count: {type: integer}
     Adjustments:
       type: object
       additionalProperties: false

@@ -109,10 +109,12 @@ func (c Chargeback) BuildOperation(account payword.AccountID) (op.Operation, op.
 	return &op.ChargeBack{Account: account, Reference: op.HashReference(c.Reference)}, op.Note{Reference: c.Reference}
 }
 
-// Freeze stops or resumes the opens and spends of an account.
+// Freeze stops or resumes the opens and spends of an account, and its part in swarms.
 type Freeze struct {
 	Account string `json:"account"`
 	Frozen  bool   `json:"frozen"`
+	// ByID makes Account an account ID in hexadecimal, as in a Suspect.
+	ByID bool `json:"by_id,omitempty"`
 }
 
 var freezeRoute = defineWriteRoute[Freeze]("/v1/freezes", auth.RoleBilling)
@@ -124,9 +126,17 @@ func (Freeze) Route() *WriteRoute { return freezeRoute }
 func (f Freeze) Subject() string { return f.Account }
 
 // Validate implements Write.
-func (f Freeze) Validate() error { return ValidateAccount(f.Account) }
+func (f Freeze) Validate() error {
+	if f.ByID {
+		return new(payword.AccountID).UnmarshalText([]byte(f.Account))
+	}
+	return ValidateAccount(f.Account)
+}
 
 // BuildOperation implements Write.
 func (f Freeze) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
+	if f.ByID {
+		_ = account.UnmarshalText([]byte(f.Account)) // Validate has checked it.
+	}
 	return &op.SetFrozen{Account: account, Frozen: f.Frozen}, op.Note{}
 }

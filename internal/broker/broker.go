@@ -80,8 +80,6 @@ type broker struct {
 	// gateways holds the hosts that have registered, for status.
 	gateways registry.Table
 
-	// canUpgrade is set once every member is known to support op.Version2.
-	canUpgrade atomic.Bool
 	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
 	supportsLatestVersion atomic.Bool
 
@@ -187,6 +185,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
 	goroutines.Go(func() { b.settler.run(serving) })
 	goroutines.Go(func() { b.runTracker(serving) })
+	goroutines.Go(func() { b.publishFrozenAccounts(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 

@@ -121,11 +121,14 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 	if metadata == nil {
 		return newNoMetadataError()
 	}
+	s.hub.lock()
+	isFrozen := s.hub.isFrozen(verified.account)
+	s.hub.unlock()
 	httpjson.WriteResponse(writer, struct {
 		Account      payword.AccountID   `json:"account"`
 		PeersEnabled bool                `json:"peers_enabled"`
 		Parameters   protocol.Parameters `json:"parameters"`
-	}{verified.account, metadata.PeersEnabled(verified.account), metadata.Parameters}, nil)
+	}{verified.account, metadata.PeersEnabled(verified.account) && !isFrozen, metadata.Parameters}, nil)
 	return nil
 }
 

@@ -73,6 +73,8 @@ type accountTable struct {
 	accounts map[payword.AccountID]*account
 	// unconnected holds the accounts without a WebSocket.
 	unconnected map[*account]struct{}
+	// frozenPages is keyed by wire.FrozenPage.Number.
+	frozenPages map[uint32]frozenPage
 }
 
 func newAccountTable(settings *config.GatewaySettings) *accountTable {
@@ -87,6 +89,7 @@ func newAccountTable(settings *config.GatewaySettings) *accountTable {
 			reportResource: ratelimit.NewLimit(reportedPerMinute, reportedPerMinute),
 		},
 		accounts:    make(map[payword.AccountID]*account),
+		frozenPages: make(map[uint32]frozenPage),
 		unconnected: make(map[*account]struct{}),
 	}
 }

@@ -156,7 +156,7 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	h.accounts.addConnection(entry)
 	v.link.endAnonymity()
 	v.account = entry
-	v.peersEnabled = h.metadata.PeersEnabled(id)
+	v.peersEnabled = h.arePeersEnabled(id)
 	return nil
 }
 
@@ -173,20 +173,26 @@ func (h *hub) applyMetadata(metadata *wire.Metadata) {
 		parametersChanged := h.metadata == nil ||
 			!bytes.Equal(codec.Append(nil, &h.metadata.Parameters), codec.Append(nil, &metadata.Parameters))
 		h.metadata = metadata
-		for _, v := range h.viewers.slots {
-			if v == nil || v.account == nil {
-				continue
-			}
-			enabled := metadata.PeersEnabled(v.account.id)
-			if !enabled {
-				h.leaveSwarm(v)
-			}
-			if parametersChanged || enabled != v.peersEnabled {
-				v.peersEnabled = enabled
-				h.sendWelcome(v, 0)
-				// Writing at once keeps a buffer from being held for every viewer.
-				h.writeOutput(v)
-			}
-		}
+		h.updateWelcomes(parametersChanged)
 	})
+}
+
+// updateWelcomes sends a Welcome to each viewer whose access to peers has changed, or to all
+// if parametersChanged.
+func (h *hub) updateWelcomes(parametersChanged bool) {
+	for _, v := range h.viewers.slots {
+		if v == nil || v.account == nil {
+			continue
+		}
+		enabled := h.arePeersEnabled(v.account.id)
+		if !enabled {
+			h.leaveSwarm(v)
+		}
+		if parametersChanged || enabled != v.peersEnabled {
+			v.peersEnabled = enabled
+			h.sendWelcome(v, 0)
+			// Writing at once keeps a buffer from being held for every viewer.
+			h.writeOutput(v)
+		}
+	}
 }

@@ -201,6 +201,8 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 			return fmt.Errorf("signal from the tracker of broker %d: %w", link.BrokerID(), err)
 		}
 		h.deliverSignal(link, peer, &relay)
+	case message.Type() == wire.TypeFrozenPage:
+		return h.handleFrozenPage(message)
 	case message.Type() == wire.TypeRouteConflict:
 		if wire.FindRoute(peer) == h.viewers.route {
 			h.changeRoute()

@@ -167,6 +167,7 @@ func (a *account) checkStanding() protocol.Code {
 
 func (s *Shard) setFrozen(freeze *op.SetFrozen, result *Result) protocol.Code {
 	_, row := s.ensureAccount(&freeze.Account)
+	s.frozen.setFrozen(freeze.Account, freeze.Frozen)
 	row.value.flags &^= flagFrozen
 	if freeze.Frozen {
 		row.value.flags |= flagFrozen

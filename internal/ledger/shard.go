@@ -27,6 +27,7 @@ type Shard struct {
 	mutex sync.Mutex
 	state
 	versions versions
+	frozen   frozenIndex
 	// Each observer may be nil.
 	observer, chainObserver func(*Event)
 	activityObserver        func([]Activity)
@@ -158,7 +159,7 @@ func newState(id, shardCount uint16) state {
 func (s *Shard) Reset() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.state = newState(s.id, s.shardCount)
+	s.replaceState(new(newState(s.id, s.shardCount)))
 	s.publishRestores()
 }
 

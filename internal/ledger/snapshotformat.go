@@ -246,7 +246,7 @@ func (s *Shard) Restore(input io.Reader) error {
 		return fmt.Errorf("%w: it holds shard %d of %d, expected shard %d of %d",
 			ErrCorruptSnapshot, restored.id, restored.shardCount, s.id, s.shardCount)
 	}
-	s.state = *restored
+	s.replaceState(restored)
 	s.publishRestores()
 	return nil
 }

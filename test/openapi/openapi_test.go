@@ -210,11 +210,12 @@ func callViewerOperations(api *checkedAPI, payee payword.AccountID) {
 func callClusterOperations(api *checkedAPI) {
 	api.call(http.MethodPost, "/v1/periods/1/close", nil, http.StatusOK, nil)
 	api.call(http.MethodPost, "/v1/audit", nil, http.StatusOK, nil)
-	for _, path := range []string{"status", "accounts/alice", "accounts/alice/escrow", "accounts/alice/statement?days=7", "shards/0/history", "savings?by=title", "periods/1", "periods/1/bill-credits?shard=0"} {
+	for _, path := range []string{"status", "accounts/alice", "accounts/alice/escrow", "accounts/alice/statement?days=7", "shards/0/history", "savings?by=title", "suspects", "periods/1", "periods/1/bill-credits?shard=0"} {
 		api.call(http.MethodGet, "/v1/"+path, nil, http.StatusOK, nil)
 	}
 	position := api.call(http.MethodGet, "/v1/shards/0/snapshot", nil, http.StatusOK, nil).Get("Chunkpay-Position")
 	api.call(http.MethodGet, "/v1/shards/0/entries?after="+position, nil, http.StatusOK, nil)
+	api.call(http.MethodGet, "/v1/shards/0/items?after="+position, nil, http.StatusOK, nil)
 
 	var settings admin.Settings
 	api.call(http.MethodGet, "/v1/settings", nil, http.StatusOK, &settings)

@@ -48,6 +48,7 @@ type Backend interface {
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *admin.Status
+	ListSuspects(ctx context.Context) *admin.SuspectList
 	RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error)
 	GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error)
 	// ReplaceSettings stores settings if settings.Revision is the current revision.
@@ -108,6 +109,7 @@ func (s *Server) listRoutes() []route {
 		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
 		{"GET " + admin.PathAccounts + "{account}/history", accountReaders, s.handleHistory},
 		{"GET " + admin.PathSavings, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleSavings},
+		{"GET " + admin.PathSuspects, anyRole, s.handleSuspects},
 		{"POST " + admin.PathBalances, accountReaders, s.handleBalances},
 		{"POST " + admin.PathPeriods + "{period}/close", billing, s.handleClosePeriod},
 		{"GET " + admin.PathPeriods + "{period}", billing, s.handleGetPeriod},

@@ -74,8 +74,10 @@ func (a *account) computeWindow() time.Duration {
 	return time.Duration((initialWindow + windowGrowth*max(a.computeNetWeight(), 0)) * float64(unresolvedDecay))
 }
 
+// hasWindowRoom is false for an account with many uploaders, which could fail the joiners of
+// many swarms at once.
 func (a *account) hasWindowRoom(now time.Duration) bool {
-	return a.unresolvedUntil+unresolvedDecay-now <= a.computeWindow()
+	return a.listedCount <= maxPreferredMembers && a.unresolvedUntil+unresolvedDecay-now <= a.computeWindow()
 }
 
 // computeCreditLimit returns the most spare capacity that the tracker believes of a, in kbit/s.

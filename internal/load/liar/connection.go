@@ -120,7 +120,7 @@ func (c *connection) runRejoins(ctx context.Context) {
 	for delay := rand.N(rejoinInterval); sleep.For(ctx, delay) == nil; delay = rejoinInterval {
 		announce, draw := c.buildAnnounce(c.swarm), rand.Float64()*float64(c.population.options.ConnectionCount)
 		messages := []protocol.Message{&protocol.Announce{}}
-		if draw < searchingConnections {
+		if draw < searchingConnections && c.population.options.Strategy.ShouldSearch(c.getState()) {
 			// The first search finds accomplices, and the second the uploaders that joiners need.
 			for _, transports := range []uint8{liarTransport, uint8(c.transport.Kind())} {
 				messages = append(messages,

@@ -8,6 +8,7 @@
 package liar
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -87,6 +88,7 @@ type account struct {
 // Start runs liars until Stop is called or ctx ends.
 func Start(ctx context.Context, options Options) *Population {
 	options.Strategy.applyDefaults()
+	options.ConnectionCount = cmp.Or(options.Strategy.ConnectionCount, options.ConnectionCount)
 	p := &Population{options: options, current: make([]atomic.Pointer[account], options.Count)}
 	ctx, p.cancel = context.WithCancel(ctx)
 	for liarIndex := range options.Count {

@@ -19,6 +19,8 @@ var strategies = map[string]Strategy{
 	"one-chunk":     {AnswerRequest: func(s State) Response { return grantIf(s.ServedCount < 1) }},
 	"honest-minute": {AnswerRequest: func(s State) Response { return grantIf(s.AccountAge < time.Minute) }},
 	"new-account":   {AccountLifetime: 30 * time.Second},
+	// It gives a tracker nothing by which to tell it from an honest joiner.
+	"discreet": {AccountLifetime: 30 * time.Second, ConnectionCount: 3, ShouldSearch: func(s State) bool { return s.AccountAge < rejoinInterval }},
 }
 
 // Strategy varies a liar. Each zero field keeps the default behavior. The functions are
@@ -26,6 +28,10 @@ var strategies = map[string]Strategy{
 type Strategy struct {
 	// AccountLifetime is the time after which a liar takes a new account.
 	AccountLifetime time.Duration
+	// ConnectionCount replaces Options.ConnectionCount.
+	ConnectionCount int
+	// ShouldSearch decides whether a rejoin may search for candidates to report on. By default it may.
+	ShouldSearch func(State) bool
 	// EditAnnounce changes the announcement of the whole title at the highest capacity.
 	EditAnnounce func(State, *protocol.Announce)
 	// AnswerOffer defaults to Grant, and AnswerRequest to Ignore.
@@ -89,6 +95,9 @@ func FindStrategy(name string) (Strategy, error) {
 }
 
 func (s *Strategy) applyDefaults() {
+	if s.ShouldSearch == nil {
+		s.ShouldSearch = func(State) bool { return true }
+	}
 	if s.EditAnnounce == nil {
 		s.EditAnnounce = func(State, *protocol.Announce) {}
 	}

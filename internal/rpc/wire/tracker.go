@@ -22,6 +22,7 @@ const (
 	TypeLeave
 	TypeRelay
 	TypeSeedOffer
+	TypeFrozenPage
 )
 
 // A protocol.PeerID consists of the route of its gateway, a serial number, and the slot of

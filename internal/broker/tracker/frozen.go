@@ -1,0 +1,103 @@
+package tracker
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// maxFrozenBacklog is the unsent output above which a gateway's further pages wait for the next SendPages.
+const maxFrozenBacklog = maxRelayBacklog / 2
+
+// FrozenPublisher passes the frozen accounts of the shards that a broker leads to the
+// gateways of its Service. It is not safe for concurrent use.
+type FrozenPublisher struct {
+	service *Service
+	// sentRevisions holds the revision of the last page that each session was sent.
+	sentRevisions map[*Session]uint64
+	// pages is in ascending order of revision, of which lastRevision is the highest so far.
+	pages        []frozenPage
+	lastRevision uint64
+}
+
+type frozenPage struct {
+	wire.FrozenPage
+	revision uint64
+}
+
+// NewFrozenPublisher returns a FrozenPublisher with no pages.
+func NewFrozenPublisher(service *Service) *FrozenPublisher {
+	return &FrozenPublisher{service: service, sentRevisions: make(map[*Session]uint64)}
+}
+
+// PublishShard has all gateways, present and future, told that accounts are the frozen
+// ones of shard at readAt. It returns the number that exceed the capacity of their pages.
+func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payword.AccountID, readAt time.Time) (omittedCount int) {
+	slices.SortFunc(accounts, func(a, b payword.AccountID) int { return bytes.Compare(a[:], b[:]) })
+	changed := make(map[uint32][]payword.AccountID, wire.FrozenPagesPerShard)
+	for offset := range uint32(wire.FrozenPagesPerShard) {
+		changed[uint32(shard)*wire.FrozenPagesPerShard+offset] = nil
+	}
+	for _, id := range accounts {
+		if number := wire.FindFrozenPage(id, shardCount); len(changed[number]) < wire.MaxFrozenPerPage {
+			changed[number] = append(changed[number], id)
+		} else {
+			omittedCount++
+		}
+	}
+	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool {
+		replacement, isReplaced := changed[page.Number]
+		if isReplaced && slices.Equal(replacement, page.Accounts) {
+			delete(changed, page.Number)
+			return false
+		}
+		return isReplaced
+	})
+	for number, pageAccounts := range changed {
+		p.lastRevision++
+		p.pages = append(p.pages, frozenPage{wire.FrozenPage{Number: number, ReadAtMillis: readAt.UnixMilli(), Accounts: pageAccounts}, p.lastRevision})
+	}
+	return omittedCount
+}
+
+// WithdrawShard stops sending the pages of shard. Gateways keep them until the next leader
+// publishes its own.
+func (p *FrozenPublisher) WithdrawShard(shard uint16) {
+	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.Number/wire.FrozenPagesPerShard == uint32(shard) })
+}
+
+// SendPages sends each gateway the pages that it lacks, up to maxFrozenBacklog.
+func (p *FrozenPublisher) SendPages() {
+	s := p.service
+	s.mutex.Lock()
+	sessions := maps.Clone(s.sessions)
+	s.mutex.Unlock()
+	maps.DeleteFunc(p.sentRevisions, func(session *Session, _ uint64) bool { _, isOpen := sessions[session]; return !isOpen })
+	for session := range sessions {
+		if p.sentRevisions[session] < p.lastRevision {
+			p.sendToSession(session)
+		}
+	}
+}
+
+func (p *FrozenPublisher) sendToSession(session *Session) {
+	s := p.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.flushLocked()
+	for _, page := range p.pages {
+		if page.revision <= p.sentRevisions[session] {
+			continue
+		}
+		if s.scratch = protocol.AppendMessage(s.scratch[:0], 0, &page.FrozenPage); !session.queueItem(0, s.scratch, maxFrozenBacklog) {
+			return
+		}
+		p.sentRevisions[session] = page.revision
+	}
+	p.sentRevisions[session] = p.lastRevision
+}

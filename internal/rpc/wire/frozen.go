@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// FrozenPagesPerShard is the number of pages over which a shard's accounts are spread.
+	FrozenPagesPerShard = 64
+	// MaxFrozenPerPage keeps a FrozenPage within one message.
+	MaxFrozenPerPage = 4000
+)
+
+// FindFrozenPage returns the FrozenPage.Number of account.
+func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
+	// The first four bytes select the shard.
+	return uint32(account.Shard(shardCount))*FrozenPagesPerShard + uint32(account[4])%FrozenPagesPerShard
+}
+
+// FrozenPage lists all frozen accounts of one page. The leader of its shard sends it to
+// each gateway as a tracker item with peer ID 0, which gateways of release 0.3 ignore.
+type FrozenPage struct {
+	Number uint32
+	// ReadAtMillis is in Unix milliseconds. It keeps the page of a former leader from
+	// replacing a later one.
+	ReadAtMillis int64
+	Accounts     []payword.AccountID
+}
+
+// Type implements protocol.Message.
+func (*FrozenPage) Type() protocol.Type { return TypeFrozenPage }
+
+// Transcode implements protocol.Message.
+func (m *FrozenPage) Transcode(c *codec.Codec) {
+	c.Uint32(&m.Number)
+	c.Int64(&m.ReadAtMillis)
+	for index := range codec.List(c, "frozen accounts", &m.Accounts, MaxFrozenPerPage) {
+		c.Array(m.Accounts[index][:])
+	}
+}
