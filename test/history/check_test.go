@@ -177,6 +177,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"statement repeats a spend", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Days[0].SpentQuality *= 2 }},
 		{"statement has another total", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.ClosingTotal++ }},
 		{"statement has an unexplained amount", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Days[0].Unitemized++ }},
+		{"statement lacks a file", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Gaps = []StatementGap{{"unreadable"}} }},
 		{"statement lacks a day", RuleStatement, func(e *example) { e.statement.Attempts[0].Statement.Gaps = []StatementGap{{"not_kept"}} }},
 		{"longer window is not kept", RuleExpiry, func(e *example) {
 			e.ExpiryWindow, e.LongWindows = e.ExpiryWindow+2*time.Second, []Interval{{End: e.now}}

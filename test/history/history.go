@@ -61,6 +61,8 @@ type History struct {
 	LongWindows []Interval
 	// IsRestored is true if the cluster was restored from a backup before the run.
 	IsRestored bool
+	// IsUpgraded is true if the cluster started on the previous release, whose leaders may lack history files.
+	IsUpgraded bool
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
 	FinalBalances []protocol.Balance
 	Audit         *admin.Audit

@@ -100,7 +100,7 @@ func newInjector(ctx context.Context, running *cluster.Cluster, options Options)
 	if err != nil {
 		return nil, err
 	}
-	r.history.IsRestored = options.IsRestored
+	r.history.IsRestored, r.history.IsUpgraded = options.IsRestored, options.Upgrade != nil
 	r.isMixed.Store(options.Upgrade != nil)
 	r.holdsUpgrade.Store(options.Upgrade != nil)
 	client, err := adminclient.New(running.Config, "")

@@ -143,6 +143,8 @@ func (c *checker) describeStatementProblem(statement *Statement, limits statemen
 		return fmt.Sprintf("the sums can be at most %+v", high)
 	case slices.Contains(gaps, StatementGap{"lost_writes"}) || statement.hasGap("not_kept"):
 		return "the cluster has kept all writes"
+	case len(gaps) > 0 && !c.IsUpgraded:
+		return "some broker has each history file"
 	case len(gaps) > 0:
 		return ""
 	case sum.Deposited < low.Deposited || sum.Earned < low.Earned || sum.SpentQuality < low.SpentQuality:
