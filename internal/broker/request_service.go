@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -27,19 +28,16 @@ func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version3, it omits the write ID.
-func (b *broker) BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error) {
+func (b *broker) BuildRequest(shard uint16, request *op.Request) router.Request {
 	if b.getSupportedVersion() < op.Version3 {
 		request.WriteID = op.WriteID{}
 	}
-	return router.Request{Shard: shard, Message: request}, nil
+	return router.Request{Shard: shard, Message: request}
 }
 
 // callShard sends operation to the leader of shard.
 func (b *broker) callShard(ctx context.Context, shard uint16, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
-	request, failure := b.BuildRequest(shard, &op.Request{Operation: operation})
-	if failure == nil {
-		failure = b.router.Call(ctx, shard, request.Account, request.Message, &outcome)
-	}
+	failure = b.router.Call(ctx, shard, payword.AccountID{}, &op.Request{Operation: operation}, &outcome)
 	return outcome, failure
 }
 

@@ -70,10 +70,7 @@ func (s *Server) executeRequests(ctx context.Context, requests []shardRequest) (
 	s.options.Backend.WaitForLedgerVersion(ctx, ledgerRetryTimeout)
 	routed := make([]router.Request, len(requests))
 	for index, next := range requests {
-		var failure *protocol.Error
-		if routed[index], failure = s.options.Backend.BuildRequest(next.shard, next.request); failure != nil {
-			return nil, failure
-		}
+		routed[index] = s.options.Backend.BuildRequest(next.shard, next.request)
 	}
 	replies, failure := s.callUntilFinal(ctx, routed)
 	if failure != nil && !requests[0].request.Operation.Definition().IsRead {

@@ -42,7 +42,7 @@ type Backend interface {
 	// WaitForLedgerVersion delays a request until BuildRequest knows which form to use, or for at most timeout.
 	WaitForLedgerVersion(ctx context.Context, timeout time.Duration)
 	// BuildRequest returns the message that carries request to the leader of shard.
-	BuildRequest(shard uint16, request *op.Request) (router.Request, *protocol.Error)
+	BuildRequest(shard uint16, request *op.Request) router.Request
 	// ReadClock returns the time on which the brokers agree.
 	ReadClock() time.Time
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
