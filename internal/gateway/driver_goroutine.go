@@ -26,7 +26,7 @@ type goroutineDriver struct {
 	goroutines sync.WaitGroup
 }
 
-func (d *goroutineDriver) start(*router.Router, func() acceptRole) {}
+func (d *goroutineDriver) start(*router.Router, func() bool) {}
 
 func (d *goroutineDriver) wrapListener(listener *net.TCPListener) (net.Listener, error) {
 	return listener, nil

@@ -5,7 +5,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,9 +58,6 @@ type loopDriver struct {
 	// Only the loop uses schedule and deferredEvents, which wait for the next pacing.PollAll.
 	schedule       pacing.PollSchedule
 	deferredEvents []unix.EpollEvent
-	// While batchesAccepts is true, a polledListener waits for acceptSignal.
-	batchesAccepts atomic.Bool
-	acceptSignal   chan struct{}
 	// stopped is closed when the loop has ended.
 	stopped chan struct{}
 
@@ -79,7 +75,7 @@ type loopDriver struct {
 }
 
 func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
-	d := &loopDriver{hub: h, tick: tick, acceptSignal: make(chan struct{}, 1), stopped: make(chan struct{})}
+	d := &loopDriver{hub: h, tick: tick, stopped: make(chan struct{})}
 	var err error
 	if d.poller, err = newPoller(); err != nil {
 		return nil, err
@@ -90,9 +86,9 @@ func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
 	return d, nil
 }
 
-func (d *loopDriver) start(brokers *router.Router, getRole func() acceptRole) {
+func (d *loopDriver) start(brokers *router.Router, expectsJoiners func() bool) {
 	d.router, d.schedule = brokers, brokers.NewPollSchedule()
-	go d.runLoop(getRole)
+	go d.runLoop(expectsJoiners)
 }
 
 func (d *loopDriver) stop() {
@@ -147,7 +143,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	})
 }
 
-func (d *loopDriver) runLoop(getRole func() acceptRole) {
+func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 	defer close(d.stopped)
 	buffer := make([]unix.EpollEvent, maxEventsPerPoll)
 	for events, poll, endsWindow := buffer[:0], pacing.PollAll, false; ; {
@@ -167,11 +163,7 @@ func (d *loopDriver) runLoop(getRole func() acceptRole) {
 		d.hub.flushOutput()
 		d.hub.unlock()
 
-		role, previous := getRole(), poll
-		if idle || !backlog.Held {
-			// Among several acceptors, the first to wake would take every batch.
-			d.scheduleAccepts(backlog.Paced && !idle && role == roleSoleAcceptor)
-		}
+		previous := poll
 		switch poll, endsWindow = pacing.PollAll, false; {
 		case closed:
 			return
@@ -181,7 +173,7 @@ func (d *loopDriver) runLoop(getRole func() acceptRole) {
 			events = d.poller.pollEvents(buffer)
 		case backlog.Paced:
 			var delay time.Duration
-			state.IsInSlowLane = !backlog.NeedsNextWindow && role == roleEstablished
+			state.IsInSlowLane = !backlog.NeedsNextWindow && !expectsJoiners()
 			poll, delay = d.schedule.PlanPoll(time.Now(), previous, state)
 			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll
 		case backlog.LongestWait > d.tick/2:
@@ -192,16 +184,6 @@ func (d *loopDriver) runLoop(getRole func() acceptRole) {
 		default:
 			events = d.pollOnTick(buffer, d.tick, d.tick)
 		}
-	}
-}
-
-// scheduleAccepts has the pending connections accepted once the loop sleeps. With inBatches,
-// later ones wait for the next call.
-func (d *loopDriver) scheduleAccepts(inBatches bool) {
-	d.batchesAccepts.Store(inBatches)
-	select {
-	case d.acceptSignal <- struct{}{}:
-	default:
 	}
 }
 

@@ -52,27 +52,7 @@ func (s *Server) readOccupancy() float64 {
 	return min(float64(host.ConnectionCount)/float64(max(host.ConnectionCount+host.FreeConnectionCount, 1)), s.listener.readOccupancy())
 }
 
-// acceptRole is the part that a process has in the joins of its host.
-type acceptRole uint8
-
-const (
-	// roleAcceptor is the only process, shares a burst with others, or completes its last logins.
-	roleAcceptor acceptRole = iota
-	// roleSoleAcceptor accepts for all processes.
-	roleSoleAcceptor
-	// roleEstablished receives no login within the next window.
-	roleEstablished
-)
-
-func (s *Server) getAcceptRole() acceptRole {
-	switch {
-	case s.member == nil:
-	case s.member.IsAccepting():
-		if s.member.GetHostLoad().AcceptorCount == 1 {
-			return roleSoleAcceptor
-		}
-	case !s.listener.sources.hasConnections():
-		return roleEstablished
-	}
-	return roleAcceptor
+// expectsJoiners reports whether a login may arrive within the next window.
+func (s *Server) expectsJoiners() bool {
+	return s.member == nil || s.member.IsAccepting() || s.listener.sources.hasConnections()
 }

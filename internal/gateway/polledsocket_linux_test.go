@@ -24,7 +24,7 @@ func startLoopDriver(t *testing.T) driver {
 	h := newHub(hubOptions{settings: &config.NewCluster().Gateway, metrics: newMetrics(prometheus.NewRegistry())})
 	loop, brokers := testutil.Must(newLoopDriver(h, time.Millisecond)), router.New(router.Options{Logger: slog.New(slog.DiscardHandler)})
 	h.scheduleFlush = loop.scheduleFlush
-	loop.start(brokers, func() acceptRole { return roleAcceptor })
+	loop.start(brokers, func() bool { return true })
 	t.Cleanup(func() { h.update(h.close); loop.stop(); brokers.Close() })
 	return loop
 }
@@ -64,34 +64,6 @@ func TestAcceptedSocketMovesToTheRuntimeAfterAWait(t *testing.T) {
 	// A leaked duplicate would keep the connection open.
 	testutil.RequireNoError(t, errors.Join(moved.Close(), client.SetDeadline(time.Now().Add(testTimeout))))
 	testutil.RequireEqual(t, "output", string(testutil.Must(io.ReadAll(client))), "")
-}
-
-func TestAcceptContinuesAcrossChangesOfBatching(t *testing.T) {
-	t.Parallel()
-	loop := &loopDriver{acceptSignal: make(chan struct{}, 1)}
-	listener, results := testutil.Must(loop.wrapListener(listenOnLoopback(t))), make(chan error)
-	go func() {
-		for err := error(nil); err == nil; results <- err {
-			var connection net.Conn
-			if connection, err = listener.Accept(); err == nil {
-				err = connection.Close()
-			}
-		}
-	}()
-	for _, inBatches := range []bool{true, true, true, false, false, true, true} {
-		defer testutil.Must(net.Dial("tcp", listener.Addr().String())).Close()
-		testutil.WaitUntil(t, testTimeout, "the connection is accepted", func() bool {
-			loop.scheduleAccepts(inBatches)
-			select {
-			case err := <-results:
-				return err == nil
-			default:
-				return false
-			}
-		})
-	}
-	testutil.RequireNoError(t, listener.Close())
-	testutil.RequireEqual(t, "result of Accept after Close", <-results, net.ErrClosed)
 }
 
 func TestSocketAddressOfIPv6IsDecoded(t *testing.T) {

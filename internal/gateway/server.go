@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,11 +44,12 @@ const (
 
 // driver is an I/O layer.
 type driver interface {
-	// start begins to serve. brokers receives the requests that the hub submits.
-	start(brokers *router.Router, getRole func() acceptRole)
+	// start begins to serve. brokers receives the requests that the hub submits. While
+	// expectsJoiners returns false, the driver may read only for a pacing.SlowLane.
+	start(brokers *router.Router, expectsJoiners func() bool)
 	// attach takes over a connection whose upgrade has been accepted.
 	attach(connection *tlsrecord.Conn, start upgrade)
-	// wrapListener returns the source of the viewers' sockets. It takes ownership of listener.
+	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
 	wrapListener(listener *net.TCPListener) (net.Listener, error)
 	// wrapBrokerSocket implements [mtls.Network.WrapSocket].
 	wrapBrokerSocket(socket net.Conn) net.Conn
@@ -122,7 +122,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	s.listener.admission.filterSYNs = func(share float64) error {
-		return filterSYNs(s.listener.Listener.(syscall.Conn), share, cluster.Gateway.TrustedProxies)
+		return filterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
 	}
 	s.hub.readOccupancy = s.readOccupancy
 	// The copy keeps plain sockets.
@@ -208,7 +208,7 @@ func (s *Server) serve(ctx context.Context) error {
 	drainer := httpserver.NewDrainer(public)
 	drainer.HasHandshakes = s.listener.sources.hasConnections
 	group, ctx := errgroup.WithContext(ctx)
-	s.driver.start(s.router, s.getAcceptRole)
+	s.driver.start(s.router, s.expectsJoiners)
 	if s.member != nil {
 		// Reviews outlive ctx, or the supervisor would take the drain for a hang.
 		running, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -13,8 +13,8 @@ const inheritedSocketFD, inheritedMemoryFD = 3, 4
 // Member is one process of a Group. As a net.Listener, it returns connections only while
 // the process is elected. Its methods are safe for concurrent use.
 type Member struct {
-	// WrapListener converts each duplicate of the socket. It takes ownership of its
-	// argument, and must be set before the first Review.
+	// WrapListener converts each duplicate of the socket. Closing its result must close its
+	// argument. It must be set before the first Review.
 	WrapListener func(*net.TCPListener) (net.Listener, error)
 
 	election *election
@@ -76,7 +76,7 @@ func (m *Member) startAcceptingLocked() error {
 		return err
 	}
 	if m.listener, err = m.WrapListener(listener); err != nil {
-		return err
+		return errors.Join(err, listener.Close())
 	}
 	m.changed.Broadcast()
 	return nil
