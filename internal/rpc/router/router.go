@@ -113,6 +113,9 @@ type Router struct {
 	isUrgentScheduled bool
 	// isWindowDue is true while requests that are due wait for the reply to a search.
 	isWindowDue bool
+	// lateSearchDeadline, if it is ahead, ends the time in which the request that follows a
+	// late search can reach the brokers' round in the middle of the window.
+	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"slices"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
 // maxPacedBytes is the size of requests that is worth a write before the window ends.
@@ -39,7 +41,10 @@ func (r *Router) FlushWith(options FlushOptions) {
 	now := time.Now()
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
 	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
-	isLateUrgent := isUrgent && slack > 0 && slack < 2*r.pacer.Tolerance
+	isLateUrgent := isUrgent && (slack > 0 && slack < 2*r.pacer.Tolerance || now.Before(r.lateSearchDeadline))
+	if window := r.options.Window; options.EndsWindow && options.AwaitsSearch {
+		r.lateSearchDeadline = now.Add(pacing.FindAlignedDelay(now.Add(window/2), window))
+	}
 	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
 	case r.openBytes >= maxPacedBytes:
 		r.dispatchWindowLocked(now, 0)

@@ -11,6 +11,11 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+func (f *fixture) submitUrgentOpen(tag uint64) *protocol.Error {
+	open := protocol.AppendMessage(nil, uint32(tag)+100, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)})
+	return f.router.Submit(0, payword.AccountID{byte(tag)}, open, tag)
+}
+
 func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 	const window = 50 * time.Millisecond
 	handler := new(fakeTrackerHandler)
@@ -40,6 +45,12 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 		searchAt(-6*time.Millisecond, 3)
 		f.expectReply(3, protocol.CodeOK, 9*time.Millisecond)
 
+		// The open that follows it leaves for the round in the middle of the window.
+		time.Sleep(10 * time.Millisecond)
+		testutil.RequireEqual(f, "refusal", f.submitUrgentOpen(7), nil)
+		f.router.Flush()
+		f.expectReply(7, protocol.CodeOK, 0)
+
 		// The caller is too late for its window.
 		searchAt(10*time.Millisecond, 4)
 		f.expectReply(4, protocol.CodeOK, 0)
@@ -48,8 +59,7 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 		time.Sleep(window - 9*time.Millisecond)
 		f.send(5)
 		testutil.RequireEqual(f, "replies", len(f.replies), 0)
-		open := protocol.AppendMessage(nil, 106, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)})
-		testutil.RequireEqual(f, "refusal", f.router.Submit(0, payword.AccountID{6}, open, 6), nil)
+		testutil.RequireEqual(f, "refusal", f.submitUrgentOpen(6), nil)
 		f.router.Flush()
 		f.expectReply(5, protocol.CodeOK, 0)
 		f.expectReply(6, protocol.CodeOK, 0)
@@ -82,8 +92,7 @@ func TestOnlyUrgentRequestsLeaveWithinAPeriodOfTheSlowLane(t *testing.T) {
 		_, echo = handler.readAfter(0)
 		testutil.RequireEqual(f, "echo", echo, "a")
 
-		open := protocol.AppendMessage(nil, 104, &protocol.Open{Urgent: true, Chains: make([]protocol.ChainRequest, 1)})
-		testutil.RequireEqual(f, "refusal", f.router.Submit(0, payword.AccountID{4}, open, 4), nil)
+		testutil.RequireEqual(f, "refusal", f.submitUrgentOpen(4), nil)
 		testutil.RequireEqual(f, "NeedsNextWindow", f.router.InspectBacklog().NeedsNextWindow, true)
 		endWindow(5)
 		f.expectReply(4, protocol.CodeOK, 0)
