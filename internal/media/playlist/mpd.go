@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -64,60 +62,26 @@ func (p *mpdParser) fail(cause *element, format string, arguments ...any) {
 	}
 }
 
-// readInteger returns an attribute that is at least minimum, or defaultValue if it is absent.
-func (p *mpdParser) readInteger(elements inheritance, name string, minimum, defaultValue int64) int64 {
-	text, found := elements.findAttribute(name)
-	if !found {
-		return defaultValue
-	}
-	value, err := strconv.ParseInt(text, 10, 63)
-	if err != nil || value < minimum {
-		p.fail(elements[len(elements)-1], "%s=%q is not an integer of at least %d", name, text, minimum)
-		return defaultValue
-	}
-	return value
-}
-
-var (
-	durationPattern = regexp.MustCompile(`^P(?:(\d+)Y)?(?:(\d+)M)?(?:(\d+)D)?(?:T(?:(\d+)H)?(?:(\d+)M)?(?:(\d+\.?\d*|\.\d+)S)?)?$`)
-	// durationUnits holds the seconds in each group of durationPattern.
-	durationUnits = []float64{365 * 86400, 30 * 86400, 86400, 3600, 60, 1}
-)
-
-// readDuration returns an xs:duration attribute, or -1 if it is absent. owner may be nil.
-func (p *mpdParser) readDuration(owner *element, name string) time.Duration {
-	text, found := owner.findAttribute(name)
-	if !found {
-		return -1
-	}
-	var seconds float64
-	groups := durationPattern.FindStringSubmatch(text)
-	for index := 1; index < len(groups); index++ {
-		count, _ := strconv.ParseFloat(groups[index], 64) // An absent group is 0.
-		seconds += count * durationUnits[index-1]
-	}
-	duration, err := convertSeconds(seconds)
-	if groups == nil || err != nil {
-		p.fail(owner, "%s=%q is not a duration such as PT1H2M3.5S, of at most %v", name, text, manifest.MaxPlayTime)
-	}
-	return duration
-}
-
 func (p *mpdParser) addPeriods(root *element) {
 	periods := root.listChildren("Period")
 	rootBases := p.resolveBases([]*url.URL{{}}, root)
 	var current period
+	// origin is not 0 in a recording whose periods start at the time of day.
+	var origin time.Duration
 	for index, periodElement := range periods {
-		start := p.readDuration(periodElement, "start")
+		start := readDuration(periodElement, "start")
 		if start < 0 {
 			start = current.start + max(0, current.duration)
 		}
-		end := p.readDuration(root, "mediaPresentationDuration")
+		end := readDuration(root, "mediaPresentationDuration")
 		if index+1 < len(periods) {
-			end = p.readDuration(periods[index+1], "start")
+			end = readDuration(periods[index+1], "start")
 		}
-		if current = (period{start, p.readDuration(periodElement, "duration")}); current.duration < 0 {
+		if current = (period{start, readDuration(periodElement, "duration")}); current.duration < 0 {
 			current.duration = end - start
+		}
+		if index == 0 && start > manifest.MaxPlayTime {
+			origin = start
 		}
 		p.addRemoteElement(periodElement)
 		periodBases := p.resolveBases(rootBases, periodElement)
@@ -130,7 +94,7 @@ func (p *mpdParser) addPeriods(root *element) {
 					levels := inheritance{periodElement, set, representation}
 					description := describeRepresentation(levels, index+1)
 					p.mpd.representations[representation], representations = description, append(representations, description)
-					p.addRepresentation(levels, p.resolveBases(setBases, representation), current)
+					p.addRepresentation(levels, p.resolveBases(setBases, representation), period{min(max(start-origin, 0), manifest.MaxPlayTime), current.duration})
 				}
 			}
 		}

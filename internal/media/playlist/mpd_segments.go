@@ -55,7 +55,7 @@ func (p *mpdParser) addRepresentation(levels inheritance, bases []*url.URL, peri
 	case "SegmentList":
 		r.addList()
 	default:
-		r.add(r.element, "", Reference{Role: Segment, Size: WholeFile, Start: period.start, Duration: max(0, period.duration), IsIndexed: true})
+		r.add(r.element, "", Reference{Role: Segment, Size: WholeFile, Start: period.start, Duration: min(max(0, period.duration), manifest.MaxPlayTime-period.start), IsIndexed: true})
 	}
 }
 
@@ -170,46 +170,42 @@ func (r *representation) expandTemplate(cause *element, template string, positio
 func (r *representation) listSegmentTimes(listLength int64) iter.Seq[segmentTime] {
 	return func(yield func(segmentTime) bool) {
 		owner := r.addressing[len(r.addressing)-1]
-		timescale := float64(r.readInteger(r.addressing, "timescale", 1, 1))
-		timeOffset := r.readInteger(r.addressing, "presentationTimeOffset", 0, 0)
+		timescale := r.readNumber(r.addressing, "timescale", 1, 1)
+		timeOffset := r.readInteger(r.addressing, "presentationTimeOffset", -maxNumber, 0)
 		number := r.readInteger(r.addressing, "startNumber", 0, 1)
 		endNumber := r.readInteger(r.addressing, "endNumber", 0, math.MaxInt64)
 		mediaTime := timeOffset
 		// yieldRun yields count segments, of which those from requiredCount on are optional.
-		yieldRun := func(duration, count, requiredCount int64) bool {
+		yieldRun := func(duration float64, count, requiredCount int64) bool {
+			firstTime := mediaTime
 			for index := int64(0); index < count && number <= endNumber; index++ {
-				start := r.period.start.Seconds() + max(0, float64(mediaTime-timeOffset))/timescale
-				position := segmentTime{number: number, mediaTime: mediaTime, isOptional: index >= requiredCount}
-				end, err := convertSeconds(start + float64(duration)/timescale)
-				if err != nil {
-					r.fail(owner, "segment %d: %v", number, err)
-				}
-				position.start, _ = convertSeconds(start) // It is at most end.
-				if position.duration = end - position.start; r.err != nil || !yield(position) {
+				start := r.period.start.Seconds() + max(0, float64(firstTime-timeOffset)+float64(index)*duration)/timescale
+				position := segmentTime{number: number, mediaTime: mediaTime, start: clampPlayTime(start), isOptional: index >= requiredCount}
+				if position.duration = clampPlayTime(start+duration/timescale) - position.start; r.err != nil || !yield(position) {
 					return false
 				}
-				number, mediaTime = number+1, mediaTime+duration
+				number, mediaTime = number+1, firstTime+int64(float64(index+1)*duration)
 			}
 			return true
 		}
 		// yieldToEnd yields the segments up to the end of the period. Packagers round
 		// its duration, so the last one may be absent, or one more may exist.
-		yieldToEnd := func(duration int64) bool {
+		yieldToEnd := func(duration float64) bool {
 			if r.period.duration < 0 && endNumber == math.MaxInt64 {
-				r.fail(owner, "the number of segments is unknown: set mediaPresentationDuration, or the duration of the Period")
+				r.fail(owner, "the number of segments is unknown: set mediaPresentationDuration, or the duration of the Period, in the form PT1H2M3.5S")
 			} else if r.period.duration < 0 {
 				return yieldRun(duration, math.MaxInt64, math.MaxInt64)
 			}
-			count := int64(min(math.Ceil((r.period.duration.Seconds()*timescale-float64(mediaTime-timeOffset))/float64(duration)), maxReferenceCount))
+			count := int64(min(math.Ceil((r.period.duration.Seconds()*timescale-float64(mediaTime-timeOffset))/duration), maxReferenceCount))
 			return yieldRun(duration, count+1, max(1, count-1))
 		}
 
 		timeline := inheritance(r.addressing.listInnermost("SegmentTimeline")).listChildren("S")
-		switch duration := r.readInteger(r.addressing, "duration", 0, 0); {
+		switch duration := r.readNumber(r.addressing, "duration", 0, 0); {
 		case timeline != nil:
 		case duration == 0:
 			// Without a duration there is one segment.
-			yieldRun(int64(max(0, r.period.duration).Seconds()*timescale), 1, 1)
+			yieldRun(math.Floor(max(0, r.period.duration).Seconds()*timescale), 1, 1)
 		case listLength > 0:
 			yieldRun(duration, listLength, listLength)
 		default:
@@ -217,21 +213,26 @@ func (r *representation) listSegmentTimes(listLength int64) iter.Seq[segmentTime
 		}
 		for index := range timeline {
 			entry := timeline[index : index+1]
-			mediaTime, number = r.readInteger(entry, "t", 0, mediaTime), r.readInteger(entry, "n", 0, number)
-			duration, count := r.readInteger(entry, "d", 0, -1), r.readInteger(entry, "r", math.MinInt32, 0)+1
-			if duration < 0 || duration == 0 && count != 1 {
-				r.fail(entry[0], "<S> needs a positive attribute d")
-				return
+			mediaTime, number = r.readInteger(entry, "t", -maxNumber, mediaTime), r.readInteger(entry, "n", 0, number)
+			// Players start at the first segment of a recording that lacks presentationTimeOffset.
+			if index == 0 && float64(mediaTime-timeOffset)/timescale > manifest.MaxPlayTime.Seconds() {
+				timeOffset = mediaTime
+			}
+			duration, count := r.readInteger(entry, "d", -maxNumber, 0), r.readInteger(entry, "r", -maxNumber, 0)+1
+			requiredCount := int64(math.MaxInt64)
+			// Some players skip an entry without a duration.
+			if duration <= 0 {
+				duration, count, requiredCount = 0, 1, 0
 			}
 			// A negative r repeats until the next entry, or the end of the period.
 			if count <= 0 && index+1 == len(timeline) {
-				yieldToEnd(duration)
+				yieldToEnd(float64(duration))
 				return
 			}
 			if count <= 0 {
-				count = (r.readInteger(timeline[index+1:index+2], "t", 0, mediaTime+duration) - mediaTime + duration - 1) / duration
+				count = (r.readInteger(timeline[index+1:index+2], "t", -maxNumber, mediaTime+duration) - mediaTime + duration - 1) / duration
 			}
-			if !yieldRun(duration, count, count) {
+			if !yieldRun(float64(duration), count, requiredCount) {
 				return
 			}
 		}

@@ -113,5 +113,9 @@ func convertSeconds(seconds float64) (time.Duration, error) {
 	if isInRange := seconds >= 0 && seconds <= manifest.MaxPlayTime.Seconds(); !isInRange {
 		return 0, fmt.Errorf("play time of %g s is outside 0 to %v", seconds, manifest.MaxPlayTime)
 	}
-	return time.Duration(seconds*float64(time.Second) + 0.5), nil
+	return roundSeconds(seconds), nil
+}
+
+func roundSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds*float64(time.Second) + 0.5)
 }
