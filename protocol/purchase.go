@@ -56,6 +56,8 @@ type EntitlementState struct {
 	Balance    Balance `json:"balance"`
 	// BillPeriod is the number of the open period, or 0 until the ledger is upgraded.
 	BillPeriod uint32 `json:"bill_period,omitempty"`
+	// Frozen means that the account can neither open chains nor spend. It is sent only with BillPeriod.
+	Frozen bool `json:"frozen,omitempty"`
 }
 
 // Type implements Message.
@@ -66,7 +68,11 @@ func (m *EntitlementState) Transcode(c *codec.Codec) {
 	m.Entitlement.Transcode(c)
 	c.Fields(28).Int64(&m.ExpiresAt).Uint32(&m.QualityPrice).Int64(&m.BillAmount).Int64(&m.BillSpent).End()
 	m.Balance.Transcode(c)
-	transcodeBillPeriod(c, &m.BillPeriod)
+	if transcodeBillPeriod(c, &m.BillPeriod); m.BillPeriod != 0 {
+		c.Bool(&m.Frozen)
+	} else if c.Decoding() {
+		m.Frozen = false
+	}
 }
 
 // BuildPurchase returns a Purchase that succeeds only while m still describes

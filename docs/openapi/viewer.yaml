@@ -336,6 +336,7 @@ components:
         bill_amount: {type: integer, format: int64}
         bill_spent: {type: integer, format: int64}
         bill_period: {type: integer, format: int64, description: The open period. Absent until every broker runs release 0.4.}
+        frozen: {type: boolean, description: Present while the account is frozen.}
         balance: {$ref: '#/components/schemas/Balance'}
     Purchase:
       type: object

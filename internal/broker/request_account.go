@@ -50,7 +50,7 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 	account := &p.reads[r.first].state
 	state := protocol.EntitlementState{
 		ExpiresAt: account.QualityExpiresAt, QualityPrice: p.tariff.QualityPrice,
-		BillAmount: account.BillAmount, BillSpent: account.BillSpent, Balance: account.Balance,
+		BillAmount: account.BillAmount, BillSpent: account.BillSpent, Balance: account.Balance, Frozen: account.Frozen,
 	}
 	if !p.reads[r.first].omitsBillPeriod {
 		state.BillPeriod = account.BillPeriod
