@@ -12,6 +12,7 @@ type ShakaRequest = shaka.extern.Request;
 interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
   chunkpay: Chunkpay;
   connectionTimeoutMs: number;
+  stallTimeoutMs: number;
 }
 
 /** Shaka has one plugin for each scheme in the whole page. It sends the requests that are not in this map as usual. */
@@ -33,15 +34,17 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     const isMedia = type === RequestType.MANIFEST || type === RequestType.SEGMENT;
     if (!isMedia || request.method !== "GET" || routes.has(request)) return;
     const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
-    const connectionTimeoutMs = request.retryParameters.connectionTimeout;
+    const { connectionTimeout: connectionTimeoutMs, stallTimeout: stallTimeoutMs } = request.retryParameters;
     routes.set(request, {
       chunkpay: getChunkpay(),
       kind,
       startSeconds: context?.segment?.getStartTime(),
       connectionTimeoutMs,
+      stallTimeoutMs,
     });
-    // This timeout must not run during a wait for peers, so the plugin applies it to each request to the origin.
-    request.retryParameters.connectionTimeout = 0;
+    // These timeouts must not run during a wait for peers or for the manifest, so the plugin applies them to each
+    // request to the origin.
+    request.retryParameters.connectionTimeout = request.retryParameters.stallTimeout = 0;
   });
 
   // Shaka makes its first choice with a copy of the configuration from before the playlist, so the limit cannot go there.
@@ -92,15 +95,17 @@ function createPlugin({ net, util }: Shaka): Plugin {
       const inner = { ...request, headers, allowCrossSiteCredentials, streamDataCallback: null };
       const startedAt = (request.requestStartTime = Date.now());
       let [hasTimedOut, timer] = [false as boolean, 0];
-      const handleProgress: typeof reportProgress = (...progress) => {
+      const restartTimer = (timeoutMs: number) => {
         clearTimeout(timer);
+        if (timeoutMs) timer = setTimeout(() => void ((hasTimedOut = true), operation.abort()), timeoutMs);
+      };
+      const handleProgress: typeof reportProgress = (...progress) => {
+        restartTimer(route.stallTimeoutMs);
         reportProgress(...progress);
       };
       const operation = sendAsUsual(url, inner, type, handleProgress, reportHeaders, config);
       controller.signal.addEventListener("abort", () => void operation.abort());
-      if (route.connectionTimeoutMs) {
-        timer = setTimeout(() => void ((hasTimedOut = true), operation.abort()), route.connectionTimeoutMs);
-      }
+      restartTimer(route.connectionTimeoutMs);
       try {
         const response = await operation.promise;
         last = { response, durationMs: Date.now() - startedAt };

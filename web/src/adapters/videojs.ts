@@ -15,10 +15,13 @@ interface RequestOptions {
 }
 
 interface Vhs {
-  xhr: { onRequest(hook: (options: RequestOptions) => RequestOptions): void };
+  xhr: (options: RequestOptions, callback: unknown) => { abort(): void };
   selectPlaylist: () => unknown;
   playlists: { main?: { playlists?: { id: string; attributes?: { BANDWIDTH?: number }; disabled?: boolean }[] } };
 }
+
+/** The timeout that VHS gives a request that names none. */
+const DEFAULT_TIMEOUT_MS = 45_000;
 
 const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
   "hls-playlist": "playlist",
@@ -41,11 +44,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
   player.on("xhr-hooks-ready", () => {
     const { vhs } = player.tech(true) as unknown as { vhs: Vhs };
     applyLimit = undefined;
-    vhs.xhr.onRequest((options) => {
-      const kind = KINDS_BY_TYPE[options.requestType ?? ""];
-      // The timeout must not run during a wait for peers, so it applies to each request to the origin.
-      return kind ? { ...options, timeout: 0, xhr: createXhr(getChunkpay(), kind, options.timeout ?? 0) } : options;
-    });
+    vhs.xhr = routeRequests(vhs.xhr, getChunkpay);
     // selectPlaylist is defined just after this event, and no event lies between the playlist and its first call.
     void Promise.resolve().then(() => {
       const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
@@ -63,6 +62,25 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
       applyLimit?.();
     },
   };
+}
+
+/** Wraps `sendRequest`. An `onRequest` hook on a player would disable the page's hooks on `videojs.Vhs.xhr`. */
+function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vhs["xhr"] {
+  // The page's hooks on this player are properties of the function, which a Proxy passes on.
+  return new Proxy(sendRequest, {
+    apply(_target, _this, [options, callback]: Parameters<Vhs["xhr"]>) {
+      const kind = KINDS_BY_TYPE[options.requestType ?? ""];
+      if (!kind) return sendRequest(options, callback);
+      // The timeout must not run during a wait for peers, so it applies to each request to the origin.
+      const xhr = createXhr(getChunkpay(), kind, "timeout" in options ? (options.timeout ?? 0) : DEFAULT_TIMEOUT_MS);
+      const request = sendRequest({ ...options, timeout: 0, xhr }, callback);
+      if (request === xhr) return request;
+      request.abort();
+      throw new TypeError(
+        "a request hook of video.js removed options.xhr, without which chunkpay cannot verify the response",
+      );
+    },
+  });
 }
 
 /** Disables the renditions from `limit` on. `lockedIds` holds those that this function, and not the page, has disabled. */
