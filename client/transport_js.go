@@ -15,6 +15,10 @@ import (
 // offers no flow control, so an overflow ends the connection.
 const maxQueuedFrames = 256
 
+// hasOpenFailed keeps the first frame out of the page's later upgrade requests. A browser fails
+// a WebSocket whose subprotocols a proxy has dropped, and does not say why.
+var hasOpenFailed bool
+
 // BrowserDialer uses the host's WebSocket, which resumes TLS sessions by itself.
 type BrowserDialer struct {
 	// FormatURL, if not nil, returns the WebSocket URL of a gateway's address, for
@@ -62,7 +66,7 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 		return false, s.closeErr
 	}
 	var subprotocols []any
-	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize; isSent {
+	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize && !hasOpenFailed; isSent {
 		for _, subprotocol := range protocol.EncodeUpgradeFrame(frame) {
 			subprotocols = append(subprotocols, subprotocol)
 		}
@@ -84,8 +88,10 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 	}
 	select {
 	case <-s.opened: // ReadFrame returns the refusal that may have followed at once.
-		return isSent, nil
+		// A gateway that selects no subprotocol has not seen the frame.
+		return isSent && s.socket.Get("protocol").String() == protocol.Subprotocol, nil
 	default:
+		hasOpenFailed = true
 		return false, s.closeErr
 	}
 }
