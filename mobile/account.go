@@ -32,26 +32,15 @@ type Balance struct {
 	state protocol.EntitlementState
 }
 
-// callLedger calls operation with the client that holds the wallet.
-func (s *Session) callLedger(operation func(context.Context, *client.Client) error) (err error) {
-	s.walletMutex.Lock()
-	holder := s.idleClient
-	if viewer := s.getViewer(); viewer != nil && viewer.Client() != nil {
-		holder = viewer.Client()
-	}
-	if s.ctx.Err() != nil {
-		err = client.ErrClosed
-	} else if holder == nil {
-		holder, err = client.New(s.buildClientConfig())
-		s.idleClient = holder
-	}
-	s.walletMutex.Unlock()
+// callLedger calls operation with the Session's client.
+func (s *Session) callLedger(operation func(context.Context, *client.Client) error) error {
+	connection, err := s.getConnection()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, ledgerTimeout)
 	defer cancel()
-	return operation(ctx, holder)
+	return operation(ctx, connection.Client())
 }
 
 // GetBalance reads the account from the ledger. It blocks for at most 15 s.

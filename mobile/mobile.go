@@ -6,7 +6,6 @@
 package mobile
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -30,8 +29,8 @@ import (
 )
 
 const (
-	// handoverTimeout is how long a new title waits for the redemptions of the
-	// previous one. What remains is in the wallet, which the new title redeems.
+	// handoverTimeout is how long a new title waits for the previous one to end its pairs
+	// and redeem. The connection redeems what remains.
 	handoverTimeout = 300 * time.Millisecond
 	closeTimeout    = 10 * time.Second
 )
@@ -99,14 +98,14 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// walletMutex is held while the wallet changes hands. It precedes mutex.
-	walletMutex sync.Mutex
-	// idleClient holds the wallet while viewer does not. It may be nil.
-	idleClient *client.Client
+	// titleMutex is held while the title changes. It precedes mutex.
+	titleMutex sync.Mutex
 
 	// mutex guards the fields below, and is never held while waiting for the network.
 	mutex  sync.Mutex
 	viewer *watch.Viewer
+	// connection is nil until it is first needed.
+	connection *peer.Connection
 	// seeder is nil until the viewer first agrees to it.
 	seeder                  *watch.Seeder
 	cancelOpen              context.CancelFunc
@@ -168,10 +167,25 @@ func adaptLogin(login Login) func(context.Context) (string, error) {
 	}
 }
 
-func (s *Session) buildClientConfig() client.Config {
-	config := s.clientConfig
-	config.Wallet = client.NewFileStore(s.walletPath)
-	return config
+// Connect starts to connect in the background, so that the first title reaches peers sooner.
+// Otherwise the first Open or call to the ledger does. The Session keeps the connection until Close.
+func (s *Session) Connect() error {
+	_, err := s.getConnection()
+	return err
+}
+
+func (s *Session) getConnection() (_ *peer.Connection, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, client.ErrClosed
+	}
+	if s.connection == nil {
+		config := s.clientConfig
+		config.Wallet = client.NewFileStore(s.walletPath)
+		s.connection, err = watch.Connect(config)
+	}
+	return s.connection, err
 }
 
 // Open ends the previous title, and returns the loopback URL from which a player
@@ -191,22 +205,27 @@ func (s *Session) Open(title *Title) (string, error) {
 	s.cancelOpen = cancel
 	s.mutex.Unlock()
 
-	s.walletMutex.Lock()
-	defer s.walletMutex.Unlock()
+	s.titleMutex.Lock()
+	defer s.titleMutex.Unlock()
 	if ctx.Err() != nil {
 		return "", fmt.Errorf("the session was closed, or another title was opened: %w", ctx.Err())
 	}
+	connection, err := s.getConnection()
+	if err != nil {
+		return "", err
+	}
 	previous := s.getViewer()
-	_ = s.releaseWallet(handoverTimeout) // The next holder redeems what is left.
+	handoverCtx, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancelHandover()
+	_ = s.closeTitle(handoverCtx) // The connection redeems what is left.
 	s.handOverTitle(previous, title.Name)
-	clientConfig := s.buildClientConfig()
 	options := watch.Options{
 		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
 		CacheDirectory: s.resolveTitleCache(), Seeder: s.getSeeder(),
 		// Other apps can reach the port, but cannot guess the path.
 		PathPrefix: "/" + rand.Text(),
 		// updateState starts the upload, once it has checked the network.
-		Peer: peer.Config{Client: &clientConfig, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
+		Peer: peer.Config{Connection: connection, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
 	}
 	if title.StitchedURL != "" {
 		options.Stitching = &watch.Stitching{PlaylistURL: title.StitchedURL, BaseURLs: strings.Fields(title.BaseURLs), AdvertHosts: strings.Fields(title.AdvertHosts)}
@@ -227,32 +246,40 @@ func (s *Session) resolveTitleCache() string {
 	return filepath.Join(s.config.CacheDirectory, "chunkpay")
 }
 
-// releaseWallet closes the wallet's holder. The caller holds walletMutex.
-func (s *Session) releaseWallet(timeout time.Duration) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
+// closeTitle closes the current title, if any. The caller holds titleMutex.
+func (s *Session) closeTitle(ctx context.Context) error {
 	s.proxy.setHandler(nil)
 	s.mutex.Lock()
 	viewer := s.viewer
 	s.viewer = nil
 	s.mutex.Unlock()
-	if viewer != nil {
-		err = viewer.Close(ctx)
+	if viewer == nil {
+		return nil
 	}
-	if s.idleClient != nil {
-		err, s.idleClient = cmp.Or(s.idleClient.Close(ctx), err), nil
+	return viewer.Close(ctx)
+}
+
+func (s *Session) closeConnection(ctx context.Context) error {
+	s.mutex.Lock()
+	connection := s.connection
+	s.connection = nil
+	s.mutex.Unlock()
+	if connection == nil {
+		return nil
 	}
-	return err
+	return connection.Close(ctx)
 }
 
 // Close redeems the earnings and stops the proxy. It blocks for at most 10 s.
 // After an error, what was not redeemed is in the wallet for the next Session.
 func (s *Session) Close() error {
 	s.cancel()
-	s.walletMutex.Lock()
-	defer s.walletMutex.Unlock()
+	s.titleMutex.Lock()
+	defer s.titleMutex.Unlock()
 	defer s.proxy.stop()
 	seederClosed := make(chan error, 1)
 	go func() { seederClosed <- s.closeSeeder() }()
-	return errors.Join(s.releaseWallet(closeTimeout), <-seederClosed)
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return errors.Join(s.closeTitle(ctx), s.closeConnection(ctx), <-seederClosed)
 }

@@ -168,6 +168,7 @@ func (p *peerProcess) requireReply(t *testing.T, command, expected string) {
 func TestMobile(t *testing.T) {
 	f := startFixture(t)
 	t.Run("Java binding earns over WebRTC and spends", f.testJavaBinding)
+	t.Run("titles in a row share one connection", f.testOneConnection)
 	t.Run("purchase has one effect on every device", f.testPurchase)
 	t.Run("watch needs no cluster directory and rereads its token", f.testWatchWithoutCluster)
 	// This changes a setting of the whole cluster, so it is last.

@@ -18,8 +18,10 @@ type Config struct {
 	Title *manifest.Title
 	// ExternalOrigin leaves the loads of chunks from the origin to the caller; see ErrNeedsOrigin.
 	ExternalOrigin bool
-	// Client configures the gateway connection and the wallet. The Peer sets its
-	// PeerKey and its Peers, Signal and Ticket handlers. With nil, the origin serves all.
+	// Connection is the app's gateway connection, which outlives the Peer.
+	Connection *Connection
+	// Client, in place of Connection, is passed to Connect for a connection that closes
+	// with the Peer. With neither, the origin serves all.
 	Client *client.Config
 	// Swarm is the name under which viewers of the title meet. The default is the
 	// title's name.

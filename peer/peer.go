@@ -33,17 +33,21 @@ const tickInterval = 250 * time.Millisecond
 
 // Peer is one viewer of one title. It is safe for concurrent use.
 type Peer struct {
-	title       *manifest.Title
-	client      *client.Client // nil if Config.Client is
-	transports  []Transport
-	store       chunkStore
-	policy      Policy
-	network     uint32
-	swarm       string
-	swarmDigest protocol.TitleDigest
-	keyPair     *peerwire.KeyPair
-	observer    Observer
-	logger      *slog.Logger
+	title *manifest.Title
+	// connection, client and usage are nil without a gateway.
+	connection     *Connection
+	client         *client.Client
+	usage          *clientUsage
+	ownsConnection bool
+	transports     []Transport
+	store          chunkStore
+	policy         Policy
+	network        uint32
+	swarm          string
+	swarmDigest    protocol.TitleDigest
+	keyPair        *peerwire.KeyPair
+	observer       Observer
+	logger         *slog.Logger
 	// ctx ends when the Peer has stopped, which closes every connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -107,54 +111,15 @@ func New(config Config) (*Peer, error) {
 		pinCounts:  make(map[manifest.ChunkID]int),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.mutex.Lock() // The client's handlers may run before client.New returns.
-	defer p.mutex.Unlock()
-	if config.Client != nil {
-		if err := p.startClientLocked(*config.Client); err != nil {
-			p.cancel()
-			return nil, err
-		}
+	if err := p.joinConnection(&config); err != nil {
+		p.cancel()
+		return nil, err
 	}
 	p.goroutines.Go(p.runTicker)
 	return p, nil
 }
 
-func (p *Peer) startClientLocked(config client.Config) (err error) {
-	if p.keyPair, err = peerwire.GenerateKeyPair(); err != nil {
-		return err
-	}
-	if p.client, err = client.New(p.buildClientConfig(config)); err != nil {
-		return err
-	}
-	p.planner = pairing.NewPlanner(pairingHost{p}, p.client, time.Now())
-	p.swarmDigest, p.seenOffers = protocol.DigestTitle(p.swarm), make(map[peerwire.Nonce]int64)
-	return nil
-}
-
-// buildClientConfig returns config with the Peer's handlers added.
-func (p *Peer) buildClientConfig(config client.Config) client.Config {
-	caller := config.Handlers
-	config.PeerKey = p.keyPair.Public
-	config.Handlers.Ticket = p.handleTicket
-	config.Handlers.Peers = p.handleCandidates
-	config.Handlers.Signal = p.handleSignal
-	config.Handlers.Connected = func(welcome client.Welcome) {
-		p.handleWelcome(welcome)
-		if caller.Connected != nil {
-			caller.Connected(welcome)
-		}
-	}
-	config.Handlers.HandleChanged = func(handle payword.Handle) {
-		p.broadcastHandle(handle)
-		if caller.HandleChanged != nil {
-			caller.HandleChanged(handle)
-		}
-	}
-	return config
-}
-
-// Client returns the gateway client, for balances and spending, or nil if
-// Config.Client was nil. The Peer closes it.
+// Client returns the gateway client, for balances and spending, or nil if the Peer has none.
 func (p *Peer) Client() *client.Client { return p.client }
 
 // Settings returns the current settings.
@@ -187,7 +152,7 @@ func (p *Peer) SetEntitlement(entitlement payword.Entitlement) {
 }
 
 // Close ends every pair in order, so that all delivered chunks are paid for,
-// and then closes the client, which redeems the earnings. If ctx ends first, the
+// and then redeems the earnings. If ctx ends first, the
 // remaining tokens stay in the wallet.
 func (p *Peer) Close(ctx context.Context) error {
 	if !p.markClosed() {
@@ -203,10 +168,10 @@ func (p *Peer) Close(ctx context.Context) error {
 	if p.client == nil {
 		return nil
 	}
-	return p.client.Close(ctx)
+	return p.leaveConnection(ctx)
 }
 
-// Abort stops the Peer as a crash would: it sends nothing and saves nothing.
+// Abort stops the Peer and its connection as a crash would: it sends nothing and saves nothing.
 func (p *Peer) Abort() {
 	// The mutex keeps a tick from ending the pairs in order meanwhile.
 	p.mutex.Lock()
@@ -215,7 +180,9 @@ func (p *Peer) Abort() {
 	}
 	p.cancel()
 	p.mutex.Unlock()
-	p.markClosed()
+	if p.markClosed() && p.connection != nil {
+		p.connection.detachPeer()
+	}
 	p.pairGoroutines.Wait()
 	p.goroutines.Wait()
 }
@@ -260,7 +227,7 @@ func (p *Peer) maintainLocked(now time.Time) {
 // track that it plays.
 func (p *Peer) canShareLocked() bool {
 	return p.client != nil && len(p.transports) > 0 && !p.closed && !p.suspended && p.peersEnabled && !p.settings.OriginOnly &&
-		p.window.started && (p.entitlement != nil || !p.getTrackLocked().Premium)
+		p.window.started && (!p.getTrackLocked().Premium || p.isEntitledLocked(time.Now()))
 }
 
 func (p *Peer) getTrackLocked() *manifest.Track { return &p.title.Tracks()[p.window.cursor.Track] }

@@ -54,7 +54,7 @@ func (p *Peer) canOfferLocked(now time.Time) bool {
 // canDownloadLocked reports whether the settings allow buying another chunk.
 func (p *Peer) canDownloadLocked() bool {
 	limit := p.settings.SpendingLimit
-	return p.canShareLocked() && (limit == 0 || uint64(p.client.Stats().CreditPaid)+uint64(p.client.Parameters().Price) <= limit)
+	return p.canShareLocked() && (limit == 0 || uint64(p.usage.readStats().CreditPaid)+uint64(p.client.Parameters().Price) <= limit)
 }
 
 // isSearchingLocked reports whether candidates for an empty slot are about to arrive.

@@ -122,7 +122,7 @@ func (p *Peer) canSpendLocked(price uint32) bool {
 	if p.settings.SpendingLimit == 0 {
 		return true
 	}
-	total := uint64(p.client.Stats().CreditPaid) + uint64(price)
+	total := uint64(p.usage.readStats().CreditPaid) + uint64(price)
 	for _, source := range p.sources {
 		total += uint64(len(source.requests)) * uint64(source.price)
 	}

@@ -57,7 +57,7 @@ func (p *Peer) Statistics() Statistics {
 	defer p.mutex.Unlock()
 	statistics := p.statistics
 	if p.client != nil {
-		wallet := p.client.Stats()
+		wallet := p.usage.readStats()
 		statistics.TokensReceived, statistics.Spent, statistics.Earned = wallet.TokensEarned, uint64(wallet.CreditPaid), uint64(wallet.CreditEarned)
 		statistics.Lost = uint64(wallet.CreditLost)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,6 +60,13 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	defer listener.Close()
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
+	// The handshake and the login overlap the load of the manifest.
+	connection, err := watch.Connect(*options.Peer.Client)
+	if err != nil {
+		return err
+	}
+	defer connection.Client().Abort()
+	options.Peer.Client, options.Peer.Connection = nil, connection
 	viewer, err := watch.Start(ctx, options)
 	if err != nil {
 		return err
@@ -78,7 +86,7 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	}
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), watchCloseTimeout)
 	defer cancelClose()
-	closeErr := viewer.Close(closeCtx)
+	closeErr := cmp.Or(viewer.Close(closeCtx), connection.Close(closeCtx))
 	printer.printFinalStatus()
 	if errors.Is(closeErr, client.ErrEarningsLost) {
 		slog.Warn("the ledger refused some earnings", "error", closeErr)

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -70,10 +71,13 @@ type viewer struct {
 // viewerOptions describes a viewer. The zero value is an honest, funded downloader.
 type viewerOptions struct {
 	// title defaults to that of the fixture's origin.
-	title    *manifest.Title
-	unfunded bool
-	settings peer.Settings
-	policy   peer.Policy
+	title *manifest.Title
+	// swarm defaults to the name of the test, and connection to a new one.
+	swarm      string
+	connection *peer.Connection
+	unfunded   bool
+	settings   peer.Settings
+	policy     peer.Policy
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
 	// uplink defaults to a fixed rate. One that follows the link takes the scheduling delay
@@ -127,8 +131,12 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.uplink == nil {
 		options.uplink = &peer.Uplink{FixedRate: true}
 	}
+	var clientConfig *client.Config
+	if options.connection == nil {
+		clientConfig = f.buildClientConfig(t, v.subject, amount)
+	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
-		Title: options.title, Swarm: formatSwarm(t), Client: f.buildClientConfig(t, v.subject, amount),
+		Title: options.title, Swarm: cmp.Or(options.swarm, formatSwarm(t)), Client: clientConfig, Connection: options.connection,
 		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy, Uplink: options.uplink,
 	}))
 	t.Cleanup(v.Abort)

@@ -5,28 +5,34 @@ import { RateChart } from "./chart.js";
 import { Preferences } from "./preferences.js";
 import { Probe } from "./probe.js";
 import { PurchasePanel } from "./purchases.js";
-import { type Observations, showError, showNotice, showStatus } from "./status.js";
+import { describeStatus, type Observations, showBriefNotice, showError, showNotice, showStatus } from "./status.js";
 import { getElement, setText, setVisible, showBalance, showStatistics } from "./view.js";
 
 /** Polling shows deposits, prices and outages promptly. A production page would rely on events. */
 const PROBE_INTERVAL_MS = 3000;
 const STATUS_INTERVAL_MS = 250;
 
+type EventObservations = Omit<Observations, "usesPeers" | "isOriginSilent" | "isLedgerSilent">;
+
 interface Catalog {
   publisher_key: string;
   titles: { name: string; entry: string }[];
 }
 
+/** A response with status 4xx, as opposed to an outage. */
+class RefusalError extends Error {}
+
 async function fetchJson<Result>(url: string, init?: RequestInit): Promise<Result> {
   const response = await fetch(url, init);
-  if (!response.ok) throw new Error(`${url} returned HTTP status ${response.status}: ${await response.text()}`);
+  const ErrorClass = response.status < 500 ? RefusalError : Error;
+  if (!response.ok) throw new ErrorClass(`${url} returned HTTP status ${response.status}: ${await response.text()}`);
   return (await response.json()) as Result;
 }
 
 async function startPage(): Promise<void> {
   const catalog = await fetchJson<Catalog>("/player/catalog");
   const query = new URLSearchParams(location.search);
-  const account = query.get("account") ?? "alice";
+  const account = query.get("account") ?? "";
   const title = catalog.titles.find(({ name }) => name === (query.get("title") ?? name));
   getElement("account", HTMLInputElement).value = account;
   getElement("title", HTMLSelectElement).append(
@@ -36,9 +42,31 @@ async function startPage(): Promise<void> {
     throw new Error(
       `No such title is published. Run: chunkpay publish TITLE_DIR --name ${query.get("title") ?? "sample"}`,
     );
+  if (!account) {
+    getElement("account", HTMLInputElement).focus();
+    throw new Error("Enter an account, such as alice, and press Open.");
+  }
   if (!Hls.isSupported()) throw new Error("This browser has no Media Source Extensions, which hls.js needs.");
 
   const titleUrl = `/titles/${title.name}/`;
+  const observed: EventObservations = {
+    statistics: undefined,
+    balance: undefined,
+    isFrozen: false,
+    isLoginRefused: false,
+    isStopped: false,
+    errorCodes: new Set(),
+  };
+  const fetchLoginToken = async () => {
+    try {
+      return (
+        await fetchJson<{ token: string }>("/player/login", { method: "POST", body: JSON.stringify({ account }) })
+      ).token;
+    } catch (error) {
+      observed.isLoginRefused = error instanceof RefusalError;
+      throw error;
+    }
+  };
   const preferences = new Preferences(account);
   const chunkpay = new Chunkpay({
     settings: preferences.switches,
@@ -47,12 +75,10 @@ async function startPage(): Promise<void> {
     publisherKey: catalog.publisher_key,
     swarm: {
       account,
-      login: async () =>
-        (await fetchJson<{ token: string }>("/player/login", { method: "POST", body: JSON.stringify({ account }) }))
-          .token,
+      login: fetchLoginToken,
       // Browsers do not trust a local cluster's certificate, so the origin forwards to its gateways.
       gatewayUrl: "/player",
-      formatSocketUrl: (address) => `ws://${location.host}/player/v1/connect?gateway=${encodeURIComponent(address)}`,
+      formatSocketUrl: () => `ws://${location.host}/player/v1/connect`,
     },
   });
   // A longer buffer buys chunks that a seek or an exit wastes.
@@ -64,23 +90,27 @@ async function startPage(): Promise<void> {
   Object.assign(window, { chunkpay, hls });
 
   setText("funding-command", `chunkpay deposit ${account} 5000000 --class allowance`);
-  bindStatus(chunkpay, hls);
+  bindStatus(chunkpay, hls, observed);
   preferences.bind(chunkpay);
   bindQualityMenu(chunkpay, hls);
 }
 
-function bindStatus(chunkpay: Chunkpay, hls: Hls): void {
+function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): void {
   const chart = new RateChart(getElement("chart", Element), getElement("chart-maximum", Element));
-  const observed: Pick<Observations, "statistics" | "balance"> = { statistics: undefined, balance: undefined };
   const origin = new Probe(() => fetchJson("/player/catalog", { cache: "no-store" }), PROBE_INTERVAL_MS);
   const ledger = new Probe(async () => {
-    if (observed.statistics?.connected) purchases.showQuote(await chunkpay.getQuote());
+    if (!observed.statistics?.connected) return;
+    const quote = await chunkpay.getQuote();
+    observed.isFrozen = quote.frozen;
+    purchases.showQuote(quote);
   }, PROBE_INTERVAL_MS);
   const purchases = new PurchasePanel(chunkpay, () => void ledger.run());
   setInterval(() => {
     const [isOriginSilent, isLedgerSilent] = [origin.isSilent, ledger.isSilent];
     const isCurrent = observed.statistics?.connected === true && !isLedgerSilent;
-    showStatus({ ...observed, usesPeers: !chunkpay.settings.originOnly, isOriginSilent, isLedgerSilent });
+    showStatus(
+      describeStatus({ ...observed, usesPeers: !chunkpay.settings.originOnly, isOriginSilent, isLedgerSilent }),
+    );
     setVisible("stale", observed.balance !== undefined && !isCurrent);
     purchases.setLedgerAvailable(isCurrent);
   }, STATUS_INTERVAL_MS);
@@ -89,16 +119,25 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls): void {
     chart.addSample(statistics);
     const hasJustConnected = statistics.connected && !observed.statistics?.connected;
     observed.statistics = statistics;
+    if (statistics.connected) observed.isLoginRefused = false;
     if (hasJustConnected) void ledger.run();
   });
   chunkpay.on("balance", (balance) => showBalance((observed.balance = balance)));
   chunkpay.on("entitlement", () => void ledger.run());
-  chunkpay.on("error", showError);
+  chunkpay.on("error", (error) => {
+    observed.errorCodes.add(error.code);
+    observed.isLoginRefused ||= ["unauthenticated", "login_expired"].includes(error.code);
+    showError(error);
+  });
   hls.on(Hls.Events.ERROR, (_, { fatal, type, error }) => {
     if (!fatal) return;
     console.warn(`hls.js: ${error.message}`);
     showNotice("The video could not be loaded. If it does not continue, reload the page.");
-    hls.once(Hls.Events.FRAG_BUFFERED, () => showNotice(""));
+    observed.isStopped = true;
+    hls.once(Hls.Events.FRAG_BUFFERED, () => {
+      observed.isStopped = false;
+      showNotice("");
+    });
     // hls.js stops loading once its retries are used up, as in an outage of a minute.
     if (type === Hls.ErrorTypes.NETWORK_ERROR) setTimeout(() => hls.startLoad(), PROBE_INTERVAL_MS);
   });
@@ -127,6 +166,21 @@ function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
   hls.on(Hls.Events.MANIFEST_PARSED, showMenu);
   hls.on(Hls.Events.LEVEL_SWITCHED, showMenu);
   chunkpay.on("entitlement", showMenu);
+  let wasEntitled = false;
+  const handleExpiry = () => {
+    const hasExpired = wasEntitled && !chunkpay.entitlement;
+    wasEntitled = chunkpay.entitlement !== undefined;
+    if (!hasExpired) return;
+    // Unlike nextLevel, this keeps the premium video that is already buffered.
+    const chosen = hls.levels[hls.manualLevel];
+    if (chosen && chunkpay.isPremium(chosen)) hls.loadLevel = -1;
+    showMenu();
+    showBriefNotice("Your premium time has ended, so the video continues in standard quality.");
+  };
+  setInterval(handleExpiry, STATUS_INTERVAL_MS);
 }
 
-startPage().catch((error: unknown) => showNotice(error instanceof Error ? error.message : String(error)));
+startPage().catch((error: unknown) => {
+  showNotice(error instanceof Error ? error.message : String(error));
+  showStatus({ label: "Not playing", explanation: "", isHealthy: false });
+});

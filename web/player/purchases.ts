@@ -36,6 +36,11 @@ function describeSpend({ purpose, amount, state, error }: SpendStatus): string {
   }
 }
 
+function showOutcome(text: string): void {
+  setText("purchase", text);
+  getElement("purchase", Element).scrollIntoView({ block: "nearest" });
+}
+
 export class PurchasePanel {
   readonly #chunkpay: Chunkpay;
   readonly #requestQuote: () => void;
@@ -57,6 +62,7 @@ export class PurchasePanel {
       // The field has the type text, because a number field drops a decimal comma in some locales.
       void this.#buy("bill", Math.round(Number(this.#billInput.value.replace(",", ".")) * 1e6));
     };
+    this.#billInput.oninvalid = () => showOutcome("Enter an amount such as 0.25 or 0,25. Nothing was charged.");
     chunkpay.on("spend", (status) => this.#showSpend(status));
   }
 
@@ -82,7 +88,7 @@ export class PurchasePanel {
   #handleOfferChange(previous: Quote, quote: Quote): void {
     const isPurchased = quote.qualityExpiresAtMs > previous.qualityExpiresAtMs || quote.billSpent > previous.billSpent;
     if (isPurchased && !this.#isSpending && this.#lockTimer === undefined) setText("purchase", PURCHASE_NOTICE);
-    if (isPurchased || quote.qualityPrice !== previous.qualityPrice || quote.billSpent !== previous.billSpent)
+    if (isPurchased || quote.qualityPrice !== previous.qualityPrice || quote.billPeriod !== previous.billPeriod)
       this.#lockButtons();
   }
 
@@ -93,7 +99,7 @@ export class PurchasePanel {
     this.#updateButtons();
     // Recent earnings may complete the amount. If they cannot be redeemed, the spend reports the consequence.
     if (quote.balance.cash < amount) {
-      setText("purchase", "Collecting your recent earnings. The payment has not started yet.");
+      showOutcome("Collecting your recent earnings. The payment has not started yet.");
       await this.#chunkpay.redeem().catch(() => undefined);
     }
     // The event `spend` reports every outcome, and a timeout leaves the spend pending.
@@ -103,7 +109,7 @@ export class PurchasePanel {
   }
 
   #showSpend(status: SpendStatus): void {
-    setText("purchase", describeSpend(status));
+    showOutcome(describeSpend(status));
     this.#isSpending = status.state === "pending";
     if (!this.#isSpending) {
       this.#lockButtons();

@@ -10,6 +10,13 @@ export interface Observations {
   isOriginSilent: boolean;
   /** A read of the ledger is overdue. */
   isLedgerSilent: boolean;
+  isFrozen: boolean;
+  /** The login service or a gateway has refused the account since the last connection. */
+  isLoginRefused: boolean;
+  /** The player has reported a fatal error, and has loaded nothing since. */
+  isStopped: boolean;
+  /** The codes of all errors so far. */
+  errorCodes: Set<string>;
 }
 
 interface Status {
@@ -20,7 +27,8 @@ interface Status {
 
 const SAVED_EARNINGS = "Earnings are kept in this browser until it is back.";
 
-function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedgerSilent }: Observations): Status {
+export function describeStatus(observed: Observations): Status {
+  const { statistics, balance, usesPeers, isOriginSilent, isLedgerSilent, errorCodes } = observed;
   const isUnfunded = balance !== undefined && balance.allowance + balance.promo + balance.escrow === 0;
   // A peer that cannot be paid may connect, but serves nothing.
   const peerCount = isUnfunded ? 0 : (statistics?.uploaderCount ?? 0);
@@ -39,6 +47,11 @@ function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedg
       isHealthy: false,
     };
   }
+  if (observed.isStopped) return { label: "The video is not loading", explanation: "", isHealthy: false };
+  if (!statistics && errorCodes.has("wasm_unavailable"))
+    return describeFault("no peer module", "The module did not load. Reload to try again.");
+  if (observed.isLoginRefused)
+    return describeFault("login refused", "Peers, the balance and purchases need a login. Check the account's name.");
   if (!statistics) return { label: "Starting", explanation: "The video starts from the origin.", isHealthy: true };
   if (!statistics.connected) {
     return describeFault(
@@ -52,12 +65,16 @@ function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedg
       `The payment service is not answering, so new peers, the balance and purchases wait. ${SAVED_EARNINGS}`,
     );
   }
+  if (observed.isFrozen)
+    return describeFault("account frozen", "This account cannot pay new peers or make purchases. Contact support.");
   if (peerCount > 0) {
     const explanation = "Each chunk is verified before it is paid for. The origin supplies what peers cannot.";
     return { label: source, explanation, isHealthy: true };
   }
   if (!usesPeers) return { label: source, explanation: "You switched peers off, so you pay nothing.", isHealthy: true };
   if (!statistics.peersEnabled) return describeFault("peers disabled", "The operator has switched peers off.");
+  if (errorCodes.has("webrtc_unavailable") && statistics.pairCount === 0)
+    return describeFault("WebRTC blocked", "This browser cannot connect to other viewers.");
   if (balance && balance.debt > 0) {
     return describeFault("account in debt", "Peers cannot be paid until the debt is repaid. Uploading still earns.");
   }
@@ -68,11 +85,15 @@ function describeStatus({ statistics, balance, usesPeers, isOriginSilent, isLedg
       isHealthy: true,
     };
   }
+  if (statistics.offerCount > 0 && statistics.pairCount === 0) {
+    const explanation =
+      "Other viewers were found, but none has connected yet. If that lasts, a firewall may block WebRTC.";
+    return { label: source, explanation, isHealthy: true };
+  }
   return { label: source, explanation: "No other viewer is uploading this part at this quality.", isHealthy: true };
 }
 
-export function showStatus(observations: Observations): void {
-  const { label, explanation, isHealthy } = describeStatus(observations);
+export function showStatus({ label, explanation, isHealthy }: Status): void {
   setText("connection", label);
   setText("explanation", explanation);
   getElement("connection", Element).classList.toggle("healthy", isHealthy);
@@ -81,7 +102,7 @@ export function showStatus(observations: Observations): void {
 /** The error codes that need a notice. Each has its cause, and what the viewer can expect. */
 const NOTICES: Partial<Record<string, string>> = {
   integrity: "The origin sent data that the publisher did not sign. It was not played.",
-  origin_forbidden: "The origin refused this quality. Premium qualities need a purchase.",
+  origin_forbidden: "Premium qualities need a purchase that has not expired.",
   origin_not_found: "The origin lacks a file of this title. Publish the title again.",
   not_listed: "The playlist names a file that was not published. Publish the title again.",
   unsupported_version: "This title was published by a later version of chunkpay. Update the player.",
@@ -94,7 +115,7 @@ const NOTICES: Partial<Record<string, string>> = {
 };
 
 /** The status below the video explains these. */
-const EXPLAINED_CODES = ["gateway_unreachable", "timeout", "disabled", "unavailable", "overloaded"];
+const EXPLAINED_CODES = ["gateway_unreachable", "timeout", "disabled", "unavailable", "overloaded", "frozen"];
 /** How long a notice outlasts the last occurrence of its cause. */
 const NOTICE_MS = 10_000;
 let noticeTimer: number | undefined;
@@ -106,9 +127,13 @@ export function showNotice(text: string): void {
   setVisible("notice", text !== "");
 }
 
+export function showBriefNotice(text: string): void {
+  showNotice(text);
+  noticeTimer = setTimeout(() => showNotice(""), NOTICE_MS);
+}
+
 export function showError({ code, message }: { code: string; message: string }): void {
   console.warn(`chunkpay: ${code}: ${message}`);
   if (EXPLAINED_CODES.includes(code)) return;
-  showNotice(NOTICES[code] ?? "A request failed, and the video continues. The browser's console has the details.");
-  noticeTimer = setTimeout(() => showNotice(""), NOTICE_MS);
+  showBriefNotice(NOTICES[code] ?? "A request failed, and the video continues. The browser's console has the details.");
 }

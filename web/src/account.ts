@@ -1,17 +1,14 @@
-// The money of one viewer: its wallet, its balance, its purchases and its entitlement.
-import { type CoreSession, type CoreSwarm, type CoreWallet, loadCore } from "./core.js";
+// The money of one title's viewer: its balance, its purchases and its entitlement.
+import { Connection, type ConnectionUser, type StartedConnection } from "./connection.js";
+import { type CoreOptions, type CoreSession, loadCore } from "./core.js";
 import { convertError } from "./errors.js";
-import { followPageLifecycle } from "./lifecycle.js";
-import type { Order, Quote } from "./money.js";
-import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
-import { AccountStorage, createMemoryWallet, type Wallet } from "./storage.js";
-import type { Balance, Entitlement, Events, Options, Spent } from "./types.js";
-
-/** The longest that the session waits for IndexedDB, which takes seconds on a busy device. Playback does not wait. */
-const STORAGE_TIMEOUT_MS = 10_000;
+import type { Spender } from "./spends.js";
+import { AccountStorage, applyStorageTimeout } from "./storage.js";
+import { ChunkpayError } from "./types.js";
+import type { Balance, Entitlement, Events, Options, Order, Quote, Spent } from "./types.js";
 
 /** What an {@link Account} needs from the player that owns it. */
-export interface AccountHost {
+export interface AccountHost extends Pick<ConnectionUser, "getHandover" | "reportError"> {
   /** Aborts when the player closes. */
   readonly signal: AbortSignal;
   /** Starts the session if necessary. */
@@ -19,37 +16,51 @@ export interface AccountHost {
   /** Receives each entitlement that lasts longer than the previous one. */
   applyEntitlement(entitlement: Entitlement): void;
   emit<Type extends keyof Events>(type: Type, detail: Events[Type]): void;
-  reportError(error: unknown): void;
 }
 
 export class Account {
   readonly #host: AccountHost;
   readonly #options: Options;
-  readonly #swarm: CoreSwarm | undefined;
-  readonly #walletLoading: Promise<Wallet | undefined>;
+  readonly #connectionUser: ConnectionUser;
+  /** Resolves once the stored entitlement has been applied, or is known to be unavailable. */
+  readonly #entitlementLoading: Promise<void>;
   #storage: AccountStorage | undefined;
+  #connection: Connection | undefined;
   /** Set from `start` until the player closes. */
   #session: CoreSession | undefined;
-  #spenderLoading: Promise<Spender> | undefined;
   /** Tells the account's other tabs of a purchase. */
   #channel: BroadcastChannel | undefined;
-  #stopFollowingPage: (() => void) | undefined;
   #isRefreshing = false;
   #balance: Balance | undefined;
   #entitlement: Entitlement | undefined;
 
   /** Starts to open the account's storage. It calls `host` only asynchronously. */
-  constructor(host: AccountHost, options: Options, swarm: CoreSwarm | undefined) {
+  constructor(host: AccountHost, options: Options) {
     this.#host = host;
     this.#options = options;
-    this.#swarm = swarm;
-    this.#walletLoading = this.#loadWallet();
+    this.#connectionUser = {
+      getHandover: () => host.getHandover(),
+      handleReturn: () => this.#refreshEntitlement(),
+      reportError: (error) => host.reportError(error),
+      reportStatus: (status) => host.emit("spend", status),
+      applySpent: async (spent) => {
+        // The purchase has succeeded even if this session cannot use it.
+        await this.#applyReply(spent).catch((error: unknown) => host.reportError(error));
+        if (spent.entitlement) this.#channel?.postMessage(null);
+      },
+    };
+    // The connection reports a failure of the same storage.
+    this.#entitlementLoading = applyStorageTimeout(this.#loadEntitlement()).catch(() => undefined);
     host.signal.addEventListener("abort", () => (this.#session = undefined));
   }
 
-  /** Returns the wallet with which to open the session, or undefined without the option `swarm`. */
-  getWallet(): Promise<CoreWallet | undefined> {
-    return this.#walletLoading;
+  /** Opens a session on one of the page's connections, or on none without the option `swarm`. */
+  async openSession(options: CoreOptions): Promise<CoreSession> {
+    const { swarm, wasmUrl } = this.#options;
+    if (!swarm) return (await loadCore(wasmUrl)).open(options);
+    this.#connection ??= await Connection.acquire({ swarm, wasmUrl }, this.#connectionUser);
+    await this.#entitlementLoading;
+    return (await this.#connection.starting).core.open(options);
   }
 
   /** Completes, in the background, what earlier sessions left. Call it once the session is open. */
@@ -59,35 +70,34 @@ export class Account {
       this.#runInBackground(session.setEntitlement(this.#entitlement.token));
       this.#host.emit("entitlement", this.#entitlement);
     }
-    if (!this.#swarm) return;
-    this.#stopFollowingPage = followPageLifecycle(session, () => this.#refreshEntitlement());
+    const connection = this.#connection;
+    if (!connection) return;
     this.#channel = new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
     this.#channel.onmessage = () => this.#refreshEntitlement();
     this.#refreshEntitlement();
-    this.#runInBackground(this.#completeStoredSpend(session));
-    this.#runInBackground(this.#drainFreeWallets(this.#swarm));
+    this.#runInBackground(connection.starting.then(({ spender }) => this.#completeStoredSpend(spender)));
+    this.#runInBackground(connection.drainFreeWallets(this.#connectionUser));
   }
 
-  /** Unlocks the wallet. Call it once the session is closed. */
-  async close(): Promise<void> {
-    this.#stopFollowingPage?.();
+  /** Leaves the connection to the next title. Call it after the session's `close`, without waiting for that. */
+  close(): void {
     this.#channel?.close();
-    this.#channel = undefined;
-    (await this.#walletLoading)?.unlock();
-    this.#storage?.close();
+    this.#connection?.release();
+    this.#channel = this.#connection = undefined;
+    void this.#entitlementLoading.then(() => this.#storage?.close());
   }
 
   async getBalance(): Promise<Balance> {
-    return this.recordBalance(await this.#callSession((session) => session.getBalance()));
+    return this.recordBalance(await this.#callLedger(({ core }) => core.getBalance()));
   }
 
   redeem(): Promise<void> {
-    return this.#callSession((session) => session.redeem());
+    return this.#callLedger(({ core }) => core.redeem());
   }
 
   getQuote(): Promise<Quote> {
-    return this.#callSession(async (session) => {
-      const quote = await session.getQuote();
+    return this.#callLedger(async ({ core }) => {
+      const quote = await core.getQuote();
       await this.#applyReply(quote);
       return quote;
     });
@@ -95,14 +105,19 @@ export class Account {
 
   async spend(purpose: Order["purpose"], amount: number, quote?: Quote): Promise<Spent> {
     if (!Number.isSafeInteger(amount) || amount <= 0) throw new TypeError(`amount ${amount} is not a positive integer`);
-    if (quote && ![quote.qualityPrice, quote.qualityExpiresAtMs, quote.billSpent, quote.billPeriod ?? 0].every(Number.isSafeInteger)) {
+    if (
+      quote &&
+      ![quote.qualityPrice, quote.qualityExpiresAtMs, quote.billSpent, (quote as Partial<Quote>).billPeriod ?? 0].every(
+        Number.isSafeInteger,
+      )
+    ) {
       throw new TypeError("quote is not a result of getQuote");
     }
-    return this.#callSession(async (session) => (await this.#getSpender(session)).spend({ purpose, amount }, quote));
+    return this.#callLedger(({ spender }) => spender.spend({ purpose, amount }, quote));
   }
 
   resumeSpend(): Promise<Spent | null> {
-    return this.#callSession(async (session) => (await this.#getSpender(session)).resumeSpend());
+    return this.#callLedger(({ spender }) => spender.resumeSpend());
   }
 
   setEntitlement(entitlement: Entitlement): Promise<void> {
@@ -112,7 +127,7 @@ export class Account {
   /** Emits `balance` if it differs from the previous one. */
   recordBalance(balance: Balance): Balance {
     // Less cash may mean a purchase on another device.
-    if (balance.cash < (this.#balance?.cash ?? 0) && !this.#swarm?.useCash) this.#refreshEntitlement();
+    if (balance.cash < (this.#balance?.cash ?? 0) && !this.#options.swarm?.useCash) this.#refreshEntitlement();
     return this.#emitBalance(balance);
   }
 
@@ -122,26 +137,8 @@ export class Account {
     return (this.#balance = balance);
   }
 
-  get #spendObserver(): SpendObserver {
-    return {
-      applySpent: async (spent) => {
-        // The purchase has succeeded even if this session cannot use it.
-        await this.#applyReply(spent).catch((error: unknown) => this.#host.reportError(error));
-        if (spent.entitlement) this.#channel?.postMessage(null);
-      },
-      reportStatus: (status) => this.#host.emit("spend", status),
-    };
-  }
-
-  #getSpender(session: CoreSession): Promise<Spender> {
-    return (this.#spenderLoading ??= session
-      .getPendingSpend()
-      .then((order) => new Spender(session, this.#spendObserver, order)));
-  }
-
-  /** Repeats a spend that an earlier page left pending until its outcome is known, which the event `spend` reports. */
-  async #completeStoredSpend(session: CoreSession): Promise<void> {
-    const spender = await this.#getSpender(session);
+  /** Repeats a spend that an earlier page or title left pending until its outcome is known, which the event `spend` reports. */
+  async #completeStoredSpend(spender: Spender): Promise<void> {
     while (spender.isPending && !this.#host.signal.aborted) {
       const failure = await spender.resumeSpend().then(() => undefined, convertError);
       // Only a timeout has waited, so that a repeat after anything else would spin.
@@ -162,55 +159,27 @@ export class Account {
     );
   }
 
-  async #callSession<Result>(call: (session: CoreSession) => Promise<Result>): Promise<Result> {
+  #callLedger<Result>(call: (connection: StartedConnection) => Promise<Result>): Promise<Result> {
+    return this.#callSession(async () => {
+      if (!this.#connection) throw new ChunkpayError("no_gateway", "the option swarm is not set");
+      return call(await this.#connection.starting);
+    });
+  }
+
+  async #callSession<Result>(call: () => Promise<Result>): Promise<Result> {
     try {
-      return await call(await this.#host.getSession());
+      await this.#host.getSession();
+      return await call();
     } catch (error) {
       throw convertError(error);
     }
   }
 
-  /** Opens the account's storage. It falls back to a wallet in memory, because playback never waits for money. */
-  async #loadWallet(): Promise<Wallet | undefined> {
-    if (!this.#options.swarm) return undefined;
-    const loading = AccountStorage.open(this.#options.swarm.account).then(async (storage) => {
-      this.#storage = storage;
-      const stored = await storage.loadEntitlement();
-      if (stored && !this.#entitlement) this.#host.applyEntitlement((this.#entitlement = stored));
-      return storage.acquireWallet();
-    });
-    const timeout = new Promise<never>((_, reject) => {
-      setTimeout(() => reject(new Error(`IndexedDB did not answer in ${STORAGE_TIMEOUT_MS} ms`)), STORAGE_TIMEOUT_MS);
-    });
-    try {
-      return await Promise.race([loading, timeout]);
-    } catch (error) {
-      this.#host.reportError(convertError(error, "wallet_unavailable"));
-      loading.then(
-        (wallet) => wallet.unlock(),
-        () => undefined,
-      );
-      return createMemoryWallet();
-    }
-  }
-
-  /** Redeems what closed tabs left in wallets other than the one that this session adopted. */
-  async #drainFreeWallets(swarm: CoreSwarm): Promise<void> {
-    const core = await loadCore(this.#options.wasmUrl);
-    for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
-      try {
-        const { order, spent, error, isSpendPending, isEmpty } = await core.drainWallet(swarm, wallet);
-        if (spent) await this.#spendObserver.applySpent(spent);
-        // A spend that is still pending is left to a later session, and does not block this wallet.
-        if (order && !isSpendPending) {
-          const status = error ? classifyFailure(order, convertError(error), false) : undefined;
-          this.#host.emit("spend", status ?? { ...order, state: "completed" });
-        }
-        if (isEmpty) await wallet.delete();
-      } finally {
-        wallet.unlock();
-      }
-    }
+  async #loadEntitlement(): Promise<void> {
+    if (!this.#options.swarm) return;
+    this.#storage = await AccountStorage.open(this.#options.swarm.account);
+    const stored = await this.#storage.loadEntitlement();
+    if (stored && !this.#entitlement) this.#host.applyEntitlement((this.#entitlement = stored));
   }
 
   async #applyReply({ balance, entitlement }: Spent): Promise<void> {

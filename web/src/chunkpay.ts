@@ -5,11 +5,11 @@ import { Account, type AccountHost } from "./account.js";
 import { attachHls, createHlsConfig } from "./adapters/hls.js";
 import { PeerCache } from "./cache.js";
 import { addListener, createAbortController, isSupported } from "./compat.js";
+import { Connection } from "./connection.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
 import { convertError, ManifestUnavailableError } from "./errors.js";
 import { type LoaderHost, TitleLoader } from "./loader.js";
-import type { Order, Quote } from "./money.js";
 import { PlaybackMonitor } from "./monitor.js";
 import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
 import {
@@ -22,7 +22,7 @@ import {
   mergeSettings,
 } from "./settings.js";
 import { ChunkpayError } from "./types.js";
-import type { Balance, Entitlement, Events, Options, Settings, Spent } from "./types.js";
+import type { Balance, ConnectOptions, Entitlement, Events, Options, Order, Quote, Settings, Spent } from "./types.js";
 
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
@@ -57,6 +57,8 @@ export class Chunkpay {
   /** Set from the start of the session until `close` is called. */
   #session: CoreSession | undefined;
   #closing: Promise<void> | undefined;
+  /** Set from the call of `close` until the connection is released, or kept for a `Seeder`. */
+  #handover: Promise<unknown> | undefined;
   #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
   #lockedBitsPerSecond: number | undefined;
@@ -64,6 +66,16 @@ export class Chunkpay {
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
     await loadCore(wasmUrl);
+  }
+
+  /** Like `preload`, and also starts to connect. A title with the same `swarm` that starts within 5 minutes uses the connection. */
+  static async connect(options: ConnectOptions): Promise<void> {
+    if (isSupported) await (await Connection.acquire(options)).starting;
+  }
+
+  /** Closes the connection that the page keeps for its next title, as at a logout. It never rejects. */
+  static disconnect(): Promise<void> {
+    return Connection.closeIdle();
   }
 
   /** Starts to load the manifest. It throws a TypeError for an invalid option. */
@@ -84,6 +96,7 @@ export class Chunkpay {
     const accountHost: AccountHost = {
       signal: this.#lifetime.signal,
       getSession: () => this.#getSession(),
+      getHandover: () => this.#handover,
       applyEntitlement: (entitlement) => {
         this.#loader.cdn.setEntitlement(entitlement);
         this.#updateBitrateLimit();
@@ -91,7 +104,7 @@ export class Chunkpay {
       emit: (type, detail) => this.#emit(type, detail),
       reportError: (error) => this.#reportError(error),
     };
-    this.#account = new Account(accountHost, options, this.#swarm);
+    this.#account = new Account(accountHost, options);
     if (!isSupported) return;
     // The player's first request waits for the manifest, and reports a failure.
     this.#loader.loadManifest().catch(() => undefined);
@@ -190,7 +203,10 @@ export class Chunkpay {
     return this.#account.setEntitlement(entitlement);
   }
 
-  /** Pays for the chunks in transit, redeems the earnings and frees the cache, unless a `Seeder` takes over. It never rejects. */
+  /**
+   * Pays for the chunks in transit, redeems the earnings and frees the cache, unless a `Seeder` takes over.
+   * The page keeps the connection for its next title. It never rejects.
+   */
   close(): Promise<void> {
     return (this.#closing ??= this.#stopSession());
   }
@@ -230,21 +246,14 @@ export class Chunkpay {
   }
 
   async #startSession(): Promise<CoreSession> {
-    const coreLoading = loadCore(this.#options.wasmUrl).catch((error: unknown) => {
-      throw convertError(error, "wasm_unavailable");
-    });
-    const [core, wallet, manifest] = await Promise.all([
-      coreLoading,
-      this.#account.getWallet(),
-      this.#loader.loadManifest(),
-    ]);
-    const session = await core.open({
+    const [manifest] = await Promise.all([this.#loader.loadManifest(), loadCore(this.#options.wasmUrl)]);
+    this.#checkOpen();
+    const session = await this.#account.openSession({
       title: this.#options.title,
       publisherKeys: this.#publisherKeys,
       readManifestFile: (path) => manifest.readFile(path),
       settings: convertSettings(this.#settings),
       swarm: this.#swarm,
-      wallet,
     });
     // Without the playhead, the peer would take the chunks after the retained ones for urgent.
     this.#sendPlayhead(session);
@@ -261,16 +270,22 @@ export class Chunkpay {
     clearInterval(this.#timer);
     this.#session = this.#player = undefined;
     this.#cache.close();
+    const handover = (this.#handover = this.#handOverConnection());
+    const { finalStatus } = await handover;
+    if (finalStatus) this.#recordStatus(await finalStatus);
+  }
+
+  /** Begins to close the session. The next title does not wait for its redemptions, which an outage delays. */
+  async #handOverConnection(): Promise<{ finalStatus?: Promise<CoreStatus> }> {
     // A failed start has been reported, and leaves nothing to close.
     const session = await this.#sessionStarting?.catch(() => undefined);
     this.#runInBackground(session?.addOriginBytes(this.#loader.meter.takeByteCount()));
-    if (session && (await session.keepServing())) {
-      this.#recordStatus(await session.getStatistics());
-      void session.close().then(() => this.#account.close());
-      return;
-    }
-    if (session) this.#recordStatus(await session.close());
-    await this.#account.close();
+    const isKept = await session?.keepServing();
+    this.#handover = undefined;
+    const finalStatus = isKept ? session?.getStatistics() : session?.close();
+    if (isKept) void session?.close().then(() => this.#account.close());
+    else this.#account.close();
+    return { finalStatus };
   }
 
   #followMedia(): void {
@@ -302,6 +317,8 @@ export class Chunkpay {
     this.#updateBitrateLimit();
     const [session, { meter, timeline }] = [this.#session, this.#loader];
     if (!session) {
+      // A page may create the next title early. That one waits for the connection of the current title.
+      if (!this.#player && this.#options.swarm && Connection.isInUse(this.#options.swarm)) return;
       if (meter.isIdle) void this.#startInBackground();
       else if (timeline.bufferSeconds > 0) void this.#startIfAffordable();
       return;

@@ -1,11 +1,13 @@
 // The interface of the WebAssembly module, which web/wasm implements.
 import type { Bytes } from "./crypto.js";
-import type { CoreMoney, DrainResult } from "./money.js";
-import type { CoreSeeder, CoreSeederOptions } from "./seeder.js";
-import type { Balance, Statistics } from "./types.js";
+import { convertError } from "./errors.js";
+import type { Balance, Order, Quote, SeederStatistics, Settings, Spent, Statistics } from "./types.js";
 
 export interface Core {
+  /** Opens a title that has no gateway. */
   open(options: CoreOptions): Promise<CoreSession>;
+  /** Starts to connect in the background. */
+  connect(swarm: CoreSwarm, wallet: CoreWallet): Promise<CoreConnection>;
   openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
   /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
   drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<DrainResult>;
@@ -18,8 +20,6 @@ export interface CoreOptions {
   readManifestFile(path: string): Promise<Bytes>;
   settings: CoreSettings;
   swarm: CoreSwarm | undefined;
-  /** Required with `swarm`. */
-  wallet: CoreWallet | undefined;
 }
 
 export interface CoreSettings {
@@ -33,6 +33,8 @@ export interface CoreSwarm {
   getIceServers(): Promise<{ urls: string[]; username: string; credential: string }[]>;
   relayOnly: boolean;
   useCash: boolean;
+  /** The host:port to dial before any fetch of the directory, or empty. */
+  gatewayAddress: string;
   fetchDirectory(signal: AbortSignal): Promise<Uint8Array>;
   login(): Promise<string>;
   /** Must not throw. */
@@ -61,8 +63,26 @@ export interface CoreStatus {
   expectsPeers: boolean;
 }
 
-/** No method may be called after `close`. */
-export interface CoreSession extends CoreMoney {
+/** A gateway connection with its wallet. No method may be called after `close`. */
+export interface CoreConnection {
+  /** Opens the next title. The `close` of the previous one must have been called. */
+  open(options: CoreOptions): Promise<CoreSession>;
+  getBalance(): Promise<Balance>;
+  getQuote(): Promise<Quote>;
+  spend(purpose: string, amount: number, quote: Quote | undefined): Promise<Spent>;
+  getPendingSpend(): Promise<Order | null>;
+  resumeSpend(): Promise<Spent>;
+  redeem(): Promise<void>;
+  /** Ends every pair, and has written the final redemptions by the time that it returns its promise. */
+  suspend(): Promise<void>;
+  resume(): Promise<void>;
+  close(): Promise<void>;
+}
+
+/** One title. No method may be called after `close`. */
+export interface CoreSession {
+  /** Whether the title has a premium track. */
+  readonly hasPremium: boolean;
   /**
    * Returns the chunks that are cached, or that peers deliver before they are urgent and before `signal` aborts. The
    * others are undefined, and reserved for `addChunk` or `releaseChunks`. An ID is track * 2^32 + index.
@@ -79,6 +99,44 @@ export interface CoreSession extends CoreMoney {
   /** Precedes `close`. If the page's seeder takes the session, it returns true, and `close` waits for the seeder. */
   keepServing(): Promise<boolean>;
   close(): Promise<CoreStatus>;
+}
+
+export interface DrainResult {
+  /** The spend that was pending in the wallet. With it, either `spent` or `error` is set. */
+  order?: Order;
+  spent?: Spent;
+  error?: CoreError;
+  isSpendPending: boolean;
+  isEmpty: boolean;
+}
+
+/** The arguments of the module's `openSeeder`. */
+export interface CoreSeederOptions {
+  publisherKeys: Uint8Array[];
+  swarm: CoreSwarm;
+  settings: Settings;
+  /** Returns at most `length` bytes, which are not yet verified. */
+  readRange(title: string, path: string, offset: number, length: number, signal: AbortSignal): Promise<Bytes>;
+  /** Returns the wallet of a slot, with what the slot's previous title left in it. */
+  getWallet(slot: number): Promise<CoreWallet>;
+  listPremieres(signal: AbortSignal): Promise<CorePremiere[]>;
+}
+
+export interface CorePremiere {
+  title: string;
+  releaseAtMs: number;
+  track: number;
+  chunkCount: number;
+  share: number;
+}
+
+export interface CoreSeeder {
+  setSettings(settings: Settings): Promise<void>;
+  getStatistics(): Promise<SeederStatistics>;
+  suspend(): Promise<void>;
+  resume(): Promise<void>;
+  redeem(): Promise<void>;
+  close(): Promise<void>;
 }
 
 export interface PlaybackReport {
@@ -102,7 +160,7 @@ let loading: Promise<Core> | undefined;
 export function loadCore(url?: string | URL): Promise<Core> {
   loading ??= startCore(url).catch((error: unknown) => {
     loading = undefined;
-    throw error;
+    throw convertError(error, "wasm_unavailable");
   });
   return loading;
 }

@@ -1,12 +1,12 @@
 // Settles a session whenever the browser may end its page without further notice.
-import type { CoreMoney } from "./money.js";
+import type { CoreConnection } from "./core.js";
 
 /** A page that still runs this long after `beforeunload` has stayed, as after a download or a cancelled exit. */
 const UNLOAD_TIMEOUT_MS = 10_000;
 
 /** Follows the life cycle of the page until the returned function is called. */
 export function followPageLifecycle(
-  session: Pick<CoreMoney, "suspend" | "resume" | "redeem">,
+  session: Pick<CoreConnection, "suspend" | "resume" | "redeem">,
   handleReturn?: () => void,
 ): () => void {
   let resumeTimer: number | undefined;

@@ -1,6 +1,6 @@
 // Earning without watching: the titles that a page serves besides the one that it plays.
 import { addListener, createAbortController } from "./compat.js";
-import { type CoreSwarm, type CoreWallet, loadCore } from "./core.js";
+import { type CorePremiere, type CoreSeeder, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
 import { convertError, OriginError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
@@ -13,7 +13,7 @@ import {
   mergeSettings,
 } from "./settings.js";
 import { AccountStorage, type Wallet } from "./storage.js";
-import type { ChunkpayError, Options, Settings, SwarmOptions } from "./types.js";
+import type { ChunkpayError, Options, SeederStatistics, Settings, SwarmOptions } from "./types.js";
 
 /** The options of {@link Seeder}. The inherited ones are as for a player. */
 export interface SeederOptions extends Pick<Options, "publisherKey" | "credentials" | "prepareRequest" | "wasmUrl"> {
@@ -22,48 +22,6 @@ export interface SeederOptions extends Pick<Options, "publisherKey" | "credentia
   titlesUrl: string | URL;
   settings?: Partial<Settings>;
   onError?: (error: ChunkpayError) => void;
-}
-
-/** The totals of a {@link Seeder}. */
-export interface SeederStatistics {
-  /** The titles that are being served. */
-  titles: string[];
-  /** The bytes fetched from the origin for seeding. */
-  fetchedBytes: number;
-  uploadedBytes: number;
-  cacheBytes: number;
-  downloaderCount: number;
-  /** Micro-credits earned after fees. */
-  earned: number;
-}
-
-/** The arguments of the module's `openSeeder`. */
-export interface CoreSeederOptions {
-  publisherKeys: Uint8Array[];
-  swarm: CoreSwarm;
-  settings: Settings;
-  /** Returns at most `length` bytes, which are not yet verified. */
-  readRange(title: string, path: string, offset: number, length: number, signal: AbortSignal): Promise<Bytes>;
-  /** Returns the wallet of a slot, with what the slot's previous title left in it. */
-  getWallet(slot: number): Promise<CoreWallet>;
-  listPremieres(signal: AbortSignal): Promise<CorePremiere[]>;
-}
-
-interface CorePremiere {
-  title: string;
-  releaseAtMs: number;
-  track: number;
-  chunkCount: number;
-  share: number;
-}
-
-export interface CoreSeeder {
-  setSettings(settings: Settings): Promise<void>;
-  getStatistics(): Promise<SeederStatistics>;
-  suspend(): Promise<void>;
-  resume(): Promise<void>;
-  redeem(): Promise<void>;
-  close(): Promise<void>;
 }
 
 /**
@@ -114,9 +72,7 @@ export class Seeder {
   }
 
   async #start(publisherKeys: Bytes[], swarm: CoreSwarm): Promise<CoreSeeder> {
-    const core = await loadCore(this.#options.wasmUrl).catch((error: unknown) => {
-      throw convertError(error, "wasm_unavailable");
-    });
+    const core = await loadCore(this.#options.wasmUrl);
     const storage = await AccountStorage.open(this.#options.swarm.account).catch((error: unknown) => {
       throw convertError(error, "wallet_unavailable");
     });

@@ -79,6 +79,8 @@ export function decodePublisherKeys(keys: string | string[]): Uint8Array<ArrayBu
 
 export function convertSwarmOptions(options: SwarmOptions, reportError: (error: CoreError) => void): CoreSwarm {
   const directoryUrl = new URL(options.gatewayUrl, document.baseURI);
+  // Any other URL serves only the directory.
+  const canDial = options.formatSocketUrl ?? (directoryUrl.protocol === "https:" && directoryUrl.pathname === "/");
   directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
   directoryUrl.searchParams.set("format", "binary");
   return {
@@ -95,6 +97,7 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
     useCash: options.useCash === true,
     reportError,
     login: async () => options.login(),
+    gatewayAddress: canDial ? `${directoryUrl.hostname}:${directoryUrl.port || "443"}` : "",
     async fetchDirectory(signal) {
       const response = await fetch(directoryUrl, { signal });
       if (!response.ok) throw new Error(`${directoryUrl.href} returned HTTP status ${response.status}`);

@@ -1,7 +1,7 @@
 // The spends of one wallet, of which at most one is pending.
+import type { CoreConnection } from "./core.js";
 import { convertError } from "./errors.js";
-import type { CoreMoney, Order, Quote, SpendStatus } from "./money.js";
-import { ChunkpayError, type Spent } from "./types.js";
+import { ChunkpayError, type Order, type Quote, type SpendStatus, type Spent } from "./types.js";
 
 export interface SpendObserver {
   /** Runs before the state `completed` is reported. */
@@ -16,14 +16,14 @@ export function classifyFailure(order: Order, error: ChunkpayError, isPending: b
 }
 
 export class Spender {
-  readonly #session: CoreMoney;
+  readonly #connection: CoreConnection;
   readonly #observer: SpendObserver;
   #pendingOrder: Order | null;
   /** The attempt on `pendingOrder` that is waiting for the ledger. */
   #attempt: Promise<Spent> | undefined;
 
-  constructor(session: CoreMoney, observer: SpendObserver, pendingOrder: Order | null) {
-    this.#session = session;
+  constructor(connection: CoreConnection, observer: SpendObserver, pendingOrder: Order | null) {
+    this.#connection = connection;
     this.#observer = observer;
     this.#pendingOrder = pendingOrder;
   }
@@ -37,12 +37,14 @@ export class Spender {
       const { amount, purpose } = this.#pendingOrder;
       throw new ChunkpayError("spend_pending", `a spend of ${amount} on ${purpose} is pending; call resumeSpend`);
     }
-    return (this.#attempt = this.#runAttempt(order, this.#session.spend(order.purpose, order.amount, quote)));
+    return (this.#attempt = this.#runAttempt(order, this.#connection.spend(order.purpose, order.amount, quote)));
   }
 
   /** Returns the result of the pending spend, or null if there is none. Concurrent callers share one attempt. */
   async resumeSpend(): Promise<Spent | null> {
-    return this.#pendingOrder && (this.#attempt ??= this.#runAttempt(this.#pendingOrder, this.#session.resumeSpend()));
+    return (
+      this.#pendingOrder && (this.#attempt ??= this.#runAttempt(this.#pendingOrder, this.#connection.resumeSpend()))
+    );
   }
 
   async #runAttempt(order: Order, reply: Promise<Spent>): Promise<Spent> {
@@ -53,8 +55,8 @@ export class Spender {
       spent = await reply;
     } catch (cause) {
       const error = convertError(cause);
-      // A closed session has no methods, and the next one finds the spend in the wallet.
-      if (error.code !== "closed") this.#pendingOrder = await this.#session.getPendingSpend();
+      // A closed connection has no methods, and the next one finds the spend in the wallet.
+      if (error.code !== "closed") this.#pendingOrder = await this.#connection.getPendingSpend();
       this.#attempt = undefined;
       this.#observer.reportStatus(classifyFailure(order, error, this.isPending));
       throw error;

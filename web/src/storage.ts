@@ -1,7 +1,7 @@
 // One account's wallets and entitlement in IndexedDB.
 //
-// A wallet belongs to one session at a time, which holds its Web Lock. An account therefore has as many wallets as it
-// had tabs open. A new session adopts one that is free, and drains and deletes the others.
+// A wallet belongs to one connection at a time, which holds its Web Lock. An account therefore has as many wallets as it
+// had tabs open. A new connection adopts one that is free, and drains and deletes the others.
 //
 // Firefox aborts the transactions of a page that is closing, so a wallet's last state goes to localStorage, which is
 // synchronous. It supersedes IndexedDB until the next save there.
@@ -10,6 +10,8 @@ import type { Entitlement } from "./types.js";
 
 const DATABASE_NAME = "chunkpay";
 const DATABASE_VERSION = 1;
+/** The longest wait for IndexedDB, which takes seconds on a busy device. Playback does not wait. */
+const STORAGE_TIMEOUT_MS = 10_000;
 type StoreName = "wallets" | "entitlements";
 
 /** A locked wallet. */
@@ -136,6 +138,14 @@ export class AccountStorage {
       transaction.onabort = () => reject(transaction.error ?? new Error(`the transaction on ${name} was aborted`));
     });
   }
+}
+
+/** Returns the result of `work`, or rejects after STORAGE_TIMEOUT_MS. */
+export function applyStorageTimeout<Result>(work: Promise<Result>): Promise<Result> {
+  const timeout = new Promise<never>((_, reject) => {
+    setTimeout(() => reject(new Error(`IndexedDB did not answer in ${STORAGE_TIMEOUT_MS} ms`)), STORAGE_TIMEOUT_MS);
+  });
+  return Promise.race([work, timeout]);
 }
 
 /** Returns undefined in a browser that blocks or has filled its localStorage. */

@@ -1,5 +1,3 @@
-import type { SpendStatus } from "./money.js";
-
 /** The options of {@link Chunkpay}. */
 export interface Options {
   /** The name under which the title was published. */
@@ -29,6 +27,11 @@ export interface Options {
   wasmUrl?: string | URL;
 }
 
+/** The options of {@link Chunkpay.connect}, which are those of the titles that follow. */
+export interface ConnectOptions extends Pick<Options, "wasmUrl"> {
+  swarm: SwarmOptions;
+}
+
 /** Which URLs a rewritten playlist may name. Any other segment is refused. */
 export interface RewrittenPlaylists {
   /** The hosts, as in `URL.host`, whose segments are played unverified. */
@@ -43,7 +46,7 @@ export interface SwarmOptions {
   gatewayUrl: string | URL;
   /** A stable name of the account, which selects its wallets in this browser. It is not sent anywhere. */
   account: string;
-  /** Returns a login token. It is called again when the token expires. */
+  /** Returns a login token. It is called again when the token expires, or does not allow the next title. */
   login: () => string | Promise<string>;
   /**
    * STUN and TURN servers. Without one, only viewers on the same network connect. A function is called before each
@@ -94,6 +97,10 @@ export interface Statistics {
   downloaderCount: number;
   /** The number of connected uploaders that this viewer keeps in reserve. */
   standbyCount: number;
+  /** The number of uploaders so far that it tried to connect to. */
+  offerCount: number;
+  /** The number of its uploaders so far. */
+  pairCount: number;
   /** The number of its uploaders so far that another viewer introduced, with no gateway involved. */
   relayedPairCount: number;
   /** Micro-credits paid to peers. */
@@ -127,6 +134,54 @@ export interface Entitlement {
 export interface Spent {
   balance: Balance;
   entitlement?: Entitlement;
+}
+
+/** What a spend buys, for `amount` micro-credits of cash. */
+export interface Order {
+  purpose: "quality" | "bill";
+  amount: number;
+}
+
+/** What the account has bought, on any device, and what it can buy now. Amounts are in micro-credits. */
+export interface Quote {
+  /** The price of one hour of premium quality. */
+  qualityPrice: number;
+  /** The end of the last entitlement, which may be in the past, or 0. */
+  qualityExpiresAtMs: number;
+  /** Set until that time. */
+  entitlement?: Entitlement;
+  /** The most that the account may spend on its bill in this period. */
+  billAmount: number;
+  /** The part of `billAmount` that it has spent. */
+  billSpent: number;
+  /** The number of that period. The quote pays nothing towards the bill of another. */
+  billPeriod: number;
+  /** Whether the operator has stopped the account's payments and purchases. */
+  frozen: boolean;
+  balance: Balance;
+}
+
+/**
+ * The progress of a spend. It is `pending` until its outcome is known, and then `completed`, or `refused` with no
+ * charge. It is `unknown` if the ledger no longer holds the result; a quote then shows whether it took effect.
+ */
+export interface SpendStatus extends Order {
+  state: "pending" | "completed" | "refused" | "unknown";
+  /** The cause of `refused` and `unknown`. */
+  error?: ChunkpayError;
+}
+
+/** The totals of a {@link Seeder}. */
+export interface SeederStatistics {
+  /** The titles that are being served. */
+  titles: string[];
+  /** The bytes fetched from the origin for seeding. */
+  fetchedBytes: number;
+  uploadedBytes: number;
+  cacheBytes: number;
+  downloaderCount: number;
+  /** Micro-credits earned after fees. */
+  earned: number;
 }
 
 /** An error with a stable code. */

@@ -21,8 +21,8 @@ import { HEIGHTS, HIGH_ESTIMATE, parseSegmentNumber, publishTitle, TITLE_SECONDS
 const ALTERED_SEGMENT = 3;
 /** This segment starts at 14 s, so a player with a buffer of 10 s requests it after playback has started. */
 const LATE_SEGMENT = 8;
-/** Longer than the retries of any player with its default configuration for a first playlist. */
-const OUTAGE_MS = 8000;
+/** Longer than the retries and stall timeouts of any player with its default configuration for a first playlist. */
+const OUTAGE_MS = 20_000;
 const PLAYERS = Object.entries(FORMATS).map(([player, formats]) => ({ player, format: formats.at(-1) }));
 
 const isVideoSegment = (path, number) => path.includes("chunk-stream0") && parseSegmentNumber(path) === number;
@@ -244,6 +244,7 @@ describe(
       ["hls", "chunkpay.manifest", { status: 429, headers: { "Retry-After": "8" } }],
       ["videojs", "chunkpay.manifest", { isReset: true }],
       ["dash", "chunkpay.manifest", { status: 500 }],
+      ["shaka", "chunkpay.manifest", { status: 503 }],
       ["shaka", "chunkpay.pages", { status: 503 }],
     ]) {
       test(`${player} plays, verifies and connects after an outage of ${file} with ${JSON.stringify(plan)}`, async (t) => {
@@ -292,6 +293,18 @@ describe(
         );
       }
     });
+
+    for (const hookLevel of ["global", "player"]) {
+      test(`sends the token of a ${hookLevel} request hook of video.js, and verifies the response`, async (t) => {
+        const intercept = ({ url, path }) =>
+          !path.includes("/chunkpay.") && !url.endsWith("?token=1")
+            ? { status: 403 }
+            : isVideoSegment(path, ALTERED_SEGMENT) && { alter: flipLastBit };
+        const viewer = await openViewer(t, { player: "videojs", hookLevel }, intercept);
+        await expectRefusal(viewer);
+        assert.deepEqual(viewer.errorCodes, ["integrity"]);
+      });
+    }
 
     test("adds the query of titleUrl only for a CDN that refuses URLs without it", async (t) => {
       const addQuery = (config) => (config.url += "?directory=a%2Fb");

@@ -141,6 +141,7 @@ describe("a page whose origin, peers or platform fail", { skip: findSkipReason("
       "a gateway",
       "gateway_unreachable",
       () => {
+        delete window.WebSocket;
         const fetch = window.fetch;
         window.fetch = (url, init) =>
           /directory/.test(url) ? Promise.reject(new TypeError("offline")) : fetch(url, init);

@@ -116,7 +116,25 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     }
     await typeAmount("0,25");
     await pressButton(player, "#pay-bill", "Your bill is 0.25 lower");
+    await typeAmount("abc");
+    await pressButton(player, "#pay-bill", "Nothing was charged");
     assert.equal(await readCash("comma"), CASH - 250_000);
+  });
+
+  test("the outcome of a purchase is on screen", async () => {
+    const player = await openBuyer("reader");
+    for (const [width, height, selector, text] of [
+      [1280, 800, "#buy-quality", "You paid"],
+      [390, 844, "#pay-bill", "lower"],
+    ]) {
+      await player.page.setViewport({ width, height });
+      await pressButton(player, selector, text);
+      const { top, bottom, scrollY } = await player.page.evaluate(() => ({
+        ...window.purchase.getBoundingClientRect().toJSON(),
+        scrollY: window.scrollY,
+      }));
+      assert.ok(top >= 0 && bottom <= height && (width < 1280 || scrollY === 0), `${top} to ${bottom} at ${scrollY}`);
+    }
   });
 
   test("repeated clicks buy once", async () => {

@@ -1,8 +1,8 @@
 // What the player page says is true while the nodes of its cluster are paused and killed.
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { findSkipReason, launchBrowser, Player } from "./browser.js";
-import { Cluster } from "./cluster.js";
+import { findSkipReason, launchBrowser, openTab, Player } from "./browser.js";
+import { Cluster, waitUntil } from "./cluster.js";
 
 describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
   let cluster, browser, player;
@@ -64,6 +64,88 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
     assert.deepEqual([upload, originOnly, uploadBitsPerSecond], [true, true, 3_000_000]);
     await waitForStatus(/You switched peers off/);
     await player.page.click("#use-peers");
+  });
+
+  async function openPage(t, query, prepare) {
+    const page = await openTab(browser);
+    t.after(() => page.close());
+    await prepare?.(page);
+    await page.goto(`${cluster.originUrl}/${query}`);
+    return page;
+  }
+
+  const waitForText = (page, pattern) =>
+    waitUntil(`the page matches ${pattern}`, async () =>
+      pattern.test(await page.evaluate(() => document.body.innerText)),
+    );
+
+  test("plays nothing without an account, or with an unknown title", async (t) => {
+    for (const [query, pattern] of [
+      ["", /Enter an account[^]*Not playing/],
+      ["?account=viewer&title=absent", /No such title[^]*Not playing/],
+    ]) {
+      const page = await openPage(t, query);
+      await waitForText(page, pattern);
+      assert.equal(await page.evaluate(() => window.chunkpay), undefined);
+    }
+  });
+
+  test("names a refused login, a missing module and a frozen account", async (t) => {
+    for (const status of [200, 401]) {
+      const replaceLogin = (status) => {
+        const fetch = window.fetch;
+        window.fetch = async (url, init) =>
+          url === "/player/login" ? Response.json({ token: "invalid" }, { status }) : fetch(url, init);
+      };
+      await waitForText(
+        await openPage(t, "?account=refused", (page) => page.evaluateOnNewDocument(replaceLogin, status)),
+        /login refused/,
+      );
+    }
+    const removeModule = (page) => page.evaluateOnNewDocument(() => delete window.WebAssembly);
+    await waitForText(await openPage(t, "?account=old", removeModule), /no peer module/);
+    await cluster.grantAllowance("suspect");
+    const page = await openPage(t, "?account=suspect");
+    await cluster.run("freeze", "suspect");
+    await waitForText(page, /account frozen/);
+  });
+
+  test("names blocked WebRTC while another viewer uploads", async (t) => {
+    const native = await cluster.startNativePeer("reachable");
+    t.after(() => native.stop());
+    for (let index = 0; index < 85; index++) await native.readSegment("480p", index);
+    await cluster.grantAllowance("blocked");
+    const allowOnlyRelays = () => {
+      window.RTCPeerConnection = class extends RTCPeerConnection {
+        constructor(configuration) {
+          super({ ...configuration, iceTransportPolicy: "relay" });
+        }
+      };
+    };
+    for (const [block, pattern] of [
+      [() => delete window.RTCPeerConnection, /WebRTC blocked/],
+      [allowOnlyRelays, /WebRTC blocked/],
+      [() => (RTCPeerConnection.prototype.setRemoteDescription = async () => undefined), /firewall may block WebRTC/],
+    ]) {
+      await waitForText(await openPage(t, "?account=blocked", (page) => page.evaluateOnNewDocument(block)), pattern);
+    }
+  });
+
+  test("says that premium has ended, and continues in standard quality", async () => {
+    await cluster.run("deposit", "expiring", 1_000_000);
+    await cluster.run("spend", "expiring", 500_000, "--on", "quality");
+    const viewer = await Player.open(browser, cluster, "expiring");
+    await viewer.playFrom(0, "720p");
+    await viewer.waitUntil("it plays premium", () => window.video.videoHeight === 720);
+    await viewer.page.evaluate(() => {
+      const now = Date.now;
+      // Go's runtime reads the clock from `new Date`, so only the page sees the expiry.
+      Date.now = () => now() + 3_600_000;
+    });
+    await waitForText(viewer.page, /premium time has ended/);
+    await viewer.waitUntil("it plays standard quality", () => window.video.videoHeight < 720);
+    assert.ok(await viewer.page.evaluate(() => window.quality.querySelector("[value='2']").disabled));
+    await viewer.close();
   });
 
   test("a notice is in plain words, and clears", async () => {

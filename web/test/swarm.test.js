@@ -7,17 +7,18 @@ import { ALLOWANCE, CHUNK_BYTES, Cluster, SEGMENT_SECONDS } from "./cluster.js";
 
 const [PRICE, FEE] = [100, 10];
 
-for (const browserName of ["chrome", "firefox"]) {
-  describe(`two pages in ${browserName} and a native peer`, { skip: findSkipReason(browserName) }, () => {
-    let cluster, browser, alice, bob, native;
+for (const browserNames of [["chrome"], ["firefox"], ["chrome", "firefox"]]) {
+  const skip = browserNames.map(findSkipReason).find(Boolean);
+  describe(`two pages in ${browserNames.join(" and ")}, and a native peer`, { skip }, () => {
+    let cluster, browsers, alice, bob, native;
 
     before(async () => {
       cluster = await Cluster.start();
-      browser = await launchBrowser(browserName);
+      browsers = await Promise.all(browserNames.map((name) => launchBrowser(name)));
       await cluster.grantAllowance("alice", "bob", "native");
       native = await cluster.startNativePeer("native");
-      alice = await Player.open(browser, cluster, "alice");
-      bob = await Player.open(await browser.createBrowserContext(), cluster, "bob");
+      alice = await Player.open(browsers[0], cluster, "alice");
+      bob = await Player.open(await browsers.at(-1).createBrowserContext(), cluster, "bob");
       for (const player of [alice, bob]) {
         await player.waitForConnection();
         await player.page.evaluate(() => window.video.pause());
@@ -25,7 +26,7 @@ for (const browserName of ["chrome", "firefox"]) {
     });
 
     after(async () => {
-      await browser?.close();
+      for (const browser of browsers ?? []) await browser.close();
       await cluster?.stop();
     });
 

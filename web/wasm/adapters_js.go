@@ -86,6 +86,7 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		return err
 	}
 	return client.Config{
+		Address: swarm.Get("gatewayAddress").String(),
 		Directory: func(ctx context.Context) (*client.Directory, error) {
 			data, err := awaitWithSignal(ctx, swarm, "fetchDirectory")
 			if err != nil {

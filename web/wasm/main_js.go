@@ -16,7 +16,10 @@ import (
 
 // main passes the Core to the global function that its first argument names.
 func main() {
-	core, _ := exportMethods(map[string]method{"open": openSession, "openSeeder": openSeeder, "drainWallet": drainWallet})
+	core, _ := exportMethods(map[string]method{
+		"open":    func(arguments []js.Value) (any, error) { return openSession(nil, arguments[0]) },
+		"connect": openConnection, "openSeeder": openSeeder, "drainWallet": drainWallet,
+	})
 	js.Global().Call(os.Args[1], core)
 	select {}
 }
@@ -53,7 +56,6 @@ var errorCodes = []struct {
 	{peer.ErrClosed, "closed"},
 	{client.ErrClosed, "closed"},
 	{context.DeadlineExceeded, "timeout"},
-	{errNoSwarm, "no_gateway"},
 }
 
 // convertError returns the CoreError of err.

@@ -2,44 +2,27 @@ package main
 
 import (
 	"context"
-	"errors"
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-var errNoSwarm = errors.New("the option swarm is not set")
 
 // clientMethod is a method that needs the gateway.
 type clientMethod func(ctx context.Context, viewer *client.Client, arguments []js.Value) (any, error)
 
-// addMoneyMethods adds the methods of CoreMoney to methods, and returns it.
-func addMoneyMethods(p *peer.Peer, methods map[string]method) map[string]method {
+// addMoneyMethods adds the methods of CoreConnection that call the ledger to methods, and returns it.
+func addMoneyMethods(viewer *client.Client, methods map[string]method) map[string]method {
 	for name, run := range map[string]clientMethod{
 		"getBalance": getBalance, "getQuote": getQuote, "redeem": redeemTokens,
 		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend,
 	} {
 		methods[name] = func(arguments []js.Value) (any, error) {
-			if p.Client() == nil {
-				return nil, errNoSwarm
-			}
 			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 			defer cancel()
-			return run(ctx, p.Client(), arguments)
+			return run(ctx, viewer, arguments)
 		}
-	}
-	// The runtime returns to JavaScript only when every goroutine is blocked, so
-	// the last frame is written before the caller's event handler ends.
-	methods["suspend"] = func([]js.Value) (any, error) {
-		p.Suspend()
-		return nil, nil
-	}
-	methods["resume"] = func([]js.Value) (any, error) {
-		p.Resume()
-		return nil, nil
 	}
 	return methods
 }
@@ -54,6 +37,7 @@ func getQuote(ctx context.Context, viewer *client.Client, _ []js.Value) (any, er
 	result := convertSpent(client.Spent{Entitlement: state.Entitlement, Balance: state.Balance})
 	result["qualityPrice"], result["qualityExpiresAtMs"] = state.QualityPrice, state.ExpiresAt*1000
 	result["billAmount"], result["billSpent"], result["billPeriod"] = state.BillAmount, state.BillSpent, state.BillPeriod
+	result["frozen"] = state.Frozen
 	return result, err
 }
 

@@ -31,9 +31,8 @@ type session struct {
 	released chan struct{}
 }
 
-// openSession implements Core.open.
-func openSession(arguments []js.Value) (any, error) {
-	options := arguments[0]
+// openSession implements CoreConnection.open, and Core.open if connection is nil.
+func openSession(connection *peer.Connection, options js.Value) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	publisherKeys := convertArray(options.Get("publisherKeys"), func(key js.Value) ed25519.PublicKey { return jsbridge.CopyByteArray(key) })
@@ -42,41 +41,31 @@ func openSession(arguments []js.Value) (any, error) {
 		return nil, err
 	}
 	s := &session{Title: title, store: newChunkStore()}
-	if s.Peer, err = s.startPeer(options); err != nil {
+	if s.Peer, err = s.startPeer(connection, options); err != nil {
 		return nil, err
 	}
 	setPlayer(s.Peer)
 	var object js.Value
-	object, s.releaseMethods = exportMethods(addMoneyMethods(s.Peer, map[string]method{
+	object, s.releaseMethods = exportMethods(map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "keepServing": s.keepServing, "close": s.close,
-	}))
+	})
 	object.Set("hasPremium", slices.ContainsFunc(title.Tracks(), func(track manifest.Track) bool { return track.Premium }))
 	return object, nil
 }
 
-// startPeer starts a peer with as much of the swarm as works: the title plays
-// from the origin without WebRTC, and without a readable wallet.
-func (s *session) startPeer(options js.Value) (*peer.Peer, error) {
+// startPeer starts a peer, which plays from the origin without WebRTC.
+func (s *session) startPeer(connection *peer.Connection, options js.Value) (*peer.Peer, error) {
 	config := peer.Config{
 		Title: s.Title, ExternalOrigin: true, Store: overlayStore(s.Title, s.store), Uplink: &device.uplink,
-		Settings: convertSettings(options.Get("settings")),
+		Connection: connection, Settings: convertSettings(options.Get("settings")),
 	}
-	swarm := options.Get("swarm")
-	if !swarm.Truthy() {
-		return peer.New(config)
+	if connection != nil {
+		transport := &renewingTransport{swarm: options.Get("swarm")}
+		config.Transports = []peer.Transport{transport}
+		time.AfterFunc(validationDelay, transport.validate)
 	}
-	transport := &renewingTransport{swarm: swarm}
-	config.Transports = []peer.Transport{transport}
-	time.AfterFunc(validationDelay, transport.validate)
-	config.Client = new(buildClientConfig(swarm, options.Get("wallet")))
-	started, err := peer.New(config)
-	if err == nil {
-		return started, nil
-	}
-	swarm.Call("reportError", map[string]any{"code": "wallet_unavailable", "message": err.Error()})
-	config.Client.Wallet = nil
 	return peer.New(config)
 }
 
@@ -125,6 +114,7 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,
 		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
 		"standbyCount": statistics.StandbyCount, "relayedPairCount": statistics.RelayedPairCount,
+		"offerCount": statistics.OfferCount, "pairCount": statistics.PairCount,
 		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "peersEnabled": statistics.PeersEnabled,
 	}}
 	if viewer != nil {
@@ -143,7 +133,7 @@ func (s *session) close([]js.Value) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	defer s.releaseMethods()
-	// Tokens that are not redeemed in time stay in the wallet for the next session.
+	// Tokens that are not redeemed in time stay with the connection.
 	_ = s.Peer.Close(ctx)
 	s.store.chunks.Call("clear")
 	return s.getStatistics(nil)

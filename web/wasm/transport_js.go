@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"syscall/js"
@@ -27,7 +28,11 @@ func (t *renewingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (pe
 	if err != nil {
 		return nil, nil, err
 	}
-	return transport.Offer(ctx)
+	offer, connect, err := transport.Offer(ctx)
+	if errors.Is(err, webrtc.ErrNoCandidate) {
+		t.reportError(err)
+	}
+	return offer, connect, err
 }
 
 func (t *renewingTransport) Answer(ctx context.Context, offer []byte) ([]byte, func() (peer.Conn, error), error) {

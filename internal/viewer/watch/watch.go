@@ -183,29 +183,13 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	} else if config.Store = store; options.Seeder != nil {
 		config.Store = options.Seeder.OverlayStore(title, store)
 	}
-	if v.Peer, err = v.createPeer(config); err != nil {
+	if v.Peer, err = peer.New(config); err != nil {
 		return err
 	}
 	if entitlement := v.entitlements.getValid(); entitlement != nil {
 		v.Peer.SetEntitlement(*entitlement)
 	}
 	return nil
-}
-
-// createPeer uses a wallet in memory if the stored one cannot be read, and leaves that one unchanged.
-// A locked wallet stays an error, because its holder also uses the cache directory.
-func (v *Viewer) createPeer(config peer.Config) (*peer.Peer, error) {
-	created, walletErr := peer.New(config)
-	if walletErr == nil || config.Client == nil || errors.Is(walletErr, client.ErrWalletLocked) {
-		return created, walletErr
-	}
-	config.Client = new(*config.Client)
-	config.Client.Wallet = nil
-	created, err := peer.New(config)
-	if err == nil {
-		v.logger.Warn("the stored wallet is unusable, so the wallet is in memory", "error", walletErr)
-	}
-	return created, err
 }
 
 // openTitle repeats its request for a few seconds only, since a mistyped URL looks like an outage.

@@ -164,8 +164,10 @@ func TestUnusableWalletOrCacheDoesNotPreventPlayback(t *testing.T) {
 	clientConfig := testutil.Must(watch.NewClientConfig(strings.Replace(startCDN(t).URL, "http", "https", 1), nil))
 	clientConfig.Login = func(context.Context) (string, error) { return "", nil }
 	clientConfig.Wallet = client.NewFileStore(walletPath)
+	connection := testutil.Must(watch.Connect(clientConfig))
+	defer connection.Client().Abort()
 	for name, damage := range map[string]func(*watch.Options){
-		"wallet": func(options *watch.Options) { options.Peer.Client = &clientConfig },
+		"wallet": func(options *watch.Options) { options.Peer.Connection = connection },
 		"cache":  func(options *watch.Options) { options.CacheDirectory = filepath.Join(walletPath, "cache") },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,7 +8,6 @@ import type {
   LoaderContext,
   PlaylistLoaderContext,
 } from "hls.js";
-import type { Chunkpay } from "../chunkpay.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { decodeText } from "../manifest.js";
 import {
@@ -17,9 +16,20 @@ import {
   type HttpResponse,
   isSuccess,
   parseRange,
+  type Player,
   type PlayerRequest,
   type PlayerResponse,
 } from "../player.js";
+import type { Entitlement } from "../types.js";
+
+/** The part of `Chunkpay` that this adapter uses. That class imports this module. */
+interface Chunkpay {
+  readonly entitlement: Entitlement | undefined;
+  isPremium(level: { uri: string }): boolean;
+  attachPlayer(player: Player): void;
+  load(request: PlayerRequest): Promise<PlayerResponse>;
+  close(): Promise<void>;
+}
 
 type LoaderClass = new (config: HlsConfig) => Loader<LoaderContext>;
 

@@ -6,7 +6,7 @@ const REPORT_INTERVAL_MS = 200;
 const SCRIPTS = { hls: "hls.js", shaka: "shaka.js", dash: "dash.js", videojs: "video.js" };
 
 const video = document.querySelector("video");
-const state = { errors: [], fatalErrors: [], stallMs: 0 };
+const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {} };
 
 /** Each starts its player, with `chunkpay` if that is set, and returns the function that destroys it. */
 const PLAYERS = {
@@ -50,13 +50,16 @@ const PLAYERS = {
     return () => player.destroy();
   },
 
-  videojs(chunkpay, { attachVideojs }, { url, bufferSeconds, vhsConfig }) {
+  videojs(chunkpay, { attachVideojs }, { url, bufferSeconds, vhsConfig, hookLevel }) {
     const { videojs } = window;
     if (bufferSeconds) videojs.Vhs.GOAL_BUFFER_LENGTH = videojs.Vhs.MAX_GOAL_BUFFER_LENGTH = bufferSeconds;
     const player = (window.player = videojs(video, {
       html5: { vhs: { limitRenditionByPlayerDimensions: false, ...vhsConfig } },
     }));
     if (chunkpay) attachVideojs(chunkpay, player);
+    const addToken = (options) => ({ ...options, uri: `${options.uri}?token=1` });
+    if (hookLevel === "global") videojs.Vhs.xhr.onRequest(addToken);
+    if (hookLevel === "player") player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onRequest(addToken));
     player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onResponse((xhr) => xhr.getResponseHeader("Age")));
     player.on("error", () => state.fatalErrors.push(player.error().message));
     player.src({ src: url, type: url.includes(".mpd") ? "application/dash+xml" : "application/x-mpegURL" });
@@ -90,9 +93,10 @@ function addHooks(config) {
 
 function createChunkpay({ Chunkpay }, { options, mapping }) {
   if (options.swarm) options.swarm.login = () => options.swarm.token;
+  if (options.swarm?.socketUrl) options.swarm.formatSocketUrl = () => options.swarm.socketUrl;
   if (mapping) options.rewrittenPlaylists.mapUrl = ({ pathname }) => new RegExp(mapping).exec(pathname)?.[1];
   const chunkpay = (window.chunkpay = new Chunkpay(options));
-  chunkpay.on("statistics", (statistics) => (state.statistics = statistics));
+  chunkpay.on("statistics", (statistics) => (state.statistics = state.statisticsByTitle[options.title] = statistics));
   chunkpay.on("error", ({ code, message }) => state.errors.push({ code, message }));
   return chunkpay;
 }
@@ -126,10 +130,15 @@ async function start() {
   const library = config.options ? await loadLibrary(config) : {};
   if (config.hasHooks) addHooks(config);
   measureStalls();
+  if (config.connectsFirst) {
+    const { swarm } = config.options;
+    await library.Chunkpay.connect({ swarm: { ...swarm, login: () => swarm.token } });
+    await new Promise((resolve) => (window.startPlayback = resolve));
+  }
   const startedAt = performance.now();
   video.requestVideoFrameCallback?.(() => (state.firstFrameMs = performance.now() - startedAt));
-  const chunkpay = config.options && createChunkpay(library, config);
-  const destroy = PLAYERS[config.player](chunkpay, library, config);
+  let chunkpay = config.options && createChunkpay(library, config);
+  let destroy = PLAYERS[config.player](chunkpay, library, config);
   return {
     seek: (seconds) => (video.currentTime = seconds),
     pause: () => video.pause(),
@@ -146,6 +155,13 @@ async function start() {
       if (config.player === "dash") player.attachSource(url);
       if (config.player === "videojs") player.src({ src: url, type: player.currentType() });
     },
+    /** Destroys the player, and plays `title` in a new one. */
+    replacePlayer({ url, title }) {
+      destroy();
+      chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
+      destroy = PLAYERS[config.player](chunkpay, library, { ...config, url });
+    },
+    disconnect: () => library.Chunkpay.disconnect(),
     async close() {
       destroy();
       await chunkpay?.close();

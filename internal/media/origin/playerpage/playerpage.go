@@ -143,21 +143,11 @@ func (s *server) serveLogin(writer http.ResponseWriter, request *http.Request) {
 	httpjson.WriteResponse(writer, map[string]string{"token": token}, nil)
 }
 
-// forwardToGateway forwards to the gateway that the parameter "gateway" names,
-// which must be one of the cluster's, or to a random one.
+// forwardToGateway forwards to a random gateway, as a load balancer would.
 func (s *server) forwardToGateway(writer http.ResponseWriter, request *http.Request) {
 	gateways := s.cluster.Gateways
 	index := rand.IntN(len(gateways))
-	if address := request.URL.Query().Get("gateway"); address != "" {
-		if index = slices.IndexFunc(gateways, func(gateway config.Node) bool { return gateway.Address == address }); index < 0 {
-			http.Error(writer, fmt.Sprintf("the cluster has no gateway at %q", address), http.StatusNotFound)
-			return
-		}
-	}
 	http.StripPrefix("/player", &httputil.ReverseProxy{Transport: s.transport, Rewrite: func(proxied *httputil.ProxyRequest) {
 		proxied.Out.URL.Scheme, proxied.Out.URL.Host, proxied.Out.Host = "https", gateways[index].Address, ""
-		query := proxied.Out.URL.Query()
-		query.Del("gateway")
-		proxied.Out.URL.RawQuery = query.Encode()
 	}}).ServeHTTP(writer, request)
 }

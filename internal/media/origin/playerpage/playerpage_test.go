@@ -51,9 +51,6 @@ func TestOnlyLocalPageCanLogIn(t *testing.T) {
 		"remote client":   {func(r *http.Request) { r.RemoteAddr = "203.0.113.1:9" }, 403},
 		"other host name": {func(r *http.Request) { r.Host = "rebound.example" }, 403},
 		"other site":      {func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") }, 403},
-		"unlisted gateway": {func(r *http.Request) {
-			r.Method, r.URL.Path, r.URL.RawQuery = http.MethodGet, "/player/v1/connect", "gateway=unlisted"
-		}, 404},
 	} {
 		request := httptest.NewRequest(http.MethodPost, "http://localhost/player/login", strings.NewReader(`{"account": "alice"}`))
 		request.RemoteAddr = "127.0.0.1:9"

@@ -1,0 +1,27 @@
+package client
+
+import "time"
+
+// EndPairs ends every pair as Close does, but keeps the connection and the wallet for
+// the next title. It does not wait; Flush waits for the final redemptions.
+func (c *Client) EndPairs() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closing {
+		return
+	}
+	now := time.Now()
+	c.closePairs(now, false)
+	c.closing, c.earner.hadPayee = false, false
+	c.earner.renewHandle(now)
+	c.schedule(now)
+}
+
+// RenewLogin calls Config.Login again, and logs in with the new token on the same connection.
+func (c *Client) RenewLogin() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection.loginToken = ""; c.connection.isLoggedIn() {
+		c.connection.refreshLogin()
+	}
+}

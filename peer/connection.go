@@ -1,0 +1,152 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// ErrConnectionInUse is returned by New while another open Peer uses Config.Connection.
+var ErrConnectionInUse = errors.New("another peer uses the connection; close it first")
+
+// Connection is an app's gateway connection and wallet. It serves one Peer at a time, so
+// the next title needs no handshake and no login. It is safe for concurrent use.
+type Connection struct {
+	client  *client.Client
+	keyPair *peerwire.KeyPair
+
+	// mutex guards the fields below. It is acquired before the mutex of peer.
+	mutex sync.Mutex
+	// peer is nil between titles, and detached is signalled when it becomes so.
+	peer     *Peer
+	detached sync.Cond
+	// welcome and ticket are the last ones received, or nil.
+	welcome *client.Welcome
+	ticket  *client.Ticket
+	// usage is that of the last Peer, or nil.
+	usage *clientUsage
+	// mayRenewLogin is true while the login token is older than peer.
+	mayRenewLogin bool
+}
+
+// Connect loads the wallet and starts to connect in the background. It sets the PeerKey
+// and the Peers, Signal and Ticket handlers of config. The caller must call Close.
+func Connect(config client.Config) (*Connection, error) {
+	keyPair, err := peerwire.GenerateKeyPair()
+	if err != nil {
+		return nil, err
+	}
+	c := &Connection{keyPair: keyPair}
+	c.detached.L, config.PeerKey = &c.mutex, keyPair.Public
+	handlers := &config.Handlers
+	handlers.Peers = forwardToPeer(c, (*Peer).handleCandidates, nil)
+	handlers.Signal = forwardToPeer(c, (*Peer).handleSignal, nil)
+	handlers.HandleChanged = forwardToPeer(c, (*Peer).broadcastHandle, handlers.HandleChanged)
+	handlers.Ticket = buildHandler(c, c.handleTicketLocked, nil)
+	handlers.Connected = buildHandler(c, c.handleWelcomeLocked, handlers.Connected)
+	handlers.Refused = buildHandler(c, c.handleRefusalLocked, handlers.Refused)
+	if c.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// buildHandler returns a handler that calls handleLocked under the mutex, and then next unless that is nil.
+func buildHandler[Event any](c *Connection, handleLocked, next func(Event)) func(Event) {
+	return func(event Event) {
+		c.mutex.Lock()
+		handleLocked(event)
+		c.mutex.Unlock()
+		if next != nil {
+			next(event)
+		}
+	}
+}
+
+func forwardToPeer[Event any](c *Connection, handle func(*Peer, Event), next func(Event)) func(Event) {
+	return buildHandler(c, func(event Event) {
+		if c.peer != nil {
+			handle(c.peer, event)
+		}
+	}, next)
+}
+
+func (c *Connection) handleWelcomeLocked(welcome client.Welcome) {
+	if c.welcome = &welcome; c.peer != nil {
+		c.peer.handleWelcome(welcome)
+	}
+}
+
+func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
+	if c.ticket = ticket; c.peer != nil && ticket.Ticket.Title == c.peer.swarmDigest {
+		c.peer.handleTicket(ticket)
+	}
+}
+
+// handleRefusalLocked renews a login token that lists only the titles of earlier Peers.
+func (c *Connection) handleRefusalLocked(refusal *client.Error) {
+	if refusal.Reason == protocol.CodeForbidden && c.mayRenewLogin {
+		c.mayRenewLogin = false
+		c.client.RenewLogin()
+	}
+}
+
+// Client returns the gateway client, for balances and spending.
+func (c *Connection) Client() *client.Client { return c.client }
+
+// Suspend is [Peer.Suspend] for the current Peer, and [client.Client.Suspend] between titles.
+func (c *Connection) Suspend() { c.applyToUser((*Peer).Suspend, c.client.Suspend) }
+
+// Resume undoes Suspend. So does the start of a new Peer.
+func (c *Connection) Resume() { c.applyToUser((*Peer).Resume, c.client.Resume) }
+
+func (c *Connection) applyToUser(applyToPeer func(*Peer), applyToClient func()) {
+	c.mutex.Lock()
+	current := c.peer
+	c.mutex.Unlock()
+	if current != nil {
+		applyToPeer(current)
+	} else {
+		applyToClient()
+	}
+}
+
+// Close is [client.Client.Close]. Close the Peer first.
+func (c *Connection) Close(ctx context.Context) error { return c.client.Close(ctx) }
+
+// attachPeer directs the client's events to p. It waits for a closing Peer to end its pairs.
+func (c *Connection) attachPeer(p *Peer) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.peer != nil {
+		if !c.peer.isClosed() {
+			return ErrConnectionInUse
+		}
+		c.detached.Wait()
+	}
+	c.client.Resume()
+	p.usage = &clientUsage{client: c.client}
+	if c.usage != nil {
+		p.usage.start = c.usage.stopCounting()
+	}
+	c.peer, c.usage, c.mayRenewLogin = p, p.usage, c.usage != nil || c.welcome != nil
+	if c.welcome != nil {
+		p.handleWelcome(*c.welcome)
+	}
+	if c.ticket != nil {
+		c.handleTicketLocked(c.ticket)
+	}
+	return nil
+}
+
+// detachPeer frees the Connection, whose Peer has no pair left.
+func (c *Connection) detachPeer() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.peer = nil
+	c.detached.Broadcast()
+}

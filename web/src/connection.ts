@@ -1,0 +1,193 @@
+// The gateway connections of a page, each with its wallet. One serves the titles of an account in turn, and a page has
+// more only while it plays several titles at once (journal/app-connection.md).
+import { type Core, type CoreConnection, type CoreSwarm, loadCore } from "./core.js";
+import { convertError } from "./errors.js";
+import { followPageLifecycle } from "./lifecycle.js";
+import { convertSwarmOptions } from "./settings.js";
+import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
+import { AccountStorage, applyStorageTimeout, createMemoryWallet, type Wallet } from "./storage.js";
+import type { ChunkpayError, ConnectOptions, SwarmOptions } from "./types.js";
+
+/** How long a connection waits for the next title. */
+const IDLE_TIMEOUT_MS = 300_000;
+
+/** The title that uses a connection. */
+export interface ConnectionUser extends SpendObserver {
+  /** While the title is closing, returns a promise that resolves once it has released the connection or kept it. */
+  getHandover(): Promise<unknown> | undefined;
+  /** The page has become visible again. */
+  handleReturn(): void;
+  reportError(error: unknown): void;
+}
+
+export interface StartedConnection {
+  core: CoreConnection;
+  spender: Spender;
+}
+
+const connections = new Set<Connection>();
+
+/** Connections with equal keys are interchangeable. */
+function formatKey({ account, gatewayUrl, useCash }: SwarmOptions): string {
+  return JSON.stringify([account, new URL(gatewayUrl, document.baseURI).href, useCash === true]);
+}
+
+export class Connection {
+  readonly starting: Promise<StartedConnection>;
+  readonly #key: string;
+  /** The errors, by code, that wait for the next user. */
+  readonly #unreportedErrors = new Map<string, ChunkpayError>();
+  /** The options of the latest user. */
+  #swarm: CoreSwarm;
+  #user: ConnectionUser | undefined;
+  #storage: AccountStorage | undefined;
+  #wallet: Wallet | undefined;
+  #stopFollowingPage: (() => void) | undefined;
+  #idleTimer: number | undefined;
+  #hasLoginToken = false;
+  #closing: Promise<void> | undefined;
+
+  /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
+  static async acquire({ swarm, wasmUrl }: ConnectOptions, user?: ConnectionUser): Promise<Connection> {
+    const [module, key] = [await loadCore(wasmUrl), formatKey(swarm)];
+    for (;;) {
+      const candidates = [...connections].filter((connection) => connection.#key === key);
+      const available = candidates.find((connection) => !connection.#user) ?? (user ? undefined : candidates[0]);
+      const handover = candidates.map((connection) => connection.#user?.getHandover()).find(Boolean);
+      if (available ?? !handover) {
+        const connection = available ?? new Connection(module, swarm);
+        if (!connection.#user) connection.#setUser(user, swarm);
+        return connection;
+      }
+      await handover;
+    }
+  }
+
+  static isInUse(swarm: SwarmOptions): boolean {
+    return [...connections].some((connection) => connection.#user && connection.#key === formatKey(swarm));
+  }
+
+  /** Closes the connections that no title uses, including those of titles that are closing. */
+  static async closeIdle(): Promise<void> {
+    for (const connection of [...connections]) await connection.#user?.getHandover();
+    await Promise.all(Connection.#listIdle().map((connection) => connection.#close()));
+  }
+
+  static #listIdle(): Connection[] {
+    return [...connections].filter((connection) => !connection.#user);
+  }
+
+  private constructor(
+    private readonly module: Core,
+    options: SwarmOptions,
+  ) {
+    this.#key = formatKey(options);
+    this.#swarm = this.#convertOptions(options);
+    this.starting = this.#start(options.account);
+    this.starting.catch(() => this.#close());
+    connections.add(this);
+  }
+
+  /** Keeps the connection for the next title. Call it after the `close` of the user's session. */
+  release(): void {
+    this.#setUser(undefined);
+  }
+
+  /** Redeems what closed tabs left in wallets other than the one that this connection adopted. */
+  async drainFreeWallets(observer: SpendObserver): Promise<void> {
+    for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
+      try {
+        const { order, spent, error, isSpendPending, isEmpty } = await this.module.drainWallet(this.#swarm, wallet);
+        if (spent) await observer.applySpent(spent);
+        // A spend that is still pending is left to a later connection, and does not block this wallet.
+        if (order && !isSpendPending) {
+          observer.reportStatus(
+            error ? classifyFailure(order, convertError(error), false) : { ...order, state: "completed" },
+          );
+        }
+        if (isEmpty) await wallet.delete();
+      } finally {
+        wallet.unlock();
+      }
+    }
+  }
+
+  #convertOptions(options: SwarmOptions): CoreSwarm {
+    return convertSwarmOptions(options, (error) => this.#reportError(convertError(error)));
+  }
+
+  #setUser(user: ConnectionUser | undefined, options?: SwarmOptions): void {
+    this.#user = user;
+    if (options) this.#swarm = this.#convertOptions(options);
+    // An idle connection that was not chosen is a surplus one, or of an account that has logged out.
+    for (const other of Connection.#listIdle()) if (other !== this) void other.#close();
+    clearTimeout(this.#idleTimer);
+    if (user) {
+      this.#unreportedErrors.forEach((error) => user.reportError(error));
+      this.#unreportedErrors.clear();
+    } else {
+      this.#idleTimer = setTimeout(() => void this.#close(), IDLE_TIMEOUT_MS);
+    }
+  }
+
+  async #start(account: string): Promise<StartedConnection> {
+    this.#wallet = await this.#loadWallet(account);
+    const swarm: CoreSwarm = {
+      ...this.#swarm,
+      login: () => this.#fetchLoginToken(),
+      formatSocketUrl: (address) => this.#swarm.formatSocketUrl(address),
+    };
+    const core = await this.module.connect(swarm, this.#wallet);
+    this.#stopFollowingPage = followPageLifecycle(core, () => this.#user?.handleReturn());
+    const observer: SpendObserver = {
+      applySpent: async (spent) => this.#user?.applySpent(spent),
+      reportStatus: (status) => this.#user?.reportStatus(status),
+    };
+    return { core, spender: new Spender(core, observer, await core.getPendingSpend()) };
+  }
+
+  /** Between titles the viewer may have logged out, so an idle connection ends with its token. */
+  async #fetchLoginToken(): Promise<string> {
+    if (this.#hasLoginToken && !this.#user) {
+      void this.#close();
+      throw new Error("no title uses the connection");
+    }
+    const token = await this.#swarm.login();
+    this.#hasLoginToken = true;
+    return token;
+  }
+
+  /** It falls back to a wallet in memory, because playback never waits for money. */
+  async #loadWallet(account: string): Promise<Wallet> {
+    const loading = AccountStorage.open(account).then((storage) => (this.#storage = storage).acquireWallet());
+    try {
+      return await applyStorageTimeout(loading);
+    } catch (error) {
+      this.#reportError(convertError(error, "wallet_unavailable"));
+      loading.then(
+        (wallet) => wallet.unlock(),
+        () => undefined,
+      );
+      return createMemoryWallet();
+    }
+  }
+
+  #close(): Promise<void> {
+    connections.delete(this);
+    clearTimeout(this.#idleTimer);
+    return (this.#closing ??= this.#stop());
+  }
+
+  async #stop(): Promise<void> {
+    await (await this.starting.catch(() => undefined))?.core.close();
+    this.#stopFollowingPage?.();
+    this.#wallet?.unlock();
+    this.#storage?.close();
+  }
+
+  #reportError(error: ChunkpayError): void {
+    if (this.#user) this.#user.reportError(error);
+    // An outage that continues is reported again.
+    else if (error.code !== "gateway_unreachable") this.#unreportedErrors.set(error.code, error);
+  }
+}

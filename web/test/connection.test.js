@@ -1,0 +1,167 @@
+// What a page sends to the service, as a proxy in front of its gateway sees it.
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { findSkipReason, launchBrowser } from "./browser.js";
+import { ALLOWANCE, CHUNK_BYTES, waitUntil } from "./cluster.js";
+import { GatewayProxy } from "./site/gateway-proxy.js";
+import { Site } from "./site/site.js";
+import { publishTitle } from "./site/titles.js";
+
+const EPISODES = ["episode1", "episode2", "episode3"];
+
+describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
+  let site, browser;
+
+  before(async () => {
+    site = await Site.start();
+    browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+    await Promise.all([...EPISODES, "alone", "outage", "capped"].map((name) => publishTitle(site.cluster, name)));
+  });
+  after(async () => {
+    await site?.stop();
+    await browser?.close();
+  });
+
+  /** Returns a viewer, yet to be opened, whose `gatewayUrl` is its own proxy. */
+  async function createProxiedViewer(t, config) {
+    const [proxy, viewer] = await Promise.all([
+      GatewayProxy.start(site.cluster),
+      site.createViewer({ bufferSeconds: 10, ...config }),
+    ]);
+    t.after(() => viewer.dispose().then(() => proxy.stop()));
+    viewer.config.options.swarm.gatewayUrl = proxy.url;
+    return { proxy, viewer };
+  }
+
+  /** Keeps the page from reaching the gateways of the directory directly. */
+  const restrictToProxy = ({ viewer, proxy }) =>
+    (viewer.config.options.swarm.socketUrl = `${proxy.url.replace("https", "wss")}/v1/connect`);
+
+  const describeUploader = (title, settings) => ({
+    title,
+    bufferSeconds: 80,
+    options: { settings: { upload: true, ...settings } },
+  });
+  const waitForBuffer = (uploader) =>
+    uploader.waitUntil("it has buffered", ({ bufferedEnd, statistics }) => bufferedEnd > 70 && statistics?.connected);
+
+  async function openViewer(t, config) {
+    const viewer = await site.createViewer(config);
+    t.after(() => viewer.dispose());
+    return viewer.open(browser);
+  }
+
+  test("three titles in a row", { concurrency: true }, async (t) => {
+    await Promise.all(EPISODES.map(async (title) => waitForBuffer(await openViewer(t, describeUploader(title)))));
+    const playEpisodes = async (t, config, command) => {
+      const { proxy, viewer } = await createProxiedViewer(t, { title: EPISODES[0], isFunded: true, ...config });
+      await viewer.open(browser);
+      if (config.connectsFirst) {
+        await waitUntil(
+          "it has connected",
+          () => proxy.sockets.size === 1 && viewer.page.evaluate(() => !!window.startPlayback),
+        );
+        assert.deepEqual(viewer.cdn.requests, []);
+        await viewer.page.evaluate(() => window.startPlayback());
+      }
+      for (const title of EPISODES) {
+        if (title !== EPISODES[0]) viewer.run(command, { title, url: viewer.config.url.replace(EPISODES[0], title) });
+        await viewer.waitUntil(
+          `it has paid for ${title}`,
+          ({ statisticsByTitle }) => statisticsByTitle?.[title]?.spent > 0,
+        );
+      }
+      viewer.run("close");
+      await viewer.waitUntil("it is closed", ({ isClosed }) => isClosed);
+      const spent = EPISODES.reduce((total, title) => total + viewer.state.statisticsByTitle[title].spent, 0);
+      assert.equal(proxy.sockets.size, 1);
+      viewer.run("disconnect");
+      await waitUntil("it has disconnected", () => proxy.sockets.size === 0);
+      assert.deepEqual([proxy.requests, viewer.state.errors], [["/v1/connect"], []]);
+      assert.equal((await site.cluster.waitForSettlement(viewer.account)).allowance, ALLOWANCE - spent);
+      t.diagnostic(`${proxy.frames.length} frames`);
+    };
+    await Promise.all([
+      t.test("use one WebSocket and no other request, each in a new player", (t) =>
+        playEpisodes(t, {}, "replacePlayer"),
+      ),
+      t.test("use one WebSocket in one player", (t) => playEpisodes(t, { player: "shaka" }, "loadNext")),
+      t.test("use the WebSocket that the page opened before Play", (t) =>
+        playEpisodes(t, { connectsFirst: true }, "replacePlayer"),
+      ),
+    ]);
+  });
+
+  test("a title that closes while it uploads during an outage delays no other, and is paid afterwards", async (t) => {
+    const { proxy, viewer: uploader } = await createProxiedViewer(t, describeUploader("outage"));
+    restrictToProxy({ proxy, viewer: uploader });
+    await waitForBuffer(await uploader.open(browser));
+    const payer = await openViewer(t, { title: "outage", isFunded: true, bufferSeconds: 10 });
+    await uploader.waitForStatistic("earned", 1);
+    proxy.setDown(true);
+    await uploader.waitUntil("it has lost its gateway", ({ statistics }) => !statistics.connected);
+    await uploader.waitForStatistic("earned", uploader.state.statistics.earned + 1);
+    await uploader.page.evaluate(() => void (window.closing = window.chunkpay.close()));
+    uploader.run("replacePlayer", { title: "alone", url: uploader.config.url.replace("outage", "alone") });
+    await uploader.waitUntil(
+      "the next title has started",
+      ({ statisticsByTitle, currentTime }) => statisticsByTitle.alone && currentTime > 0,
+    );
+    await uploader.page.evaluate(() => window.closing);
+    const { spent } = await payer.close();
+
+    proxy.setDown(false);
+    assert.equal((await site.cluster.waitForSettlement(payer.account)).allowance, ALLOWANCE - spent);
+    const { cash } = await site.cluster.run("balance", uploader.account);
+    assert.deepEqual([cash, uploader.state.statisticsByTitle.outage.earned], [0.9 * spent, 0.9 * spent]);
+  });
+
+  test("the upload cap limits the bytes that a page sends, until it is raised", async (t) => {
+    const capBitsPerSecond = 1_000_000;
+    const uploader = await openViewer(t, describeUploader("capped", { uploadBitsPerSecond: capBitsPerSecond }));
+    await waitForBuffer(uploader);
+    await uploader.page.evaluate((capBitsPerSecond) => {
+      // The level of a bucket that the sent bytes fill, and that drains at the rate of the cap.
+      let [excessBytes, sentAtMs] = [0, 0];
+      window.maxExcessBytes = 0;
+      const send = RTCDataChannel.prototype.send;
+      RTCDataChannel.prototype.send = function (data) {
+        excessBytes =
+          Math.max(excessBytes - ((performance.now() - sentAtMs) * capBitsPerSecond) / 8000, 0) + data.length;
+        [sentAtMs, window.maxExcessBytes] = [performance.now(), Math.max(window.maxExcessBytes, excessBytes)];
+        send.call(this, data);
+      };
+    }, capBitsPerSecond);
+    const readExcess = () => uploader.page.evaluate(() => window.maxExcessBytes);
+    const openPayer = () => openViewer(t, { title: "capped", isFunded: true, bufferSeconds: 10 });
+    await openPayer();
+    await uploader.waitForStatistic("uploadedBytes", 4 * CHUNK_BYTES);
+    const excessBytes = await readExcess();
+    assert.ok(excessBytes < CHUNK_BYTES / 4, `a burst exceeded the cap by ${excessBytes} bytes`);
+    uploader.run("updateSettings", { uploadBitsPerSecond: 100 * capBitsPerSecond });
+    await openPayer();
+    await waitUntil("it exceeds the old cap", async () => (await readExcess()) > CHUNK_BYTES / 4);
+  });
+
+  for (const browserName of ["chrome", "firefox"]) {
+    test(
+      `${browserName} logs in behind a proxy that drops Sec-WebSocket-Protocol`,
+      { skip: findSkipReason(browserName) },
+      async (t) => {
+        const { proxy, viewer } = await createProxiedViewer(t, { title: "alone", isFunded: true });
+        const ownBrowser = await launchBrowser(browserName, { acceptInsecureCerts: true });
+        t.after(() => ownBrowser.close());
+        restrictToProxy({ proxy, viewer });
+        proxy.droppedHeaders = ["sec-websocket-protocol"];
+        await viewer.open(ownBrowser);
+        await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+        // It remembers what worked.
+        proxy.requests = [];
+        proxy.sockets.forEach((socket) => socket.destroy());
+        await waitUntil("it has reconnected", () => proxy.requests.length > 0);
+        assert.equal((await viewer.page.evaluate(() => window.chunkpay.getBalance())).allowance, ALLOWANCE);
+        assert.deepEqual(proxy.requests, ["/v1/connect"]);
+      },
+    );
+  }
+});
