@@ -60,6 +60,12 @@ func (d *description) Transcode(c *codec.Codec) {
 	}
 }
 
+// HasRelayCandidate reports whether an offer or an answer has an address from a TURN server.
+func HasRelayCandidate(payload []byte) bool {
+	sdp, err := expandDescription(payload)
+	return err == nil && strings.Contains(sdp, anyCandidate+"relay")
+}
+
 // compressDescription returns the payload of an offer or an answer for a local description.
 func compressDescription(sdp string) ([]byte, error) {
 	var d description

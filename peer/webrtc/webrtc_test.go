@@ -143,7 +143,7 @@ func TestDescriptionsWaitForDistantTURNServer(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		answer, _, err := transport.Answer(t.Context(), offer)
 		testutil.RequireNoError(t, err)
-		if !bytes.Contains(offer, []byte("typ relay")) || !bytes.Contains(answer, []byte("typ relay")) {
+		if !webrtc.HasRelayCandidate(offer) || !webrtc.HasRelayCandidate(answer) {
 			t.Errorf("RelayOnly %t: the offer or the answer has no relay candidate", isRelayOnly)
 		}
 	}

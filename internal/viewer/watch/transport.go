@@ -1,9 +1,9 @@
 package watch
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -69,7 +69,7 @@ func (t *renewingTransport) renewLocked() (err error) {
 }
 
 // startAttempt returns the transport for one connection, and a function that checks its description.
-func (t *renewingTransport) startAttempt() (*webrtc.Transport, func(description []byte)) {
+func (t *renewingTransport) startAttempt() (*webrtc.Transport, func(description []byte, err error)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.renewLocked(); err != nil {
@@ -78,8 +78,8 @@ func (t *renewingTransport) startAttempt() (*webrtc.Transport, func(description 
 	hasTURN := slices.ContainsFunc(t.config.ICEServers, func(server webrtc.ICEServer) bool {
 		return slices.ContainsFunc(server.URLs, func(url string) bool { return strings.HasPrefix(url, "turn") })
 	})
-	return t.current, func(description []byte) {
-		if hasTURN && description != nil && !bytes.Contains(description, []byte(" typ relay")) {
+	return t.current, func(description []byte, err error) {
+		if hasTURN && (errors.Is(err, webrtc.ErrNoCandidate) || err == nil && !webrtc.HasRelayCandidate(description)) {
 			t.warnings.Do(func() {
 				t.logger.Warn("no TURN server granted an address; it is unreachable, or its credentials have expired")
 			})
@@ -92,13 +92,13 @@ func (*renewingTransport) Kind() peer.TransportKind { return peer.TransportWebRT
 func (t *renewingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
 	transport, checkDescription := t.startAttempt()
 	offer, connect, err := transport.Offer(ctx)
-	checkDescription(offer)
+	checkDescription(offer, err)
 	return offer, connect, err
 }
 
 func (t *renewingTransport) Answer(ctx context.Context, offer []byte) ([]byte, func() (peer.Conn, error), error) {
 	transport, checkDescription := t.startAttempt()
 	answer, accept, err := transport.Answer(ctx, offer)
-	checkDescription(answer)
+	checkDescription(answer, err)
 	return answer, accept, err
 }
