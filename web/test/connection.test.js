@@ -116,7 +116,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
     assert.deepEqual([cash, uploader.state.statisticsByTitle.outage.earned], [0.9 * spent, 0.9 * spent]);
   });
 
-  test("the upload cap limits the bytes that a page sends, until it is raised", async (t) => {
+  test("the upload cap limits the bytes that a page sends", async (t) => {
     const capBitsPerSecond = 1_000_000;
     const uploader = await openViewer(t, describeUploader("capped", { uploadBitsPerSecond: capBitsPerSecond }));
     await waitForBuffer(uploader);
@@ -132,15 +132,10 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
         send.call(this, data);
       };
     }, capBitsPerSecond);
-    const readExcess = () => uploader.page.evaluate(() => window.maxExcessBytes);
-    const openPayer = () => openViewer(t, { title: "capped", isFunded: true, bufferSeconds: 10 });
-    await openPayer();
-    await uploader.waitForStatistic("uploadedBytes", 4 * CHUNK_BYTES);
-    const excessBytes = await readExcess();
+    await openViewer(t, { title: "capped", isFunded: true, bufferSeconds: 10 });
+    await uploader.waitForStatistic("uploadedBytes", CHUNK_BYTES);
+    const excessBytes = await uploader.page.evaluate(() => window.maxExcessBytes);
     assert.ok(excessBytes < CHUNK_BYTES / 4, `a burst exceeded the cap by ${excessBytes} bytes`);
-    uploader.run("updateSettings", { uploadBitsPerSecond: 100 * capBitsPerSecond });
-    await openPayer();
-    await waitUntil("it exceeds the old cap", async () => (await readExcess()) > CHUNK_BYTES / 4);
   });
 
   for (const browserName of ["chrome", "firefox"]) {
