@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -31,14 +30,17 @@ type modelAttack struct {
 	maxAccusations int
 	// isDiscreet limits an account to one connection, and to the searches of its first 5 s.
 	isDiscreet bool
+	// The tracker loses its state at restartSecond, unless that is 0.
+	restartSecond int
 }
 
 type model struct {
 	*Tracker
 	modelAttack
-	random *rand.Rand
-	second int
-	events map[int][]func()
+	random  *rand.Rand
+	second  int
+	events  map[int][]func()
+	members []*Member
 	// viewers holds the honest accounts, and rings the ring of each lying one.
 	viewers                         map[payword.AccountID]*modelViewer
 	rings                           map[payword.AccountID]int
@@ -52,7 +54,12 @@ type modelViewer struct {
 	startPosition, cacheChunks, freeKbps int
 }
 
-func (m *model) getTime() time.Duration { return time.Duration(m.second) * time.Second }
+func (m *model) getTime() time.Duration {
+	if m.second >= m.restartSecond {
+		return time.Duration(m.second-m.restartSecond) * time.Second
+	}
+	return time.Duration(m.second) * time.Second
+}
 
 func (m *model) scheduleEvent(delaySeconds int, event func()) {
 	m.events[m.second+1+delaySeconds] = append(m.events[m.second+1+delaySeconds], event)
@@ -74,7 +81,7 @@ func (m *model) addViewer(position int) {
 	classes := []modelViewer{{}, {}, {freeKbps: 5000, cacheChunks: 1024}, {freeKbps: 5000, cacheChunks: 1024}, {freeKbps: 20_000, cacheChunks: 2048}, {freeKbps: 40_000, cacheChunks: 4096}}
 	v := &classes[m.random.IntN(len(classes))]
 	v.Handle.Account, v.startPosition = m.drawAccount(), position-4*m.second
-	m.viewers[v.Handle.Account] = v
+	m.viewers[v.Handle.Account], m.members = v, append(m.members, &v.Member)
 	m.announceViewer(v)
 	m.scheduleEvent(0, func() { m.fillSlots(v, modelSlotCount) })
 	m.refreshViewer(v)
@@ -88,7 +95,7 @@ func (m *model) refreshViewer(v *modelViewer) {
 // fillSlots makes offers to the candidates of one search until slotCount have served.
 func (m *model) fillSlots(v *modelViewer, slotCount int) {
 	m.announceViewer(v)
-	isMeasured := slotCount == modelSlotCount && m.second >= max(30, m.honestSeconds)
+	isMeasured := slotCount == modelSlotCount && m.second >= max(m.restartSecond+30, m.honestSeconds)
 	for index, candidate := range m.FindCandidates(nil, &v.Member, 12, m.getTime()) {
 		if slotCount == 0 || !candidate.HoldsNext {
 			break
@@ -145,6 +152,9 @@ func (m *model) startLiar(liarIndex, lifetimeSeconds int) {
 	if m.isDiscreet {
 		members, lastSearchSecond = members[:1], m.second+5
 	}
+	for index := range members {
+		m.members = append(m.members, &members[index])
+	}
 	searchAndReport := func(transports uint8) {
 		m.Announce(&members[0], &protocol.Announce{Title: "finale", Network: uint32(ring), Transports: transports}, m.getTime())
 		for _, candidate := range m.FindCandidates(nil, &members[0], protocol.MaxPeersPerReply, m.getTime()) {
@@ -182,8 +192,19 @@ func (m *model) startLiar(liarIndex, lifetimeSeconds int) {
 	rejoin()
 }
 
-// runModel returns the share of joiners' first chains that go to liars from second 30, and
-// the share of all offers that are served.
+// restartTracker replaces the tracker. Gateways repeat the viewers' announcements, and liars rejoin.
+func (m *model) restartTracker() {
+	m.Tracker = New(m.random.Uint64())
+	for _, member := range m.members {
+		*member = Member{Handle: member.Handle}
+		if v := m.viewers[member.Handle.Account]; v != nil {
+			m.announceViewer(v)
+		}
+	}
+}
+
+// runModel returns the share of joiners' first chains that go to liars from the tracker's second 30,
+// and the share of all offers that are served.
 func runModel(attack modelAttack, seed uint64) (liarFraction, servedFraction float64) {
 	m := &model{
 		Tracker: New(seed), modelAttack: attack, random: rand.New(rand.NewPCG(seed, 1)),
@@ -196,6 +217,9 @@ func runModel(attack modelAttack, seed uint64) (liarFraction, servedFraction flo
 		m.addViewer(m.random.IntN(modelChunkCount))
 	}
 	for m.second = 1; m.second < modelSeconds; m.second++ {
+		if m.second == m.restartSecond {
+			m.restartTracker()
+		}
 		m.ExpireAccounts(m.getTime())
 		for _, event := range m.events[m.second] {
 			event()
@@ -216,22 +240,22 @@ func TestLiarsGetFewFirstChains(t *testing.T) {
 		attack      modelAttack
 		maxFraction float64
 	}{
-		"no liars":              {modelAttack{}, 0},
-		"never serve":           {modelAttack{liarCount: 100, result: protocol.PairFailed}, 0.10},
-		"a fifth of accounts":   {modelAttack{liarCount: 400, result: protocol.PairFailed}, 0.15},
-		"never connect":         {modelAttack{liarCount: 100, result: protocol.PairUnused}, 0.15},
-		"few accusations":       {modelAttack{liarCount: 100, result: protocol.PairFailed, maxAccusations: maxNegativeVotes}, 0.15},
-		"new accounts":          {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30}, 0.15},
-		"discreet":              {modelAttack{liarCount: 100, result: protocol.PairFailed, isDiscreet: true}, 0.15},
-		"discreet new accounts": {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30, isDiscreet: true}, 0.40},
-		"honest minute":         {modelAttack{liarCount: 100, result: protocol.PairFailed, honestSeconds: 60}, 0.15},
+		"never serve":              {modelAttack{liarCount: 100, result: protocol.PairFailed}, 0.10},
+		"a fifth of accounts":      {modelAttack{liarCount: 400, result: protocol.PairFailed}, 0.15},
+		"never connect":            {modelAttack{liarCount: 100, result: protocol.PairUnused}, 0.15},
+		"few accusations":          {modelAttack{liarCount: 100, result: protocol.PairFailed, maxAccusations: maxNegativeVotes}, 0.15},
+		"new accounts":             {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30}, 0.15},
+		"discreet":                 {modelAttack{liarCount: 100, result: protocol.PairFailed, isDiscreet: true}, 0.15},
+		"discreet new accounts":    {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30, isDiscreet: true}, 0.40},
+		"discreet after a restart": {modelAttack{liarCount: 100, result: protocol.PairFailed, isDiscreet: true, restartSecond: 100}, 0.15},
+		"honest minute":            {modelAttack{liarCount: 100, result: protocol.PairFailed, honestSeconds: 60}, 0.15},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(2) {
 				liarFraction, servedFraction := runModel(testCase.attack, seed)
-				summary := fmt.Sprintf("%s, seed %d: liars get %.3f of first chains, and %.3f of offers are served", name, seed, liarFraction, servedFraction)
-				if t.Log(summary); liarFraction > testCase.maxFraction {
+				t.Logf("%s, seed %d: liars get %.3f of first chains, and %.3f of offers are served", name, seed, liarFraction, servedFraction)
+				if liarFraction > testCase.maxFraction {
 					t.Errorf("expected liars to get at most %.2f", testCase.maxFraction)
 				}
 			}

@@ -21,7 +21,7 @@ const smallWorkload = `{
 	"viewers": {"initial_count": 8, "mean_session_s": 600, "seeks_per_hour": 60, "abrupt_exit_fraction": 0.5, "return_fraction": 1, "mean_return_s": 1},
 	"upload_classes": [{"fraction": 1, "upload_mbit_s": 20, "cache_mib": 256}],
 	"peering": {"peer_share": 0.4, "uploaders_per_viewer": 3, "mean_pair_lifetime_s": 120, "uploader_zipf_exponent": 0.4},
-	"cheaters": {"corrupt_chunk": 0.1, "nonpayer": 0.1, "ring_size": 2},
+	"cheaters": {"corrupt_chunk": 0.1, "nonpayer": 0.1, "false_supply": 0.1, "ring_size": 2},
 	"events": [{"at_s": 1, "type": "join", "count": 2, "over_s": 1}, {"at_s": 5, "type": "leave", "count": 2, "over_s": 1}]
 }`
 
@@ -39,8 +39,8 @@ func TestSmallSwarmPlaysAndPays(t *testing.T) {
 	}
 	var summary strings.Builder
 	result.WriteSummary(&summary)
-	if result.CountViolations() > 0 || *result.Counts[measure.Payments] == 0 || *result.Economy.HonestBanned != 0 || result.Economy.Cheaters[workload.CorruptChunk].Gain != 0 {
-		t.Errorf("expected payments, no violation, no honest ban and no gain from corrupt chunks:\n%s", &summary)
+	if result.CountViolations() > 0 || result.Economy.Cheaters[workload.FalseSupply].Count == 0 || *result.Counts[measure.Payments] == 0 || *result.Economy.HonestBanned != 0 || result.Economy.Cheaters[workload.CorruptChunk].Gain != 0 {
+		t.Errorf("expected liars, payments, no violation, no honest ban and no gain from corrupt chunks:\n%s", &summary)
 	}
 }
 
