@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// liarTransport is a transport bit that only liars announce. With it and the network
+	// liarTransport is a transport bit that no current peer announces. With it and the network
 	// label of its ring, a liar makes the tracker introduce its accomplices.
-	liarTransport = 1 << 5
+	liarTransport = 1
 	// In each rejoinInterval, an account searches on searchingConnections of its connections,
 	// and a funded one pays an accomplice on payingConnections, both on average.
 	searchingConnections, payingConnections = 2.0, 0.3
