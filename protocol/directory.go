@@ -30,26 +30,6 @@ type Directory struct {
 	Version uint16 `json:"version"`
 	// Gateways holds host:port addresses, each of which serves every viewer and title.
 	Gateways []string `json:"gateways"`
-	Widths   NoWidths `json:"widths"`
-}
-
-// NoWidths stands for the title widths of release 0.2, whose programs require the list.
-// It encodes as an empty list, and discards the list that it decodes.
-type NoWidths struct{}
-
-// MarshalJSON implements json.Marshaler.
-func (NoWidths) MarshalJSON() ([]byte, error) { return []byte("[]"), nil }
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (*NoWidths) UnmarshalJSON([]byte) error { return nil }
-
-// Transcode implements the binary encoding.
-func (NoWidths) Transcode(c *codec.Codec) {
-	const maxCount = 4096
-	for range c.Length("widths", 0, maxCount) {
-		c.String("title", new(string), MaxTitleLength)
-		c.Uint16(new(uint16))
-	}
 }
 
 // TypeDirectory follows the Welcome of a cluster with several addresses, and names some of them.
@@ -67,5 +47,5 @@ func (d *Directory) Transcode(c *codec.Codec) {
 	for index := range codec.List(c, "gateways", &d.Gateways, MaxDirectoryGateways) {
 		c.String("gateway address", &d.Gateways[index], MaxAddressLength)
 	}
-	d.Widths.Transcode(c)
+	c.Uint8(new(uint8)) // reserved, and always 0
 }

@@ -17,12 +17,9 @@ func newTestDirectory(gatewayCount int) *Directory {
 	return directory
 }
 
-func TestWidthsOfAnOlderBrokerAreDiscarded(t *testing.T) {
-	expected := codec.Append(nil, newTestDirectory(2))
-	var directory Directory
-	err := codec.Decode(slices.Concat(expected[:len(expected)-1], []byte("\x01\x06finale\x04\x00")), &directory)
-	if actual := codec.Append(nil, &directory); err != nil || !slices.Equal(actual, expected) {
-		t.Errorf("directory encodes to %x (%v), expected %x", actual, err, expected)
+func TestDirectoryKeepsItsReleasedEncoding(t *testing.T) {
+	if actual, expected := codec.Append(nil, newTestDirectory(1)), []byte("\x01\x00\x01\x0d10.0.0.1:7000\x00"); !slices.Equal(actual, expected) {
+		t.Errorf("directory encodes to %x, expected %x", actual, expected)
 	}
 }
 

@@ -125,11 +125,10 @@ components:
     Directory:
       type: object
       additionalProperties: false
-      required: [version, gateways, widths]
+      required: [version, gateways]
       properties:
         version: {type: integer, format: int64}
         gateways: {type: array, items: {type: string}}
-        widths: {type: array, items: {}, deprecated: true, description: Always empty.}
     Account:
       type: object
       additionalProperties: false
