@@ -34,7 +34,16 @@ The model test now charges back every deposit at the end, and bounds all that wa
 repaid the debt for cash in escrow, so the refund was a cash deposit again, and a later adjustment took it. The rule holds there, since that adjustment takes the same in either order.
 The bound therefore includes such exchanges, and 600 seeds pass.
 
-## Not changed
+## Later top-ups
 
-A top-up credits only the difference to its level. If January's unused allowance is charged back after February's top-up of 0, the account has no allowance until the next
-one. Treating each top-up as a correction would store 24 bytes for each subscriber and month.
+A top-up credits only the difference to its level. If January's unused allowance was charged back after February's top-up of 0, a paying subscriber had nothing, or
+a debt if it had watched in February. In the other order it had its level. We first left that, for its cost in memory. Sizes are computed for 20 million subscribers.
+
+| Option | Outcome |
+| --- | --- |
+| Treat each top-up as a correction | Exact, but grows by at least 480 MB a month without end |
+| One sum of what was paid and not credited | A month that was unused long ago excuses the chargeback of a used one |
+| Keep only the latest top-up | January unused, February used, March topped up: January's chargeback still takes March |
+| **Keep the last four top-ups** | Exact for monthly billing within the dispute window of 120 days. 52 bytes and an index slot for each subscriber with disputable deposits, about 1.3 GB over all shards |
+
+What a top-up has assumed is in a second table, which only chargebacks fill. In the list, it would be evicted, and charging back both months would leave the allowance.

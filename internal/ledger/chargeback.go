@@ -60,18 +60,22 @@ func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) pro
 	return protocol.CodeOK
 }
 
-// reverseDeposit takes what the deposit of record credited. If it takes less at once, a lot under reference has the outcome.
+// reverseDeposit takes what the deposit of record credited. If it takes another amount at once, a lot under reference has the outcome.
 func (s *Shard) reverseDeposit(row *accountRow, record *depositRecord, reference Reference) {
 	amount, pending := record.credited, int64(0)
 	if s.version >= op.Version3 {
-		if amount = s.deductCorrections(row, record); record.class == payword.Allowance {
+		if record.class == payword.Allowance {
+			amount += s.readAssumedAllowance(row, reference)
+		}
+		if amount = s.deductCorrections(row, record, amount); record.class == payword.Allowance {
+			amount = s.deductLaterTopUps(row, reference, amount)
 			// Taking cash for an allowance in escrow would turn earnings into allowance at the refund.
 			pending = max(0, min(amount, s.computeRetainedAllowance(row))-row.value.available.Allowance)
 			amount -= pending
 		}
 	}
 	s.takeCredit(row, amount, Event{Class: record.class, Reference: reference, Operator: s.operator, Note: s.text})
-	if amount == record.credited {
+	if amount == record.credited && pending == 0 {
 		return
 	}
 	number := s.insertLot(reference, lot{remaining: pending, taken: amount, accountIndex: record.accountIndex, class: record.class, cause: causeChargeback, isDue: 1})
@@ -106,10 +110,9 @@ func (s *Shard) takeCredit(row *accountRow, amount int64, cause Event) {
 	}
 }
 
-// deductCorrections returns what the deposit of record credited, less what later corrections have taken
+// deductCorrections returns amount, which the deposit of record added, less what later corrections have taken
 // of it. What they still await of it in escrow becomes their shortfall, because the chargeback takes it.
-func (s *Shard) deductCorrections(row *accountRow, record *depositRecord) (amount int64) {
-	amount = record.credited
+func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount int64) int64 {
 	unmatched := amount
 	for _, later := range s.listLaterCorrections(row, record) {
 		lotRow := s.lots.editRow(&s.versions, later.lotIndex)
@@ -148,14 +151,10 @@ func (s *state) readCorrectionList(row *accountRow) correctionList {
 func (s *Shard) recordCorrection(lotIndex uint32) {
 	lot := &s.lots.readRow(lotIndex).value
 	row := s.accounts.editRow(&s.versions, lot.accountIndex)
-	if number := row.value.extensionNumber; lot.class == payword.Promo || number == 0 || s.extensions.readRow(number-1).disputeWindowStart == 0 {
+	if lot.class == payword.Promo || !s.hasDisputableDeposit(&row.value) {
 		return
 	}
-	listIndex, found := s.correctionLists.findRow(&row.key)
-	if !found {
-		listIndex = s.correctionLists.insertRow(&s.versions, &row.key)
-	}
-	list := &s.correctionLists.editRow(&s.versions, listIndex).value
+	list := s.correctionLists.ensureValue(&s.versions, &row.key)
 	added := correction{lotIndex: lotIndex, previousNumber: list.lastNumber}
 	if lot.cause == causeAdjustment {
 		funds := s.editFunds(row)

@@ -104,9 +104,10 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 		return protocol.CodeOverflow
 	}
 	accountIndex, row := s.ensureAccount(&deposit.Account)
+	allowance, followsDisputable := int64(0), s.hasDisputableDeposit(&row.value)
 	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
-		allowance := s.computeRetainedAllowance(row)
+		allowance = s.computeRetainedAllowance(row)
 		if s.version >= op.Version3 {
 			// The refunds of a debtor repay its debt.
 			allowance = max(0, allowance-s.readDebt(&row.value))
@@ -118,6 +119,9 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 			return protocol.CodeDisputeLimit
 		}
 		record.correctionCount = uint8(s.readCorrectionList(row).count)
+	}
+	if deposit.Class == payword.Allowance && followsDisputable && s.version >= op.Version3 {
+		s.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
 	}
 	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
@@ -134,6 +138,10 @@ func (s *Shard) computeRetainedAllowance(row *accountRow) int64 {
 		allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)
 	}
 	return allowance
+}
+
+func (s *state) hasDisputableDeposit(account *account) bool {
+	return account.extensionNumber != 0 && s.extensions.readRow(account.extensionNumber-1).disputeWindowStart != 0
 }
 
 // reserveDisputable counts amount towards the dispute limit, and reports whether it fits.

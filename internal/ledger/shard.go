@@ -120,6 +120,9 @@ type state struct {
 	corrections     table[correction]
 	writes          referenceTable[writeGroup]
 	restores        []restore
+	// topUpLists and assumedAllowances are empty before op.Version3 too.
+	topUpLists        keyedTable[topUpList]
+	assumedAllowances keyedTable[int64]
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]

@@ -36,6 +36,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.assignments = s.assignments.clone()
 	snapshot.correctionLists = keyedTable[correctionList]{table: s.correctionLists.clone()}
 	snapshot.corrections, snapshot.writes = s.corrections.clone(), s.writes.cloneRows()
+	snapshot.topUpLists, snapshot.assumedAllowances = keyedTable[topUpList]{table: s.topUpLists.clone()}, keyedTable[int64]{table: s.assumedAllowances.clone()}
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

@@ -125,7 +125,8 @@ func (s *state) listSections() []section {
 		sections = append(sections, &s.sessionNames, &s.funds.table, &s.lots.table, &s.deposits.previous.table, &s.claims.previous.table)
 	}
 	if s.version >= op.Version3 {
-		sections = append(sections, &s.assignments, &s.correctionLists.table, &s.corrections, &s.writes.current.table, &s.writes.previous.table)
+		sections = append(sections, &s.assignments, &s.correctionLists.table, &s.corrections, &s.writes.current.table, &s.writes.previous.table,
+			&s.topUpLists.table, &s.assumedAllowances.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -289,6 +290,8 @@ func readState(input io.Reader) (*state, error) {
 	s.lots.rebuildIndex()
 	s.correctionLists.rebuildIndex()
 	s.writes.rebuildIndex()
+	s.topUpLists.rebuildIndex()
+	s.assumedAllowances.rebuildIndex()
 	s.rebuildSessionIndex()
 	s.rebuildExpiryQueue()
 	return s, nil

@@ -123,6 +123,15 @@ func (t *keyedTable[Value]) insertRow(v *versions, key *[16]byte) uint32 {
 	return index
 }
 
+// ensureValue returns the value of key for writing, and creates it if necessary.
+func (t *keyedTable[Value]) ensureValue(v *versions, key *[16]byte) *Value {
+	index, found := t.findRow(key)
+	if !found {
+		index = t.insertRow(v, key)
+	}
+	return &t.editRow(v, index).value
+}
+
 // rebuildIndex derives the index from the rows.
 func (t *keyedTable[Value]) rebuildIndex() {
 	t.slots = allocateWritable[uint64](countSlots(t.rowCount))
