@@ -155,7 +155,7 @@ func (s *swarm) estimateSpareRate(bucket int, now time.Duration) (rate float64) 
 		var sampledKbps float64
 		sample := list.ranges[:min(len(list.ranges), maxSpareSampleSize)]
 		for index, held := range sample {
-			if member := list.members[index]; held.first < end && first < held.end {
+			if member := list.members[index]; max(held.first, first) < min(held.end, end) {
 				overlap := float64(min(held.end, end)-max(held.first, first)) / float64(held.end-held.first)
 				accountRate := max(member.account.computeSupplyLimit()-member.account.seeded.getRate(now), 0)
 				sampledKbps += overlap * member.computeCreditedKbps(accountRate*kbpsPerChunkRate)

@@ -100,3 +100,12 @@ func TestFalseReportCountsAsTwoViewersAtMost(t *testing.T) {
 		t.Errorf("%d ranges were assigned, expected at most 2", count)
 	}
 }
+
+func TestUploaderThatHoldsNothingPreventsNoSeeding(t *testing.T) {
+	f := newFixture()
+	f.addAudience(40, streamKiB, keepAnnounce)
+	f.addMember(protocol.Announce{Title: "finale", Position: demandPosition, SpareKbps: 1000, Transports: 1})
+	if count := f.countAssignments(reportTime); count < 30 {
+		t.Errorf("%d ranges were assigned, expected at least 30", count)
+	}
+}

@@ -16,6 +16,10 @@ import (
 // keeps them from delaying the ledger's replies on a congested connection.
 const maxRelayBacklog = 1 << 20
 
+// maxSearchBacklogSize is the unsent output above which searches are refused. A reply has up to 64
+// times the size of its request, so a burst of them would otherwise end the gateway's connection.
+const maxSearchBacklogSize = wire.MaxRepliesSize / 4
+
 // Connection carries a Session. No method blocks or calls the Service.
 type Connection interface {
 	// Flush has Session.AppendOutput called soon, and the result sent.
@@ -95,6 +99,12 @@ func (g *Session) queueItem(peer protocol.PeerID, message []byte, maxBacklog int
 		g.unflushed, g.service.unflushed = true, append(g.service.unflushed, g)
 	}
 	return true
+}
+
+func (g *Session) getOutputSize() int {
+	g.outputMutex.Lock()
+	defer g.outputMutex.Unlock()
+	return len(g.output)
 }
 
 // queueReply ends the connection of a gateway that does not read its replies.
@@ -230,6 +240,12 @@ func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMess
 		return err
 	}
 	s := g.service
+	if g.getOutputSize() > maxSearchBacklogSize {
+		s.scratch = protocol.AppendMessage(s.scratch[:0], message.RequestID(), &protocol.Error{Reason: protocol.CodeOverloaded})
+		g.queueReply(peer, s.scratch)
+		g.connection.Flush()
+		return nil
+	}
 	s.candidates = s.candidates[:0]
 	if asker := g.findMember(wire.FindSlot(peer)); asker != nil {
 		s.candidates = s.tracker.FindCandidates(s.candidates, asker, min(int(request.Count), protocol.MaxPeersPerReply), now)

@@ -150,3 +150,28 @@ func TestViewersOfASilentGatewayAreNotIntroducedAfterTwoSeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstOfSearchesDoesNotDisconnectTheirGateway(t *testing.T) {
+	const viewerCount, searchesPerViewer = 1000, 64
+	g := connectGateway(t, newTestService(), 1)
+	var searches []byte
+	for index := range viewerCount {
+		peer := wire.BuildPeerID(1, uint32(index), 0)
+		g.send(peer, &wire.Member{Account: buildSeederID(index), Announce: newAnnounce(uint32(index), 9000)}, false)
+		searches = append(searches, encodeItem(peer, &protocol.FindPeers{Count: protocol.MaxPeersPerReply})...)
+	}
+	for range searchesPerViewer {
+		testutil.RequireNoError(t, g.HandleItems(searches, false))
+	}
+	testutil.RequireEqual(t, "connection is closed", g.closed.Load(), false)
+	replyCount := 0
+	for items := g.AppendOutput(nil)[wire.PacketHeaderSize:]; len(items) > 0; replyCount++ {
+		_, reply, rest, err := wire.SplitItem(items)
+		testutil.RequireNoError(t, err)
+		if refusal := reply.Decode(new(protocol.Peers)); refusal != nil && refusal.Reason != protocol.CodeOverloaded {
+			t.Fatalf("reply %d is %v, expected peers or overloaded", replyCount, refusal)
+		}
+		items = rest
+	}
+	testutil.RequireEqual(t, "reply count", replyCount, viewerCount*searchesPerViewer)
+}
