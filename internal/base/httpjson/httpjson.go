@@ -2,6 +2,7 @@
 package httpjson
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -24,12 +25,21 @@ func ReadBearerToken(request *http.Request) (string, *protocol.Error) {
 	return token, nil
 }
 
+// maxCommaCount bounds the list elements of ReadBody. One of 2 bytes can allocate a whole struct.
+const maxCommaCount = 2048
+
 // ReadBody decodes a body of at most limit bytes into value. It refuses unknown fields.
 func ReadBody(request *http.Request, limit int64, value any) *protocol.Error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, limit))
+	data, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, limit))
+	if err != nil {
+		return classifyBodyError(err, limit)
+	}
+	if count := bytes.Count(data, []byte(",")); count > maxCommaCount {
+		return protocol.Errorf(protocol.CodeTooLarge, "request body has %d commas, maximum %d", count, maxCommaCount)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	err := decoder.Decode(value)
-	if err == nil {
+	if err = decoder.Decode(value); err == nil {
 		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
