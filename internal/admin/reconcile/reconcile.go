@@ -7,6 +7,7 @@ package reconcile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,10 +73,11 @@ func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
 }
 
 // CheckArchive passes to report each Finding from since on, shard by shard. It continues past
-// damage, and then returns it as an error.
+// damage and times without history, and then returns them as an error.
 func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
 	for _, shard := range stored.ListReports() {
-		err = errors.Join(err, stored.ReplayShard(ctx, shard.Shard, archive.Cursor{}, func(event *archive.Event) {
+		damage := stored.ReplayShard(ctx, shard.Shard, archive.Cursor{}, func(event *archive.Event) {
+			err = errors.Join(err, checkHistoryGaps(event, since))
 			eventTime := time.UnixMilli(event.TimeMillis).UTC()
 			if !slices.Contains(adminEventKinds, event.Kind) || eventTime.Before(since) {
 				return
@@ -89,9 +91,20 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 				summary.FindingCount++
 				report(Finding{cause, r.subjects[event.Account], event})
 			}
-		}))
+		})
+		err = errors.Join(err, damage)
 	}
 	return summary, err
+}
+
+// checkHistoryGaps fails if event stands for operations from since on that the archive lacks.
+func checkHistoryGaps(event *archive.Event, since time.Time) (err error) {
+	for _, gap := range event.HistoryGaps {
+		if gap.Until.After(since) {
+			err = errors.Join(err, fmt.Errorf("shard %d is not compared in full: %v", event.Shard, gap))
+		}
+	}
+	return err
 }
 
 var adminEventKinds = []ledger.EventKind{

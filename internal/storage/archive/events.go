@@ -33,6 +33,8 @@ type Event struct {
 	Reference       string           `json:"reference,omitempty"`
 	ReferenceDigest string           `json:"reference_digest,omitempty"`
 	Reason          string           `json:"reason,omitempty"`
+	// HistoryGaps lists the times within an EventGap for which no events follow.
+	HistoryGaps []history.Gap `json:"history_gaps,omitempty"`
 }
 
 // eventReader adds the notes to the events of a replay.
@@ -133,7 +135,6 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	if !r.cursor.isAfter(r.after) {
 		return
 	}
-	r.observe(&Event{Shard: r.archive.id, Cursor: r.cursor, Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}})
 	open, openRecords := r.recorder.ListOpenItems()
 	closed := r.recorder.GetCatalog().Closed
 	startCount := r.after.EntryCount
@@ -147,7 +148,16 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		recent := slices.DeleteFunc(slices.Clone(listed), func(segment history.Segment) bool { return segment.End.EntryCount <= closed[0].Start.EntryCount })
 		endCount = min(endCount, countSharedEntries(closed, recent))
 	}
-	for _, segment := range history.Merge(listed, append(slices.Clip(closed), open)) {
+	segments := history.Merge(listed, append(slices.Clip(closed), open))
+	event := Event{Shard: r.archive.id, Cursor: r.cursor, Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}}
+	for index, segment := range segments {
+		gap, found := history.FindGapBefore(segments, index)
+		if found && segment.Start.EntryCount > startCount && (index == 0 || segments[index-1].End.EntryCount < endCount) {
+			event.HistoryGaps = append(event.HistoryGaps, gap)
+		}
+	}
+	r.observe(&event)
+	for _, segment := range segments {
 		if segment == open {
 			r.emitItems(openRecords, startCount)
 		} else if findLastItemEntry(segment) > startCount && segment.Start.EntryCount < endCount {

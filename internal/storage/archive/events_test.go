@@ -6,6 +6,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -45,5 +46,22 @@ func TestEventsHaveEachDepositOnceAcrossRestoresFromAnOlderCopy(t *testing.T) {
 	testutil.RequireEqual(t, "deposit count", len(events), depositCount)
 	for index, event := range events {
 		testutil.RequireEqual(t, "amount", event.Amount, int64(index+1))
+	}
+}
+
+func TestGapEventListsTheTimesWithoutHistory(t *testing.T) {
+	for outageDayCount, expectedGapCount := range map[int]int{3: 0, history.RetainedDayCount + 2: 1} {
+		c, directory := newTestCluster(t, 4), t.TempDir()
+		c.runSteps(100)
+		c.backUp(directory)
+		c.runDays(1, 100)
+		c.runDays(outageDayCount, 1)
+		c.dropRecords()
+		c.backUp(directory)
+		var gaps []history.Gap
+		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) { gaps = append(gaps, event.HistoryGaps...) }))
+		if len(gaps) != expectedGapCount {
+			t.Errorf("an outage of %d days has the gaps %v, expected %d", outageDayCount, gaps, expectedGapCount)
+		}
 	}
 }
