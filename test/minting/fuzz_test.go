@@ -254,6 +254,8 @@ func TestArbitraryInputCausesNoAdminOperation(t *testing.T) {
 		&op.Request{Operation: &op.ClosePeriod{Period: 1}},
 		&op.Request{Operation: &op.SetMetadata{ExpectedVersion: 1, Record: []byte("\x01{\"revision\": 9}")}},
 	)
+	f.addToCorpus(f.listLedgerRequests()...)
+	f.addToCorpus(f.listSwarmMessages()...)
 	for definition := range op.ListDefinitions() {
 		f.addToCorpus(&op.Request{Operation: definition.New()})
 	}
@@ -263,6 +265,7 @@ func TestArbitraryInputCausesNoAdminOperation(t *testing.T) {
 	}
 
 	f.sendAsViewers()
+	f.sendHTTPRequests()
 	f.sendRequestsAsGateway()
 	f.sendPacketsAsGateway()
 	f.callMethodsAsGateway()
