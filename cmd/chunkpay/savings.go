@@ -67,8 +67,8 @@ func printSavings(output io.Writer, report *savings.Report) {
 	printRow := func(label string, row savings.Row) {
 		share := "-"
 		// Without reports, the origin's bytes are unknown.
-		if row.ReportedPeerBytes+row.OriginBytes > 0 {
-			share = fmt.Sprintf("%.1f%%", 100*float64(row.PeerBytes)/float64(max(row.PeerBytes+row.OriginBytes, 1)))
+		if row.ReportedPeerBytes > 0 || row.OriginBytes > 0 {
+			share = fmt.Sprintf("%.1f%%", 100*float64(row.PeerBytes)/max(float64(row.PeerBytes)+float64(row.OriginBytes), 1))
 		}
 		fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%s\t%.6f\t%.2f\t%.2f\t\n",
 			label, float64(row.PeerBytes)/1e9, float64(row.OriginBytes)/1e9, share, float64(row.CreditPaid)/1e6, row.Saved, row.NetSaved)

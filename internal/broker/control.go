@@ -59,7 +59,7 @@ func (b *broker) serveControl(ctx context.Context, stream net.Conn, isBroker boo
 		return
 	}
 	if !isBroker && !gatewayMethods[request.ServiceMethod] {
-		b.logger.Warn("call refused: a gateway may not use the method", "method", request.ServiceMethod)
+		b.logger.Warn("call refused: a gateway may not use the method", "method", fmt.Sprintf("%.64s", request.ServiceMethod))
 		return
 	}
 	var result any

@@ -14,17 +14,21 @@ import (
 // deliveryShard keeps the viewers' reports.
 const deliveryShard = 0
 
-var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []op.Delivery) (struct{}, *protocol.Error) {
+// titleFilter sees all reports, because gateways send them to the first broker that they reach.
+var titleFilter savings.TitleFilter
+
+var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []savings.Delivery) (struct{}, *protocol.Error) {
 	if failure := validateDeliveries(deliveries); failure != nil {
 		return struct{}{}, failure
 	}
-	request := &op.Request{Operation: &op.ReportDeliveries{Deliveries: deliveries}}
+	titleFilter.ClearExcessTitles(deliveries, b.clock.now())
+	request := &op.Request{Operation: savings.BuildOperation(deliveries)}
 	return struct{}{}, b.reportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
 
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
 // A gateway of 0.3.0 forwards invalid titles, and would repeat a refused batch forever.
-func validateDeliveries(deliveries []op.Delivery) *protocol.Error {
+func validateDeliveries(deliveries []savings.Delivery) *protocol.Error {
 	for index := range deliveries {
 		if protocol.ValidateTitle(deliveries[index].Title) != nil {
 			deliveries[index].Title = ""

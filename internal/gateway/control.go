@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -34,15 +34,15 @@ type controlClient struct {
 	network *mtls.Network
 }
 
-// callBroker calls method on the first broker that accepts a connection.
-func callBroker[Result any](ctx context.Context, s *Server, method string, argument any) (result Result, _ *protocol.Error) {
+// callBroker calls method on the first broker that accepts a connection. listOrder returns the indexes of the brokers to try.
+func callBroker[Result any](ctx context.Context, s *Server, listOrder func(brokerCount int) []int, method string, argument any) (result Result, _ *protocol.Error) {
 	metadata := s.router.Metadata()
 	if metadata == nil {
 		return result, newNoMetadataError()
 	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	for _, index := range rand.Perm(len(metadata.Brokers)) {
+	for _, index := range listOrder(len(metadata.Brokers)) {
 		var answer wire.ControlAnswer[Result]
 		err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, metadata.Brokers[index]), method, argument, &answer)
 		if errors.Is(err, mtls.ErrNotSent) {
@@ -56,8 +56,14 @@ func callBroker[Result any](ctx context.Context, s *Server, method string, argum
 	return result, protocol.Errorf(protocol.CodeUnavailable, "no broker is reachable")
 }
 
-func (s *Server) sendDeliveries(ctx context.Context, deliveries []op.Delivery) *protocol.Error {
-	_, failure := callBroker[struct{}](ctx, s, wire.MethodReportDeliveries, deliveries)
+// sendDeliveries tries the brokers in the order that all gateways use, so that one applies the quota of
+// titles. After a failure it uses a random order once, since the first may be cut off from the others.
+func (s *Server) sendDeliveries(ctx context.Context, deliveries []savings.Delivery) *protocol.Error {
+	listOrder := rand.New(rand.NewPCG(0, 0)).Perm
+	if s.hub.deliveries.HasLastSendFailed() {
+		listOrder = rand.Perm
+	}
+	_, failure := callBroker[struct{}](ctx, s, listOrder, wire.MethodReportDeliveries, deliveries)
 	return failure
 }
 
@@ -78,7 +84,7 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 		return refusal
 	}
 	statement, refusal := retry.DoRequest(request.Context(), statementRetries, func() (json.RawMessage, *protocol.Error) {
-		return callBroker[json.RawMessage](request.Context(), s, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
+		return callBroker[json.RawMessage](request.Context(), s, rand.Perm, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
 	})
 	if refusal == nil {
 		httpjson.WriteResponse(writer, statement, nil)

@@ -28,7 +28,7 @@ const testTimeout = 5 * time.Minute
 
 var gatewayIdentity = cluster.Gateway(1)
 
-// fixture is a cluster with one gateway and one shard, so every request reaches every account.
+// fixture is a cluster with one shard, so every request reaches every account.
 type fixture struct {
 	*cluster.Cluster
 	t               *testing.T
@@ -39,7 +39,7 @@ type fixture struct {
 
 func startFixture(t *testing.T, options cluster.Options) *fixture {
 	configure := options.Configure
-	options.GatewayCount, options.Configure = 1, func(settings *config.Cluster) {
+	options.GatewayCount, options.Configure = max(options.GatewayCount, 1), func(settings *config.Cluster) {
 		if settings.ShardCount = 1; configure != nil {
 			configure(settings)
 		}
@@ -86,9 +86,13 @@ type viewer struct {
 }
 
 func (f *fixture) connectViewer(subject string) viewer {
+	return f.connectViewerTo(f.Config.Gateways[0], subject)
+}
+
+func (f *fixture) connectViewerTo(gateway config.Node, subject string) viewer {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(f.Config.LoadViewerTLS())}}
 	//nolint:bodyclose // websocket.Dial owns the response body.
-	socket, _, err := websocket.Dial(f.ctx, "wss://"+f.Config.Gateways[0].Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: client})
+	socket, _, err := websocket.Dial(f.ctx, "wss://"+gateway.Address+protocol.ConnectPath, &websocket.DialOptions{HTTPClient: client})
 	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = socket.CloseNow() })
 	v := viewer{f, socket}

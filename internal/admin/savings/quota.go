@@ -1,6 +1,7 @@
 package savings
 
 import (
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// maxNewTitlesPerAccount is the number of titles that an account may be the first to
-	// report to a gateway on one UTC day.
+	// report on one UTC day.
 	maxNewTitlesPerAccount = 50
 	// maxKnownTitleCount bounds the memory of a titleQuota, which starts again when it is full.
 	maxKnownTitleCount = 5 * history.MaxTitleCount
@@ -36,4 +37,22 @@ func (q *titleQuota) admitTitle(account payword.AccountID, title string, now tim
 	q.newTitleCounts[account]++
 	q.knownTitles[title] = struct{}{}
 	return true
+}
+
+// TitleFilter applies the quota of each account across gateway processes. The zero value is ready,
+// and its methods are safe for concurrent use.
+type TitleFilter struct {
+	mutex sync.Mutex
+	quota titleQuota
+}
+
+// ClearExcessTitles clears each title of deliveries that exceeds the quota of its reporter.
+func (f *TitleFilter) ClearExcessTitles(deliveries []Delivery, now time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, delivery := range deliveries {
+		if delivery.Reporter != (payword.AccountID{}) && !f.quota.admitTitle(delivery.Reporter, delivery.Title, now) {
+			deliveries[index].Title = ""
+		}
+	}
 }

@@ -75,12 +75,12 @@ func TestCollectorCountsEachReportAtMostOnce(t *testing.T) {
 		outcomes := []protocol.Code{protocol.CodeUnavailable, protocol.CodeUnknown}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		collector.Run(ctx, func(_ context.Context, batch []op.Delivery) (failure *protocol.Error) {
+		collector.Run(ctx, func(_ context.Context, batch []Delivery) (failure *protocol.Error) {
 			if len(outcomes) > 0 {
 				failure, outcomes = protocol.NewError(outcomes[0]), outcomes[1:]
 			}
 			if failure == nil || failure.Reason == protocol.CodeUnknown {
-				received.Add(batch...)
+				received.Add(BuildOperation(batch).Deliveries...)
 			}
 			return failure
 		})
@@ -132,8 +132,8 @@ func TestFalseByteCountsOverflowNoSum(t *testing.T) {
 }
 
 func TestBatchOfTheLongestTitlesFitsAnOperation(t *testing.T) {
-	batch := SelectBatch(slices.Repeat([]op.Delivery{{Title: strings.Repeat("a", protocol.MaxTitleLength)}}, 1000))
-	if size := len(encodeDeliveries(batch...)); size > op.MaxPayloadSize || size < op.MaxPayloadSize/2 {
+	batch := SelectBatch(slices.Repeat([]Delivery{{Delivery: op.Delivery{Title: strings.Repeat("a", protocol.MaxTitleLength)}}}, 1000))
+	if size := len(encodeDeliveries(BuildOperation(batch).Deliveries...)); size > op.MaxPayloadSize || size < op.MaxPayloadSize/2 {
 		t.Errorf("batch has %d bytes, expected %d to %d", size, op.MaxPayloadSize/2, op.MaxPayloadSize)
 	}
 }

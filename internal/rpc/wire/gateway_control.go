@@ -15,7 +15,7 @@ const (
 const (
 	// MethodReadStatement takes a StatementQuery, and returns the owner's view of a history.Statement.
 	MethodReadStatement = "ReadStatement"
-	// MethodReportDeliveries takes a list of op.Delivery.
+	// MethodReportDeliveries takes a list of savings.Delivery.
 	MethodReportDeliveries = "ReportDeliveries"
 )
 
