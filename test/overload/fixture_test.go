@@ -27,9 +27,8 @@ var (
 )
 
 const (
-	viewerCount = 8000
-	// setUpTime is the time from the start of bench to second 0.
-	setUpTime = 30 * time.Second
+	viewerCount  = 8000
+	setUpTimeout = 5 * time.Minute
 	// haproxyDefaults holds the timeouts of Debian's haproxy.cfg.
 	haproxyDefaults = "global\n nbthread 2\ndefaults\n timeout connect 5000\n timeout client 50000\n timeout server 50000\n"
 )
@@ -72,10 +71,7 @@ func startService(t *testing.T, isBehindProxy bool) *fixture {
 		f.brokers = append(f.brokers, f.startChunkpay(f.service, "broker --id %d", id))
 	}
 	f.startGateways()
-	testutil.WaitUntil(t, time.Minute, "both gateway processes listen", func() bool {
-		log, _ := os.ReadFile(filepath.Join(f.directory, "gateway.log")) // An error leaves it empty.
-		return strings.Count(string(log), "gateway is listening") == 2
-	})
+	f.waitForLog("gateway", "gateway is listening", 2)
 	if isBehindProxy {
 		path := filepath.Join(f.directory, "haproxy.cfg")
 		recipe := strings.NewReplacer("edge1:443", "127.0.0.1:7210", "edge2:443", "127.0.0.1:7220").
@@ -133,9 +129,24 @@ func (f *fixture) startBench(initialCount, secondCount int, events ...workload.E
 	audience.Viewers.InitialCount, audience.Duration, audience.Events = initialCount, workload.Seconds(secondCount), append([]workload.Event{}, events...)
 	path := filepath.Join(f.directory, "workload.json")
 	testutil.RequireNoError(f.t, os.WriteFile(path, testutil.Must(json.Marshal(audience)), 0o600))
-	f.startTime, f.secondCount = time.Now().Add(setUpTime).Truncate(time.Second), secondCount
-	f.bench = f.startChunkpay(f.viewers, "bench %s --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2 --start-at %d --report %s/report.json",
-		path, f.startTime.Unix(), f.directory)
+	f.bench = f.startChunkpay(f.viewers, "bench %s --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2 --report %s/report.json", path, f.directory)
+	f.waitForLog("bench", "initial viewers are paired", 1)
+	f.startTime, f.secondCount = time.Now(), secondCount
+}
+
+func (f *fixture) readLog(logName string) string {
+	return string(testutil.Must(os.ReadFile(filepath.Join(f.directory, logName+".log"))))
+}
+
+func (f *fixture) waitForLog(logName, text string, count int) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, setUpTimeout, logName+" logs "+text, func() bool {
+		log := f.readLog(logName)
+		if strings.Contains(log, "chunkpay: ") {
+			f.t.Fatalf("%s has failed:\n%s", logName, log)
+		}
+		return strings.Count(log, text) >= count
+	})
 }
 
 // waitForSecond returns at the start of that second of the run.
@@ -155,9 +166,12 @@ func (f *fixture) finishBench() *timeline {
 	exitErr := f.bench.Wait()
 	result, err := report.ReadFile(filepath.Join(f.directory, "report.json"))
 	if cmp.Or(err, exitErr) != nil {
-		f.t.Errorf("bench: %v\n%s", cmp.Or(err, exitErr), testutil.Must(os.ReadFile(filepath.Join(f.directory, "bench.log"))))
+		f.t.Errorf("bench: %v\n%s", cmp.Or(err, exitErr), f.readLog("bench"))
 	}
 	testutil.RequireNoError(f.t, err)
+	if offset := result.Run.StartedAt.Sub(f.startTime); offset.Abs() > time.Second {
+		f.t.Fatalf("second 0 of bench is %v after that of the test, expected at most 1s", offset)
+	}
 	line := &timeline{f.t, result, f.queueHistory}
 	line.checkSettlement()
 	if *outputDirectory != "" {

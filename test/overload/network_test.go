@@ -40,7 +40,7 @@ func createNetwork(t *testing.T) *network {
 	for _, namespace := range []string{n.router, n.service, n.viewers} {
 		n.runCommand("ip netns add %s", namespace)
 		t.Cleanup(func() { n.runCommand("ip netns delete %s", namespace) })
-		n.runCommand("ip -n %s link set lo up", namespace)
+		n.runCommand("ip -n %s link set lo up mtu 1500", namespace)
 	}
 	n.runCommand("ip netns exec %s sysctl net.ipv4.ip_forward=1", n.router)
 	n.addQueue(n.router)
