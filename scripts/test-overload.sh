@@ -12,5 +12,4 @@ cd "$(dirname "$0")/.."
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 go build -o "$build_directory/chunkpay" ./cmd/chunkpay
-# The runs mostly wait. Their priority keeps other work on the host out of the latencies.
-go test -exec "nice -n -15" ./test/overload -v -count=1 -timeout 2h -chunkpay "$build_directory/chunkpay" "$@"
+go test ./test/overload -v -count=1 -timeout 2h -chunkpay "$build_directory/chunkpay" "$@"

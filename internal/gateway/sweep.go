@@ -107,10 +107,13 @@ func (h *hub) mustUnlist(v *viewer) bool {
 func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
 	// Sweeps are not exactly sweepPeriod apart.
 	const tolerance = sweepPeriod / 4
-	if v.pinged || v.closed {
+	if v.closed {
 		return 0
 	}
-	if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay <= tolerance {
+	if v.pinged {
+		// A proxy must keep the connection while congestion delays the answer.
+		delay = keepAliveInterval
+	} else if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay <= tolerance {
 		v.pinged = true
 		h.sendMessage(v, 0, &protocol.Ping{})
 		return 0

@@ -52,10 +52,8 @@ func (f *fixture) pinToCPU(groups []*exec.Cmd) (cpu int) {
 // limitCPU makes the process groups share cpu with a busy loop. Each step of niceIncrement
 // divides their weight against that loop by 1.25.
 func (f *fixture) limitCPU(groups []*exec.Cmd, cpu, niceIncrement int) (busyLoop *exec.Cmd) {
-	// The system call returns 20 minus the nice value.
-	nice := 20 - testutil.Must(unix.Getpriority(unix.PRIO_PROCESS, 0)) + niceIncrement
 	for _, group := range groups {
-		testutil.RequireNoError(f.t, unix.Setpriority(unix.PRIO_PGRP, group.Process.Pid, nice))
+		f.setPriority(group, baseNice+niceIncrement)
 	}
 	return f.startProcess(f.service, "busy-loop", fmt.Sprintf("taskset -c %d sha256sum /dev/zero", cpu))
 }
@@ -71,7 +69,7 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		cpu := f.pinToCPU(f.gatewayHosts)
 		f.startBench(viewerCount, joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart})
 		f.waitForSecond(0)
-		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 10)
+		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 7)
 		f.waitForSecond(joinEnd + 1)
 		killGroup(busyLoop)
 		line := f.finishBench()
@@ -131,7 +129,7 @@ func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 					workload.Event{At: burstStart, Type: workload.Leave, Count: 5 * viewerCount / 2, Over: burstSeconds})
 				var removeLimit func()
 				if resource == "cpu" {
-					busyLoop := f.limitCPU(f.brokers, cpu, 12)
+					busyLoop := f.limitCPU(f.brokers, cpu, 10)
 					removeLimit = func() { killGroup(busyLoop) }
 				} else {
 					removeLimit = f.limitBrokerBandwidth(burstStart - 2)

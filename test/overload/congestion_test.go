@@ -4,8 +4,9 @@ package overload
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -55,10 +56,21 @@ func TestCongestionEnds(t *testing.T) {
 	}
 }
 
-// countAcceptedConnections includes those of joiners, of health checks and of the proxy.
-func (f *fixture) countAcceptedConnections() int {
-	fields := strings.Fields(string(f.runCommand("ip netns exec %s nstat --ignore --noupdate --zeros TcpPassiveOpens", f.service)))
-	return testutil.Must(strconv.Atoi(fields[len(fields)-2]))
+// sumGatewayMetric adds the series of a metric over all gateway processes.
+func (f *fixture) sumGatewayMetric(name string) (sum int) {
+	for index := range f.gatewayHosts {
+		metrics := f.runCommand("ip netns exec %s curl -sSk --noproxy * https://%s:%d/metrics", f.service, serviceHost, 7201+20*index)
+		for _, match := range regexp.MustCompile(`(?m)^chunkpay_gateway_`+name+`\b.* (\d+)$`).FindAllSubmatch(metrics, -1) {
+			sum += testutil.Must(strconv.Atoi(string(match[1])))
+		}
+	}
+	return sum
+}
+
+// countAnsweredSYNs is an upper bound on the handshakes, and includes those of joiners.
+func (f *fixture) countAnsweredSYNs() int {
+	counter := f.runCommand("ip netns exec %s nft list counter ip nat accepted", f.router)
+	return testutil.Must(strconv.Atoi(string(regexp.MustCompile(`packets (\d+)`).FindSubmatch(counter)[1])))
 }
 
 func TestConnectionsOutlastATotalCut(t *testing.T) {
@@ -67,12 +79,12 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		const faultEnd, secondCount = faultStart + 40, faultStart + 160
 		f.startBench(viewerCount, secondCount)
 		f.waitForSecond(faultStart)
-		initialCount := f.countAcceptedConnections()
+		initialCount := f.countAnsweredSYNs()
 		f.setPacketBudget(unlimitedRate, 0)
 		f.waitForSecond(faultEnd)
 		f.setPacketBudget(unlimitedRate, time.Second)
 		f.waitForSecond(secondCount)
-		handshakeCount := f.countAcceptedConnections() - initialCount
+		handshakeCount := f.countAnsweredSYNs() - initialCount
 		line := f.finishBench()
 		line.checkP99(measure.HonestLatency, faultEnd+5, faultEnd+5+windowSeconds)
 		line.checkRecovery(faultEnd, 0.99, 45)
@@ -93,12 +105,22 @@ func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 		}
 		f.waitForSecond(faultEnd)
 		f.startGateways()
-		line, second := f.finishBench(), faultEnd
-		for ; line.findConnectedShare(second) < 0.99; second += windowSeconds {
-			if next := second + windowSeconds; next >= secondCount || line.findConnectedShare(next) < line.findConnectedShare(second) {
-				t.Fatalf("%d s after the restart, the connected share stopped rising at %.3f, expected 0.99", second-faultEnd, line.findConnectedShare(second))
+		// A viewer whose reset was lost still believes that it is connected, so the gateways count.
+		var counts []int
+		for second := faultEnd + windowSeconds; second < secondCount; second += windowSeconds {
+			f.waitForSecond(second)
+			counts = append(counts, f.sumGatewayMetric("viewers"))
+		}
+		line := f.finishBench()
+		t.Logf("the connected viewers, every %d s, are %v", windowSeconds, counts)
+		for index, count := range counts {
+			seconds := (index + 1) * windowSeconds
+			if int64(count) >= line.Measurements.Seconds[faultEnd+seconds].Counters[measure.WatchingViewers]*99/100 {
+				t.Logf("99%% are connected after %d s", seconds)
+				testutil.RequireEqual(t, "the count has risen steadily", slices.IsSorted(counts[:index+1]), true)
+				return
 			}
 		}
-		t.Logf("99%% are connected after %d s", second-faultEnd)
+		t.Error("the count has not reached 99% of the audience")
 	})
 }

@@ -22,13 +22,15 @@ import (
 
 var (
 	executable      = flag.String("chunkpay", "", "executable to test; without it, the tests are skipped")
-	outputDirectory = flag.String("output", "", "directory that receives a CSV file with the timeline of each run")
+	outputDirectory = flag.String("output", "", "directory that receives the timeline and the logs of each run")
 	runCount        = flag.Int("runs", 3, "runs of each scenario without a proxy")
 )
 
 const (
 	viewerCount  = 8000
 	setUpTimeout = 5 * time.Minute
+	// baseNice keeps other work on the host out of the latencies. The runs mostly wait.
+	baseNice = -19
 	// haproxyDefaults holds the timeouts of Debian's haproxy.cfg.
 	haproxyDefaults = "global\n nbthread 2\ndefaults\n timeout connect 5000\n timeout client 50000\n timeout server 50000\n"
 )
@@ -109,10 +111,18 @@ func (f *fixture) startProcess(namespace, logName, line string) *exec.Cmd {
 	log := testutil.Must(os.OpenFile(filepath.Join(f.directory, logName+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 	defer log.Close()
 	command := exec.Command("ip", strings.Fields("netns exec "+namespace+" "+line)...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	testutil.RequireNoError(f.t, command.Start())
 	f.t.Cleanup(func() { killGroup(command) })
+	f.setPriority(command, baseNice)
 	return command
+}
+
+// setPriority sets the nice value of a process group, and of its session if the kernel
+// schedules sessions as groups.
+func (f *fixture) setPriority(group *exec.Cmd, nice int) {
+	testutil.RequireNoError(f.t, syscall.Setpriority(syscall.PRIO_PGRP, group.Process.Pid, nice))
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", group.Process.Pid), fmt.Append(nil, nice), 0)
 }
 
 func killGroup(command *exec.Cmd) {
@@ -175,8 +185,9 @@ func (f *fixture) finishBench() *timeline {
 	line := &timeline{f.t, result, f.queueHistory}
 	line.checkSettlement()
 	if *outputDirectory != "" {
-		path := filepath.Join(*outputDirectory, strings.ReplaceAll(f.t.Name(), "/", "_")+".csv")
-		testutil.RequireNoError(f.t, os.WriteFile(path, line.formatCSV(), 0o600))
+		path := filepath.Join(*outputDirectory, strings.ReplaceAll(f.t.Name(), "/", "_"))
+		testutil.RequireNoError(f.t, os.WriteFile(path+".csv", line.formatCSV(), 0o600))
+		testutil.RequireNoError(f.t, os.WriteFile(path+".log", []byte(f.readLog("bench")+f.readLog("gateway")), 0o600))
 	}
 	return line
 }

@@ -50,6 +50,8 @@ func createNetwork(t *testing.T) *network {
 	// Each connection gets a source address of its own, as a real viewer has.
 	n.runCommand("ip netns exec %s nft add table ip nat ; add chain ip nat sources { type nat hook postrouting priority 100 ; } ; "+
 		"add rule ip nat sources tcp dport %d snat to numgen inc mod 65536 offset %d", n.router, publicPort, uint32(firstSourceAddress))
+	n.runCommand("ip netns exec %s nft add counter ip nat accepted ; add chain ip nat handshakes { type filter hook forward priority 0 ; } ; "+
+		"add rule ip nat handshakes tcp sport %d tcp flags syn counter name accepted", n.router, publicPort)
 	return n
 }
 
