@@ -31,8 +31,15 @@ type dialAttempt struct {
 
 // describeFailure classifies err, which has ended the attempt before a login.
 func (a *dialAttempt) describeFailure(err error, now time.Time) dialFailure {
-	isTimeout := !a.startedAt.IsZero() && now.Sub(a.startedAt) >= slowFailureTime || errors.Is(err, context.DeadlineExceeded)
-	return dialFailure{err: err, isAccepted: a.isAccepted, isTimeout: isTimeout, hasFetchFailed: a.hasFetchFailed}
+	var duration time.Duration
+	if !a.startedAt.IsZero() {
+		duration = now.Sub(a.startedAt)
+	}
+	isTimeout := duration >= dialTimeout || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
+	return dialFailure{
+		err: err, isAccepted: a.isAccepted, hasFetchFailed: a.hasFetchFailed,
+		isSlow: isTimeout || duration >= slowFailureTime, isTimeout: isTimeout,
+	}
 }
 
 // runUnlocked calls work with mutex released, on another goroutine: a handshake needs a

@@ -171,9 +171,11 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		n.loginToken = ""
 	}
 	failure := attempt.describeFailure(err, time.Now())
-	failure.isTimeout = failure.isTimeout || ctx.Err() != nil
+	if ctx.Err() != nil {
+		failure.isSlow, failure.isTimeout = true, true
+	}
 	delay := n.replacer.pacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
-	if failure.isTimeout {
+	if failure.isSlow {
 		return max(delay, minDelay)
 	}
 	return delay

@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"math"
 	"time"
 )
 
@@ -17,19 +16,19 @@ const (
 	unacceptedDialPackets = 3
 	// acceptedDialPackets counts both directions of the handshakes, a login and the close.
 	acceptedDialPackets = 24
-	// slowFailureTime is the duration from which a failed dial counts as a timeout. An
-	// overloaded gateway closes a waiting connection before the client's own timeout.
-	slowFailureTime = 2 * time.Second
+	// slowFailureTime is the duration from which a failed dial indicates overload. The delay
+	// after it starts at firstSlowFailureDelay, and doubles. If the client's own timeout has
+	// ended the dial, no gateway has been in control of it, and the delay doubles
+	// timeoutDoublingCount times.
+	slowFailureTime       = 2 * time.Second
+	firstSlowFailureDelay = 4 * time.Second
+	timeoutDoublingCount  = 3
 	// maxImmediateRetries limits the other addresses that are tried without a delay.
 	maxImmediateRetries = 3
 )
 
-var (
-	// reconnectBackoff spreads an audience that lost its gateways.
-	reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
-	// timeoutCeilings follow consecutive timeouts. The likely cause of a single one is one failed host.
-	timeoutCeilings = [...]time.Duration{4 * time.Second, 40 * time.Second, math.MaxInt64}
-)
+// reconnectBackoff follows prompt failures, and spreads an audience that lost its gateways.
+var reconnectBackoff = backoff{initial: 500 * time.Millisecond, limit: 8 * time.Second}
 
 // findRetryLimit returns the ceiling whose mean delay, which is 5/8 of it, covers packetCount.
 func findRetryLimit(packetCount int) time.Duration {
@@ -40,7 +39,9 @@ func findRetryLimit(packetCount int) time.Duration {
 type dialFailure struct {
 	err error
 	// isAccepted is false only if no TCP handshake can have completed.
-	isAccepted, isTimeout bool
+	isAccepted bool
+	// isTimeout implies isSlow.
+	isSlow, isTimeout bool
 	// hasFetchFailed is set if a fetch of the directory has failed before the dial, at a like cost.
 	hasFetchFailed bool
 	// wasLoggedIn is set for the end of a link, which a whole audience may see at once.
@@ -49,14 +50,14 @@ type dialFailure struct {
 
 // dialPacer holds the failures since the last stable link.
 type dialPacer struct {
-	failingSince                                 time.Time
-	failureCount                                 int
-	unacceptedTimeoutCount, acceptedTimeoutCount int
+	failingSince                                   time.Time
+	failureCount                                   int
+	unacceptedDoublingCount, acceptedDoublingCount int
 }
 
 // allowsFallback reports whether a dial may send a SYN to a second host.
 func (p *dialPacer) allowsFallback() bool {
-	return p.unacceptedTimeoutCount+p.acceptedTimeoutCount == 0 && p.failureCount <= maxImmediateRetries
+	return p.unacceptedDoublingCount+p.acceptedDoublingCount == 0 && p.failureCount <= maxImmediateRetries
 }
 
 // recordFailure returns the delay before the next dial to one of addressCount addresses.
@@ -64,17 +65,20 @@ func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now tim
 	if p.failureCount++; p.failureCount == 1 {
 		p.failingSince = now
 	}
-	packetCount, timeoutCount := unacceptedDialPackets, &p.unacceptedTimeoutCount
+	packetCount, doublingCount := unacceptedDialPackets, &p.unacceptedDoublingCount
 	if failure.isAccepted {
-		packetCount, timeoutCount = acceptedDialPackets, &p.acceptedTimeoutCount
+		packetCount, doublingCount = acceptedDialPackets, &p.acceptedDoublingCount
 	}
 	if failure.hasFetchFailed {
 		packetCount *= 2
 	}
 	limit := findRetryLimit(packetCount)
-	if failure.isTimeout {
-		*timeoutCount++
-		return drawJitteredDelay(min(timeoutCeilings[min(*timeoutCount, len(timeoutCeilings))-1], limit), 0)
+	if failure.isSlow {
+		ceiling := backoff{initial: firstSlowFailureDelay, limit: limit}.findCeiling(*doublingCount + 1)
+		if *doublingCount++; failure.isTimeout {
+			*doublingCount += timeoutDoublingCount - 1
+		}
+		return drawJitteredDelay(ceiling, 0)
 	}
 	if !failure.wasLoggedIn && p.failureCount <= maxImmediateRetries && p.failureCount < addressCount {
 		return drawJitteredDelay(0, findRetryAfter(failure.err, true))

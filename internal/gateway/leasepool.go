@@ -11,11 +11,14 @@ import (
 // login completes.
 const maxLeaseWait = 6 * time.Second
 
+// maxFIFOWait is the wait of the oldest connection up to which a pool serves in order of arrival.
+const maxFIFOWait = time.Second
+
 // leasePool bounds the memory of connections that have no login. A connection has a
 // goroutine and buffers only while it holds a lease. The others wait here, rather than
 // in the kernel's short backlog, whose overflow costs a client seconds.
 //
-// The newest waiting connection is served first. In a lasting overload, a queue would
+// In a lasting overload, the newest waiting connection is served first. A queue would
 // serve each client just as it times out, so that every handshake would be wasted.
 type leasePool struct {
 	capacity int
@@ -137,8 +140,12 @@ func (p *leasePool) findNextStep(now time.Time) (granted, evicted *acceptedConn,
 	case now.Sub(p.waiting[0].lease.queuedAt) > maxLeaseWait:
 		evicted = p.removeOldestWaiterLocked()
 	case p.holders.Len() < p.capacity:
-		granted = p.waiting[lastIndex]
-		p.waiting[lastIndex], p.waiting = nil, p.waiting[:lastIndex]
+		if now.Sub(p.waiting[0].lease.queuedAt) < maxFIFOWait {
+			granted = p.removeOldestWaiterLocked()
+		} else {
+			granted = p.waiting[lastIndex]
+			p.waiting[lastIndex], p.waiting = nil, p.waiting[:lastIndex]
+		}
 		granted.lease.leasedAt, granted.lease.element = now, p.holders.PushBack(granted)
 	default:
 		oldest := p.holders.Front().Value.(*acceptedConn)

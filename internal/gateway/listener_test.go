@@ -37,13 +37,18 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 		const minLeaseTime = maxLeaseWait * 3 / 4
 		pool, start := newLeasePool(1, minLeaseTime, func(c *acceptedConn) { served <- c }), time.Now()
 		var connections []*acceptedConn
-		for range 5 {
+		for range 6 {
 			socket, _ := net.Pipe()
 			connections = append(connections, newAcceptedConn(socket, listener, netip.Addr{}))
 			pool.enqueue(connections[len(connections)-1])
 			synctest.Wait()
 		}
 		testutil.RequireEqual(t, "first holder", <-served, connections[0])
+		connections[0].endAnonymity()
+		testutil.RequireEqual(t, "holder of a short queue", <-served, connections[1])
+		connections = connections[1:]
+		time.Sleep(maxFIFOWait)
+		start = time.Now()
 		connections[0].endAnonymity()
 		testutil.RequireEqual(t, "holder after a login", <-served, connections[4])
 		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)
