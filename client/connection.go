@@ -138,7 +138,7 @@ func (n *connection) maintainLink() {
 
 // serveLinks dials, and reads the link and each of its replacements. It returns why none is left.
 func (n *connection) serveLinks() dialFailure {
-	attempt := &dialAttempt{tcpTimeout: tcpHandshakeTimeout}
+	attempt := &dialAttempt{tcpTimeout: n.dialPacer.findTCPTimeout()}
 	var failure dialFailure
 	for link := n.connect(attempt); ; {
 		if link != nil {

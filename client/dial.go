@@ -72,7 +72,7 @@ func (n *connection) prepareAttempt(ctx context.Context, attempt *dialAttempt, f
 	if attempt.address, attempt.fallbackAddress = n.gateways.takeAddresses(); attempt.address == "" {
 		return errors.New("client: the directory lists no gateway")
 	}
-	if attempt.startedAt = time.Now(); !n.dialPacer.allowsFallback() {
+	if attempt.startedAt = time.Now(); !n.dialPacer.allowsFallback() || !n.replacer.pacer.allowsFallback() {
 		attempt.fallbackAddress = ""
 	}
 	return nil

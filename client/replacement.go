@@ -31,6 +31,10 @@ const (
 	lastRetryTimeout = 500 * time.Millisecond
 )
 
+// replacementBackoff spaces the further dials of one silence. They serve a client whose host
+// has died while the network or the other hosts were overloaded.
+var replacementBackoff = backoff{initial: 80 * time.Second, limit: findRetryLimit(acceptedDialPackets)}
+
 var errLedgerOutage = errors.New("the gateway cannot reach the ledger either")
 
 // replacer is the state of the speculative dials.
@@ -148,7 +152,7 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		n.env.schedule(time.Now())
 		n.sleep(lastRetryTimeout, func() bool { return n.link == nil })
 	}
-	minDelay := drawJitteredDelay(findRetryLimit(unacceptedDialPackets), 0)
+	minDelay := replacementBackoff.drawDelay(1, 0)
 	switch {
 	case err == nil && ctx.Err() == nil:
 		n.replacer.link = opened
@@ -165,7 +169,7 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		if n.link != nil {
 			n.link.outage.lastFailedAt = time.Time{} // The next dial needs new evidence.
 		}
-		return drawJitteredDelay(findRetryLimit(acceptedDialPackets), 0)
+		return drawJitteredDelay(replacementBackoff.limit, 0)
 	}
 	if refusal, ok := errors.AsType[*Error](err); ok && isLoginTokenRefusal(refusal) {
 		n.loginToken = ""
@@ -176,7 +180,7 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 	}
 	delay := n.replacer.pacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
 	if failure.isSlow {
-		return max(delay, minDelay)
+		return max(delay, replacementBackoff.drawDelay(n.replacer.pacer.failureCount, 0))
 	}
 	return delay
 }

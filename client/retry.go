@@ -12,7 +12,7 @@ import (
 // the limit in three steps. docs/overload.md states the bound.
 const (
 	retryPacketInterval = 8 * time.Second
-	// unacceptedDialPackets is the number of SYNs within tcpHandshakeTimeout.
+	// unacceptedDialPackets is the mean number of SYNs under findTCPTimeout, and an answer to each.
 	unacceptedDialPackets = 3
 	// acceptedDialPackets counts both directions of the handshakes, a login and the close.
 	acceptedDialPackets = 24
@@ -58,6 +58,15 @@ type dialPacer struct {
 // allowsFallback reports whether a dial may send a SYN to a second host.
 func (p *dialPacer) allowsFallback() bool {
 	return p.unacceptedDoublingCount+p.acceptedDoublingCount == 0 && p.failureCount <= maxImmediateRetries
+}
+
+// findTCPTimeout allows a single SYN after a TCP handshake has timed out. Every fourth dial
+// has three, and so also succeeds over a round trip of seconds.
+func (p *dialPacer) findTCPTimeout() time.Duration {
+	if p.unacceptedDoublingCount > 0 && p.failureCount%4 != 0 {
+		return singleSYNTimeout
+	}
+	return tcpHandshakeTimeout
 }
 
 // recordFailure returns the delay before the next dial to one of addressCount addresses.

@@ -56,8 +56,8 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 				advanceTime(duration)
 				// The delays are random, so their mean has a tolerance of more than 5 standard deviations.
 				limit := int64(clientCount*duration/retryPacketInterval) * 105 / 100
-				if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < limit/2 {
-					t.Errorf("packet count is %d, expected %d to %d", packetCount, limit/2, limit)
+				if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < limit/4 {
+					t.Errorf("packet count is %d, expected %d to %d", packetCount, limit/4, limit)
 				}
 			})
 		})

@@ -22,6 +22,8 @@ const (
 	minProbeCount, maxProbeCount = minSampleSize / 2, 2 * minSampleSize
 	// congestedLateShare and clearLateShare are excesses over the normal share of late probes.
 	congestedLateShare, clearLateShare = 0.3, 0.1
+	// saturatedLateShare is more than a fault of some viewers' networks explains.
+	saturatedLateShare = 0.7
 	// The normal share is a moving average of about normalSampleSize probes. Those of a congested
 	// sample count congestedWeight times as much, so that a lasting change is normal in the end.
 	normalSampleSize, congestedWeight = 500, 0.02
@@ -38,6 +40,8 @@ const (
 	pathClear
 	pathLoaded
 	pathCongested
+	// pathSaturated means that nearly every probe is late.
+	pathSaturated
 )
 
 // latencyProber is the state of the probes. The hub's mutex guards it.
@@ -49,7 +53,9 @@ type latencyProber struct {
 	probeCount, timelyCount int
 	normalLateShare         float64
 	// isAlert is true from a late probe until the next verdict of pathClear.
-	isAlert        bool
+	isAlert bool
+	// isCongested is the last verdict, and congestedUntil is congestionMemory after it was last true.
+	isCongested    bool
 	congestedUntil time.Duration
 }
 
@@ -81,11 +87,14 @@ func (p *latencyProber) evaluateSample(now time.Duration) pathState {
 	switch {
 	case excess >= congestedLateShare:
 		state, weight, p.congestedUntil = pathCongested, weight*congestedWeight, now+congestionMemory
+		if excess >= saturatedLateShare {
+			state = pathSaturated
+		}
 	case excess < clearLateShare:
 		state, p.isAlert = pathClear, false
 	}
 	p.normalLateShare += excess * weight
-	p.probeCount, p.timelyCount = 0, 0
+	p.probeCount, p.timelyCount, p.isCongested = 0, 0, state >= pathCongested
 	return state
 }
 
@@ -93,20 +102,16 @@ func (h *hub) sendProbes(probeCount int) {
 	const maxDrawsPerProbe = 64
 	p := &h.prober
 	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), h.now
-	for drawCount := probeCount * maxDrawsPerProbe; probeCount > 0 && drawCount > 0; drawCount-- {
+	// A probe for which no viewer is found counts as late.
+	p.probeCount += probeCount
+	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := h.viewers.slots[rand.N(len(h.viewers.slots))]
-		if v == nil || v.account == nil || rand.N(v.account.connectionCount) != 0 {
+		// An unanswered ping shows past loss, for which TCP may back off long after its end.
+		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.connectionCount) != 0 {
 			continue
 		}
-		if _, isInRound := p.round[v]; isInRound {
-			continue
-		}
-		probeCount--
-		// A viewer that has not answered an earlier probe is late again, at no cost.
-		if p.probeCount++; !v.probed {
-			if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
-				h.removeViewer(v, causeWriteFailed)
-			}
+		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
+			h.removeViewer(v, causeWriteFailed)
 		}
 	}
 }

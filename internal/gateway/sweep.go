@@ -102,6 +102,14 @@ func (h *hub) mustUnlist(v *viewer) bool {
 	return h.hasLoginExpired(v) || h.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && h.now-v.offeredAt >= offerTimeout
 }
 
+// findHeartbeatInterval spares a congested network the Pings that its own losses would cause.
+func (h *hub) findHeartbeatInterval() time.Duration {
+	if h.prober.isCongested {
+		return protocol.CongestedIdleTimeout / 2
+	}
+	return protocol.HeartbeatInterval
+}
+
 // checkHeartbeat sends a Ping or a keep-alive if one is due, and otherwise returns the
 // time until the next.
 func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
@@ -113,7 +121,7 @@ func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
 	if v.pinged {
 		// A proxy must keep the connection while congestion delays the answer.
 		delay = keepAliveInterval
-	} else if delay = min(v.lastReceivedAt, v.lastSentAt) + protocol.HeartbeatInterval - h.now; delay <= tolerance {
+	} else if delay = min(v.lastReceivedAt, v.lastSentAt) + h.findHeartbeatInterval() - h.now; delay <= tolerance {
 		v.pinged = true
 		h.sendMessage(v, 0, &protocol.Ping{})
 		return 0

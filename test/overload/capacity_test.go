@@ -67,9 +67,9 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 	overloadResults := map[string]int{}
 	runJoins := func(f *fixture, offeredRate int) {
 		cpu := f.pinToCPU(f.gatewayHosts)
-		f.startBench(viewerCount, joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart})
+		f.startBench(viewerCount, titleCount, joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart})
 		f.waitForSecond(0)
-		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 7)
+		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 4)
 		f.waitForSecond(joinEnd + 1)
 		killGroup(busyLoop)
 		line := f.finishBench()
@@ -124,7 +124,8 @@ func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 				if resource == "cpu" {
 					cpu = f.pinToCPU(f.brokers)
 				}
-				f.startBench(3*viewerCount, secondCount,
+				// With one title, no joiner waits for an uploader to appear.
+				f.startBench(3*viewerCount, 1, secondCount,
 					workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
 					workload.Event{At: burstStart, Type: workload.Leave, Count: 5 * viewerCount / 2, Over: burstSeconds})
 				var removeLimit func()

@@ -27,8 +27,9 @@ var (
 )
 
 const (
-	viewerCount  = 8000
-	setUpTimeout = 5 * time.Minute
+	// viewerCount and titleCount are those of finale.json at a scale of 0.004.
+	viewerCount, titleCount = 8000, 40
+	setUpTimeout            = 5 * time.Minute
 	// baseNice keeps other work on the host out of the latencies. The runs mostly wait.
 	baseNice = -19
 	// haproxyDefaults holds the timeouts of Debian's haproxy.cfg.
@@ -75,6 +76,7 @@ func startService(t *testing.T, isBehindProxy bool) *fixture {
 	f.startGateways()
 	f.waitForLog("gateway", "gateway is listening", 2)
 	if isBehindProxy {
+		f.runCommand("ip netns exec %s sysctl --ignore net.ipv4.tcp_rto_max_ms=4000", f.service)
 		path := filepath.Join(f.directory, "haproxy.cfg")
 		recipe := strings.NewReplacer("edge1:443", "127.0.0.1:7210", "edge2:443", "127.0.0.1:7220").
 			Replace(string(testutil.Must(os.ReadFile("../../deploy/haproxy.cfg"))))
@@ -133,9 +135,9 @@ func killGroup(command *exec.Cmd) {
 }
 
 // startBench plays the audience of finale.json, with events instead of its own.
-func (f *fixture) startBench(initialCount, secondCount int, events ...workload.Event) {
+func (f *fixture) startBench(initialCount, titleCount, secondCount int, events ...workload.Event) {
 	audience := testutil.Must(workload.Load("finale.json"))
-	audience.Catalog.TitleCount = audience.Catalog.TitleCount * initialCount / audience.Viewers.InitialCount
+	audience.Catalog.TitleCount = titleCount
 	audience.Viewers.InitialCount, audience.Duration, audience.Events = initialCount, workload.Seconds(secondCount), append([]workload.Event{}, events...)
 	path := filepath.Join(f.directory, "workload.json")
 	testutil.RequireNoError(f.t, os.WriteFile(path, testutil.Must(json.Marshal(audience)), 0o600))
