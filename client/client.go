@@ -43,6 +43,8 @@ type environment struct {
 	pairing  pairingGate
 	// exchangeAt is when the periodic frame is due.
 	exchangeAt time.Time
+	// backlogNotBefore delays the frames that the application does not wait for, after congestion.
+	backlogNotBefore time.Time
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool

@@ -45,6 +45,10 @@ func (g *pairingGate) postpone(dueAt time.Time) time.Time {
 func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 	link := n.link
 	link.minReplyTime = min(link.minReplyTime, replyTime)
+	if replyTime >= requestFailoverDelay {
+		// The client skips the period that it has missed, since catching up would prolong the congestion.
+		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
+	}
 	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && now.Sub(link.openedAt) >= stableConnectionAge {
 		n.resetBackoff()
 	}

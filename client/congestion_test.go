@@ -124,3 +124,18 @@ func TestSilentGatewaysDoNotHideALiveOne(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogWaitsAfterAVeryLateReply(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		f.setDialDelay(time.Hour)
+		f.setReplyDelay(10 * time.Second)
+		requireBalanceRead(t, client)
+		f.takeFrames("alice")
+		testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
+		advanceTime(19 * time.Second)
+		f.requireFrames("alice")
+		advanceTime(2 * time.Second)
+		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce})
+	})
+}

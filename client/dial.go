@@ -35,7 +35,7 @@ func (a *dialAttempt) describeFailure(err error, now time.Time) dialFailure {
 	if !a.startedAt.IsZero() {
 		duration = now.Sub(a.startedAt)
 	}
-	isTimeout := duration >= dialTimeout || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
+	isTimeout := duration >= dialTimeout/2 || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
 	return dialFailure{
 		err: err, isAccepted: a.isAccepted, hasFetchFailed: a.hasFetchFailed,
 		isSlow: isTimeout || duration >= slowFailureTime, isTimeout: isTimeout,

@@ -53,6 +53,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.redeemer.flush(now)
+	c.backlogNotBefore = time.Time{}
 	c.schedule(now)
 	err := c.connection.waitUntil(ctx, func() bool { return !c.hasCallbacks() && c.redeemer.isFlushed(now) })
 	return errors.Join(err, c.redeemer.takeLoss())

@@ -17,9 +17,8 @@ const (
 	// acceptedDialPackets counts both directions of the handshakes, a login and the close.
 	acceptedDialPackets = 24
 	// slowFailureTime is the duration from which a failed dial indicates overload. The delay
-	// after it starts at firstSlowFailureDelay, and doubles. If the client's own timeout has
-	// ended the dial, no gateway has been in control of it, and the delay doubles
-	// timeoutDoublingCount times.
+	// after it starts at firstSlowFailureDelay, and doubles. After a timeout, rather than
+	// an eviction from a gateway's queue, it doubles timeoutDoublingCount times.
 	slowFailureTime       = 2 * time.Second
 	firstSlowFailureDelay = 4 * time.Second
 	timeoutDoublingCount  = 3

@@ -23,7 +23,11 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if isDue(n.findSilenceDeadline(), now) && !n.env.closing {
 		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
 	}
-	return findEarliest(n.env.requests.findRequestDeadline(), n.host.findMessageDeadline(now))
+	messageAt := n.host.findMessageDeadline(now)
+	if !messageAt.IsZero() && !n.env.closing {
+		messageAt = findLatest(messageAt, n.env.backlogNotBefore)
+	}
+	return findEarliest(n.env.requests.findRequestDeadline(), messageAt)
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"math"
-	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,7 +14,7 @@ import (
 // docs/overload.md and journal/overload.md.
 const (
 	minAdmittedShare = 1.0 / 256
-	// Congestion never lowers the admitted rate below one connection a second for
+	// Only saturation lowers the admitted rate below one connection a second for
 	// viewersPerGuaranteedJoin viewers, or minGuaranteedJoinRate. That is several times the
 	// normal rate, so late probes whose cause is elsewhere do not keep viewers out.
 	viewersPerGuaranteedJoin = 500
@@ -25,10 +24,6 @@ const (
 	minBacklogSourceCount = 64
 	// throttledHandshakeTimeout lets an admitted handshake complete through heavy loss.
 	throttledHandshakeTimeout = 30 * time.Second
-	// A proxy has already accepted the viewer's connection, so refusing it would waste those
-	// packets. It waits instead, for up to maxProxiedDrawCount draws.
-	proxiedDrawInterval = time.Second
-	maxProxiedDrawCount = 25
 )
 
 // loadSample describes one sweepPeriod.
@@ -54,12 +49,16 @@ func (c *shareController) findPathFactor(sample loadSample) float64 {
 	switch {
 	case sample.path == pathClear:
 		factor = 1.25
-	case sample.path == pathCongested && (c.lastPath == pathCongested || c.droppedShare > 0):
+	case sample.path >= pathCongested && (c.lastPath >= pathCongested || c.droppedShare > 0):
 		// A single sample may be congested by chance, and so cannot start the throttling.
 		factor = 0.5
 	}
 	if sample.path != pathUnknown {
 		c.lastPath = sample.path
+	}
+	if c.lastPath == pathSaturated {
+		// Few of the SYNs that pass then become connections, so admittedCount understates their cost.
+		return factor
 	}
 	return max(factor, min(float64(guaranteedRate)/float64(sample.admittedCount+1), 2))
 }
@@ -71,7 +70,8 @@ func findCPUFactor(sample loadSample) float64 {
 		return math.Inf(1)
 	}
 	targetCount := float64(sample.handshakeCount) + float64(sample.handshakeCount-sample.waitingCount)/4
-	return max(targetCount/float64(sample.admittedCount+1), 0.5)
+	// The root damps the change, whose effect the kernel's backlog delays.
+	return math.Sqrt(max(targetCount/float64(sample.admittedCount+1), 0.4))
 }
 
 // update returns the share for the next period.
@@ -145,18 +145,4 @@ func (s *Server) adjustHostAdmission(sample loadSample) error {
 	// An unchanged share is attached again, since a process that has ended may have left another.
 	share := 1 - s.member.GetHostLoad().DroppedShare
 	return s.member.ConfigureSocket(func(socket syscall.Conn) error { return filterSYNs(socket, share, s.listener.trustedProxies) })
-}
-
-// admitProxied applies the share to a viewer behind a proxy, whose SYN is never dropped.
-func (l *limitListener) admitProxied(c *acceptedConn, remainingDrawCount int) {
-	switch {
-	case rand.Float64() < l.admission.getShare():
-		l.queueHandshake(c)
-	case remainingDrawCount > 1:
-		time.AfterFunc(proxiedDrawInterval, func() { l.admitProxied(c, remainingDrawCount-1) })
-	default:
-		l.metrics.refusedConnections.Inc()
-		c.Conn.Close()
-		l.releaseSlot()
-	}
 }

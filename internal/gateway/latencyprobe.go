@@ -53,9 +53,9 @@ type latencyProber struct {
 	probeCount, timelyCount int
 	normalLateShare         float64
 	// isAlert is true from a late probe until the next verdict of pathClear.
-	isAlert bool
-	// isCongested is the last verdict, and congestedUntil is congestionMemory after it was last true.
-	isCongested    bool
+	isAlert   bool
+	lastState pathState
+	// congestedUntil is congestionMemory after the last congested sample.
 	congestedUntil time.Duration
 }
 
@@ -94,7 +94,7 @@ func (p *latencyProber) evaluateSample(now time.Duration) pathState {
 		state, p.isAlert = pathClear, false
 	}
 	p.normalLateShare += excess * weight
-	p.probeCount, p.timelyCount, p.isCongested = 0, 0, state >= pathCongested
+	p.probeCount, p.timelyCount, p.lastState = 0, 0, state
 	return state
 }
 

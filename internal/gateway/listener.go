@@ -59,10 +59,11 @@ type limitListener struct {
 	quietPool, busyPool, helloPool *leasePool
 
 	// onFull, if set, is called before a connection is accepted at the limit.
-	onFull    func()
-	workers   workerPool
-	sources   sourceTable
-	admission admissionControl
+	onFull         func()
+	workers        workerPool
+	sources        sourceTable
+	admission      admissionControl
+	healthCheckers sourceSet
 }
 
 // newLimitListener returns a listener that calls serve concurrently for each connection.
@@ -121,6 +122,10 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c := newAcceptedConn(connection, l, findSource(connection.RemoteAddr()))
 	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
 	c.mayHaveProxyHeader = c.isFromProxy
+	if l.isPrivateViewer(c) {
+		l.admitProxied(c, maxProxiedDrawCount)
+		return
+	}
 	// A header that arrives late leaves its connection counted under the proxy.
 	if viewer := c.readProxyHeader(false); viewer != nil && findSource(viewer) != c.source {
 		// A health check names no viewer, or the proxy itself.

@@ -104,7 +104,7 @@ func (h *hub) mustUnlist(v *viewer) bool {
 
 // findHeartbeatInterval spares a congested network the Pings that its own losses would cause.
 func (h *hub) findHeartbeatInterval() time.Duration {
-	if h.prober.isCongested {
+	if h.prober.lastState >= pathCongested {
 		return protocol.CongestedIdleTimeout / 2
 	}
 	return protocol.HeartbeatInterval
@@ -126,7 +126,8 @@ func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
 		h.sendMessage(v, 0, &protocol.Ping{})
 		return 0
 	}
-	if !v.behindProxy {
+	// In a saturated network every viewer is silent, and keep-alives for all would prolong that.
+	if !v.behindProxy || h.prober.lastState == pathSaturated {
 		return delay
 	}
 	if keepAliveDelay := max(v.lastReceivedAt, v.lastSentAt, v.keptAliveAt) + keepAliveInterval - h.now; keepAliveDelay > tolerance {

@@ -107,7 +107,18 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 		(<-served).Close()
 	}
 	sendRequest("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")
+	const clientHello = "\x16\x03\x01\x00\x04\x01\x00\x00\x00"
+	sendRequest(clientHello)
 	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
+
+	sendRequest(string(localHeader) + clientHello)
+	check := <-served
+	limited.recordHTTPRequest(check, []byte("HEAD /v1/directory HTTP/1.1\r\n\r\n"))
+	check.Close()
+	sendRequest(clientHello)
+	testutil.RequireEqual(t, "admitted health checks with TLS", limited.admission.admittedCount.Load(), 2)
 	testutil.RequireNoError(t, limited.admission.setShare(1))
-	(<-served).Close()
+	for range 3 {
+		(<-served).Close()
+	}
 }

@@ -77,6 +77,7 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 		findSocket(connection).stopPolling()
 	}
 	if !accepted {
+		s.listener.recordHTTPRequest(findSocket(connection), header)
 		s.httpListener.passConnection(connection)
 		return
 	}

@@ -86,7 +86,8 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		f.waitForSecond(secondCount)
 		handshakeCount := f.countAnsweredSYNs() - initialCount
 		line := f.finishBench()
-		line.checkP99(measure.HonestLatency, faultEnd+5, faultEnd+5+windowSeconds)
+		// The opens include those of joiners, whose connections are new.
+		line.checkP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds)
 		line.checkRecovery(faultEnd, 0.99, 45)
 		if t.Logf("the service has accepted %d connections", handshakeCount); handshakeCount > viewerCount/2 {
 			t.Errorf("the handshake count is %d, expected at most %d", handshakeCount, viewerCount/2)

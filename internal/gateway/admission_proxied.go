@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// No SYN from a trusted proxy is dropped, since it may be a health check, and one that ends
+// with a reset never even reaches accept. The viewers among those connections wait before their
+// handshake instead. Refusing them would waste the packets that they have already spent.
+const (
+	proxiedDrawInterval = time.Second
+	maxProxiedDrawCount = 25
+	maxHealthCheckers   = 4096
+	tlsHandshakeRecord  = 22
+)
+
+// sourceSet holds up to maxHealthCheckers addresses. It is safe for concurrent use.
+type sourceSet struct {
+	mutex   sync.Mutex
+	sources map[netip.Addr]bool
+}
+
+func (s *sourceSet) addSource(source netip.Addr) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sources == nil {
+		s.sources = make(map[netip.Addr]bool)
+	}
+	if len(s.sources) < maxHealthCheckers {
+		s.sources[source] = true
+	}
+}
+
+// mayContain is true for every source once the set is full.
+func (s *sourceSet) mayContain(source netip.Addr) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sources[source] || len(s.sources) == maxHealthCheckers
+}
+
+// recordHTTPRequest takes a trusted source for a health checker if it sends any request other
+// than a viewer's upgrade or fetch of the directory.
+func (l *limitListener) recordHTTPRequest(c *acceptedConn, header []byte) {
+	if c.isFromProxy && !bytes.Contains(header, []byte(protocol.BinaryDirectoryPath)) {
+		l.healthCheckers.addSource(findSource(c.RemoteAddr()))
+	}
+}
+
+// isPrivateViewer reports whether c is being throttled, although it has a trusted source: it
+// begins with TLS, without a PROXY header, and its source has sent no health check. It must
+// precede readProxyHeader.
+func (l *limitListener) isPrivateViewer(c *acceptedConn) bool {
+	if !c.isFromProxy || l.admission.getShare() == 1 || l.healthCheckers.mayContain(c.source) {
+		return false
+	}
+	var recordType [1]byte
+	peekInput(c.Conn, recordType[:], false, func(int, []byte) bool { return true })
+	return recordType[0] == tlsHandshakeRecord
+}
+
+// admitProxied applies the admitted share to a viewer whose SYN has passed the filter.
+func (l *limitListener) admitProxied(c *acceptedConn, remainingDrawCount int) {
+	switch {
+	case rand.Float64() < l.admission.getShare():
+		l.queueHandshake(c)
+	case remainingDrawCount > 1:
+		time.AfterFunc(proxiedDrawInterval, func() { l.admitProxied(c, remainingDrawCount-1) })
+	default:
+		l.metrics.refusedConnections.Inc()
+		c.Conn.Close()
+		l.releaseSlot()
+	}
+}
