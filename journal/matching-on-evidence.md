@@ -1,0 +1,111 @@
+# Matching on evidence
+
+## The problem
+
+A tracker ranked uploaders by what they announced. The `false_supply` cheater showed the cost before anything was changed:
+
+| `sim`, seed 31 | Peer share without liars | With 5% of liars | Their share of first chains | Bytes seeded |
+| --- | --- | --- | --- | --- |
+| Scale 0.0001 | 95.0% | 81.4% | 95% | 290 MiB, and 0 |
+| Scale 0.0005, real-network flags | 94.5% | 72.6% | 87% | 1,286 MiB, and 0 |
+
+The liars' claimed capacity also switched seeding off, which nobody had aimed for. Unless stated, `sim` figures are one run each on an 8-core
+AMD EPYC virtual machine, with `--unreachable-pairs 0.2 --connect-delay 700ms`.
+
+## Whose reports count
+
+A `sim` run takes 200 s, so rules were first compared in `model_test.go`: the busiest title against the real tracker, in about 2 s.
+The first rule gave each reporter a bounded total weight, scaled by its own standing. It stopped plain liars and nothing else.
+
+Liars' share of first chains, mean of two seeds:
+
+| Rule | Never serve | 20% of accounts | Never connect | New account every 30 s | The same, with 1 connection and 4 searches | Honest for a minute, from then on |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bounded weight only | 0.00 | 0.34 | 0.00 | 0.83 | 0.80 | 0.44 |
+| With seniority alone, linear | 0.00 | 0.00 | 0.25 | 0.76 | 0.49 | 0.25 |
+| With seniority alone, squared | 0.00 | 0.00 | 0.27 | 0.33 | 0.21 | 0.28 |
+| With the penalty for searching alone | 0.00 | 0.01 | 0.00 | 0.81 | 0.80 | 0.12 |
+| With capacity shared by an account's connections alone | 0.00 | 0.36 | 0.08 | 0.82 | 0.80 | 0.44 |
+| Squared seniority and the penalty | 0.00 | 0.00 | 0.00 | 0.01 | 0.21 | 0.09 |
+| All three (kept) | 0.00 | 0.00 | 0.00 | 0.00 | 0.21 | 0.06 |
+
+Two guesses were wrong.
+
+- **"The tracker chose the reporter."** A liar chooses whom it is introduced to, by announcing a transport bit, a network label or a position that only its
+  ring uses. Requiring an introduction only keeps it from naming arbitrary accounts. So a ring can always vouch, and the weights have to absorb that.
+- **"A bound for each account is enough."** Accounts are free and a vote lasts 10 minutes, so 100 liars that change account every 30 s cast the votes of 2,000.
+  Seniority, which falls again when a reporter leaves, ties their weight to connections held over time.
+
+Weights are computed when an account is evaluated, not when a vote is cast. Otherwise liars could bury everyone before the first honest report arrives.
+The price is up to 16 pointers for each account.
+
+## Classes or a window
+
+The original design was a window of unresolved introductions that grows and shrinks with the evidence (`experiments/windowranking`). The alternative puts proven
+accounts before all others and uses the window within a class. Both had the weights above.
+
+| | Window alone | Classes (kept) |
+| --- | --- | --- |
+| Model: never serve, 20% of accounts, new accounts | 0.02, 0.20, 0.10 | 0.00, 0.00, 0.00 |
+| Model: new accounts with 1 connection, honest for a minute | 0.17, 0.04 | 0.20, 0.06 |
+| `sim` at 0.0005, no liars: peer share | 94.5% | 94.5% |
+| 5% of liars: peer share, first chains | 92.8%, 0.053 | 94.4%, 0.000 |
+| 20% of liars | 86.6%, 0.228 | 84.5%, 0.075 |
+
+The window learns faster: with 20% of liars it reached a share of 84% at second 30, and the classes at second 50. But windows reopen, so its liars' share of first chains
+rose to 0.3 to 0.8 in the second half, where the classes stayed near 0. Each class has its own list in a swarm. In one list, liars' connections would be
+nine tenths of any sample, and no order could repair that.
+
+## The viewer
+
+- Three fifths of the pairs in the first 20 s were relayed, against a quarter without liars: liars introduced their rings. A failure now also ends the unproven pairs
+  that the uploader introduced. In the same step, an account with over 3 uploaders lost its window. With 20% of liars, relayed pairs fell to a third, and the share went from 84.5% at
+  scale 0.0005 to 90.3% at 0.001. The two changes were not measured apart.
+- One request at a time until the first *chunk* starved pairs with an uploader of 2 Mbit/s, the rate at which every real one starts. Three playback tests caught it.
+  The one request went to the earliest chunk, which such a link cannot deliver in time. A refusal now deepens the pipeline too.
+
+## Escrow
+
+Short chains for every new payee would add a frame to each relayed pair. So only a join's chains to unproven candidates are cut, to 64 tokens, and all other chains keep their
+length until a budget of 1/16 of the balance runs low. A new process knows nothing but its balance, so it counts all earlier escrow against the budget.
+
+| 50 liars that end each pair at once, 4 honest uploaders, 5 credits | 0.3.0 | Now |
+| --- | --- | --- |
+| Ten seeks | 25.1% | 6.3% |
+| Ten sessions | 47.5% | 9.2% |
+
+A session's first join precedes its first balance, so each can add 192 tokens beyond the budget.
+
+## Seeding
+
+Demand for just 30 seeders, and one account on 64 connections. On 0.3.0, each of three attacks left that title 0 ranges: asking for ranges, reporting demand for
+another title, and claiming capacity. Now they cost at most 2, 0 and 1 ranges over 8 seeds. The first version of that test showed 4, because the attack also shifted the random
+numbers; between seeds, the count varies by 2 with no attack.
+
+Crediting an unknown account with the 8 Mbit/s that matching believes assigned 55 ranges where 37 were needed, so seeding believes twice as much. A rate limit on
+ranges was dropped: one bound on what an account's ranges and claims together offset makes it unnecessary.
+
+## Frozen accounts
+
+A gateway must know of a freeze before it signs a ticket, and asking the ledger would add a request to every join. Polling each broker costs a TLS handshake for each pair of processes.
+So each shard's leader pushes pages of frozen IDs as tracker items, which gateways of 0.3.0 already ignore. An idle cluster sends nothing.
+
+## Cost
+
+`bench finale.json --scale 0.02` with the real-network flags, the rule (f5ea8c5) and its parent with full first chains at the same time on each of six machines.
+Service CPU time rose by 1.7, 1.8, 1.8, 1.8, 2.3 and 2.5%, mostly in the brokers. Steady frames rose from 0.057 to 0.0586 a viewer-second, and peak memory by up to 3%.
+
+| Without liars, scale 0.0005 | Peer share before and after | Seconds 30 to 90 | Offload |
+| --- | --- | --- | --- |
+| `finale.json` | 94.5%, 94.5% | 94.1%, 94.1% | 94.7%, 95.1% |
+| `realistic.json`, 180 s | 53.7%, 54.2% | 50.8%, 51.4% | 50.6%, 51.1% |
+| `thin-upload.json` | 48.2%, 48.1% | 48.4%, 48.2% | 47.8%, 47.6% |
+
+Viewers of 0.3.0, which report nothing, had a share of 94.4% on the new service. An audience that reports nothing had 88.7% among 5% of liars, who got 13% of its first chains.
+
+## What remains
+
+- An account that serves cannot be told from an honest one until it stops. Liars that serve for a minute get most first chains in that minute and the 10 to 20 s after it.
+- Evidence and the count of an account's connections are for one tracker. With 12 brokers instead of 3, a liar's 16 connections mostly reach different trackers, and it looks like
+  the `discreet` strategy. That layout was not run.
+- Accounts that only report, stay for 2 minutes and search slowly have half the weight of a proven viewer. Each can make four unknown uploaders suspect. No run had them.
