@@ -26,7 +26,7 @@ import type { Balance, ConnectOptions, Entitlement, Events, Options, Order, Quot
 
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
-const MODULE_BYTES = 1_800_000;
+const MODULE_BYTES = 1_900_000;
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {

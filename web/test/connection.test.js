@@ -51,7 +51,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
     return viewer.open(browser);
   }
 
-  test("three titles in a row", { concurrency: true }, async (t) => {
+  test("three titles in a row", async (t) => {
     await Promise.all(EPISODES.map(async (title) => waitForBuffer(await openViewer(t, describeUploader(title)))));
     const playEpisodes = async (t, config, command) => {
       const { proxy, viewer } = await createProxiedViewer(t, { title: EPISODES[0], isFunded: true, ...config });
@@ -81,15 +81,13 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
       assert.equal((await site.cluster.waitForSettlement(viewer.account)).allowance, ALLOWANCE - spent);
       t.diagnostic(`${proxy.frames.length} frames`);
     };
-    await Promise.all([
-      t.test("use one WebSocket and no other request, each in a new player", (t) =>
-        playEpisodes(t, {}, "replacePlayer"),
-      ),
-      t.test("use one WebSocket in one player", (t) => playEpisodes(t, { player: "shaka" }, "loadNext")),
-      t.test("use the WebSocket that the page opened before Play", (t) =>
-        playEpisodes(t, { connectsFirst: true }, "replacePlayer"),
-      ),
-    ]);
+    await t.test("use one WebSocket and no other request, each in a new player", (t) =>
+      playEpisodes(t, {}, "replacePlayer"),
+    );
+    await t.test("use one WebSocket in one player", (t) => playEpisodes(t, { player: "shaka" }, "loadNext"));
+    await t.test("use the WebSocket that the page opened before Play", (t) =>
+      playEpisodes(t, { connectsFirst: true }, "replacePlayer"),
+    );
   });
 
   test("a title that closes while it uploads during an outage delays no other, and is paid afterwards", async (t) => {
