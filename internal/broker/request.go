@@ -85,7 +85,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypeGetEntitlement: {
 		name: "entitlement", replyType: protocol.TypeEntitlementState, needsTariff: true,
-		decode: decodeGetEntitlement, encodeReply: encodeEntitlementState,
+		decode: decodeGetEntitlement, encodeReply: encodeQuote,
 	},
 	protocol.TypeSpend: {
 		name: "spend", replyType: protocol.TypeSpent, needsTariff: true,
@@ -93,7 +93,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypePurchase: {
 		name: "purchase", replyType: protocol.TypePurchased, needsTariff: true,
-		decode: decodePurchase, propose: proposeOperation, encodeReply: encodeSpent,
+		decode: decodePurchase, propose: proposePurchase, encodeReply: encodeSpent,
 	},
 	protocol.TypeRetireHandles: {
 		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,

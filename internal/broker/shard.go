@@ -24,6 +24,7 @@ type shard struct {
 	spool       *feed.Spool
 	checkpoints checkpointStore
 	retirements retirementTable
+	quotes      quoteTable
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64
