@@ -52,6 +52,8 @@ func newChargebackCommand() *cobra.Command {
 			}
 			if result.Pending > 0 {
 				text += fmt.Sprintf("\n%d more is in escrow, and is taken when its chains settle.", result.Pending)
+			} else if result.Amount == 0 {
+				text += "\nThe deposit credited nothing, or corrections have taken it, or a later top-up has paid for it."
 			}
 			return text
 		})

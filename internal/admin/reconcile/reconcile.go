@@ -25,6 +25,8 @@ type Cause string
 const (
 	// DiffersFromFile is a deposit whose reference has another account, class or amount in the files.
 	DiffersFromFile Cause = "differs_from_file"
+	// Repeated is a deposit of the files that has had an earlier event. A forged op.Recall can cause that.
+	Repeated Cause = "repeated"
 	// NoOperator is an operation that names no admin token.
 	NoOperator Cause = "no_operator"
 	// NotInFiles is any other operation that is not a deposit of the files.
@@ -47,9 +49,10 @@ type Summary struct {
 }
 
 type expectedDeposit struct {
-	account payword.AccountID
-	amount  int64
-	class   payword.Class
+	account   payword.AccountID
+	amount    int64
+	class     payword.Class
+	isMatched bool
 }
 
 // Reconciler holds the deposits of the billing files.
@@ -69,7 +72,7 @@ func (r *Reconciler) AddSubject(subject string) { r.subjects[r.deriveAccountID(s
 
 // AddDeposit adds a row of a billing file. It replaces an earlier row with the same reference.
 func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
-	r.deposits[op.HashReference(deposit.Reference)] = expectedDeposit{r.deriveAccountID(deposit.Account), deposit.Amount, deposit.Class}
+	r.deposits[op.HashReference(deposit.Reference)] = expectedDeposit{account: r.deriveAccountID(deposit.Account), amount: deposit.Amount, class: deposit.Class}
 }
 
 // CheckArchive passes to report each Finding from since on, shard by shard. It continues past
@@ -112,15 +115,20 @@ var adminEventKinds = []ledger.EventKind{
 	ledger.EventDebtIncurred, ledger.EventAllowanceLowered, ledger.EventInvoicePaid, ledger.EventErased,
 }
 
-// classifyEvent returns "" if event is a deposit of the files.
+// classifyEvent returns "" if event is the first of a deposit of the files.
 func (r *Reconciler) classifyEvent(event *ledger.Event) Cause {
 	if expected, found := r.deposits[event.Reference]; found && event.Kind == ledger.EventDeposited {
 		// The amount of an allowance is a level, so its deposit may credit less.
 		hasAmount := event.Amount == expected.amount || expected.class == payword.Allowance && event.Amount < expected.amount
-		if hasAmount && event.Account == expected.account && event.Class == expected.class {
-			return ""
+		switch {
+		case !hasAmount || event.Account != expected.account || event.Class != expected.class:
+			return DiffersFromFile
+		case expected.isMatched:
+			return Repeated
 		}
-		return DiffersFromFile
+		expected.isMatched = true
+		r.deposits[event.Reference] = expected
+		return ""
 	}
 	if event.Operator == "" {
 		return NoOperator

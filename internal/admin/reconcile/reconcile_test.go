@@ -4,8 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 func TestMissingHistoryFailsUnlessItPrecedesSince(t *testing.T) {
@@ -16,4 +21,12 @@ func TestMissingHistoryFailsUnlessItPrecedesSince(t *testing.T) {
 			t.Errorf("since %v yields the error %v, expected an error: %t", since, err, expectsError)
 		}
 	}
+}
+
+func TestRowOfAFileExplainsOneDeposit(t *testing.T) {
+	r := New([]byte("key"))
+	r.AddDeposit(admin.Deposit{Account: "alice", Amount: 5, Class: payword.Cash, Reference: "invoice"})
+	event := &ledger.Event{Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Amount: 5, Class: payword.Cash, Reference: op.HashReference("invoice")}
+	testutil.RequireEqual(t, "cause of the first event", r.classifyEvent(event), "")
+	testutil.RequireEqual(t, "cause of the second event", r.classifyEvent(event), Repeated)
 }
