@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
@@ -22,7 +23,7 @@ const (
 // broker counts for the shards that it serves.
 type accountLimits struct {
 	// slots is guarded by mutex. It comes first, so that each slot is one cache line.
-	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites rateSlot }
+	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites ratelimit.Slot }
 
 	seed  maphash.Seed
 	start time.Time
@@ -73,17 +74,17 @@ func (l *accountLimits) admitLocked(r *request, clock time.Duration) (refusal *p
 	case nil:
 	case openDefinition, openAssignedDefinition:
 		if refusal = l.chains.check(&slot.chains, key, clock); refusal == nil {
-			l.chains.charge(&slot.chains, key, int(r.count), clock)
+			l.chains.ChargeSlot(&slot.chains, key, int(r.count), clock)
 		}
 	case redeemDefinition:
 		// A redemption that credits tokens or closes a chain is never refused for the others.
-		r.isOverBudget = l.unpaidWrites.measureDelay(&slot.unpaidWrites, key, clock) > 0
+		r.isOverBudget = l.unpaidWrites.FindSlotDelay(&slot.unpaidWrites, key, clock) > 0
 		refusal = l.failures.check(&slot.failures, key, clock)
 	default:
 		refusal = l.unpaidWrites.check(&slot.unpaidWrites, key, clock)
 	}
 	if refusal == nil {
-		l.requests.charge(&slot.requests, key, int(r.cost), clock)
+		l.requests.ChargeSlot(&slot.requests, key, int(r.cost), clock)
 	}
 	return refusal
 }
@@ -92,49 +93,29 @@ func (l *accountLimits) recordFailure(account *payword.AccountID, now time.Time)
 	key := maphash.Comparable(l.seed, *account)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.failures.charge(&l.slots[key%rateSlotCount].failures, key, 1, now.Sub(l.start))
+	l.failures.ChargeSlot(&l.slots[key%rateSlotCount].failures, key, 1, now.Sub(l.start))
 }
 
 func (l *accountLimits) recordUnpaidWrites(key uint64, count int, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.unpaidWrites.charge(&l.slots[key%rateSlotCount].unpaidWrites, key, count, now.Sub(l.start))
+	l.unpaidWrites.ChargeSlot(&l.slots[key%rateSlotCount].unpaidWrites, key, count, now.Sub(l.start))
 }
 
-// rateLimit limits rates by the generic cell rate algorithm, in fixed memory.
-//
-// Keys that share a slot are not charged for each other: a key takes over the
-// slot if its charge is at least the holder's backlog, and otherwise goes
-// uncounted. A key above the rate therefore keeps its slot, and the error admits
-// too much, never too little.
+// rateLimit is a limit with the subject and the rate that its refusals name.
 type rateLimit struct {
-	subject  string
-	rate     float64
-	interval time.Duration
-	burst    time.Duration
+	ratelimit.Limit
+	subject string
+	rate    float64
 }
 
-type rateSlot struct {
-	key uint64
-	// paidUntil is the time at which the key's past requests are within the rate.
-	paidUntil time.Duration
-}
-
-func newRateLimit(subject string, rate float64, burst time.Duration) rateLimit {
-	return rateLimit{subject: subject, rate: rate, interval: time.Duration(float64(time.Second) / rate), burst: burst}
-}
-
-// measureDelay returns how long key must wait; a value of 0 or less admits it.
-func (l *rateLimit) measureDelay(slot *rateSlot, key uint64, now time.Duration) time.Duration {
-	if slot.key != key {
-		return 0
-	}
-	return slot.paidUntil - now - l.burst
+func newRateLimit(subject string, rate float64, refillTime time.Duration) rateLimit {
+	return rateLimit{ratelimit.NewLimitPerSecond(rate, refillTime), subject, rate}
 }
 
 // check returns a refusal if key must wait.
-func (l *rateLimit) check(slot *rateSlot, key uint64, now time.Duration) *protocol.Error {
-	if delay := l.measureDelay(slot, key, now); delay > 0 {
+func (l *rateLimit) check(slot *ratelimit.Slot, key uint64, now time.Duration) *protocol.Error {
+	if delay := l.FindSlotDelay(slot, key, now); delay > 0 {
 		return l.buildRefusal(delay)
 	}
 	return nil
@@ -144,15 +125,4 @@ func (l *rateLimit) buildRefusal(delay time.Duration) *protocol.Error {
 	refusal := protocol.Errorf(protocol.CodeRateLimited, "the account exceeded %g %s a second", l.rate, l.subject)
 	refusal.RetryAfterMillis = uint32(delay.Milliseconds() + 1)
 	return refusal
-}
-
-func (l *rateLimit) charge(slot *rateSlot, key uint64, cost int, now time.Duration) {
-	charge := time.Duration(cost) * l.interval
-	if slot.key != key {
-		if slot.paidUntil-now > charge {
-			return
-		}
-		*slot = rateSlot{key: key}
-	}
-	slot.paidUntil = max(slot.paidUntil, now) + charge
 }

@@ -18,3 +18,15 @@ func TestBucketGrantsItsBurstAndThenItsRate(t *testing.T) {
 	testutil.RequireEqual(t, "full after 13 s", bucket.IsFull(now+13*time.Second), false)
 	testutil.RequireEqual(t, "delay of a cost above the burst", limit.Take(&bucket, 99, now+14*time.Second), 0)
 }
+
+func TestKeysThatShareASlotAreNotChargedForEachOther(t *testing.T) {
+	const busyKey, otherKey = 1, 2
+	limit, now := ratelimit.NewLimitPerSecond(0.5, 10*time.Second), time.Hour
+	var slot ratelimit.Slot
+	limit.ChargeSlot(&slot, busyKey, 8, now)
+	limit.ChargeSlot(&slot, otherKey, 1, now)
+	testutil.RequireEqual(t, "delay of the busy key", limit.FindSlotDelay(&slot, busyKey, now), 6*time.Second)
+	testutil.RequireEqual(t, "delay of the other key", limit.FindSlotDelay(&slot, otherKey, now), 0)
+	limit.ChargeSlot(&slot, otherKey, 9, now)
+	testutil.RequireEqual(t, "delay after a takeover", limit.FindSlotDelay(&slot, otherKey, now), 8*time.Second)
+}
