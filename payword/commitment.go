@@ -15,6 +15,8 @@ import (
 const (
 	// maxProofLength is the depth of the largest Merkle tree under one signature.
 	maxProofLength = 7
+	// CommitmentsPerSignature is the most that SignCommitments covers with one signature.
+	CommitmentsPerSignature = 1 << maxProofLength
 
 	leafPrefix, nodePrefix = 0, 1
 	commitmentDomain       = "chunkpay commitment 1"
@@ -93,11 +95,11 @@ func (m *Commitment) Verify(publicKey ed25519.PublicKey) error {
 }
 
 // SignCommitments sets LeafIndex, Proof and Signature of each commitment, with
-// one signature for every 128 commitments. It reuses the capacity of Proof.
+// one signature for every CommitmentsPerSignature of them. It reuses the capacity of Proof.
 func SignCommitments(privateKey ed25519.PrivateKey, commitments []Commitment) {
 	inputs := hashInputPool.Get().(*multisha.Batch)
 	defer hashInputPool.Put(inputs)
-	for batch := range slices.Chunk(commitments, 1<<maxProofLength) {
+	for batch := range slices.Chunk(commitments, CommitmentsPerSignature) {
 		signBatch(privateKey, batch, inputs)
 	}
 }

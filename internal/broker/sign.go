@@ -2,9 +2,6 @@ package broker
 
 import "github.com/novellastream/chunkpay/payword"
 
-// commitmentsPerSignature is the most that payword.SignCommitments covers with one signature.
-const commitmentsPerSignature = 128
-
 // grantLocation identifies a chain that an open of a proposal has escrowed.
 type grantLocation struct {
 	proposal               *proposal
@@ -12,12 +9,12 @@ type grantLocation struct {
 }
 
 // takeCommitment returns the signed commitment of the next grant. It stays valid for
-// commitmentsPerSignature further calls. Signing each batch just before its replies
+// payword.CommitmentsPerSignature further calls. Signing each batch just before its replies
 // are encoded keeps the commitments and their proofs in the cache.
 func (k *keyWork) takeCommitment() *payword.Commitment {
-	batch, offset := &k.signedBatches[k.sentCount/commitmentsPerSignature%len(k.signedBatches)], k.sentCount%commitmentsPerSignature
+	batch, offset := &k.signedBatches[k.sentCount/payword.CommitmentsPerSignature%len(k.signedBatches)], k.sentCount%payword.CommitmentsPerSignature
 	if offset == 0 {
-		grants := k.grants[k.sentCount:min(k.sentCount+commitmentsPerSignature, len(k.grants))]
+		grants := k.grants[k.sentCount:min(k.sentCount+payword.CommitmentsPerSignature, len(k.grants))]
 		k.signGrants(grants, batch[:len(grants)])
 	}
 	k.sentCount++

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -96,17 +96,20 @@ func (b *broker) GetStatus(ctx context.Context) *admin.Status {
 	})
 }
 
-// waitForHandovers repeats readStatus for a short time while a shard has a majority
+var handoverRetries = retry.Policy{InitialDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond, Timeout: time.Second}
+
+// waitForHandovers repeats readStatus under handoverRetries while a shard has a majority
 // but no leader. Every planned change of leader passes through that state.
 func waitForHandovers(ctx context.Context, readStatus func() *admin.Status) *admin.Status {
-	const timeout, delay = time.Second, 50 * time.Millisecond
-	deadline := time.Now().Add(timeout)
-	for {
+	// After the timeout, the status itself reports the missing leader.
+	status, _ := retry.Do(ctx, handoverRetries, func() (*admin.Status, error) {
 		status := readStatus()
-		if !slices.ContainsFunc(status.Shards, mayElectLeader) || time.Now().After(deadline) || sleep.For(ctx, delay) != nil {
-			return status
+		if shard := slices.IndexFunc(status.Shards, mayElectLeader); shard >= 0 {
+			return status, fmt.Errorf("shard %d has no leader", shard)
 		}
-	}
+		return status, nil
+	})
+	return status
 }
 
 func mayElectLeader(shard admin.ShardStatus) bool {

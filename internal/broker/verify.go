@@ -36,8 +36,8 @@ type keyWork struct {
 	grants    []grantLocation
 	sentCount int
 	// signedBatches holds the last two batches, because one reply can span both.
-	signedBatches [2][commitmentsPerSignature]payword.Commitment
-	saltSources   [commitmentsPerSignature]payword.SaltSource
+	signedBatches [2][payword.CommitmentsPerSignature]payword.Commitment
+	saltSources   [payword.CommitmentsPerSignature]payword.SaltSource
 }
 
 type checkOrigin struct {
