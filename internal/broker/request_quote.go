@@ -28,7 +28,7 @@ func (t *quoteTable) recordQuote(account payword.AccountID, state *op.AccountSta
 	if t.periods == nil || t.servingChanges != servingChanges || len(t.periods) == maxQuoteCount {
 		t.servingChanges, t.periods = servingChanges, map[payword.AccountID]uint32{}
 	}
-	if previous, found := t.periods[account]; found || state.BillAmount > state.BillSpent && state.Balance.Cash > 0 {
+	if previous, found := t.periods[account]; found || state.BillAmount > state.BillSpent && state.Cash > 0 {
 		t.periods[account] = max(previous, state.BillPeriod)
 	}
 }
