@@ -84,13 +84,15 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 
 		announce.Position = 5000
 		testutil.RequireNoError(t, client.Announce(announce))
-		advanceTime(announceDelay)
+		advanceTime(ExchangeInterval - 31*time.Second)
+		f.requireFrames("alice")
+		advanceTime(time.Second)
 		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce, protocol.TypeReport})
 		published := f.findConn(client).announce
-		testutil.RequireEqual(t, "extrapolated position", published.Position, 5080)
+		testutil.RequireEqual(t, "extrapolated position", published.Position, 5099)
 		testutil.RequireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
 
-		announce.Position, announce.SpareKbps = 5080, 300
+		announce.Position, announce.SpareKbps = 5099, 300
 		testutil.RequireNoError(t, client.Announce(announce))
 		for range 2 {
 			client.FlushAnnounce()

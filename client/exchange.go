@@ -11,8 +11,11 @@ import (
 
 // ExchangeInterval is the longest that deferred work waits for a frame. It is just below
 // the silence after which a gateway sends Ping, which would cost a further frame.
-// Searches, standby chains, ticket renewals and redemptions can be deferred.
+// Searches, announcements, chains, releases, ticket renewals and redemptions can be deferred.
 const ExchangeInterval = 55 * time.Second
+
+// reannounceSpread spreads the announcements of an audience whose sharing is enabled at once.
+const reannounceSpread = 20 * time.Second
 
 // AdvanceExchange brings the next periodic frame forward to at. A load generator uses it to
 // spread the periods of viewers that it starts together.
@@ -45,7 +48,10 @@ func (c *Client) handleWelcome(welcome Welcome, isRenewal bool, now time.Time) e
 	}
 	if c.connection.isLoggedIn() && welcome.PeersEnabled && (!c.welcome.PeersEnabled || isRenewal) {
 		// The tracker may have refused the last announcement.
-		c.swarm.announceAgain(now.Add(rand.N(announceDelay)))
+		c.swarm.announceAgain(now.Add(rand.N(reannounceSpread)))
+	}
+	if isRenewal {
+		c.swarm.tickets.recordConnection(now) // The new login may list a title that was refused.
 	}
 	c.welcome = welcome
 	return nil
@@ -74,8 +80,8 @@ func (c *Client) appendMessages(frame []byte, now time.Time) []byte {
 // findExchangeDeadline returns when deferred work forces a frame, or zero. redeemAt is the
 // deadline of the next redemption.
 func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
-	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.swarm.deferredCandidateCount > 0 ||
-		c.swarm.tickets.isRenewalDue(c.exchangeAt) || c.opener.hasDeferredChain() || len(c.opener.join.unadopted) > 0
+	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.swarm.hasDeferredWork() ||
+		c.opener.hasDeferredChain() || len(c.opener.join.unadopted) > 0
 	if !hasWork || c.closing {
 		return time.Time{}
 	}
@@ -86,13 +92,11 @@ func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
 // the next period.
 func (c *Client) startDeferredWork(now time.Time) {
 	c.swarm.startDeferredRequests(now)
-	// Redemptions join a frame early in the measure that their reply is free.
-	// journal/frame-coalescing.md has the measurements behind the thresholds.
-	horizon := c.redeemer.maxTokenAge / 8
-	if isOpening := c.opener.startOpen(now); isDue(c.exchangeAt, now) {
+	c.opener.startOpen(now)
+	// Redemptions that are half due join the frame, which then replaces the periodic one.
+	horizon := c.redeemer.maxTokenAge / 2
+	if isDue(c.exchangeAt, now) {
 		horizon = ExchangeInterval
-	} else if isOpening {
-		horizon = c.redeemer.maxTokenAge / 2
 	}
 	c.redeemer.startRedemptions(now, now.Add(horizon))
 	c.exchangeAt = now.Add(ExchangeInterval)

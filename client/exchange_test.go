@@ -45,6 +45,22 @@ func TestDeferredWorkSharesOnePeriodicFrame(t *testing.T) {
 	})
 }
 
+func TestReleasesAndSeedRequestsWaitForThePeriodicFrame(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, payers := f.startStandbyPayers(1)
+		payers[0].RequestFunds(0)
+		completeExchange()
+		f.takeFrames("downloader")
+		payers[0].Close()
+		f.interceptNext(1, protocol.TypeFindSeedRange, protocol.NewError(CodeDisabled), false)
+		start := time.Now()
+		_, err := downloader.FindSeedRange(t.Context(), protocol.FindSeedRange{}, true)
+		requireCode(t, err, CodeDisabled)
+		testutil.RequireEqual(t, "delay", time.Since(start).Round(time.Second), ExchangeInterval)
+		f.requireFrames("downloader", []protocol.Type{protocol.TypeSignal, protocol.TypeFindSeedRange, protocol.TypePackedRedeem})
+	})
+}
+
 func TestStandbyChainsJoinAnEarlierFrame(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, payers := f.startStandbyPayers(2)

@@ -50,7 +50,7 @@ func TestSearchFundsTheFirstHoldersAndReleasesThoseWithoutAnOffer(t *testing.T) 
 		testutil.RequireEqual(t, "escrow", f.readBalance("joiner").Escrow, 2*256*testPrice)
 		notifyCount := 0
 		payer := testutil.Must(joiner.Offer(holders[1], nil, 0, func() { notifyCount++ }))
-		completeExchange()
+		advanceTime(2 * offerDelay)
 		f.requireFrames("joiner", []protocol.Type{protocol.TypeAnnounce, protocol.TypeJoin}, []protocol.Type{protocol.TypeSignal})
 		testutil.RequireEqual(t, "notifications", notifyCount, 1)
 		testutil.RequireEqual(t, "payee", payer.TakeCommitments()[0].Terms.Payee, holders[1].Handle)
@@ -73,12 +73,25 @@ func TestJoinWithALostReplyIsRepeatedAndReleased(t *testing.T) {
 	})
 }
 
+func TestOffersOfAJoinShareOneFrame(t *testing.T) {
+	runSimulated(t, func(_ *testing.T, f *fixture) {
+		joiner, holders := f.startJoiner()
+		completeExchange()
+		f.takeFrames("joiner")
+		testutil.Must(joiner.Offer(holders[0], nil, 0, nil))
+		advanceTime(offerDelay / 2)
+		testutil.Must(joiner.Offer(holders[1], nil, 0, nil))
+		completeExchange()
+		f.requireFrames("joiner", []protocol.Type{protocol.TypeSignal, protocol.TypeSignal})
+	})
+}
+
 func TestSeekIsFundedWithItsSearch(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		joiner, holders := f.startJoiner()
 		completeExchange()
 		testutil.Must(joiner.Offer(holders[0], nil, 0, nil))
-		completeExchange()
+		advanceTime(2 * offerDelay)
 		testutil.RequireEqual(t, "funded after the offer", joiner.IsFunded(holders[0]), false)
 		f.takeFrames("joiner")
 		joiner.FindAndFundPeers(12, 3)

@@ -270,32 +270,49 @@ func (p *Payer) estimateTokens(duration time.Duration, now time.Time) int {
 	return int(float64(p.paidTokenCount) * float64(duration) / float64(max(now.Sub(p.firstPaidAt), minRateInterval)))
 }
 
-// requestChainIfLow makes the next chain due if the current one would not last
-// through an outage, and lets it join any frame from one period earlier. A pair has
-// at most two usable chains.
+// countUsableChains returns the chains that are not expiring, and their remaining tokens.
+func (p *Payer) countUsableChains() (chainCount, tokenCount int) {
+	for _, chain := range p.chains {
+		if !chain.expiring {
+			chainCount++
+			tokenCount += chain.countRemaining()
+		}
+	}
+	return chainCount, tokenCount
+}
+
+// hasOutageReserve reports whether the pairs in use together are funded for Policy.OutageReserve.
+func (o *opener) hasOutageReserve(now time.Time) bool {
+	surplusCount := 0
+	for _, payer := range o.payers {
+		if _, tokenCount := payer.countUsableChains(); payer.paidTokenCount > 0 {
+			surplusCount += tokenCount - payer.estimateTokens(o.env.config.Policy.OutageReserve, now)
+		}
+	}
+	return surplusCount > 0
+}
+
+// requestChainIfLow lets the next chain join any frame from one period before the current one
+// would no longer last through an outage. It forces a frame only if the other pairs cannot make
+// up for that, or the chain is about to end. A pair has at most two usable chains.
 func (p *Payer) requestChainIfLow(now time.Time) {
 	if p.opening || !p.openDueAt.IsZero() {
 		return
 	}
-	chainCount, remainingCount := 0, 0
-	for _, chain := range p.chains {
-		if !chain.expiring {
-			chainCount++
-			remainingCount += chain.countRemaining()
-		}
-	}
+	chainCount, remainingCount := p.countUsableChains()
 	policy := &p.opener.env.config.Policy
 	reserveCount := max(p.estimateTokens(policy.OutageReserve, now), policy.MaxUnpaidChunks)
+	renewalCount := reserveCount + p.estimateTokens(min(policy.OutageReserve, ExchangeInterval), now)
 	if p.shortLength > 0 {
-		// Funds are scarce, and a full reserve would withhold them from other pairs.
-		reserveCount = min(reserveCount, int(p.shortLength)/2)
+		// A limit has shortened the chain, and a full reserve would defeat that limit.
+		reserveCount, renewalCount = min(reserveCount, int(p.shortLength)/2), min(renewalCount, int(p.shortLength)*7/8)
 	}
 	switch {
 	case chainCount >= 2 || p.isDeferred && len(p.chains)+len(p.retiredChains) == 0:
-	case remainingCount <= reserveCount:
+	case remainingCount <= reserveCount && (remainingCount <= reserveCount/4 || !p.opener.hasOutageReserve(now)):
 		p.openDueAt = now
 		p.opener.env.schedule(now)
-	case !p.isDeferred && p.shortLength == 0 && remainingCount <= reserveCount+p.estimateTokens(min(policy.OutageReserve, ExchangeInterval), now):
+	case !p.isDeferred && p.hasProvenPayee() && remainingCount <= renewalCount:
 		p.isDeferred = true
 		p.opener.env.schedule(now)
 	}

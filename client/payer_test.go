@@ -174,7 +174,7 @@ func TestUnusedCommitmentIsReleased(t *testing.T) {
 				payer := downloader.NewPayer(f.buildCandidate(uploader), nil)
 				completeExchange()
 				endPair(t, downloader, payer)
-				advanceTime(releaseDelay + time.Minute)
+				advanceTime(ExchangeInterval + time.Minute)
 				testutil.RequireEqual(t, "chain count", len(f.chains), 1)
 				testutil.RequireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds})
 			})

@@ -13,11 +13,11 @@ import (
 // without listing the chain (journal/session-endings.md).
 
 const (
-	// A cancellation joins any frame after minCancellationAge, by which time its release has
-	// reached the payee, or the payee's retirement the ledger. It forces one at maxCancellationAge,
-	// which is well within the time for which the ledger keeps that retirement.
-	minCancellationAge = releaseDelay + 2*time.Second
-	maxCancellationAge = 30 * time.Second
+	// A cancellation joins any frame after minCancellationAge, by which time the retirement of a payee
+	// that left with the pair has reached the ledger. It forces one at maxCancellationAge, which is
+	// within the time for which the ledger keeps that retirement.
+	minCancellationAge = 2 * time.Second
+	maxCancellationAge = ExchangeInterval + minCancellationAge
 )
 
 // retireHandles stops accepting tokens under the current handles, and returns the message

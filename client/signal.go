@@ -12,8 +12,9 @@ import (
 const (
 	// maxQueuedSignals limits each of the queues of signals and releases.
 	maxQueuedSignals = 64
-	// releaseDelay is the longest that a release waits for a frame.
-	releaseDelay = 5 * time.Second
+	// offerDelay is the longest that an offer of a join waits for the others, each of which a
+	// transport prepares by itself.
+	offerDelay = 100 * time.Millisecond
 )
 
 // Offer starts a pair with one frame, which holds a SignalOffer with payload, the
@@ -35,6 +36,9 @@ func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount i
 		payer = c.opener.newPayer(candidate, notify)
 		payer.openDueAt = now
 	}
+	if c.swarm.signalDeadline = findEarliest(c.swarm.signalDeadline, now.Add(offerDelay)); len(c.opener.join.unadopted) == 0 {
+		c.swarm.signalDeadline = now
+	}
 	c.swarm.findPeers(nextCandidateCount, now)
 	c.schedule(now)
 	return payer, nil
@@ -48,9 +52,12 @@ func (c *Client) SendSignal(peer PeerID, kind SignalKind, payload []byte) error 
 	if refusal := c.connection.checkPairing(now); refusal != nil && kind == SignalOffer {
 		return refusal
 	}
-	err := c.queueSignal(peer, kind, payload)
+	if err := c.queueSignal(peer, kind, payload); err != nil {
+		return err
+	}
+	c.swarm.signalDeadline = now
 	c.schedule(now)
-	return err
+	return nil
 }
 
 func (c *Client) queueSignal(peer PeerID, kind SignalKind, payload []byte) error {
@@ -70,9 +77,6 @@ func (c *Client) queueSignal(peer PeerID, kind SignalKind, payload []byte) error
 
 // queueRelease asks the viewer at peer to finalize the chain of an unused commitment.
 func (s *swarm) queueRelease(peer PeerID, commitment *payword.Commitment, now time.Time) {
-	if len(s.releases) == 0 {
-		s.releaseDeadline = now.Add(releaseDelay)
-	}
 	if len(s.releases) < maxQueuedSignals {
 		signal := Signal{Peer: peer, Kind: protocol.SignalRelease, Payload: codec.Append(nil, commitment)}
 		s.releases = append(s.releases, protocol.AppendMessage(nil, 0, &signal))
@@ -80,14 +84,10 @@ func (s *swarm) queueRelease(peer PeerID, commitment *payword.Commitment, now ti
 }
 
 func (s *swarm) findSignalDeadline(now time.Time) time.Time {
-	switch {
-	case len(s.signals) > 0 || len(s.releases) > 0 && s.env.closing:
+	if len(s.releases) > 0 && s.env.closing {
 		return now
-	case len(s.releases) > 0:
-		return s.releaseDeadline
-	default:
-		return time.Time{}
 	}
+	return s.signalDeadline
 }
 
 // appendSignals moves from queue to frame as many signals as fit.

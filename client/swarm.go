@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// announceDelay is the longest that a significant change waits for a frame.
-	announceDelay = 20 * time.Second
 	// withdrawalDelay lets a viewer that leaves its swarm in order to close say so in its last frame.
 	withdrawalDelay = time.Second
 	// positionTolerance is the error of the tracker's extrapolated position, in
@@ -28,12 +26,15 @@ type swarm struct {
 	findingPeers     bool
 	// deferredCandidateCount is the argument of FindPeersLater, or 0.
 	deferredCandidateCount int
-	report                 Report
-	outcomes               []protocol.Outcome
-	tickets                ticketKeeper
+	// deferredRequests start other requests that wait for a frame.
+	deferredRequests []func(now time.Time)
+	report           Report
+	outcomes         []protocol.Outcome
+	tickets          ticketKeeper
 	// signals and releases hold encoded messages. Only releases outlive a connection.
 	signals, releases [][]byte
-	releaseDeadline   time.Time
+	// signalDeadline is zero if signals is empty.
+	signalDeadline time.Time
 }
 
 // timedAnnounce is an announcement with the time at which its Position was exact.
@@ -48,7 +49,7 @@ func (a *timedAnnounce) extrapolatePosition(now time.Time) uint32 {
 
 // Announce sets what the tracker knows of the viewer; the client fills in Nonce.
 // A new title is sent at once, and an empty one, which leaves the swarm, within 1 s. A seek, a new rendition,
-// or upload capacity that appears or ends, is sent within 20 s. Other changes
+// or upload capacity that appears or ends, joins the periodic frame. Other changes
 // wait for the next frame, so frequent calls cost nothing.
 func (c *Client) Announce(announce Announce) error {
 	if err := checkTitle(announce.Title); err != nil {
@@ -74,7 +75,7 @@ func (s *swarm) setAnnounce(announce Announce, now time.Time) {
 	case announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,
 		(announce.SpareKbps == 0) != (published.SpareKbps == 0),
 		max(positionError, -positionError) > positionTolerance:
-		s.announceDeadline = findEarliest(s.announceDeadline, now.Add(announceDelay))
+		s.announceDeadline = findEarliest(s.announceDeadline, s.env.exchangeAt)
 	}
 }
 
@@ -145,7 +146,7 @@ func (s *swarm) findPeers(count int, now time.Time) {
 
 // recordConnection prepares the first frame of a connection.
 func (s *swarm) recordConnection(now time.Time) {
-	s.signals = nil
+	s.signals, s.signalDeadline = nil, time.Time{}
 	s.announceAgain(now)
 	s.tickets.recordConnection(now)
 }
@@ -161,7 +162,15 @@ func (s *swarm) startDeferredRequests(now time.Time) {
 	if s.published.Title != "" {
 		s.findPeers(s.deferredCandidateCount, now)
 	}
-	s.deferredCandidateCount = 0
+	for _, start := range s.deferredRequests {
+		start(now)
+	}
+	s.deferredCandidateCount, s.deferredRequests = 0, nil
+}
+
+// hasDeferredWork reports whether a message of the swarm waits for the periodic frame.
+func (s *swarm) hasDeferredWork() bool {
+	return s.deferredCandidateCount+len(s.deferredRequests)+len(s.releases) > 0 || s.tickets.isRenewalDue(s.env.exchangeAt)
 }
 
 // appendMessages appends the messages that have no reply. The announcement
@@ -179,7 +188,10 @@ func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time)
 		s.announceChanged, s.announceDeadline = false, time.Time{}
 		frame = protocol.AppendMessage(frame, 0, &s.published.Announce)
 	}
-	return s.appendSignals(s.appendSignals(s.appendReport(frame), &s.signals), &s.releases)
+	if frame = s.appendSignals(s.appendReport(frame), &s.signals); len(s.signals) == 0 {
+		s.signalDeadline = time.Time{}
+	}
+	return s.appendSignals(frame, &s.releases)
 }
 
 func (s *swarm) appendReport(frame []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -16,7 +17,7 @@ const (
 	// recentDecay is applied to source.recentBytes at each tick.
 	recentDecay = 0.97
 	// usefulSpareKbps is the least spare capacity that is worth an additional pair.
-	usefulSpareKbps = 500
+	usefulSpareKbps = pairing.UsefulSpareKbps
 	// saturatedKbps is announced by an uploader with a free slot but no spare capacity.
 	saturatedKbps = 1
 	// newSinkKbps is the load expected of a sink until the usage average includes it.
@@ -26,7 +27,7 @@ const (
 	minAnnounceInterval = 2 * time.Second
 	maxAnnounceInterval = 15 * time.Second
 	// maxPositionLead is how far an uploader may read ahead of its announced
-	// position before it corrects that at the cost of a frame.
+	// position before it corrects that.
 	maxPositionLead = 6 * time.Second
 )
 
@@ -109,19 +110,12 @@ func (p *Peer) announceLocked(now time.Time) {
 	d.announced, d.announcedAt = announce, now
 	p.sendAnnounceLocked()
 	p.broadcastStatusLocked(now)
-	// Other changes wait for a frame that leaves anyway.
-	if drifted || changed && spareKbps > previous && p.isSpareUploadUrgentLocked(previous, spareKbps, now) {
+	// Capacity that has become free is worth a frame if upload may be scarce, which a Peer rules
+	// out while other viewers keep its own buffer filled. Other changes wait for the periodic frame.
+	isSupplied := p.window.isPlaying(now) && now.Sub(p.origin.fetchedAt) > maxAnnounceInterval
+	if changed && spareKbps > previous && spareKbps >= usefulSpareKbps && !isSupplied {
 		p.client.FlushAnnounce()
 	}
-}
-
-// isSpareUploadUrgentLocked reports whether a rise of the spare capacity is worth a frame.
-// It is if the tracker takes a mostly idle link for a saturated one, or if upload may be
-// scarce, which a Peer rules out only while other viewers keep its own buffer filled.
-func (p *Peer) isSpareUploadUrgentLocked(previousKbps, spareKbps uint32, now time.Time) bool {
-	isSupplied := p.window.isPlaying(now) && now.Sub(p.origin.fetchedAt) > maxAnnounceInterval
-	hasBecomeIdle := previousKbps < usefulSpareKbps && int64(spareKbps)*1000 >= p.getUploadRateLocked()*3/4
-	return spareKbps >= usefulSpareKbps && (!isSupplied || hasBecomeIdle)
 }
 
 // hasPositionDriftedLocked reports whether the tracker's extrapolation of the last

@@ -27,16 +27,25 @@ const maxPlayheadStandstill = 2 * time.Second
 // neighbourhood needs one. It remains one until a peer delivers a chunk, or a seek.
 func (p *Peer) electSeederLocked(candidates []client.Candidate, now time.Time) {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(other client.Candidate) bool { return other.Standing == protocol.StandingSuspect })
-	track := p.getTrackLocked()
-	streamKbps := uint32(track.ByteCount * 8 / max(track.Duration.Milliseconds(), 1))
 	self := client.Candidate{Handle: p.client.Handle(), Position: p.window.cursor.Index, SpareKbps: p.computeSpareKbpsLocked(now)}
 	if !p.window.playheadMovedAt.IsZero() {
-		p.discovery.inCrowd = slices.ContainsFunc(candidates, func(other client.Candidate) bool {
-			return other.SpareKbps >= streamKbps && isNeighbour(self, other, p.window.length)
-		})
-	} else if p.isBufferLowLocked(now) && shouldSeed(self, candidates, streamKbps, p.window.length) {
+		p.discovery.inCrowd = p.hasCrowdLocked(candidates)
+	} else if p.isBufferLowLocked(now) && shouldSeed(self, candidates, p.getStreamKbpsLocked(), p.window.length) {
 		p.discovery.seeding = true
 	}
+}
+
+func (p *Peer) getStreamKbpsLocked() uint32 {
+	track := p.getTrackLocked()
+	return uint32(track.ByteCount * 8 / max(track.Duration.Milliseconds(), 1))
+}
+
+// hasCrowdLocked reports whether candidates include a neighbour that can upload the stream.
+func (p *Peer) hasCrowdLocked(candidates []client.Candidate) bool {
+	return slices.ContainsFunc(candidates, func(other client.Candidate) bool {
+		return other.Standing != protocol.StandingSuspect && other.SpareKbps >= p.getStreamKbpsLocked() &&
+			isNeighbour(client.Candidate{Position: p.window.cursor.Index}, other, p.window.length)
+	})
 }
 
 // shouldSeed reports whether self has a neighbour within radius chunks, and is the

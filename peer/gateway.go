@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
@@ -24,7 +23,7 @@ func (p *Peer) joinConnection(config *Config) (err error) {
 		return err
 	}
 	p.client, p.keyPair = p.connection.client, p.connection.keyPair
-	p.planner = pairing.NewPlanner(pairingHost{p}, p.client, time.Now())
+	p.planner = pairing.NewPlanner(pairingHost{p}, p.client)
 	p.swarmDigest, p.seenOffers = protocol.DigestTitle(p.swarm), make(map[peerwire.Nonce]int64)
 	return p.connection.attachPeer(p)
 }

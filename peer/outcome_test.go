@@ -12,7 +12,7 @@ import (
 
 func TestFailureEndsTheUnprovenPairsThatTheUploaderIntroduced(t *testing.T) {
 	now, p := time.Now(), &Peer{ctx: t.Context()}
-	p.planner = pairing.NewPlanner(pairingHost{p}, nil, now)
+	p.planner = pairing.NewPlanner(pairingHost{p}, nil)
 	addSource := func(relay *source, tradedCount int) *source {
 		plan := &pairing.Pair{Candidate: pairing.Candidate{Ticket: new(protocol.Ticket)}}
 		if relay != nil {

@@ -30,13 +30,17 @@ func (p *Peer) updatePairsLocked(now time.Time) {
 	}
 	var demand pairing.Demand
 	if d, slotCount := &p.discovery, p.planner.CountSlots(now); p.canOfferLocked(now) {
-		demand = pairing.Demand{SlotCount: p.policy.MinSources, IsStarved: d.isStarved(now)}
+		demand = pairing.Demand{SlotCount: p.policy.MinSources, RequiredSlotCount: 1, IsStarved: d.isStarved(now)}
+		if p.isBufferLowLocked(now) {
+			demand.RequiredSlotCount = p.policy.MinSources
+		}
 		switch {
 		case slotCount > p.policy.MaxSources:
 			p.dropSlowestSourceLocked(now)
 		case demand.IsStarved && (slotCount < p.policy.MaxSources || p.origin.isInUse(now) && p.findSlowestSourceLocked(now) != nil):
 			// At MaxSources, the new source replaces the slowest.
 			demand.SlotCount = max(demand.SlotCount, slotCount+1)
+			demand.RequiredSlotCount = demand.SlotCount
 		case !demand.IsStarved && slotCount > p.policy.MinSources && now.Sub(d.bufferLowAt) > surplusTimeout:
 			d.bufferLowAt = now
 			p.dropSlowestSourceLocked(now)
@@ -96,7 +100,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	if p.canOfferLocked(now) {
 		p.electSeederLocked(candidates, now)
 	}
-	p.planner.AddTrackerCandidates(candidates, now)
+	p.planner.AddTrackerCandidates(candidates, p.hasCrowdLocked(candidates), now)
 	p.updatePairsLocked(now)
 	p.scheduleLocked(now)
 }

@@ -47,7 +47,7 @@ func newGatewaySettings() GatewaySettings {
 		MaxConnections:        100_000,
 		MaxAccountConnections: 16,
 		Tick:                  25 * time.Millisecond,
-		ReplyHold:             100 * time.Millisecond,
+		ReplyHold:             200 * time.Millisecond,
 		TrustedProxies:        listPrivateNetworks(),
 		LedgerRequests:        Rate{PerMinute: 1200, Burst: 200},
 		SwarmMessages:         Rate{PerMinute: 1200, Burst: 200},

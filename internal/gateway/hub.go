@@ -166,7 +166,7 @@ func (h *hub) receiveFrame(v *viewer, frame []byte) {
 	h.metrics.receivedFrames.Inc()
 	if v.account != nil {
 		// Before the login, input does not postpone the timeout.
-		v.lastReceivedAt, v.pinged, v.offeredAt = h.now, false, 0
+		v.lastReceivedAt, v.pinged, v.offeredAt, v.unansweredOfferCount = h.now, false, 0, 0
 	}
 	h.handleMessages(v, frame)
 }

@@ -264,6 +264,30 @@ func TestOutputWaitsBrieflyForRelatedReplies(t *testing.T) {
 	})
 }
 
+func TestAnswersToTheOffersOfOneFrameReturnTogether(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		f.holdTime = 100 * time.Millisecond
+		alice, bob, carol := f.joinSwarm("alice"), f.joinSwarm("bob"), f.joinSwarm("carol")
+		answer := &protocol.Signal{Peer: alice.findPeerID(), Kind: protocol.SignalAnswer}
+		for _, hasSecondAnswer := range []bool{true, false} {
+			alice.frameCount = 0
+			alice.send(newOffer(bob), newOffer(carol))
+			time.Sleep(time.Second)
+			bob.send(answer)
+			alice.expectNothing()
+			if hasSecondAnswer {
+				carol.send(answer)
+				alice.expectSignal(protocol.SignalAnswer)
+			} else {
+				time.Sleep(f.holdTime)
+				f.update(func() {})
+			}
+			alice.expectSignal(protocol.SignalAnswer)
+			testutil.RequireEqual(t, "frames", alice.frameCount, 1)
+		}
+	})
+}
+
 func TestLastLedgerReplyDoesNotWaitForAFlush(t *testing.T) {
 	runHubTest(t, func(_ *testing.T, f *hubFixture) {
 		v := f.joinSwarm("alice")

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// joinHoldFactor lengthens the hub's holdTime for a joiner, whose login and ticket are of
-	// no use before the tracker and then the ledger have answered.
-	joinHoldFactor = 3
 	// A join in joinReleasing asks the ledger up to maxReleaseAttempts times, which outlasts an election.
 	maxReleaseAttempts = 8
 	releaseRetryDelay  = 2 * time.Second
@@ -51,7 +48,7 @@ type joinTable struct {
 }
 
 func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
-	j := &join{account: v.account.id, peer: v.peer, requestID: message.RequestID()}
+	j := &join{state: joinSearching, account: v.account.id, peer: v.peer, requestID: message.RequestID()}
 	if refusal := message.Decode(&j.request); refusal != nil {
 		return refusal
 	}
@@ -67,9 +64,6 @@ func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error
 		h.submitJoin(j, joinOpening, nil)
 	default:
 		h.sendSearch(v, trackerRequest{peer: v.peer, requestID: j.requestID, candidateCount: j.request.CandidateCount, join: j})
-	}
-	if !v.held {
-		v.holdUntil = h.now + joinHoldFactor*h.holdTime
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (h *hub) beginRequest(v *viewer) {
 }
 
 func (h *hub) mustHoldOutput(v *viewer) bool {
-	return h.now < v.holdUntil && v.awaitsReplies()
+	return h.now < v.holdUntil && (v.awaitsReplies() || v.unansweredOfferCount > 0)
 }
 
 // flushOutput sends one frame to each viewer with output, except those that

@@ -47,7 +47,9 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 		admitted = v.signals.takeOffer(receiver)
 	}
 	if admitted && refusal == nil {
-		h.sendRelay(tracker, receiver, &relay)
+		if h.sendRelay(tracker, receiver, &relay); signal.Kind == protocol.SignalOffer {
+			v.unansweredOfferCount++
+		}
 	} else {
 		h.sendSignal(v, &wire.BuildGone(receiver).Signal)
 	}
@@ -70,9 +72,23 @@ func findReleasePayee(signal *protocol.Signal) (payee payword.AccountID, valid b
 // deliverSignal handles a signal that tracker has passed on.
 func (h *hub) deliverSignal(tracker *trackerLink, receiver protocol.PeerID, relay *wire.Relay) {
 	if v := h.viewers.findViewer(receiver); v != nil && h.admitSignal(v, relay) {
+		if relay.Signal.Kind != protocol.SignalOffer && relay.Signal.Kind != protocol.SignalRelease {
+			h.holdForOtherAnswers(v)
+		}
 		h.sendSignal(v, &relay.Signal)
 	} else if relay.Signal.Kind != protocol.SignalGone {
 		h.sendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
+	}
+}
+
+// holdForOtherAnswers precedes an answer to v. The answers to the offers of one frame return
+// together, if they arrive within holdTime of the first.
+func (h *hub) holdForOtherAnswers(v *viewer) {
+	if v.unansweredOfferCount == 0 {
+		return
+	}
+	if v.unansweredOfferCount--; v.output == nil {
+		v.holdUntil = h.now + h.holdTime
 	}
 }
 

@@ -53,7 +53,9 @@ type viewer struct {
 	anonymousCost int32
 	// pendingCount is the number of requests that brokers and trackers have not answered.
 	pendingCount uint8
-	closed       bool
+	// unansweredOfferCount counts only the offers of the last received frame.
+	unansweredOfferCount uint8
+	closed               bool
 	// dirty is true while the viewer is in hub.dirtyViewers.
 	dirty bool
 	// awaitsTicket is true while hub.unsignedTickets has a ticket of the viewer.

@@ -115,6 +115,8 @@ type rangeOffer struct {
 	protocol.FindSeedRange
 	slot     int
 	replaced *holding
+	// canWait is set during playback. Afterwards, the device may be gone before the periodic frame.
+	canWait bool
 	// client is nil if no Peer is connected.
 	client *client.Client
 }
@@ -131,7 +133,7 @@ func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
 	}
 	onlineTime := maxOnlineTime
 	if s.player != nil {
-		onlineTime = playingOnlineTime
+		onlineTime, offer.canWait = playingOnlineTime, true
 	} else if !s.playbackEndedAt.IsZero() {
 		onlineTime = min(max(now.Sub(s.playbackEndedAt), minOnlineTime), maxOnlineTime)
 	}
@@ -158,7 +160,7 @@ func (s *Seeder) findConnectedClientLocked() *client.Client {
 }
 
 func (s *Seeder) requestRange(ctx context.Context, offer rangeOffer) (assigned protocol.SeedRange, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, client.ExchangeInterval+requestTimeout)
 	defer cancel()
 	if offer.client == nil {
 		if offer.client, err = client.New(*s.config.Client); err != nil {
@@ -166,7 +168,7 @@ func (s *Seeder) requestRange(ctx context.Context, offer rangeOffer) (assigned p
 		}
 		defer offer.client.Abort()
 	}
-	if err := offer.client.CallOnce(ctx, &offer.FindSeedRange, &assigned); err != nil {
+	if assigned, err = offer.client.FindSeedRange(ctx, offer.FindSeedRange, offer.canWait); err != nil {
 		return assigned, fmt.Errorf("ask the tracker for a range: %w", err)
 	}
 	return assigned, nil

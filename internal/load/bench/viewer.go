@@ -126,11 +126,11 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 	}
 	var err error
 	if v.client, err = client.New(configuration); err == nil {
-		v.planner = pairing.NewPlanner(v, v.client, now)
+		v.planner = pairing.NewPlanner(v, v.client)
 		v.announce(now)
 		if session.Kind != schedule.Resume {
 			// The search must be in the first frame, which may leave before the loop's next step.
-			v.planner.Update(pairing.Demand{SlotCount: d.Workload.Peering.UploadersPerViewer}, now)
+			v.planner.Update(v.getDemand(), now)
 		}
 	}
 	created <- err
@@ -197,7 +197,7 @@ func (v *viewer) handleConnected(welcome client.Welcome, now time.Time) {
 }
 
 func (v *viewer) handlePeers(candidates []client.Candidate, now time.Time) {
-	v.planner.AddTrackerCandidates(candidates, now)
+	v.planner.AddTrackerCandidates(candidates, false, now)
 	v.updatePairs(now)
 }
 
@@ -209,9 +209,16 @@ func (v *viewer) handleNewHandle(handle payword.Handle) {
 	}
 }
 
+// getDemand requires every slot, as the shipped peer does while its buffer is low, because
+// the workload fixes the number of pairs.
+func (v *viewer) getDemand() pairing.Demand {
+	slotCount := v.driver.Workload.Peering.UploadersPerViewer
+	return pairing.Demand{SlotCount: slotCount, RequiredSlotCount: slotCount}
+}
+
 func (v *viewer) updatePairs(now time.Time) {
 	if v.slots != nil && !v.isStopped && !v.loop.isEnded {
-		v.isComplete = v.planner.Update(pairing.Demand{SlotCount: len(v.slots)}, now)
+		v.isComplete = v.planner.Update(v.getDemand(), now)
 	}
 }
 

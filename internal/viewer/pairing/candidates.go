@@ -2,11 +2,8 @@ package pairing
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/novellastream/chunkpay/client"
 )
 
 const (
@@ -23,18 +20,6 @@ const (
 	// which a slot no longer waits for neighbours, and requests slow down.
 	maxFruitlessRequests = 2
 	fruitlessInterval    = 3 * time.Second
-
-	// trackerCandidateCount is the size of a request to the tracker.
-	trackerCandidateCount = 12
-	// searchTimeout bounds the wait for the tracker's reply.
-	searchTimeout = 2 * time.Second
-	// The interval between searches doubles from minSearchInterval for as long as a slot
-	// is empty. Beyond maxSearchInterval, searches only join the periodic frame.
-	minSearchInterval = 2 * time.Second
-	maxSearchInterval = 32 * time.Second
-	// refreshInterval is the time between the pairs that come from the tracker although
-	// neighbours suffice, so that no neighbourhood stays closed.
-	refreshInterval = 10 * time.Minute
 )
 
 // candidateList holds candidates that have had no offer.
@@ -133,74 +118,4 @@ func (p *Planner) AddIntroductions(relay *Pair, candidates []Candidate, now time
 		list.candidates = append(list.candidates, candidate)
 	}
 	list.receivedAt = now
-}
-
-// trackerSearch is the state of the exchange with the tracker.
-type trackerSearch struct {
-	candidates candidateList
-	// searchedAt is the time of the last search that forced a frame, and interval the
-	// least time from then to the next.
-	searchedAt time.Time
-	interval   time.Duration
-	// lackedAt is when a slot last lacked a candidate.
-	lackedAt    time.Time
-	isSearching bool
-	refreshAt   time.Time
-	// isPairDue is set from a refresh until one of its candidates has had an offer.
-	isPairDue bool
-}
-
-// newTrackerSearch draws the first refresh, so that viewers who join together do not
-// refresh together.
-func newTrackerSearch(now time.Time) trackerSearch {
-	return trackerSearch{refreshAt: now.Add(rand.N(refreshInterval))}
-}
-
-func (t *trackerSearch) isPending(now time.Time) bool {
-	return t.isSearching && now.Sub(t.searchedAt) < searchTimeout
-}
-
-func (t *trackerSearch) restart() {
-	*t = trackerSearch{refreshAt: t.refreshAt, isPairDue: t.isPairDue}
-}
-
-// search asks the tracker, at once if the back-off allows and otherwise with the next frame.
-// It funds pairs with up to chainCount of the candidates.
-func (t *trackerSearch) search(service Service, chainCount int, now time.Time) {
-	if now.Sub(t.lackedAt) > maxSearchInterval {
-		t.interval = 0
-	}
-	t.lackedAt = now
-	switch {
-	case t.isPending(now):
-	case t.interval > maxSearchInterval:
-		service.FindPeersLater(trackerCandidateCount)
-	case now.Sub(t.searchedAt) >= t.interval:
-		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, minSearchInterval)
-		service.FindAndFundPeers(trackerCandidateCount, chainCount)
-	}
-}
-
-func (t *trackerSearch) refreshIfDue(service Service, now time.Time) {
-	if now.Before(t.refreshAt) {
-		return
-	}
-	t.refreshAt, t.isPairDue, t.candidates = now.Add(refreshInterval), true, candidateList{}
-	service.FindPeersLater(trackerCandidateCount)
-}
-
-// AddTrackerCandidates reports the reply to a search.
-func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, now time.Time) {
-	list := candidateList{make([]Candidate, len(candidates)), now}
-	for index, candidate := range candidates {
-		list.candidates[index] = Candidate{Candidate: candidate, isPrefunded: p.service.IsFunded(candidate)}
-	}
-	p.tracker.candidates, p.tracker.isSearching = list, false
-}
-
-// ResetSearch allows a search at once, as after a new connection to a gateway.
-func (p *Planner) ResetSearch() {
-	if !p.tracker.isSearching {
-		p.tracker.interval = 0
-	}
 }

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// slotFundingDelay lets the pairs that connect together share a frame.
-	// reserveFundingDelay is how long an empty reserve waits for a frame that leaves anyway.
-	slotFundingDelay    = 5 * time.Millisecond
-	reserveFundingDelay = 20 * time.Second
+	// slotFundingDelay is how long a required slot waits for others to connect, so that one frame funds them all.
+	slotFundingDelay = 200 * time.Millisecond
 	// minReserveTokens is the available balance below which standby pairs would withhold
 	// funds from the slots.
 	minReserveTokens = 1024
@@ -64,18 +62,13 @@ func (f *funds) check(service Service, now time.Time) (canOpen, canReserve bool)
 // requestFunds sets a deadline for the chains that cannot wait for the periodic frame.
 // That frame then funds all other pairs too.
 func (p *Planner) requestFunds(counts pairCounts) {
-	if counts.fundedSlots == counts.slots && (counts.fundedStandby > 0 || counts.standby == 0) {
-		return
+	var delay time.Duration
+	if counts.connecting > 0 && counts.fundedSlots > 0 {
+		delay = slotFundingDelay
 	}
 	for _, pair := range p.pairs {
-		switch {
-		case pair.isFunded || !pair.isConnected:
-		case pair.hasSlot && counts.fundedSlots == 0:
-			pair.Payer.RequestFunds(0)
-		case pair.hasSlot:
-			pair.Payer.RequestFunds(slotFundingDelay)
-		case counts.fundedStandby == 0:
-			pair.Payer.RequestFunds(reserveFundingDelay)
+		if pair.hasSlot && pair.isConnected && !pair.isFunded {
+			pair.Payer.RequestFunds(delay)
 		}
 	}
 }

@@ -6,8 +6,8 @@
 //
 //   - A viewer's uploaders introduce their other neighbours and relay offers to them.
 //     The gateway carries the first few offers, and those that neighbours cannot.
-//   - A pair is funded once it has connected. Only the first pairs are funded with
-//     their offers.
+//   - An offer through the gateway is funded in its own frame, and a relayed pair once it
+//     has connected. Only a viewer that lacks uploaders does not wait for the periodic frame.
 //   - Standby pairs are connected and funded ahead of need, all in one frame, and
 //     replace a lost uploader at once.
 //
@@ -30,6 +30,8 @@ const (
 	OffersPerCommitment = 4
 	// MaxIntroductions is the limit on the neighbours in one introduction.
 	MaxIntroductions = 8
+	// UsefulSpareKbps is the spare capacity below which an uploader counts as saturated.
+	UsefulSpareKbps = 500
 	// ConnectTimeout bounds the time from an offer to a connection.
 	ConnectTimeout = 10 * time.Second
 )
@@ -61,7 +63,6 @@ type Service interface {
 	FindPeersLater(count int)
 	IsFunded(candidate client.Candidate) bool
 	Offer(candidate client.Candidate, payload []byte, nextCandidateCount int, notify func()) (*client.Payer, error)
-	SendSignal(peer client.PeerID, kind client.SignalKind, payload []byte) error
 	NewStandbyPayer(candidate client.Candidate, notify func()) *client.Payer
 	LastFunds() client.Funds
 	RefreshBalance()
@@ -72,6 +73,9 @@ type Demand struct {
 	// SlotCount is the number of uploaders to download from. With 0 the Planner starts
 	// nothing, and keeps the pairs that exist.
 	SlotCount int
+	// RequiredSlotCount is the part of SlotCount that is worth a frame. The other slots wait for
+	// standby pairs, which the periodic frame funds.
+	RequiredSlotCount int
 	// IsStarved means that the current uploaders are not enough, so their neighbours
 	// may not be either.
 	IsStarved bool
@@ -106,8 +110,6 @@ type Pair struct {
 	failedRelayCount int
 
 	hasSlot, isConnected, isFunded bool
-	// isFirst marks a pair that is funded with its offer.
-	isFirst bool
 	// isAsked is set while a request for introductions is unanswered.
 	isAsked      bool
 	hasDelivered bool

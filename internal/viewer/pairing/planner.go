@@ -30,12 +30,9 @@ type Planner struct {
 	demand  Demand
 	// pairs is in order of the offers.
 	pairs []*Pair
-	// uselessCount is the number of relayed pairs that have failed, or have held a slot
-	// in vain, since one last delivered.
+	// uselessCount is the number of relayed pairs that have held a slot in vain
+	// since one last delivered.
 	uselessCount int
-	// directCount is the number of offers for slots through the gateway since the last Restart.
-	directCount int
-	hasOffered  bool
 
 	introductions introductions
 	tracker       trackerSearch
@@ -44,8 +41,8 @@ type Planner struct {
 }
 
 // NewPlanner returns a Planner with no pairs.
-func NewPlanner(host Host, service Service, now time.Time) *Planner {
-	return &Planner{host: host, service: service, tracker: newTrackerSearch(now)}
+func NewPlanner(host Host, service Service) *Planner {
+	return &Planner{host: host, service: service}
 }
 
 // Pairs returns the current pairs, which the caller does not modify.
@@ -66,8 +63,8 @@ func (p *Planner) CountSlots(now time.Time) int { return p.countPairs(now).slots
 
 // pairCounts leaves out overdue pairs, except in connecting.
 type pairCounts struct {
-	slots, fundedSlots, standby, fundedStandby int
-	connected, connecting                      int
+	slots, fundedSlots, connectingSlots, standby int
+	connected, connecting                        int
 	// unfundedDirect counts the pairs from the tracker that cannot relay yet.
 	unfundedDirect int
 }
@@ -79,13 +76,17 @@ func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 		} else if counts.connecting++; pair.isOverdue(now) {
 			continue
 		}
-		total, funded := &counts.standby, &counts.fundedStandby
-		if pair.hasSlot {
-			total, funded = &counts.slots, &counts.fundedSlots
+		switch {
+		case !pair.hasSlot:
+			counts.standby++
+		case pair.isFunded:
+			counts.slots, counts.fundedSlots = counts.slots+1, counts.fundedSlots+1
+		case pair.isConnected:
+			counts.slots++
+		default:
+			counts.slots, counts.connectingSlots = counts.slots+1, counts.connectingSlots+1
 		}
-		if *total++; pair.isFunded {
-			*funded++
-		} else if !pair.IsRelayed() {
+		if !pair.isFunded && !pair.IsRelayed() {
 			counts.unfundedDirect++
 		}
 	}
@@ -108,7 +109,10 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	}
 	canOpen, canReserve := p.funds.check(p.service, now)
 	counts := p.countPairs(now)
-	for counts.slots < demand.SlotCount && (p.promoteStandby() || canOpen && p.offerForSlot(counts, now)) {
+	for counts.slots < demand.SlotCount && p.fillSlot(counts, canOpen, now) {
+		counts = p.countPairs(now)
+	}
+	for counts.connectingSlots > 0 && p.replaceConnectingSlot() {
 		counts = p.countPairs(now)
 	}
 	reserveSize := 0
@@ -119,18 +123,24 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 		counts = p.countPairs(now)
 	}
 	if canOpen {
-		p.tracker.refreshIfDue(p.service, now)
 		p.requestFunds(counts)
 	}
 	return canOpen && counts.connecting == 0 && counts.slots >= demand.SlotCount && counts.standby >= reserveSize
 }
 
+// fillSlot reports whether it has given an empty slot to a pair. One that is not required waits
+// for a funded standby pair, unless no neighbour could introduce any.
+func (p *Planner) fillSlot(counts pairCounts, canOpen bool, now time.Time) bool {
+	isRequired := counts.slots < p.demand.RequiredSlotCount || !slices.ContainsFunc(p.pairs, (*Pair).canRelay)
+	return p.promoteStandby(isRequired) || isRequired && canOpen && p.offerForSlot(counts, now)
+}
+
 // promoteStandby gives an empty slot to the standby pair that is closest to serving.
-func (p *Planner) promoteStandby() bool {
+func (p *Planner) promoteStandby(isRequired bool) bool {
 	var best *Pair
 	bestRank := 0
 	for _, pair := range p.pairs {
-		if rank := p.rankStandby(pair); rank > bestRank {
+		if rank := p.rankStandby(pair); rank > bestRank && (pair.isFunded || isRequired && pair.SpareKbps >= UsefulSpareKbps) {
 			best, bestRank = pair, rank
 		}
 	}
@@ -141,6 +151,14 @@ func (p *Planner) promoteStandby() bool {
 		p.host.Activate(best)
 	}
 	return true
+}
+
+// replaceConnectingSlot gives the slot of the oldest unconnected pair, which may never connect,
+// to a standby pair that has.
+func (p *Planner) replaceConnectingSlot() bool {
+	pair := p.pairs[slices.IndexFunc(p.pairs, func(pair *Pair) bool { return pair.hasSlot && !pair.isConnected })]
+	pair.hasSlot = !p.promoteStandby(true)
+	return !pair.hasSlot
 }
 
 // rankStandby returns 0 for a pair that cannot take a slot.
@@ -171,8 +189,7 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 	}
 	if candidate, found := p.tracker.candidates.takeBest(p, false); found {
 		p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
-		p.directCount++
-		p.startPair(&Pair{Candidate: candidate, hasSlot: true, isFirst: p.directCount <= firstPairCount && counts.connected == 0}, now)
+		p.startPair(&Pair{Candidate: candidate, hasSlot: true}, now)
 		return true
 	}
 	if p.search(now); !prefersTracker || p.tracker.isPending(now) {
@@ -186,16 +203,6 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 	return false
 }
 
-// search asks the tracker. A viewer that has never offered a pair funds its first ones with
-// the search, so it has their commitments one round trip sooner.
-func (p *Planner) search(now time.Time) {
-	chainCount := 0
-	if !p.hasOffered {
-		chainCount = min(p.demand.SlotCount, firstPairCount)
-	}
-	p.tracker.search(p.service, chainCount, now)
-}
-
 // isAwaitingStandby reports whether a standby pair is likely to connect soon.
 func (p *Planner) isAwaitingStandby(now time.Time) bool {
 	return slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return !pair.hasSlot && !pair.isConnected && !pair.isOverdue(now) })
@@ -204,13 +211,6 @@ func (p *Planner) isAwaitingStandby(now time.Time) bool {
 // offerForStandby starts a standby pair, or else a request for introductions. It never
 // causes a search: a reserve is not worth a frame.
 func (p *Planner) offerForStandby(now time.Time) bool {
-	if p.tracker.isPairDue {
-		if candidate, found := p.tracker.candidates.takeBest(p, true); found {
-			p.tracker.isPairDue = false
-			p.startPair(&Pair{Candidate: candidate}, now)
-			return true
-		}
-	}
 	if p.offerToIntroduced(true, now) {
 		return true
 	}
@@ -229,20 +229,15 @@ func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
 }
 
 func (p *Planner) startPair(pair *Pair, now time.Time) {
-	pair.offeredAt, p.hasOffered = now, true
+	pair.offeredAt = now
 	p.pairs = append(p.pairs, pair)
 	p.host.Connect(pair)
 }
 
-// SendOffer sends the offer of a pair without a relay through the gateway. A viewer's
-// first pairs are funded in the same frame, since a connection takes several round trips.
+// SendOffer sends the offer of a pair without a relay through the gateway, and funds the
+// pair in the same frame unless the search has.
 func (p *Planner) SendOffer(pair *Pair, payload []byte) (err error) {
-	if pair.isFirst {
-		pair.Payer, err = p.service.Offer(pair.Candidate.Candidate, payload, 0, p.host.Notify(pair))
-	} else {
-		err = p.service.SendSignal(pair.Peer, client.SignalOffer, payload)
-	}
-	if err != nil {
+	if pair.Payer, err = p.service.Offer(pair.Candidate.Candidate, payload, 0, p.host.Notify(pair)); err != nil {
 		p.tracker.candidates = candidateList{} // Offers to the others would fail too.
 	}
 	return err
@@ -280,9 +275,11 @@ func (p *Planner) Remove(pair *Pair, now time.Time) {
 		return
 	}
 	if pair.Relay != nil {
-		pair.Relay.failedRelayCount++
+		if pair.Relay.failedRelayCount++; pair.Relay.failedRelayCount == maxFailedRelays {
+			p.ResetSearch() // The relay may have kept the viewer from better uploaders.
+		}
 	}
-	if pair.IsRelayed() && !pair.hasDelivered && (pair.hasSlot || !pair.isConnected) {
+	if pair.IsRelayed() && !pair.hasDelivered && pair.hasSlot {
 		p.uselessCount++
 	}
 	if pair.hasSlot && pair.isConnected {
@@ -311,6 +308,5 @@ func (p *Planner) Restart() {
 	for _, pair := range slices.Clone(p.pairs) {
 		p.disconnect(pair)
 	}
-	p.introductions, p.uselessCount, p.directCount = introductions{}, 0, 0
-	p.tracker.restart()
+	p.introductions, p.tracker, p.uselessCount = introductions{}, trackerSearch{}, 0
 }

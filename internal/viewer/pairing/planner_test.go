@@ -24,18 +24,17 @@ type fixture struct {
 	lastAccount                                 byte
 	asked, offered, activated                   []*Pair
 	searchCount, deferredSearchCount, readCount int
-	fundedOfferCount, unfundedOfferCount        int
+	offerCount, joinCount                       int
 }
 
 func newFixture(t *testing.T, slotCount int) *fixture {
 	offline := func(context.Context) (*client.Directory, error) { return nil, errors.New("offline") }
 	f := &fixture{
 		Client: testutil.Must(client.New(client.Config{Directory: offline, Login: client.StaticLogin("token")})),
-		now:    time.Unix(1000, 0), demand: Demand{SlotCount: slotCount}, funds: client.Funds{IsKnown: true, AvailableTokens: 100_000},
+		now:    time.Unix(1000, 0), demand: Demand{SlotCount: slotCount, RequiredSlotCount: slotCount}, funds: client.Funds{IsKnown: true, AvailableTokens: 100_000},
 	}
 	t.Cleanup(f.Abort)
-	f.planner = NewPlanner(f, f, f.now)
-	f.planner.tracker.refreshAt = f.now.Add(refreshInterval)
+	f.planner = NewPlanner(f, f)
 	return f
 }
 
@@ -44,10 +43,14 @@ func (f *fixture) Activate(pair *Pair)                     { f.activated = appen
 func (f *fixture) Disconnect(*Pair)                        {}
 func (f *fixture) RequestIntroductions(pair *Pair)         { f.asked = append(f.asked, pair) }
 func (f *fixture) Notify(*Pair) func()                     { return nil }
-func (f *fixture) FindAndFundPeers(int, int)               { f.searchCount++ }
 func (f *fixture) FindPeersLater(int)                      { f.deferredSearchCount++ }
 func (f *fixture) LastFunds() client.Funds                 { return f.funds }
 func (f *fixture) RefreshBalance()                         { f.readCount++ }
+
+func (f *fixture) FindAndFundPeers(_, chainCount int) {
+	f.searchCount++
+	f.joinCount += min(chainCount, 1)
+}
 
 func (f *fixture) Connect(pair *Pair) {
 	if f.offered = append(f.offered, pair); pair.Relay == nil {
@@ -56,13 +59,8 @@ func (f *fixture) Connect(pair *Pair) {
 }
 
 func (f *fixture) Offer(candidate client.Candidate, _ []byte, _ int, notify func()) (*client.Payer, error) {
-	f.fundedOfferCount++
+	f.offerCount++
 	return f.NewPayer(candidate, notify), nil
-}
-
-func (f *fixture) SendSignal(client.PeerID, client.SignalKind, []byte) error {
-	f.unfundedOfferCount++
-	return nil
 }
 
 // advance calls Update twice a second for duration, and at least once.
@@ -79,12 +77,12 @@ func (f *fixture) createCandidate() client.Candidate {
 	return client.Candidate{Handle: payword.Handle{Account: payword.AccountID{f.lastAccount}}, SpareKbps: 1000}
 }
 
-func (f *fixture) answerSearch() {
-	candidates := make([]client.Candidate, trackerCandidateCount)
+func (f *fixture) answerSearch(candidateCount int) {
+	candidates := make([]client.Candidate, candidateCount)
 	for index := range candidates {
 		candidates[index] = f.createCandidate()
 	}
-	f.planner.AddTrackerCandidates(candidates, f.now)
+	f.planner.AddTrackerCandidates(candidates, false, f.now)
 	f.advance(0)
 }
 
@@ -112,7 +110,7 @@ func (f *fixture) completeOffers(introductionCount int) {
 // join fills the slots and the reserve.
 func (f *fixture) join() {
 	f.advance(0)
-	f.answerSearch()
+	f.answerSearch(trackerCandidateCount)
 	f.completeOffers(MaxIntroductions)
 }
 
@@ -124,9 +122,9 @@ func TestJoinerSignalsOnlyItsFirstPairsThroughTheGateway(t *testing.T) {
 	f := newFixture(t, 6)
 	f.join()
 	counts := f.planner.countPairs(f.now)
-	if f.searchCount != 1 || f.fundedOfferCount != firstPairCount || f.unfundedOfferCount != 0 || counts.slots != 6 || counts.standby != 5 {
-		t.Errorf("%d searches, %d funded and %d unfunded offers gave %+v, expected 1, %d and 0 for 6 slots and 5 standby pairs",
-			f.searchCount, f.fundedOfferCount, f.unfundedOfferCount, counts, firstPairCount)
+	if f.searchCount != 1 || f.offerCount != firstPairCount || counts.slots != 6 || counts.standby != 5 {
+		t.Errorf("%d searches and %d offers gave %+v, expected 1 and %d for 6 slots and 5 standby pairs",
+			f.searchCount, f.offerCount, counts, firstPairCount)
 	}
 }
 
@@ -156,23 +154,41 @@ func TestLostUploaderIsReplacedFromTheReserve(t *testing.T) {
 		}
 		f.completeOffers(MaxIntroductions)
 	}
-	testutil.RequireEqual(t, "exchanges with the tracker", f.searchCount+f.deferredSearchCount+f.unfundedOfferCount, 1)
+	testutil.RequireEqual(t, "exchanges with the tracker", f.searchCount+f.deferredSearchCount+f.offerCount, 1+firstPairCount)
 }
 
-func TestOnePairOfEachRefreshComesFromTheTracker(t *testing.T) {
+func TestOnlyAJoinOrASeekFundsItsSearch(t *testing.T) {
 	f := newFixture(t, 3)
-	f.join()
-	f.advance(refreshInterval)
-	testutil.RequireEqual(t, "deferred searches", f.deferredSearchCount, 1)
-	f.answerSearch()
-	for len(f.planner.Pairs()) > 3 {
-		f.planner.Remove(f.findSlot(), f.now)
-		f.planner.promoteStandby()
-	}
-	f.planner.uselessCount = 0
+	f.advance(10 * time.Second)
+	testutil.RequireEqual(t, "joins", f.joinCount, 1)
+	f.planner.Restart()
 	f.advance(0)
-	f.completeOffers(MaxIntroductions)
-	testutil.RequireEqual(t, "later offers through the gateway", f.unfundedOfferCount, 1)
+	testutil.RequireEqual(t, "joins after a seek", f.joinCount, 2)
+}
+
+func TestSlotThatIsNotRequiredCostsNoFrame(t *testing.T) {
+	f := newFixture(t, 3)
+	f.advance(0)
+	f.answerSearch(trackerCandidateCount)
+	f.completeOffers(0)
+	f.demand.RequiredSlotCount = 1
+	f.planner.Remove(f.findSlot(), f.now)
+	f.advance(10 * time.Minute)
+	testutil.RequireEqual(t, "requests", f.searchCount+f.deferredSearchCount+f.offerCount, 1+firstPairCount)
+	f.demand.RequiredSlotCount = 3
+	f.advance(time.Second)
+	testutil.RequireEqual(t, "searches for a required slot", f.searchCount, 2)
+}
+
+func TestExhaustedTrackerIsAskedOnlyInThePeriodicFrame(t *testing.T) {
+	f := newFixture(t, 3)
+	for range 20 {
+		f.advance(time.Second)
+		f.answerSearch(0)
+	}
+	if f.searchCount != 2 || f.deferredSearchCount == 0 {
+		t.Errorf("%d searches and %d deferred ones, expected 2 and some", f.searchCount, f.deferredSearchCount)
+	}
 }
 
 func TestSwarmWithoutSupplyStopsForcingSearches(t *testing.T) {
@@ -186,14 +202,23 @@ func TestSwarmWithoutSupplyStopsForcingSearches(t *testing.T) {
 	}
 }
 
-func TestOverdueOffersAreReplacedWithoutFunding(t *testing.T) {
+func TestOverdueOffersAreReplaced(t *testing.T) {
 	f := newFixture(t, 3)
 	f.advance(0)
-	f.answerSearch()
+	f.answerSearch(trackerCandidateCount)
 	f.advance(overdueDelay + time.Second)
-	if f.fundedOfferCount != firstPairCount || f.unfundedOfferCount != 3 {
-		t.Errorf("%d funded and %d unfunded offers, expected %d and 3", f.fundedOfferCount, f.unfundedOfferCount, firstPairCount)
-	}
+	testutil.RequireEqual(t, "offers", f.offerCount, 2*firstPairCount)
+}
+
+func TestConnectedStandbyPairTakesTheSlotOfAnUnconnectedOne(t *testing.T) {
+	f := newFixture(t, 2)
+	f.advance(0)
+	f.answerSearch(trackerCandidateCount)
+	unreachable := f.offered[1]
+	f.offered = f.offered[:1]
+	f.completeOffers(MaxIntroductions)
+	testutil.RequireEqual(t, "slot of the unreachable pair", unreachable.HasSlot(), false)
+	testutil.RequireEqual(t, "funded slots", f.planner.countPairs(f.now).fundedSlots, 2)
 }
 
 func TestViewerWithoutFundsOnlyReadsItsBalance(t *testing.T) {

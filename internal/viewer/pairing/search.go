@@ -1,0 +1,80 @@
+package pairing
+
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+)
+
+const (
+	// trackerCandidateCount is the size of a request to the tracker.
+	trackerCandidateCount = 12
+	// ampleCandidateCount is the number of usable candidates in a reply from which the
+	// tracker is taken to know more.
+	ampleCandidateCount = 6
+	// searchTimeout bounds the wait for the tracker's reply. The interval between searches that
+	// force a frame doubles from it, until they only join the periodic frame.
+	searchTimeout = 2 * time.Second
+)
+
+// trackerSearch is the state of the exchange with the tracker. Its zero value is that of a joiner.
+type trackerSearch struct {
+	candidates candidateList
+	// searchedAt is the time of the last search that forced a frame, and interval the
+	// least time from then to the next.
+	searchedAt time.Time
+	interval   time.Duration
+	// lackedAt is when a required slot last lacked a candidate.
+	lackedAt    time.Time
+	isSearching bool
+	// isExhausted is set by a reply which shows that another would name nobody new.
+	isExhausted bool
+}
+
+func (t *trackerSearch) isPending(now time.Time) bool {
+	return t.isSearching && now.Sub(t.searchedAt) < searchTimeout
+}
+
+// search asks the tracker: at once for a joiner, whose first pairs it funds, soon if the
+// tracker could supply an uploader, and otherwise in the periodic frame.
+func (p *Planner) search(now time.Time) {
+	t, chainCount := &p.tracker, 0
+	if t.searchedAt.IsZero() {
+		chainCount = min(p.demand.SlotCount, firstPairCount)
+	}
+	if now.Sub(t.lackedAt) > client.ExchangeInterval {
+		t.interval = 0
+	}
+	t.lackedAt = now
+	switch {
+	case t.isPending(now):
+	case chainCount == 0 && (t.isExhausted || t.interval > client.ExchangeInterval/2):
+		p.service.FindPeersLater(trackerCandidateCount)
+	case now.Sub(t.searchedAt) >= t.interval:
+		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, searchTimeout)
+		p.service.FindAndFundPeers(trackerCandidateCount, chainCount)
+	}
+}
+
+// AddTrackerCandidates reports the reply to a search. hasCrowd says that it names viewers with
+// spare upload who play at the same position, and so may hold the next chunk soon.
+func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, hasCrowd bool, now time.Time) {
+	t, usableCount := &p.tracker, 0
+	t.candidates, t.isSearching = candidateList{make([]Candidate, len(candidates)), now}, false
+	for index, candidate := range candidates {
+		t.candidates.candidates[index] = Candidate{Candidate: candidate, isPrefunded: p.service.IsFunded(candidate)}
+		if candidate.SpareKbps >= UsefulSpareKbps && !p.HasPairWith(candidate.Handle.Account) && p.host.ScoreCandidate(&t.candidates.candidates[index], true) > 0 {
+			usableCount++
+		}
+	}
+	// A swarm that is only forming deserves a second search.
+	isForming := len(candidates) < trackerCandidateCount && t.interval <= searchTimeout
+	t.isExhausted = usableCount < ampleCandidateCount && !hasCrowd && !isForming
+}
+
+// ResetSearch allows a search at once, as after a new connection to a gateway.
+func (p *Planner) ResetSearch() {
+	if !p.tracker.isSearching {
+		p.tracker.interval, p.tracker.isExhausted = 0, false
+	}
+}
