@@ -94,3 +94,41 @@ groups:
         annotations:
           summary: Players report stalls for more than 1% of watch time.
           runbook: docs/monitoring.md#rebuffering
+      - alert: GatewayLacksLedger
+        expr: max without (process) (chunkpay_gateway_lacks_ledger) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} is cut off from the ledger, which other hosts reach.
+          runbook: docs/monitoring.md#gatewaylacksledger
+      - alert: GatewayLacksLoginKeys
+        expr: max without (process) (chunkpay_gateway_lacks_login_keys) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} cannot fetch the current login keys.
+          runbook: docs/monitoring.md#gatewaylacksloginkeys
+      - alert: RequestsSlow
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(chunkpay_gateway_request_latency_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency of requests at gateway {{ $labels.instance }} is above 250 ms.
+          runbook: docs/monitoring.md#requestsslow
+      - alert: ResourceNearlyFull
+        expr: chunkpay_utilization_ratio{resource!="connections"} > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.instance }} uses more than 90% of its {{ $labels.resource }}.
+          runbook: docs/monitoring.md#resourcenearlyfull
+      - alert: ZoneLossWouldNotFit
+        expr: >-
+          sum by (resource) (chunkpay_utilization_ratio{zone!=""})
+          / (count by (resource) (chunkpay_utilization_ratio{zone!=""}) - max by (resource) (count by (resource, zone) (chunkpay_utilization_ratio{zone!=""})) > 0)
+          > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Without their largest zone, the gateways would use more than 90% of their {{ $labels.resource }}.
+          runbook: docs/monitoring.md#zonelosswouldnotfit

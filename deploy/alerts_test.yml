@@ -177,3 +177,67 @@ tests:
             exp_annotations:
               summary: A certificate is about to expire.
               runbook: docs/monitoring.md#certificateexpiring
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_lacks_ledger{instance="edge1",process="1"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: GatewayLacksLedger}
+      - eval_time: 25m
+        alertname: GatewayLacksLedger
+        exp_alerts:
+          - exp_labels: {instance: edge1, severity: warning}
+            exp_annotations:
+              summary: Gateway edge1 is cut off from the ledger, which other hosts reach.
+              runbook: docs/monitoring.md#gatewaylacksledger
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_lacks_login_keys{instance="edge1",process="1"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: GatewayLacksLoginKeys}
+      - eval_time: 25m
+        alertname: GatewayLacksLoginKeys
+        exp_alerts:
+          - exp_labels: {instance: edge1, severity: warning}
+            exp_annotations:
+              summary: Gateway edge1 cannot fetch the current login keys.
+              runbook: docs/monitoring.md#gatewaylacksloginkeys
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_request_latency_seconds_bucket{instance="edge1",le="0.1"}', values: 0+100x10 1000x20}
+      - {series: 'chunkpay_gateway_request_latency_seconds_bucket{instance="edge1",le="1"}', values: 0+100x31}
+      - {series: 'chunkpay_gateway_request_latency_seconds_bucket{instance="edge1",le="+Inf"}', values: 0+100x31}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RequestsSlow}
+      - eval_time: 25m
+        alertname: RequestsSlow
+        exp_alerts:
+          - exp_labels: {instance: edge1, severity: warning}
+            exp_annotations:
+              summary: The p99 latency of requests at gateway edge1 is above 250 ms.
+              runbook: docs/monitoring.md#requestsslow
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_utilization_ratio{instance="edge1",resource="cpu"}', values: 0.5x10 0.95x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ResourceNearlyFull}
+      - eval_time: 25m
+        alertname: ResourceNearlyFull
+        exp_alerts:
+          - exp_labels: {instance: edge1, resource: cpu, severity: warning}
+            exp_annotations:
+              summary: Host edge1 uses more than 90% of its cpu.
+              runbook: docs/monitoring.md#resourcenearlyfull
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_utilization_ratio{zone="a",resource="cpu"}', values: 0.55x10 0.65x20}
+      - {series: 'chunkpay_utilization_ratio{zone="b",resource="cpu"}', values: 0.55x10 0.65x20}
+      - {series: 'chunkpay_utilization_ratio{zone="c",resource="cpu"}', values: 0.55x10 0.65x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ZoneLossWouldNotFit}
+      - eval_time: 25m
+        alertname: ZoneLossWouldNotFit
+        exp_alerts:
+          - exp_labels: {resource: cpu, severity: warning}
+            exp_annotations:
+              summary: Without their largest zone, the gateways would use more than 90% of their cpu.
+              runbook: docs/monitoring.md#zonelosswouldnotfit

@@ -27,6 +27,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Uint16Var(&options.Identity.ID, "id", 0, "ID of a gateway that chunkpay.toml lists (default: the pool, or 1 if there is none)")
 	flags.StringVar(&options.Listen, "listen", "", "`address` to bind for viewers (default: from chunkpay.toml)")
 	flags.StringVar(&options.AdminListen, "admin-listen", "", "`address` to bind for metrics and health (default: from chunkpay.toml)")
+	flags.StringVar(&options.Zone, "zone", "", "failure zone of this host, by which status checks that the loss of a zone would fit")
 	flags.IntVar(&options.ProcessCount, "processes", 0, "number of processes (default: sized for the host in the pool, otherwise 1)")
 	workerIndex := flags.Int("worker", 0, "run as the child process of this command with this index")
 	cobra.CheckErr(flags.MarkHidden("worker"))

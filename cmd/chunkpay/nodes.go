@@ -3,7 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,20 +21,24 @@ import (
 func configureNodeCommand(command *cobra.Command, run func(*adminclient.Client, *config.Cluster, uint16) (string, error)) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		id, err := strconv.ParseUint(arguments[0], 10, 16)
-		if err != nil || id == 0 {
-			return fmt.Errorf("ID %q is not between 1 and 65535", arguments[0])
-		}
-		settings, err := loadCluster(command)
-		if err != nil {
-			return err
-		}
-		message, err := run(client, settings, uint16(id))
-		if err != nil {
-			return err
-		}
-		return printResult(command, map[string]any{"id": id, "message": message}, func(output io.Writer) { fmt.Fprintln(output, message) })
+		return runNodeCommand(command, client, arguments[0], run)
 	})
+}
+
+func runNodeCommand(command *cobra.Command, client *adminclient.Client, argument string, run func(*adminclient.Client, *config.Cluster, uint16) (string, error)) error {
+	id, err := strconv.ParseUint(argument, 10, 16)
+	if err != nil || id == 0 {
+		return fmt.Errorf("ID %q is not between 1 and 65535", argument)
+	}
+	settings, err := loadCluster(command)
+	if err != nil {
+		return err
+	}
+	message, err := run(client, settings, uint16(id))
+	if err != nil {
+		return err
+	}
+	return printResult(command, map[string]any{"id": id, "message": message}, func(output io.Writer) { fmt.Fprintln(output, message) })
 }
 
 func addAddressFlags(command *cobra.Command, node *config.Node) {
@@ -117,11 +124,14 @@ func newGatewayAddCommand() *cobra.Command {
 
 func newGatewayRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "remove ID",
-		Short:   "Remove a gateway from the viewers' directory and from chunkpay.toml",
-		Example: "  chunkpay gateway remove 2",
+		Use:   "remove ID|ADDRESS",
+		Short: "Remove a listed gateway, or forget a dead host of the pool",
+		Long: "With an ID, remove that gateway from the viewers' directory and from chunkpay.toml. With the admin\n" +
+			"address of a dead host of the pool, remove it from `chunkpay status`. A host that runs is listed again.",
+		Example: "  chunkpay gateway remove 2\n  chunkpay gateway remove 10.0.0.7:7201",
+		Args:    cobra.ExactArgs(1),
 	}
-	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
+	removeListed := func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		identity := config.Identity{Role: config.RoleGateway, ID: id}
 		node, err := settings.FindNode(identity)
 		if err != nil {
@@ -131,6 +141,16 @@ func newGatewayRemoveCommand() *cobra.Command {
 			return "", err
 		}
 		return fmt.Sprintf("Gateway %d is not listed. It serves its viewers until it is stopped.", id), settings.RemoveNode(identity)
+	}
+	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
+		address := arguments[0]
+		if !strings.Contains(address, ":") {
+			return runNodeCommand(command, client, arguments[0], removeListed)
+		}
+		if _, err := adminclient.Call[struct{}](command.Context(), client, http.MethodDelete, admin.PathGatewayHosts+url.PathEscape(address), nil); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"address": address}, func(output io.Writer) { fmt.Fprintf(output, "The host at %s is removed.\n", address) })
 	})
 }
 

@@ -24,7 +24,8 @@ func newSettingsCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Short:   "Show or change prices, windows, the rollout and the gateway directory",
 		Long: "Show or change the replicated settings. A change reaches every broker and gateway within about a\n" +
-			"second. Open chains keep their price, fee and windows. Amounts are in micro-credits.",
+			"second. Open chains keep their price, fee and windows. Amounts are in micro-credits.\n\n" +
+			"With the admin key, --rollout also lowers the rollout while the ledger is down.",
 		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25",
 		Args:    cobra.NoArgs,
 	}
@@ -45,20 +46,26 @@ func newSettingsCommand() *cobra.Command {
 		"spend-window":      func(s *admin.Settings) { s.SpendWindowSeconds = convertWindow(spendWindow) },
 		"redemption-window": func(s *admin.Settings) { s.RedemptionWindowSeconds = convertWindow(redemptionWindow) },
 		"epoch-length":      func(s *admin.Settings) { s.EpochLengthSeconds = convertWindow(epochLength) },
-		"rollout":           func(s *admin.Settings) { s.RolloutPercent = *rollout },
 		"retire-key":        func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
 		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
-		var settings *admin.Settings
-		if len(changes) == 0 {
-			settings, err = client.GetSettings(command.Context())
-		} else {
-			settings, err = client.UpdateSettings(command.Context(), func(s *admin.Settings) {
+		var applyChanges func(*admin.Settings)
+		if len(changes) > 0 {
+			applyChanges = func(s *admin.Settings) {
 				for _, change := range changes {
 					change(s)
 				}
-			})
+			}
+		}
+		var settings *admin.Settings
+		switch {
+		case flags.Changed("rollout"):
+			return setRollout(command, client, *rollout, applyChanges)
+		case applyChanges == nil:
+			settings, err = client.GetSettings(command.Context())
+		default:
+			settings, err = client.UpdateSettings(command.Context(), applyChanges)
 		}
 		if err != nil {
 			return err
@@ -74,6 +81,9 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	}
 	fmt.Fprintf(output, "revision       %d\nprice          %d\nfee            %d\nquality price  %d\nrollout        %d%%\n",
 		settings.Revision, settings.Price, settings.Fee, settings.QualityPrice, settings.RolloutPercent)
+	if limit := settings.RolloutLimit; limit != nil {
+		fmt.Fprintf(output, "rollout limit  %d%%, by a signed order, until the next --rollout\n", *limit)
+	}
 	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
 	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))

@@ -36,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	pageAddress := command.Flags().String("page", "", "serve a live status page, without login, at this `address`")
-	waitTimeout := command.Flags().Duration("wait", 0, "wait this long for every problem to end, and fail if any remains")
+	waitTimeout := command.Flags().Duration("wait", 0, "wait this long for the problems that should stop a rolling restart to end, and fail if any remains")
 	return configureAdminCommand(command, func(*adminclient.Client, []string) error {
 		monitor := &health.Monitor{Directory: getDirectory(command), Token: command.Flag("admin-token").Value.String()}
 		if *pageAddress != "" {
@@ -44,7 +44,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		deadline := time.Now().Add(*waitTimeout)
 		report, err := monitor.Check(command.Context())
-		for err == nil && report.Level != health.OK && time.Now().Before(deadline) {
+		for err == nil && !report.IsSettled() && time.Now().Before(deadline) {
 			if err = sleep.For(command.Context(), waitInterval); err == nil {
 				report, err = monitor.Check(command.Context())
 			}
@@ -52,7 +52,7 @@ func newStatusCommand() *cobra.Command {
 		if err == nil {
 			err = printResult(command, report, func(output io.Writer) { printReport(output, report) })
 		}
-		if err == nil && (report.Level == health.Critical || report.Level == health.Warning && *waitTimeout > 0) {
+		if err == nil && (report.Level == health.Critical || !report.IsSettled() && *waitTimeout > 0) {
 			return errors.New(report.Summary())
 		}
 		return err

@@ -75,6 +75,18 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/gateway-hosts/{address}:
+    parameters:
+    - {name: address, in: path, required: true, description: The host's admin address., schema: {type: string}}
+    delete:
+      operationId: removeGatewayHost
+      summary: List a dead host of the gateway pool as stopped
+      x-roles: [operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/overrides:
     post:
       operationId: overrideShard
@@ -631,6 +643,9 @@ components:
               id: {type: integer, format: int64, description: 0 in the pool.}
               name: {type: string}
               admin_address: {type: string}
+              address: {type: string}
+              zone: {type: string}
+              started_at_ms: {type: integer, format: int64}
               stopped: {type: boolean}
               silent_ms: {type: integer, format: int64}
     BrokerStatus:
@@ -753,6 +768,8 @@ components:
         key_id: {type: integer, format: int64}
         public_keys: {type: array, items: {$ref: '#/components/schemas/PublicKey'}, maxItems: 16}
         rollout_percent: {type: integer, format: int64}
+        rollout_limit: {type: integer, format: int64, description: Present while a signed order holds the rollout below rollout_percent. A change ignores it.}
+        rollout_set_at_ms: {type: integer, format: int64, description: 'Signed rollout orders up to this Unix time are lifted. It never falls, and a change of rollout_percent raises it.'}
         gateways: {type: array, items: {type: string}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}

@@ -13,6 +13,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// PathGatewayHosts precedes the admin address of a host of the gateway pool.
+const PathGatewayHosts = "/v1/gateway-hosts/"
+
 // Settings are the replicated settings of the cluster. Until the first change,
 // they follow the configuration file, except for the windows, which it only initializes.
 type Settings struct {
@@ -29,6 +32,11 @@ type Settings struct {
 	PublicKeys []protocol.PublicKey `json:"public_keys"`
 	// RolloutPercent is the share of accounts that may use peers.
 	RolloutPercent uint8 `json:"rollout_percent"`
+	// RolloutSetAtMillis is the Unix time of the last setting of RolloutPercent. It lifts the signed
+	// orders up to that time. It never falls, and a change of RolloutPercent raises it.
+	RolloutSetAtMillis int64 `json:"rollout_set_at_ms,omitempty"`
+	// RolloutLimit is set while a signed order holds the rollout below RolloutPercent. It is not stored.
+	RolloutLimit *uint8 `json:"rollout_limit,omitempty"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
 	Gateways []string `json:"gateways"`
 	// Brokers tells running services where brokers are that their

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
+	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -78,7 +79,7 @@ type broker struct {
 	settler              *settler
 	tracker              *tracker.Service
 	// gateways holds the hosts that have registered, for status.
-	gateways registry.Table
+	gateways gatewayRegistry
 
 	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
 	supportsLatestVersion atomic.Bool
@@ -168,7 +169,8 @@ func Run(ctx context.Context, options Options) error {
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	adminServer, err := adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b, Metrics: registry, Logger: b.logger,
+		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b, Logger: b.logger,
+		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: options.DataDirectory},
 	})
 	if err != nil {
 		return errors.Join(err, b.node.Close())
@@ -181,6 +183,7 @@ func Run(ctx context.Context, options Options) error {
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
 	goroutines.Go(func() { b.followSettings(serving) })
+	goroutines.Go(func() { b.gateways.run(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
 	goroutines.Go(func() { b.settler.run(serving) })
@@ -234,6 +237,9 @@ func newBroker(options Options) (*broker, error) {
 	}
 	for id := range cluster.ShardCount {
 		b.shards = append(b.shards, newShard(id, cluster.ShardCount))
+	}
+	if err := b.gateways.open(b, options.DataDirectory); err != nil {
+		return nil, err
 	}
 	b.erasures.load(options.DataDirectory, len(b.shards))
 	if err := b.openSpools(options.DataDirectory); err != nil {
@@ -313,7 +319,7 @@ func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 	case protocol == controlProtocol && (isBroker || peer.Role == config.RoleGateway):
 		b.serveControl(ctx, stream, isBroker)
 	case protocol == registry.Protocol && !isBroker:
-		b.gateways.ServeHeartbeats(stream, peer.ID)
+		b.gateways.ServeHeartbeats(ctx, stream, peer.ID, &b.gateways)
 	default:
 		b.logger.Warn("connection refused: the peer may not use the protocol", "peer", peer.String(), "protocol", protocol)
 	}

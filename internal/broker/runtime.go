@@ -34,6 +34,9 @@ const (
 	saturatedUtilization = 0.7
 )
 
+// availableCoreCount is read before adaptThreadCount changes GOMAXPROCS.
+var availableCoreCount = runtime.GOMAXPROCS(0)
+
 // heapBallast is never touched, so it takes no memory, but it counts as live heap.
 var heapBallast []byte //nolint:unused // Only the garbage collector reads it.
 

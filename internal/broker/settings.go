@@ -144,7 +144,9 @@ func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Er
 	if failure != nil {
 		return nil, failure
 	}
-	return new(current.Settings), nil
+	settings := current.Settings
+	settings.RolloutLimit = b.gateways.findRolloutLimit(&settings)
+	return &settings, nil
 }
 
 // readSettings makes a linearizable read, and activates its result.
@@ -230,13 +232,15 @@ func (b *broker) storeSettings(ctx context.Context, current *activeSettings, nex
 
 // ReplaceSettings implements adminserver.Backend.
 func (b *broker) ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error) {
-	settings.Revision++
+	settings.Revision, settings.RolloutLimit = settings.Revision+1, nil
+	defer func() { settings.RolloutLimit = b.gateways.findRolloutLimit(&settings) }()
 	for {
 		current, failure := b.readSettings(ctx)
 		if failure != nil {
 			return nil, failure
 		}
 		settings.Windows = settings.FillFrom(current.Windows)
+		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
 		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
 			return &settings, nil // An earlier attempt has made this change.
 		}
@@ -258,6 +262,9 @@ func (b *broker) buildNextSettings(ctx context.Context, current *activeSettings,
 	}
 	if settings.Revision != current.Revision+1 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
+	}
+	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
+		settings.RolloutSetAtMillis = max(b.ReadClock().UnixMilli(), current.RolloutSetAtMillis+1, b.gateways.getOrder().IssuedAtMillis)
 	}
 	next := &storedSettings{Settings: *settings}
 	next.Windows = admin.Windows{}

@@ -24,7 +24,8 @@ var errInputLimit = errors.New("the connection has exceeded its limit on input")
 type acceptedConn struct {
 	net.Conn
 	listener *limitListener
-	source   netip.Addr
+	// source is socketSource, unless a proxy has named the viewer. After a reset, RemoteAddr may be nil.
+	source, socketSource netip.Addr
 	// isFromProxy is true if the other end is a trusted proxy, and mayHaveProxyHeader
 	// until readProxyHeader has decided.
 	isFromProxy, mayHaveProxyHeader bool
@@ -36,6 +37,8 @@ type acceptedConn struct {
 	unchargedCost atomic.Int64
 	loggedIn      atomic.Bool
 	slotReleased  atomic.Bool
+	// isPassedThrough is true, until Close, if a trusted proxy has sent TLS without a PROXY header.
+	isPassedThrough atomic.Bool
 	// httpAccount counts c among its HTTP connections, or is nil. The hub's mutex guards it.
 	httpAccount *account
 	// holdsPermit is true only during the handshake, which one goroutine performs.
@@ -48,7 +51,7 @@ type acceptedConn struct {
 }
 
 func newAcceptedConn(socket net.Conn, listener *limitListener, source netip.Addr) *acceptedConn {
-	c := &acceptedConn{Conn: socket, listener: listener, source: source}
+	c := &acceptedConn{Conn: socket, listener: listener, source: source, socketSource: source}
 	c.remainingCost.Store(maxAnonymousCost)
 	return c
 }
@@ -59,6 +62,9 @@ func (c *acceptedConn) endAnonymity() {
 	if !c.loggedIn.Swap(true) {
 		c.pool.Load().release(c)
 		c.listener.sources.removeConnection(c.source)
+		if c.isPassedThrough.Load() {
+			c.listener.sources.passThroughProxies.recordLogin(c.source)
+		}
 	}
 }
 
@@ -134,6 +140,7 @@ func (c *acceptedConn) Close() error {
 	c.closeMutex.Unlock()
 
 	err := c.Conn.Close()
+	c.isPassedThrough.Store(false)
 	c.endAnonymity()
 	if !c.slotReleased.Swap(true) {
 		c.listener.releaseSlot()

@@ -48,7 +48,7 @@ func (s *sourceSet) mayContain(source netip.Addr) bool {
 // than a viewer's upgrade or fetch of the directory.
 func (l *limitListener) recordHTTPRequest(c *acceptedConn, header []byte) {
 	if c.isFromProxy && !bytes.Contains(header, []byte(protocol.BinaryDirectoryPath)) {
-		l.healthCheckers.addSource(findSource(c.RemoteAddr()))
+		l.healthCheckers.addSource(c.socketSource)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/gateway/readiness"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -40,6 +42,11 @@ func (s *Server) newPublicHandler() http.Handler {
 	}
 	addRoute(http.MethodGet, protocol.ConnectPath, s.serveConnect)
 	addRoute(http.MethodGet, protocol.DirectoryPath, s.serveDirectory)
+	addRoute(http.MethodGet, readiness.StatePath, s.serveHostState)
+	addRoute(http.MethodPost, registry.OrderPath, func(writer http.ResponseWriter, request *http.Request) *protocol.Error {
+		s.hostState.ServeOrder(writer, request)
+		return nil
+	})
 	addRoute(http.MethodGet, "/v1/account", s.serveAccount)
 	addRoute(http.MethodGet, "/v1/statement", s.serveStatement)
 	addRoute(http.MethodGet, "/v1/balance", newLedgerHandler[protocol.GetBalance, protocol.Balance](s))
@@ -122,13 +129,13 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 		return newNoMetadataError()
 	}
 	s.hub.lock()
-	isFrozen := s.hub.isFrozen(verified.account)
+	peersEnabled := s.hub.arePeersEnabled(verified.account)
 	s.hub.unlock()
 	httpjson.WriteResponse(writer, struct {
 		Account      payword.AccountID   `json:"account"`
 		PeersEnabled bool                `json:"peers_enabled"`
 		Parameters   protocol.Parameters `json:"parameters"`
-	}{verified.account, metadata.PeersEnabled(verified.account) && !isFrozen, metadata.Parameters}, nil)
+	}{verified.account, peersEnabled, metadata.Parameters}, nil)
 	return nil
 }
 
@@ -136,6 +143,10 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 	metadata := s.router.Metadata()
 	if metadata == nil {
 		return newNoMetadataError()
+	}
+	// HEAD is the health check of load balancers. GET still names the other gateways.
+	if request.Method == http.MethodHead && !s.readOwnState().IsReady {
+		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is not ready; /readyz at its admin address names the cause")
 	}
 	directory := metadata.Directory
 	directory.Version = protocol.Version

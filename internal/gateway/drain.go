@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 const (
 	// MaxDrainTime bounds the time for which a stopping gateway keeps its viewers.
@@ -10,6 +13,8 @@ const (
 	// minDrainCount is the least number of viewers in a round. Their logins cost the
 	// other gateways about one core.
 	minDrainCount = 100
+	// activeViewerTime covers the back-off of a viewer whose request has been refused.
+	activeViewerTime = 3 * time.Second
 )
 
 // drainViewers disconnects the viewers at an even rate, so that their logins do not
@@ -28,15 +33,31 @@ func (h *hub) drainViewers() {
 // drainRound disconnects one round's share of the viewers that await no reply, and
 // returns the number of viewers that remain.
 func (h *hub) drainRound(remainingRounds int) int {
-	quota := max(minDrainCount, h.viewers.countViewers()/remainingRounds+1)
+	h.disconnectIdleViewers(max(minDrainCount, h.viewers.countViewers()/remainingRounds+1))
+	return h.viewers.countViewers()
+}
+
+// shedViewers is drainRound for a gateway that lacks the ledger. Viewers that await a reply
+// leave at once, since only another gateway can give it.
+func (h *hub) shedViewers(remainingRounds int) {
 	for _, v := range h.viewers.slots {
-		if v != nil && v.pendingCount == 0 {
+		if v != nil && (v.awaitsReplies() || h.now-v.lastReceivedAt < activeViewerTime) {
 			h.writeOutput(v)
 			h.removeViewer(v, causeShutdown)
-			if quota--; quota == 0 {
-				break
-			}
 		}
 	}
-	return h.viewers.countViewers()
+	h.drainRound(remainingRounds)
+}
+
+// disconnectIdleViewers disconnects up to count viewers that await no reply.
+func (h *hub) disconnectIdleViewers(count int) {
+	// A viewer that returns takes a slot that has just been freed, so the start varies.
+	slots := h.viewers.slots
+	for offset, start := 0, rand.N(len(slots)+1); offset < len(slots) && count > 0; offset++ {
+		if v := slots[(start+offset)%len(slots)]; v != nil && !v.awaitsReplies() {
+			h.writeOutput(v)
+			h.removeViewer(v, causeShutdown)
+			count--
+		}
+	}
 }

@@ -93,6 +93,8 @@ func (c *goroutineStream) write(data []byte) bool {
 	return true
 }
 
+func (c *goroutineStream) readInputAge() time.Duration { return 0 }
+
 func (c *goroutineStream) countQueuedBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -44,12 +44,9 @@ func (s *Server) reviewElection() {
 // readOccupancy returns the share of the host's connections that is in use. That of one
 // process says nothing, since each fills up before the next.
 func (s *Server) readOccupancy() float64 {
-	if s.member == nil {
-		return s.listener.readOccupancy()
-	}
-	host := s.member.GetHostLoad()
+	_, hostOccupancy := s.readHostConnections()
 	// A process that is not ready offers no free connection, but is not full.
-	return min(float64(host.ConnectionCount)/float64(max(host.ConnectionCount+host.FreeConnectionCount, 1)), s.listener.readOccupancy())
+	return min(hostOccupancy, s.listener.readOccupancy())
 }
 
 // expectsJoiners reports whether a login may arrive within the next window.

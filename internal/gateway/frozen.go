@@ -18,7 +18,7 @@ type frozenPage struct {
 // arePeersEnabled reports whether the rollout includes id, and id is not frozen. Other
 // accounts are in no swarm and get no ticket, but can still redeem.
 func (h *hub) arePeersEnabled(id payword.AccountID) bool {
-	return !h.isFrozen(id) && h.metadata.PeersEnabled(id)
+	return !h.isFrozen(id) && wire.IsInRollout(id, h.rolloutPercent)
 }
 
 func (h *hub) isFrozen(id payword.AccountID) bool {

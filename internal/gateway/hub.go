@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -57,9 +58,13 @@ type hub struct {
 	now      time.Duration
 	closed   bool
 	// metadata is nil until a broker has been reached.
-	metadata *wire.Metadata
-	viewers  viewerTable
-	accounts *accountTable
+	metadata  *wire.Metadata
+	hostState hoststate.State
+	// rolloutPercent is that of metadata, or lower under an order in hostState.
+	rolloutPercent uint8
+	requestTimer   requestTimer
+	viewers        viewerTable
+	accounts       *accountTable
 	// trackers holds the available trackers. trackerEpoch increases when it changes.
 	trackers          []*trackerLink
 	trackerEpoch      uint32
@@ -129,6 +134,9 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 		return
 	}
 	v.closed = true
+	if v.isTimed {
+		h.requestTimer.finishRequest(v)
+	}
 	h.releaseOutput(v)
 	h.leaveSwarm(v)
 	h.viewers.removeViewer(v)

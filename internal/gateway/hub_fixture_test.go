@@ -148,6 +148,8 @@ func (v *fakeViewer) sendProbe() bool { return true }
 
 func (v *fakeViewer) countQueuedBytes() int { return v.queuedBytes }
 
+func (v *fakeViewer) readInputAge() time.Duration { return fakeInputAge }
+
 func (v *fakeViewer) prefetchWrite() {}
 
 func (v *fakeViewer) endAnonymity() {}
@@ -278,3 +280,6 @@ func (v *fakeViewer) expectCandidateCount(expected int) {
 }
 
 func (v *fakeViewer) findPeerID() protocol.PeerID { return v.viewer.peer }
+
+// fakeInputAge is the time for which each frame of a fakeViewer has waited in the kernel.
+const fakeInputAge = 60 * time.Millisecond

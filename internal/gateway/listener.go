@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
@@ -97,7 +98,10 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			logger.Warn("cannot accept a connection", "error", err)
+			// EINVAL says that the host has withdrawn, or is stopping.
+			if !errors.Is(err, syscall.EINVAL) {
+				logger.Warn("cannot accept a connection", "error", err)
+			}
 			time.Sleep(acceptRetryDelay)
 		} else {
 			l.admitConnection(connection)

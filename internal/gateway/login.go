@@ -173,6 +173,7 @@ func (h *hub) applyMetadata(metadata *wire.Metadata) {
 		parametersChanged := h.metadata == nil ||
 			!bytes.Equal(codec.Append(nil, &h.metadata.Parameters), codec.Append(nil, &metadata.Parameters))
 		h.metadata = metadata
+		h.updateRollout()
 		h.updateWelcomes(parametersChanged)
 	})
 }

@@ -77,6 +77,9 @@ func (h *hub) writeOutput(v *viewer) {
 	if v.output != nil {
 		h.sendFrame(v, v.output)
 		h.releaseOutput(v)
+		if v.isTimed && !v.awaitsReplies() {
+			h.requestTimer.finishRequest(v)
+		}
 	}
 }
 
@@ -91,6 +94,9 @@ func (h *hub) writeCompleteOutput(v *viewer) {
 // of v wait for the reply. Output that is already waiting keeps its deadline, so no
 // message waits longer than holdTime.
 func (h *hub) beginRequest(v *viewer) {
+	if v.pendingCount == 0 && !v.isTimed {
+		h.requestTimer.startRequest(v)
+	}
 	if v.pendingCount++; !v.held {
 		v.holdUntil = h.now + h.holdTime
 	}

@@ -1,61 +1,86 @@
 package gateway
 
 import (
-	"bufio"
-	"bytes"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/pires/go-proxyproto"
+	"github.com/novellastream/chunkpay/internal/gateway/proxyheader"
 )
 
-// isTrustedProxy reports whether address may send a PROXY header, and HTTP without TLS.
+const (
+	// passThroughMemory is the time for which one login marks its proxy as passing TCP through.
+	passThroughMemory   = 10 * time.Minute
+	maxPassThroughCount = 1024
+)
+
+// isTrustedProxy reports whether address may name a viewer's address, and send HTTP without TLS.
 func (l *limitListener) isTrustedProxy(address net.Addr) bool {
 	source := address.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
 	return slices.ContainsFunc(l.trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(source) })
 }
 
-// maxProxyHeaderSize fits a header with the options that load balancers add.
-const maxProxyHeaderSize = 1 << 10
+var peekBuffers = sync.Pool{New: func() any { return new([maxHeaderSize]byte) }}
 
-var peekBuffers = sync.Pool{New: func() any { return new([maxProxyHeaderSize]byte) }}
-
-// proxyHeaderSignatures holds the first bytes of versions 1 and 2 of the PROXY protocol.
-var proxyHeaderSignatures = [][]byte{proxyproto.SIGV1, proxyproto.SIGV2}
-
-// readProxyHeader removes a PROXY header from the start of the input, if there is
-// one, and returns the viewer's address in it, or nil. With block, it waits until the
+// readProxyHeader removes a PROXY header from the start of the input, if there is one, and
+// returns the viewer's address that the proxy names, or nil. With block, it waits until the
 // read deadline for enough input to decide. Once it has decided, it has no effect.
 func (c *acceptedConn) readProxyHeader(block bool) (viewer net.Addr) {
 	if !c.mayHaveProxyHeader {
 		return nil
 	}
-	buffer := peekBuffers.Get().(*[maxProxyHeaderSize]byte)
+	buffer := peekBuffers.Get().(*[maxHeaderSize]byte)
 	defer peekBuffers.Put(buffer)
-	var header *proxyproto.Header
-	headerSize := 0
-	c.mayHaveProxyHeader = !peekInput(c.Conn, buffer[:], block, func(_ int, input []byte) (decided bool) {
-		if !slices.ContainsFunc(proxyHeaderSignatures, func(signature []byte) bool {
-			return bytes.HasPrefix(input, signature) || bytes.HasPrefix(signature, input)
-		}) {
-			return true
-		}
-		source := bytes.NewReader(input)
-		reader := bufio.NewReaderSize(source, maxProxyHeaderSize)
-		// An invalid header looks incomplete, and so its connection times out.
-		if header, _ = proxyproto.Read(reader); header != nil {
-			headerSize = len(input) - source.Len() - reader.Buffered()
-		}
-		return header != nil
-	})
-	if _, err := io.ReadFull(c.Conn, buffer[:headerSize]); err != nil || header == nil {
+	var header proxyheader.Header
+	var status proxyheader.Status
+	if c.mayHaveProxyHeader = !peekInput(c.Conn, buffer[:], block, func(_ int, input []byte) bool {
+		header, status = proxyheader.Parse(input)
+		return status != proxyheader.Incomplete || len(input) == len(buffer)
+	}); c.mayHaveProxyHeader {
 		return nil
 	}
-	if source, _, isTCP := header.TCPAddrs(); isTCP && header.Command.IsProxy() {
-		return source
+	if status != proxyheader.Complete {
+		c.remainingCost.Store(0) // The first Read fails.
+		return nil
 	}
-	return nil
+	c.isPassedThrough.Store(header.IsBareTLS)
+	if _, err := io.ReadFull(c.Conn, buffer[:header.Size]); err != nil || !header.Viewer.IsValid() || c.listener.sources.passThroughProxies.contains(c.source) {
+		return nil
+	}
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(header.Viewer, 0))
+}
+
+// passThroughSet holds the proxies through which a viewer has logged in with TLS and no PROXY
+// header. Such a proxy adds no header, so one that arrives through it is a viewer's own. Its
+// zero value is empty, and it is safe for concurrent use.
+type passThroughSet struct {
+	mutex      sync.Mutex
+	loginTimes map[netip.Addr]time.Time
+	prunedAt   time.Time
+}
+
+func (s *passThroughSet) recordLogin(proxy netip.Addr) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if s.loginTimes == nil {
+		s.loginTimes = make(map[netip.Addr]time.Time)
+	}
+	if now.Sub(s.prunedAt) > passThroughMemory {
+		s.prunedAt = now
+		maps.DeleteFunc(s.loginTimes, func(_ netip.Addr, loginTime time.Time) bool { return now.Sub(loginTime) > passThroughMemory })
+	}
+	if _, exists := s.loginTimes[proxy]; exists || len(s.loginTimes) < maxPassThroughCount {
+		s.loginTimes[proxy] = now
+	}
+}
+
+func (s *passThroughSet) contains(proxy netip.Addr) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.loginTimes[proxy]) < passThroughMemory
 }

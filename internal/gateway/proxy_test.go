@@ -137,3 +137,57 @@ func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reads PROXY headers")
+	}
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	listener := f.servers[0].listener
+	isBelieved := func(source, input string) bool {
+		accepting := listenOnLoopback(t)
+		proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
+		defer proxy.Close()
+		testutil.Must(io.WriteString(proxy, strings.Replace(input, "SOURCE", source, 1)))
+		listener.admitConnection(testutil.Must(accepting.AcceptTCP()))
+		listener.sources.mutex.Lock()
+		defer listener.sources.mutex.Unlock()
+		return listener.sources.anonymousCounts[netip.MustParseAddr(source)] > 0
+	}
+	const header = "PROXY TCP4 SOURCE 127.0.0.1 1 2\r\n"
+	const request = "GET " + protocol.ConnectPath + " HTTP/1.1\r\nHost: pool\r\nX-Forwarded-For: SOURCE\r\nUpgrade: websocket\r\nConnection: upgrade\r\n" +
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+	testutil.RequireEqual(t, "a proxy's header is believed", isBelieved("203.0.113.1", header), true)
+	testutil.RequireEqual(t, "a proxy's X-Forwarded-For is believed", isBelieved("203.0.113.2", request), true)
+	f.joinSwarm(0, "alice")
+	testutil.RequireEqual(t, "a viewer's header is believed", isBelieved("203.0.113.3", header), false)
+	testutil.RequireEqual(t, "a viewer's X-Forwarded-For is believed", isBelieved("203.0.113.4", request), false)
+}
+
+func TestUnusualProxyHeadersDoNotStall(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reads PROXY headers")
+	}
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	for _, header := range []string{"PROXY TCP6 2001:db8::1 127.0.0.1 1 2\r\n", string(proxyproto.SIGV2) + "\x21\x00\x00\x00"} {
+		proxy := testutil.Must(net.Dial("tcp", f.servers[0].listener.Addr().String()))
+		testutil.Must(io.WriteString(proxy, header+"HEAD "+protocol.DirectoryPath+" HTTP/1.0\r\n\r\n"))
+		if response, err := io.ReadAll(proxy); !strings.HasPrefix(string(response), "HTTP/1.0 200") {
+			t.Errorf("after %q, the response is %q (%v), expected status 200", header, response, err)
+		}
+		proxy.Close()
+	}
+}
+
+// resetConn has no remote address, like a socket that was reset before stopPolling.
+type resetConn struct{ net.Conn }
+
+func (resetConn) RemoteAddr() net.Addr { return nil }
+
+func TestHealthCheckThatHasBeenResetIsRecorded(t *testing.T) {
+	listener, proxy := new(limitListener), netip.MustParseAddr("10.0.0.1")
+	c := newAcceptedConn(resetConn{}, listener, proxy)
+	c.isFromProxy = true
+	listener.recordHTTPRequest(c, []byte("HEAD / HTTP/1.0"))
+	testutil.RequireEqual(t, "the proxy is a health checker", listener.healthCheckers.mayContain(proxy), true)
+}

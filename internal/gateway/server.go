@@ -9,11 +9,13 @@ package gateway
 
 import (
 	"context"
+	"crypto/rsa"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,11 +25,15 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
+	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -81,6 +87,12 @@ type Server struct {
 	httpListener  *handoffListener
 	adminListener net.Listener
 	draining      atomic.Bool
+
+	hostState    *hoststate.Store
+	exchange     *readiness.Exchange
+	socketSwitch acceptors.Switch
+	// verdict is nil unless the gateway has withdrawn.
+	verdict atomic.Pointer[readiness.Verdict]
 }
 
 // newServer loads the keys and connects to the brokers. The caller must call serve.
@@ -101,7 +113,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s := &Server{
 		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), credentials: credentials, logins: logins,
-		adminListener: adminListener,
+		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),
+		exchange: readiness.NewExchange(cluster, credentials.ticketSecret, formatHostID(listener)),
 	}
 	s.metrics = newMetrics(s.registry)
 	s.httpListener = newHandoffListener(listener.Addr())
@@ -109,9 +122,13 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
 		verifyLogin: logins.verifyLogin, peerTicketKey: peerTicketKey,
 	})
+	s.hub.hostState = s.hostState.Read()
 	s.legacyDriver = &goroutineDriver{hub: s.hub}
 	flushDelay, err := s.selectDriver(&cluster.Gateway)
 	if err != nil {
+		return nil, err
+	}
+	if s.socketSwitch, err = acceptors.NewSwitch(listener); err != nil {
 		return nil, err
 	}
 	s.listener = newLimitListener(listener, connectionLimit, s.metrics, s.serveConnection)
@@ -134,6 +151,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()
+	s.addReadinessGauges()
 	mtls.RegisterRenewalGauges(s.registry, cluster.KeyFiles(), keystore.AuthorityName, keystore.PublicName, identity.String())
 	return s, nil
 }
@@ -162,32 +180,30 @@ func (s *Server) addGauges() {
 	}
 	addHubGauge("viewers", "Open WebSockets.", s.hub.viewers.countViewers)
 	addHubGauge("uploaders", "Viewers that a tracker can introduce.", s.hub.viewers.countUploaders)
+	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.rolloutPercent) })
+	s.registry.MustRegister(prometheus.CollectorFunc(s.hub.collectRequestLatency))
 	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers) })
 	s.metrics.addGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
 	s.metrics.addGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
 	s.metrics.addGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
+	s.metrics.addGauge("certificate_is_rsa", "1 if the public certificate has an RSA key, which makes handshakes costly.", func() int {
+		if _, isRSA := s.credentials.certificate.Load().PrivateKey.(*rsa.PrivateKey); isRSA {
+			return 1
+		}
+		return 0
+	})
 	s.metrics.addGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
 }
 
 func (s *Server) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
-	httpserver.AddMonitoringRoutes(mux, s.registry, s.checkReadiness)
+	var metrics prometheus.Gatherer = s.registry
+	if s.member == nil {
+		metrics = &utilization.Gatherer{Processes: metrics, CoreCount: runtime.GOMAXPROCS(0)}
+		mux.HandleFunc("POST "+registry.OrderPath, s.hostState.ServeOrder)
+	}
+	httpserver.AddMonitoringRoutes(mux, metrics, s.checkReadiness)
 	return mux
-}
-
-// checkReadiness requires no shard leader. During an outage of the ledger, a load
-// balancer must not take every gateway out of service.
-func (s *Server) checkReadiness() (string, error) {
-	if s.draining.Load() {
-		return "", errors.New("the gateway is draining")
-	}
-	if s.router.Metadata() == nil {
-		return "", errors.New(newNoMetadataError().Message)
-	}
-	if err := s.logins.CheckLoaded(); err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("ok: %d of %d shards have a leader", s.router.CountServedShards(), s.shardCount), nil
 }
 
 func (s *Server) newHTTPServer(handler http.Handler) *http.Server {
@@ -222,7 +238,12 @@ func (s *Server) serve(ctx context.Context) error {
 		s.hub.deliveries.Run(ctx, s.sendDeliveries)
 		return nil
 	})
+	var followers sync.WaitGroup
+	followers.Go(func() { s.followVerdicts(ctx) })
+	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)
+	followers.Wait()
+	_ = s.socketSwitch.Close() // No data can be lost.
 
 	s.draining.Store(true)
 	drainer.Drain(s.listener, shutdownTimeout)

@@ -32,6 +32,8 @@ func findSource(address net.Addr) netip.Addr {
 // sourceTable tells busy sources from quiet ones. Its zero value is ready, and its
 // methods are safe for concurrent use.
 type sourceTable struct {
+	passThroughProxies passThroughSet
+
 	mutex sync.Mutex
 	// anonymousCounts holds the number of connections without a login, by source.
 	anonymousCounts map[netip.Addr]int

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -128,6 +130,14 @@ func (s *loopStream) endAnonymity() {
 }
 
 func (s *loopStream) countQueuedBytes() int { return len(s.queue) }
+
+func (s *loopStream) readInputAge() time.Duration {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	// After a failure, the age is 0. The call never blocks, and so bypasses the scheduler.
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
 
 // close drops the queue. The kernel still delivers what it has accepted.
 func (s *loopStream) close(lastData []byte) {

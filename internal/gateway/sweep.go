@@ -26,6 +26,7 @@ func (h *hub) sweepViewers() (viewerCount int) {
 		viewerCount = h.viewers.countViewers()
 		phase := h.sweepCount % sweepsPerCycle
 		h.sweepCount++
+		h.requestTimer.adjustSampling()
 		for slot := phase; slot < len(h.viewers.slots); slot += sweepsPerCycle {
 			if v := h.viewers.slots[slot]; v != nil {
 				h.checkViewer(v)

@@ -23,6 +23,8 @@ type link interface {
 	sendProbe() bool
 	// countQueuedBytes returns the size of the data that the socket has not accepted.
 	countQueuedBytes() int
+	// readInputAge returns the time since the kernel has last received data, or 0 if input does not wait for a poll.
+	readInputAge() time.Duration
 	// prefetchWrite requests the memory that sendFrame will read.
 	prefetchWrite()
 	// endAnonymity reports the first login.
@@ -67,6 +69,8 @@ type viewer struct {
 	// pinged is true if a Ping has been sent since the last received frame.
 	pinged         bool
 	expiryReported bool
+	// isTimed is true while hub.requestTimer times a request.
+	isTimed bool
 	// probed is true from a latency probe until its reply.
 	probed       bool
 	behindProxy  bool

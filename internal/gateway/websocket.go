@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -25,6 +26,7 @@ type stream interface {
 	// the queue would exceed maxQueuedBytes.
 	write(data []byte) bool
 	countQueuedBytes() int
+	readInputAge() time.Duration
 	prefetchWrite()
 	endAnonymity()
 	// close ends the connection after a bounded attempt to write its queue and lastData.

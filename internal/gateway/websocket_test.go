@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -17,11 +18,12 @@ type fakeStream struct {
 	closed bool
 }
 
-func (s *fakeStream) write(data []byte) bool { s.Write(data); return true }
-func (s *fakeStream) countQueuedBytes() int  { return 0 }
-func (s *fakeStream) endAnonymity()          {}
-func (s *fakeStream) prefetchWrite()         {}
-func (s *fakeStream) close(lastData []byte)  { s.Write(lastData); s.closed = true }
+func (s *fakeStream) write(data []byte) bool      { s.Write(data); return true }
+func (s *fakeStream) countQueuedBytes() int       { return 0 }
+func (s *fakeStream) endAnonymity()               {}
+func (s *fakeStream) readInputAge() time.Duration { return 0 }
+func (s *fakeStream) prefetchWrite()              {}
+func (s *fakeStream) close(lastData []byte)       { s.Write(lastData); s.closed = true }
 
 func (s *fakeStream) readFrame(t *testing.T) (ws.OpCode, []byte) {
 	header, err := ws.ReadHeader(s)

@@ -8,11 +8,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"flag"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -36,14 +38,27 @@ type pool struct {
 	bundlePath string
 }
 
-func startPool(t *testing.T, changes ...func(*config.Cluster)) *pool {
+var executableFlag = flag.String("executable", "", "test this chunkpay `binary` instead of building one")
+
+func findExecutable(t *testing.T) string {
+	if *executableFlag != "" {
+		return *executableFlag
+	}
+	return clustertest.BuildExecutable(t)
+}
+
+func startPool(t *testing.T) *pool { return startPoolWith(t, cluster.Options{}) }
+
+func startPoolWith(t *testing.T, options cluster.Options) *pool {
 	p := &pool{t: t, bundlePath: filepath.Join(t.TempDir(), "gateway.bundle")}
-	p.Cluster = clustertest.Start(t, cluster.Options{Configure: func(settings *config.Cluster) {
+	configure := options.Configure
+	options.Executable, options.Configure = findExecutable(t), func(settings *config.Cluster) {
 		settings.ShardCount, settings.GatewayPool.Address, settings.Gateways = 4, settings.Gateways[0].Address, nil
-		for _, change := range changes {
-			change(settings)
+		if configure != nil {
+			configure(settings)
 		}
-	}})
+	}
+	p.Cluster = clustertest.Start(t, options)
 	p.requireCommand("bundle", "gateway", "--output", p.bundlePath)
 	return p
 }
@@ -51,7 +66,7 @@ func startPool(t *testing.T, changes ...func(*config.Cluster)) *pool {
 func (p *pool) reserveAddress() string { return testutil.Must(p.ReserveAddresses(1))[0] }
 
 func (p *pool) runCommand(arguments ...string) (string, error) {
-	command := exec.Command(clustertest.BuildExecutable(p.t), arguments...)
+	command := exec.Command(findExecutable(p.t), arguments...)
 	command.Env = append(os.Environ(), "CHUNKPAY_DIR="+p.Config.Directory)
 	output, err := command.CombinedOutput()
 	return string(output), err
@@ -87,8 +102,7 @@ type daemon struct {
 	err    error
 }
 
-func startDaemon(t *testing.T, name string, arguments ...string) *daemon {
-	command := exec.Command(name, arguments...)
+func startDaemon(t *testing.T, command *exec.Cmd) *daemon {
 	command.Stderr = t.Output()
 	testutil.RequireNoError(t, command.Start())
 	d := &daemon{Process: command.Process, exited: make(chan struct{})}
@@ -121,19 +135,45 @@ func (d *daemon) listChildren() (ids []int) {
 type host struct {
 	*daemon
 	directory, address, adminAddress string
+	processCount                     int
+	environment                      []string
 }
 
-func (p *pool) startHost(address string, processCount int) *host {
-	directory := p.t.TempDir()
-	p.requireCommand("join", p.bundlePath, "--dir", directory)
-	h := &host{directory: directory, address: address, adminAddress: p.reserveAddress()}
-	h.daemon = startDaemon(p.t, clustertest.BuildExecutable(p.t),
-		"gateway", "--dir", directory, "--listen", address, "--admin-listen", h.adminAddress, "--processes", strconv.Itoa(processCount))
+func (p *pool) installHost(address string, processCount int) *host {
+	h := &host{directory: p.t.TempDir(), address: address, adminAddress: p.reserveAddress(), processCount: processCount}
+	p.requireCommand("join", p.bundlePath, "--dir", h.directory)
+	return h
+}
+
+func (p *pool) launchHost(h *host) {
+	command := exec.Command(findExecutable(p.t),
+		"gateway", "--dir", h.directory, "--listen", h.address, "--admin-listen", h.adminAddress, "--processes", strconv.Itoa(h.processCount))
+	command.Env = append(os.Environ(), h.environment...)
+	h.daemon = startDaemon(p.t, command)
+}
+
+func (p *pool) waitForReadiness(h *host) {
+	p.t.Helper()
 	testutil.WaitUntil(p.t, testTimeout, "the host is ready", func() bool {
 		_, err := p.fetchText("https://" + h.adminAddress + "/readyz")
 		return err == nil
 	})
+}
+
+func (p *pool) startHost(address string, processCount int) *host {
+	h := p.installHost(address, processCount)
+	p.launchHost(h)
+	p.waitForReadiness(h)
 	return h
+}
+
+// sumMetric returns the sum of a gateway metric over its labels.
+func (p *pool) sumMetric(h *host, name string) (sum int) {
+	metrics := testutil.Must(p.fetchText("https://" + h.adminAddress + "/metrics"))
+	for _, match := range regexp.MustCompile(`(?m)^chunkpay_gateway_`+name+`(?:\{.*\})? (\d+)$`).FindAllStringSubmatch(metrics, -1) {
+		sum += testutil.Must(strconv.Atoi(match[1]))
+	}
+	return sum
 }
 
 // fetchText returns the body of a response from a host's admin address, if it has status 200.
@@ -150,15 +190,25 @@ func waitForPort(t *testing.T, address string) {
 	})
 }
 
-// connectViewer connects a new account through the public address.
-func (p *pool) connectViewer(settings *tls.Config, handlers client.Handlers) *client.Client {
-	p.t.Helper()
+// issueLoginToken returns a token of a new account.
+func (p *pool) issueLoginToken() string {
+	return testutil.Must(testutil.Must(p.Config.LoadLoginIssuer()).IssueToken(rand.Text(), time.Hour, auth.Claims{}))
+}
+
+// startViewer starts to connect a new account through the public address.
+func (p *pool) startViewer(settings *tls.Config, handlers client.Handlers) *client.Client {
 	viewer := testutil.Must(client.New(client.Config{
-		Directory: client.StaticGateways(p.Config.GatewayPool.Address),
-		Login:     client.StaticLogin(testutil.Must(testutil.Must(p.Config.LoadLoginIssuer()).IssueToken(rand.Text(), time.Hour, auth.Claims{}))),
-		Dialer:    &client.TLSDialer{TLS: settings}, Handlers: handlers,
+		Directory: client.StaticGateways(p.Config.GatewayPool.Address), Login: client.StaticLogin(p.issueLoginToken()),
+		Dialer: &client.TLSDialer{TLS: settings}, Handlers: handlers,
 	}))
 	p.t.Cleanup(viewer.Abort)
+	return viewer
+}
+
+// connectViewer is startViewer, and waits until the viewer has reached the ledger.
+func (p *pool) connectViewer(settings *tls.Config, handlers client.Handlers) *client.Client {
+	p.t.Helper()
+	viewer := p.startViewer(settings, handlers)
 	p.requireBalance(viewer)
 	return viewer
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
@@ -60,7 +61,7 @@ func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
 func TestHostServesUpToTheLimitOfEveryProcess(t *testing.T) {
 	t.Parallel()
 	const processCount, connectionLimit = 3, 8
-	p := startPool(t, func(settings *config.Cluster) { settings.Gateway.MaxConnections = connectionLimit })
+	p := startPoolWith(t, cluster.Options{Configure: func(settings *config.Cluster) { settings.Gateway.MaxConnections = connectionLimit }})
 	p.startHost(p.Config.GatewayPool.Address, processCount)
 	for range processCount * connectionLimit {
 		p.connectViewer(testutil.Must(p.Config.LoadViewerTLS()), client.Handlers{})

@@ -4,15 +4,25 @@ package fleet_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -62,7 +72,7 @@ func (p *pool) startProxy(program, configuration string, first, second *host) {
 	testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(directory, "public.pem"), chain, 0o600))
 	testutil.RequireNoError(p.t, os.WriteFile(path, []byte(strings.NewReplacer("edge1:443", first.address, "edge2:443", second.address,
 		"listen 443", "listen "+address, "bind :443", "bind "+address, "/etc/ssl/chunkpay", keys, "DIRECTORY", directory).Replace(configuration)), 0o600))
-	startDaemon(p.t, program, map[string][]string{"nginx": {"-e", "stderr", "-c", path}, "haproxy": {"-q", "-f", path}}[filepath.Base(program)]...)
+	startDaemon(p.t, exec.Command(program, map[string][]string{"nginx": {"-e", "stderr", "-c", path}, "haproxy": {"-q", "-f", path}}[filepath.Base(program)]...))
 	waitForPort(p.t, address)
 }
 
@@ -122,4 +132,55 @@ func TestIdleViewerOutlastsTheDefaultTimeoutOfAProxy(t *testing.T) {
 	if closes := regexp.MustCompile(`chunkpay_gateway_closes_total.* [1-9]\d*`).FindString(metrics); closes != "" {
 		t.Errorf("the connection has ended: %s", closes)
 	}
+}
+
+// deferPortChoice keeps a bound socket from taking its port from all other destinations.
+func deferPortChoice(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+	return errors.Join(err, controlErr)
+}
+
+func TestIdleFloodBehindNginxFailsNoLogin(t *testing.T) {
+	t.Parallel()
+	const floodCount, loginCount = 2000, 40
+	p := startPool(t)
+	h := p.startHost(p.reserveAddress(), 1)
+	configuration := strings.Replace(wrapNginxHTTP(readRecipe("nginx.conf")), "events {}", "worker_rlimit_nofile 9000; events { worker_connections 9000; }", 1)
+	p.startProxy(publishtest.RequireProgram(t, "nginx"), configuration, h, h)
+	settings := testutil.Must(p.Config.LoadAdminTLS())
+	dialFrom := func(source string) (net.Conn, error) {
+		dialer := ws.Dialer{TLSConfig: settings, NetDial: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}, Control: deferPortChoice}).DialContext}
+		connection, _, _, err := dialer.Dial(t.Context(), "wss://"+p.Config.GatewayPool.Address+protocol.ConnectPath)
+		return connection, err
+	}
+	for range floodCount {
+		go func() {
+			for ; t.Context().Err() == nil; time.Sleep(time.Second) {
+				if connection, err := dialFrom("127.0.0.2"); err == nil {
+					_, _ = io.Copy(io.Discard, connection) // Any end leads to the next connection.
+					connection.Close()
+				}
+			}
+		}()
+	}
+	testutil.WaitUntil(t, testTimeout, "the flood is being evicted", func() bool { return p.sumMetric(h, "refused_connections_total") > floodCount/4 })
+	var logins sync.WaitGroup
+	for index := range loginCount {
+		logins.Go(func() {
+			connection, err := dialFrom(fmt.Sprint("127.0.1.", 1+index))
+			var frame []byte
+			if err == nil {
+				defer connection.Close()
+				err = wsutil.WriteClientBinary(connection, protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version, LoginToken: p.issueLoginToken()}))
+			}
+			if err == nil {
+				frame, err = wsutil.ReadServerBinary(connection)
+			}
+			if err != nil || protocol.RawMessage(frame).Type() != protocol.TypeWelcome {
+				t.Errorf("login %d: the reply is %q (%v), expected a Welcome", index, frame, err)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	logins.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -162,10 +163,30 @@ func TestStatusNamesAnExpiredToken(t *testing.T) {
 	token := testutil.Must(testutil.Must(settings.LoadAdminIssuer()).IssueToken("on-call", -time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleOperator}}))
 	report := testutil.Must((&health.Monitor{Directory: settings.Directory, Token: token}).Observe(t.Context()))
 	testutil.RequireEqual(t, "summary", report.Summary(), "The admin token has expired, so the ledger cannot be checked.")
+	advised := strings.Fields(strings.Split(report.Problems[0].Advice, "`")[1])
+	if output, err := exec.Command(clustertest.BuildExecutable(t), append(advised[1:], "--dir", settings.Directory)...).CombinedOutput(); err != nil {
+		t.Errorf("the advised command %v: %v\n%s", advised, err, output)
+	}
 }
 
-func TestStatusPageRefusesAForeignHostName(t *testing.T) {
-	response := httptest.NewRecorder()
-	statuspage.New(nil).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://example.com:7000/", nil))
-	testutil.RequireEqual(t, "status", response.Code, http.StatusForbidden)
+func TestSelectedTextDoesNotHideAnOutage(t *testing.T) {
+	var headline atomic.Value
+	var requestCount atomic.Int64
+	headline.Store("Everything is serving.")
+	mux := http.NewServeMux()
+	mux.Handle("/", statuspage.New(nil))
+	mux.HandleFunc("/content", func(writer http.ResponseWriter, _ *http.Request) {
+		// With this age, the content never becomes old enough to be replaced for that reason.
+		fmt.Fprintf(writer, `<div id="content" data-age-ms="-3600000"><h1>%s</h1>%d</div>`, headline.Load(), requestCount.Add(1))
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	page := startBrowser(t, server.URL)
+	page.waitForText("h1", "Everything is serving.")
+	page.evaluate("getSelection().selectAllChildren(document.querySelector('h1'))")
+	selectedAtCount := requestCount.Load()
+	testutil.WaitUntil(t, pageTimeout, "new figures have arrived", func() bool { return requestCount.Load() >= selectedAtCount+2 })
+	testutil.RequireEqual(t, "selection", page.evaluate("getSelection()"), "Everything is serving.")
+	headline.Store("No broker answers.")
+	page.waitForText("h1", "No broker answers.")
 }

@@ -221,6 +221,12 @@ func callClusterOperations(api *checkedAPI) {
 	api.call(http.MethodGet, "/v1/settings", nil, http.StatusOK, &settings)
 	api.call(http.MethodPut, "/v1/settings", settings, http.StatusOK, nil)
 	api.call(http.MethodPut, "/v1/brokers/1", admin.BrokerChange{Member: admin.Member{Zone: "east"}}, http.StatusOK, nil)
+	var status admin.Status
+	testutil.WaitUntil(api.t, time.Minute, "the gateway has registered", func() bool {
+		api.call(http.MethodGet, "/v1/status", nil, http.StatusOK, &status)
+		return len(status.Gateways) > 0
+	})
+	api.call(http.MethodDelete, admin.PathGatewayHosts+status.Gateways[0].AdminAddress, nil, http.StatusOK, nil)
 	api.call(http.MethodDelete, "/v1/brokers/9", nil, http.StatusOK, nil)
 	api.call(http.MethodPost, "/v1/overrides", admin.Override{Broker: 1, AcceptDataLoss: true}, http.StatusConflict, nil)
 }

@@ -69,6 +69,11 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 	return struct{}{}, s.options.Backend.RemoveBroker(request.Context(), id)
 }
 
+func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (any, *protocol.Error) {
+	log.recordStart()
+	return struct{}{}, s.options.Backend.RemoveGatewayHost(request.Context(), request.PathValue("address"))
+}
+
 func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	var override admin.Override
 	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &override); failure != nil {

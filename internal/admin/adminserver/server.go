@@ -55,6 +55,7 @@ type Backend interface {
 	ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error)
 	SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error
 	RemoveBroker(ctx context.Context, id uint16) *protocol.Error
+	RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error
 	OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error)
 }
 
@@ -103,6 +104,7 @@ func (s *Server) listRoutes() []route {
 		{"PUT " + admin.PathSettings, operator, s.handlePutSettings},
 		{"PUT " + admin.PathBrokers + "{id}", operator, s.handlePutBroker},
 		{"DELETE " + admin.PathBrokers + "{id}", operator, s.handleDeleteBroker},
+		{"DELETE " + admin.PathGatewayHosts + "{address}", operator, s.handleDeleteGatewayHost},
 		{"POST " + admin.PathOverrides, operator, s.handleOverride},
 		{"GET " + admin.PathAccounts + "{account}", accountReaders, s.handleAccount},
 		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},

@@ -16,7 +16,7 @@ func (s *Server) serveTargets(writer http.ResponseWriter, request *http.Request)
 	groups := []targetGroup{}
 	for _, host := range s.options.Backend.GetStatus(request.Context()).Gateways {
 		if host.IsInPool() {
-			groups = append(groups, targetGroup{[]string{host.AdminAddress}, map[string]string{"host": host.Name}})
+			groups = append(groups, targetGroup{[]string{host.AdminAddress}, map[string]string{"host": host.Name, "zone": host.Zone}})
 		}
 	}
 	httpjson.WriteResponse(writer, groups, nil)

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,14 @@ func (r *Report) checkCertificates(o *observation) {
 			expiring.add(node.name, "keys/public.crt or keys/ca.crt")
 		}
 	}
+	if o.pool != nil && len(o.pool.certificates) > 0 && o.pool.certificates[0].PublicKeyAlgorithm == x509.RSA || hasRSAGateway(o) {
+		r.addComponent(roleHeadroom, "certificate", "", Warning, "the public certificate is RSA; with ECDSA P-256, each full handshake takes about 1.4 ms less CPU time")
+	}
 	expiring.report(r, Warning, "A certificate of %s is about to expire.",
 		"Replace keys/public.*, or run `chunkpay renew-certificate` or `chunkpay rotate-authority`. Then run `bundle` and `join` for each host.")
+}
+
+func hasRSAGateway(o *observation) bool {
+	count, _ := mergeScrapes(o.gateways).sumValues("chunkpay_gateway_certificate_is_rsa")
+	return count > 0
 }

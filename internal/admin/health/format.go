@@ -22,13 +22,25 @@ func (r Rates) ListIndicators() []Indicator {
 		}
 		return Indicator{key, label, value, format(*value)}
 	}
+	buildLoad := func(key, label string, tightest *Utilization) Indicator {
+		if tightest == nil {
+			return build(key, label, nil, nil)
+		}
+		return Indicator{key, label, &tightest.Ratio, tightest.format()}
+	}
+	period := "minute"
+	if r.ReportSeconds > 0 && r.ReportSeconds < reportWindow.Seconds() {
+		period = fmt.Sprintf("%.0f s", max(r.ReportSeconds, 1))
+	}
 	return []Indicator{
 		build("viewers", "Viewers", r.ViewerCount, formatNumber),
-		build("peer-share", "Peer share, last minute", r.PeerShare, func(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }),
-		build("requests", "Requests a second", r.RequestsPerSecond, formatNumber),
+		build("peer-share", "Peer share, last "+period, r.PeerShare, func(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }),
+		build("requests", "Opens and redemptions a second", r.RequestsPerSecond, formatNumber),
 		build("refusals", "Refusals a second", r.RefusalsPerSecond, formatNumber),
 		build("tokens", "Tokens credited a second", r.TokensPerSecond, formatNumber),
-		build("latency", "Ledger latency, p99", r.LatencyP99Seconds, func(seconds float64) string {
+		buildLoad("gateway-load", "Fullest gateway", r.GatewayHeadroom.Tightest),
+		buildLoad("broker-load", "Fullest broker", r.BrokerHeadroom.Tightest),
+		build("latency", "Latency at the gateways, p99", r.LatencyP99Seconds, func(seconds float64) string {
 			if r.LatencyIsAbove {
 				return "> " + formatNumber(1000*seconds) + " ms"
 			}

@@ -2,12 +2,14 @@ package health
 
 import (
 	"crypto/x509"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 )
 
 func parseAt(seconds int64, text string) scrape {
@@ -48,7 +50,8 @@ func TestJudgementOfAServingCluster(t *testing.T) {
 	for expected, change := range map[string]func(*Report, *observation, *auditOutcome){
 		"ok: Everything is serving.":                        func(*Report, *observation, *auditOutcome) {},
 		"critical: The audit is unbalanced.":                func(_ *Report, _ *observation, audit *auditOutcome) { audit.result = unbalanced },
-		"warning: The ledger is slow":                       func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.LatencyP99Seconds = new(0.5) },
+		"warning: The ledger is slow":                       func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.LedgerLatencyP99Seconds = new(0.5) },
+		"warning: Requests are slow":                        func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.LatencyP99Seconds = new(0.5) },
 		"warning: 40 requests a second":                     func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.overloadsPerSecond = 40 },
 		"warning: Players stall for 2.0%":                   func(r *Report, _ *observation, _ *auditOutcome) { r.Rates.RebufferShare = new(0.02) },
 		"critical: Payments have stopped on 1 of 2 shards.": func(_ *Report, o *observation, _ *auditOutcome) { o.status.Shards[1].Serving = false },
@@ -74,4 +77,48 @@ func TestJudgementOfAServingCluster(t *testing.T) {
 			t.Errorf("the report is %s: %s, expected %s", report.Level, report.Summary(), expected)
 		}
 	}
+}
+
+func TestLossOfAZoneIsProjectedFromTheTightestResource(t *testing.T) {
+	var hosts []*probe
+	for index, zone := range []string{"a", "a", "b", "c"} {
+		hosts = append(hosts, &probe{name: fmt.Sprint("edge", index), address: "host", zone: zone, metrics: parseAt(0, fmt.Sprintf(
+			"chunkpay_utilization_ratio{resource=\"cpu\"} %g\nchunkpay_utilization_ratio{resource=\"memory\"} 0.2", 0.35+0.1*float64(index)))})
+	}
+	report := &Report{Level: OK}
+	report.checkHeadroom(config.RoleGateway, measureHeadroom(hosts, "cpu", "memory"), "")
+	testutil.RequireEqual(t, "state", report.Components[0].State, "65% of CPU on edge3; without zone a, 100% of CPU")
+	testutil.RequireEqual(t, "summary", report.Summary(), "The loss of zone a would not fit: the other gateways would need 100% of CPU.")
+	testutil.RequireEqual(t, "a rolling restart may go on", report.IsSettled(), true)
+
+	report, hosts[0].zone = &Report{Level: OK}, "d"
+	report.checkHeadroom(config.RoleGateway, measureHeadroom(hosts, "cpu", "memory"), "")
+	testutil.RequireEqual(t, "level with four zones", report.Level, OK)
+}
+
+func TestMissingBrokersAreNoReasonToAddOne(t *testing.T) {
+	for _, isServing := range []bool{false, true} {
+		report := &Report{Rates: Rates{LedgerLatencyP99Seconds: new(1.0), overloadsPerSecond: 100}}
+		report.judgeCluster(&observation{status: &admin.Status{Serving: isServing, Brokers: []admin.BrokerStatus{{ID: 1}}}}, nil)
+		if text := fmt.Sprint(report.Problems); strings.Contains(text, "add broker") || strings.Contains(text, "add a broker") {
+			t.Errorf("with a broker down, the problems are %s", text)
+		}
+	}
+}
+
+func TestRSACertificateIsNamed(t *testing.T) {
+	for _, algorithm := range []x509.PublicKeyAlgorithm{x509.RSA, x509.ECDSA} {
+		var report Report
+		report.checkCertificates(&observation{pool: &probe{certificates: []*x509.Certificate{{PublicKeyAlgorithm: algorithm}}}})
+		testutil.RequireEqual(t, "a component names RSA", strings.Contains(fmt.Sprint(report.Components), "is RSA"), algorithm == x509.RSA)
+	}
+}
+
+func TestPeerShareNamesTheTimeThatItCovers(t *testing.T) {
+	testutil.RequireEqual(t, "label", Rates{ReportSeconds: 1.1}.ListIndicators()[1].Label, "Peer share, last 1 s")
+	testutil.RequireEqual(t, "label", Rates{ReportSeconds: 61}.ListIndicators()[1].Label, "Peer share, last minute")
+}
+
+func TestTextFromANodeCannotControlTheTerminal(t *testing.T) {
+	testutil.RequireEqual(t, "text", removeControlCharacters("not\x1b[2J\nready\n"), "not [2J ready")
 }

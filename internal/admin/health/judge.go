@@ -2,10 +2,11 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
 
 // The thresholds are those of deploy/alerts.yml.
@@ -20,7 +21,10 @@ const (
 )
 
 // failures collects the nodes that have the same problem.
-type failures struct{ names, details []string }
+type failures struct {
+	names, details []string
+	isAdvisory     bool
+}
 
 func (f *failures) add(name, detail string) {
 	f.names, f.details = append(f.names, name), append(f.details, name+": "+detail)
@@ -33,7 +37,7 @@ func (f *failures) report(r *Report, level Level, summary, advice string) {
 		if len(f.names) > count {
 			names += fmt.Sprintf(" and %d more", len(f.names)-count)
 		}
-		r.addProblem(level, strings.Replace(summary, "%s", names, 1), strings.Join(f.details[:count], "; "), advice)
+		r.insertProblem(Problem{level, strings.Replace(summary, "%s", names, 1), strings.Join(f.details[:count], "; "), advice, f.isAdvisory})
 	}
 }
 
@@ -50,11 +54,14 @@ func (r *Report) judgeCluster(o *observation, audit *auditOutcome) {
 	r.judgeBackup(o.backup)
 	r.judgeAudit(audit)
 	r.judgeRates()
+	r.checkHeadroom(config.RoleGateway, r.Rates.GatewayHeadroom, "Add gateway hosts, or lower `chunkpay settings --rollout`.")
+	r.checkHeadroom(config.RoleBroker, r.Rates.BrokerHeadroom, "Give the brokers more of that resource, or add a broker.")
 	r.checkCertificates(o)
 }
 
 func (r *Report) judgeGateways(o *observation) {
-	var unreachable, unready, nearlyFull failures
+	var unreachable, lackingLedger, lackingKeys, unready, nearlyFull, throttled failures
+	dead := failures{isAdvisory: true}
 	answerCount := 0
 	for _, gateway := range o.gateways {
 		viewerCount, processCount := gateway.metrics.sumValues(viewersMetric)
@@ -64,30 +71,62 @@ func (r *Report) judgeGateways(o *observation) {
 		if answerCount += min(processCount, 1); processCount > 1 {
 			state += fmt.Sprintf(" in %d processes", processCount)
 		}
+		hasFlag := func(name string) bool {
+			sum, _ := gateway.metrics.sumValues(name)
+			return sum > 0
+		}
+		if percent, isLimited := gateway.metrics.findMeanPercent("chunkpay_gateway_rollout_percent"); isLimited {
+			state += fmt.Sprintf(", rollout %.0f%%", percent)
+		}
+		admittedPercent, isThrottled := gateway.metrics.findMeanPercent("chunkpay_gateway_admitted_percent")
 		switch {
+		case gateway.err != nil && gateway.isDead:
+			level, state = Critical, "unreachable"
+			dead.add(gateway.name, gateway.err.Error())
 		case gateway.err != nil:
 			level, state = Critical, "unreachable"
 			unreachable.add(gateway.name, gateway.err.Error())
+		case gateway.readinessErr != nil && hasFlag("chunkpay_gateway_lacks_ledger"):
+			level, state = Warning, "cut off from the ledger, "+formatCount(int(viewerCount), "viewer")
+			lackingLedger.add(gateway.name, gateway.readinessErr.Error())
+		case gateway.readinessErr != nil && hasFlag("chunkpay_gateway_lacks_login_keys"):
+			level, state = Warning, "without login keys, "+formatCount(int(viewerCount), "viewer")
+			lackingKeys.add(gateway.name, gateway.readinessErr.Error())
 		case gateway.readinessErr != nil:
 			level, state = Warning, "not ready"
 			unready.add(gateway.name, gateway.readinessErr.Error())
 		case connectionCount > maxConnectionShare*connectionLimit:
 			level, state = Warning, state+", nearly full"
 			nearlyFull.add(gateway.name, fmt.Sprintf("%.0f of %.0f connections", connectionCount, connectionLimit))
+		case isThrottled:
+			level, state = Warning, state+", overloaded"
+			throttled.add(gateway.name, fmt.Sprintf("%.0f%% are admitted", admittedPercent))
 		}
 		r.addComponent(config.RoleGateway, gateway.name, gateway.address, level, state)
 	}
 	switch {
 	case answerCount > 0:
-		unreachable.report(r, Warning, "No answer from %s.", fmt.Sprintf(
-			"Restart the gateway; its viewers have moved to others. A host of the pool that never returns leaves this list after %.0f minutes.", registry.Retention.Minutes()))
+		const advice = "Restart the gateway. Each of its viewers moves to another at its next request."
+		unreachable.report(r, Warning, "No answer from %s.", advice)
+		dead.report(r, Warning, "No answer from %s.", advice+" If the host will not return, run `chunkpay gateway remove ADDRESS` with its address from the list of components.")
 	case len(o.hosts) == 0 && o.status != nil:
 		// A cluster that is being set up has brokers first.
 		r.addProblem(Warning, "No gateway has registered with the brokers.", strings.Join(unreachable.details, "; "), "Start `chunkpay gateway` on the gateway hosts.")
 	default:
-		r.addProblem(Critical, "No gateway is serving.", strings.Join(unreachable.details[:min(len(unreachable.details), maxListedNames)], "; "),
+		details := slices.Concat(unreachable.details, dead.details)
+		r.addProblem(Critical, "No gateway is serving.", strings.Join(details[:min(len(details), maxListedNames)], "; "),
 			"Start the gateways. Until then no viewer finds peers or pays, and the origin carries all new traffic.")
 	}
+	lackingLedger.report(r, Warning, "Cut off from the ledger: %s.", "Repair its network to the brokers. It sends its viewers to other hosts, and returns by itself.")
+	keysLevel := Warning
+	if len(lackingKeys.names) == answerCount {
+		keysLevel = Critical
+	}
+	lackingKeys.report(r, keysLevel, "No current login keys on %s.", "Repair its access to the URL in login.jwks. It takes no new viewers, and returns by itself.")
+	if shardSum, processCount := mergeScrapes(o.gateways).sumValues("chunkpay_gateway_served_shards"); r.Serving && processCount > 0 && shardSum == 0 {
+		r.addProblem(Warning, "No gateway reaches the ledger, although it serves.", "", "If it lasts, repair the network from the gateways to the brokers.")
+	}
+	throttled.report(r, Warning, "New connections are throttled on %s.", "Its CPU or its network is full. Connected viewers are served. If it lasts, add a gateway host.")
 	unready.report(r, Warning, "Not ready for viewers: %s.", "A gateway needs a broker and the login keys. A host restarts a failed process by itself.")
 	nearlyFull.report(r, Warning, "Above 90% of the connection limit: %s.", "Add a gateway host.")
 	if o.pool != nil && r.addProbe(config.RoleGateway, o.pool) && answerCount > 0 {
@@ -139,12 +178,23 @@ func (r *Report) judgeBackup(backup *probe) {
 }
 
 func (r *Report) judgeRates() {
-	if latency := r.Rates.LatencyP99Seconds; latency != nil && *latency > maxLatencySeconds {
-		r.addProblem(Warning, "The ledger is slow: its p99 latency is above 250 ms.", "", "If it lasts, check the brokers' disks and CPUs. Replace a slow disk, or add a broker.")
+	isSlow := func(latency *float64) bool { return latency != nil && *latency > maxLatencySeconds }
+	slowAdvice, overloadAdvice := "check the brokers' disks and CPUs. Replace a slow disk, or add a broker.", "add brokers"
+	if slices.ContainsFunc(r.Brokers, func(broker admin.BrokerStatus) bool { return !broker.Reachable }) {
+		slowAdvice, overloadAdvice = "bring back the missing broker first.", "bring back the missing broker"
 	}
-	if r.Rates.overloadsPerSecond > maxOverloadsPerSecond {
+	switch {
+	case !r.Serving:
+		// The outage explains latency and refusals.
+	case isSlow(r.Rates.LedgerLatencyP99Seconds):
+		r.addProblem(Warning, "The ledger is slow: its p99 latency is above 250 ms.", "", "If it lasts, "+slowAdvice)
+	case isSlow(r.Rates.LatencyP99Seconds):
+		r.addProblem(Warning, "Requests are slow: their p99 latency at the gateways is above 250 ms.", "",
+			"The ledger is not the cause. If it lasts, check the gateways' CPUs, and their network to the brokers.")
+	}
+	if r.Serving && r.Rates.overloadsPerSecond > maxOverloadsPerSecond {
 		r.addProblem(Warning, fmt.Sprintf("%.0f requests a second are refused as overloaded.", r.Rates.overloadsPerSecond), "",
-			"Clients retry and lose nothing. If it lasts, add brokers, or lower `chunkpay settings --rollout`.")
+			"Clients retry and lose nothing. If it lasts, "+overloadAdvice+", or lower `chunkpay settings --rollout`.")
 	}
 	if share := r.Rates.RebufferShare; share != nil && *share > maxRebufferShare {
 		r.addProblem(Warning, fmt.Sprintf("Players stall for %.1f%% of their watch time.", 100**share), "",

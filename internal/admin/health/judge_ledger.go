@@ -18,6 +18,8 @@ const (
 	roleAudit config.Role = "audit"
 	// roleHistory is the role of the component that describes lost history.
 	roleHistory config.Role = "history"
+	// roleHeadroom is the role of the components that describe capacity.
+	roleHeadroom config.Role = "headroom"
 	// maxOutboxLength is the threshold of the alert SettlementBacklog.
 	maxOutboxLength = 1_000_000
 )
@@ -39,10 +41,10 @@ func (r *Report) judgeSilentLedger(o *observation) {
 	switch {
 	case hasCode(o.statusErr, protocol.CodeLoginExpired):
 		r.addProblem(Critical, "The admin token has expired, so the ledger cannot be checked.", o.statusErr.Error(),
-			"Issue a new one with `chunkpay admin-token`, and start this command again with it.")
+			"Issue a new one with `chunkpay admin-token YOUR_NAME --roles operator`, and start this command again with it.")
 	case hasCode(o.statusErr, protocol.CodeUnauthenticated, protocol.CodeForbidden):
 		r.addProblem(Critical, "The brokers refuse the admin token, so the ledger cannot be checked.", o.statusErr.Error(),
-			"Issue one with `chunkpay admin-token --roles operator`, and check that the brokers have the current keys/admin.jwks.")
+			"Issue one with `chunkpay admin-token YOUR_NAME --roles operator`, and check that the brokers have the current keys/admin.jwks.")
 	default:
 		r.addProblem(Critical, "No broker answers.", o.statusErr.Error(),
 			"Start the brokers, or repair the network to them. Playback continues from the origin, and uploaders keep their tokens.")

@@ -69,6 +69,12 @@ func (s scrape) sumValues(name string) (sum float64, count int) {
 	return sum, count
 }
 
+// findMeanPercent returns the mean of the series called name, and whether that is below 100.
+func (s scrape) findMeanPercent(name string) (percent float64, isLimited bool) {
+	sum, count := s.sumValues(name)
+	return sum / float64(max(count, 1)), sum < 100*float64(count)
+}
+
 // rates holds increases a second, summed over processes.
 type rates map[series]float64
 

@@ -46,8 +46,8 @@ type auditOutcome struct {
 }
 
 type playerTotals struct {
-	time                                                 time.Time
-	peerBytes, originBytes, playSeconds, rebufferSeconds float64
+	time                                                          time.Time
+	seconds, peerBytes, originBytes, playSeconds, rebufferSeconds float64
 }
 
 func (m *Monitor) connect() (*config.Cluster, *adminclient.Client, error) {
@@ -142,25 +142,28 @@ func (m *Monitor) judgeObservation(current *observation) *Report {
 }
 
 func (m *Monitor) computeRates(current *observation, now time.Time) (result Rates) {
+	result.GatewayHeadroom, result.BrokerHeadroom = measureHeadroom(current.gateways, "connections", "cpu", "memory"), measureHeadroom(current.brokers, "cpu")
 	gatewayScrape := mergeScrapes(current.gateways)
 	if viewerCount, processCount := gatewayScrape.sumValues(viewersMetric); processCount > 0 {
 		result.ViewerCount = &viewerCount
 	}
 	if brokers := computeRates(mergeScrapes(m.previous.brokers), mergeScrapes(current.brokers)); len(brokers) > 0 {
+		result.RequestsPerSecond = new(brokers.sumRates("chunkpay_broker_chains_total") + brokers.sumRates("chunkpay_broker_redemptions_total"))
 		result.TokensPerSecond = new(brokers.sumRates("chunkpay_broker_credited_tokens_total"))
-		result.LatencyP99Seconds, result.LatencyIsAbove = brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99)
+		result.LedgerLatencyP99Seconds, _ = brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99)
 	}
 	gateways := computeRates(mergeScrapes(m.previous.gateways), gatewayScrape)
 	if len(gateways) == 0 {
 		return result
 	}
-	result.RequestsPerSecond = new(gateways.sumRates("chunkpay_gateway_messages_total"))
+	result.LatencyP99Seconds, result.LatencyIsAbove = gateways.findQuantileBound("chunkpay_gateway_request_latency_seconds", 0.99)
 	result.RefusalsPerSecond = new(gateways.sumRates("chunkpay_gateway_refusals_total"))
 	result.overloadsPerSecond = gateways[series{"chunkpay_gateway_refusals_total", "overloaded"}]
 
 	seconds := now.Sub(m.previousTime).Seconds()
 	m.recentReports = append(m.recentReports, playerTotals{
-		now.Round(0), seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "peer"}], seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "origin"}],
+		now.Round(0), seconds,
+		seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "peer"}], seconds * gateways[series{"chunkpay_gateway_reported_bytes_total", "origin"}],
 		seconds * gateways.sumRates("chunkpay_gateway_reported_play_seconds_total"), seconds * gateways.sumRates("chunkpay_gateway_reported_rebuffer_seconds_total"),
 	})
 	for now.Sub(m.recentReports[0].time) > reportWindow {
@@ -168,6 +171,7 @@ func (m *Monitor) computeRates(current *observation, now time.Time) (result Rate
 	}
 	var sum playerTotals
 	for _, totals := range m.recentReports {
+		result.ReportSeconds += totals.seconds
 		sum.peerBytes, sum.originBytes = sum.peerBytes+totals.peerBytes, sum.originBytes+totals.originBytes
 		sum.playSeconds, sum.rebufferSeconds = sum.playSeconds+totals.playSeconds, sum.rebufferSeconds+totals.rebufferSeconds
 	}

@@ -19,8 +19,12 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// statusTimeout lets the query pass a few paused brokers.
-const statusTimeout = 6 * time.Second
+const (
+	// statusTimeout lets the query pass a few paused brokers.
+	statusTimeout = 6 * time.Second
+	// deadHostSilence is the time of three heartbeats.
+	deadHostSilence = 15 * time.Second
+)
 
 // observation is what the cluster has answered at one time.
 type observation struct {
@@ -59,7 +63,8 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 	for role, results := range map[config.Role]*[]*probe{config.RoleBroker: &o.brokers, config.RoleGateway: &o.gateways} {
 		for _, node := range cluster.Nodes(role) {
 			identity := config.Identity{Role: role, ID: node.ID}
-			*results = append(*results, startNodeProbe(identity.String(), identity, node.AdminAddress))
+			result := startNodeProbe(identity.String(), identity, node.AdminAddress)
+			result.zone, *results = node.Zone, append(*results, result)
 		}
 	}
 	// Browsers accept TLS 1.2, and so may a CDN or a proxy.
@@ -85,10 +90,20 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 	for _, host := range o.hosts {
 		identity := config.Identity{Role: config.RoleGateway, ID: host.ID}
 		if _, err := cluster.FindNode(identity); !host.Stopped && (identity == config.PoolIdentity || err != nil) {
-			o.gateways = append(o.gateways, startNodeProbe(cmp.Or(host.Name, identity.String()), identity, host.AdminAddress))
+			result := startNodeProbe(formatHostName(host, o.hosts), identity, host.AdminAddress)
+			result.zone, result.isDead = host.Zone, host.SilentMillis > deadHostSilence.Milliseconds()
+			o.gateways = append(o.gateways, result)
 		}
 	}
 	return o, nil
+}
+
+// formatHostName adds the address to a name that several hosts have.
+func formatHostName(host registry.Host, hosts []registry.Host) string {
+	if slices.ContainsFunc(hosts, func(other registry.Host) bool { return other.Name == host.Name && other != host && !other.Stopped }) {
+		return host.Name + " at " + host.AdminAddress
+	}
+	return cmp.Or(host.Name, host.AdminAddress)
 }
 
 // findOriginURL returns "" for a deployed cluster that has left the bundled origin on loopback.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode"
 )
 
 const (
@@ -21,7 +22,9 @@ const (
 
 // probe is what one node has answered.
 type probe struct {
-	name, address string
+	name, address, zone string
+	// isDead is true for a host of the pool whose heartbeats have ended.
+	isDead bool
 	// err is set if the node has not answered, and readinessErr if it is not ready.
 	err, readinessErr error
 	metrics           scrape
@@ -85,12 +88,12 @@ func (p prober) scrapeNode(baseURL string) error {
 		return err
 	}
 	if p.metrics, err = parseScrape(p.address, strings.NewReader(text)); err != nil {
-		return err
+		return errors.New(removeControlCharacters(err.Error()))
 	}
 	if status, text, err = p.fetch(http.MethodGet, baseURL+"/readyz"); err != nil {
 		p.readinessErr = shortenError(err)
 	} else if status != http.StatusOK {
-		p.readinessErr = fmt.Errorf("%.200s", strings.TrimSpace(text))
+		p.readinessErr = errors.New(removeControlCharacters(text))
 	}
 	return nil
 }
@@ -102,4 +105,9 @@ func (p prober) checkURL(url string, maxStatus int) error {
 		err = fmt.Errorf("status %d", status)
 	}
 	return err
+}
+
+// removeControlCharacters makes the start of a node's text safe for a terminal.
+func removeControlCharacters(text string) string {
+	return fmt.Sprintf("%.200s", strings.Join(strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }), " "))
 }

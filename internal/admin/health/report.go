@@ -47,6 +47,8 @@ type Problem struct {
 	// Detail holds the errors behind the summary.
 	Detail string `json:"detail,omitempty"`
 	Advice string `json:"advice"`
+	// IsAdvisory marks a warning that waiting does not end, and that need not stop a rolling restart.
+	IsAdvisory bool `json:"advisory,omitempty"`
 }
 
 // Component is the state of one part of the cluster.
@@ -60,17 +62,25 @@ type Component struct {
 
 // Rates describes the time since the previous observation. A nil value is not known.
 type Rates struct {
-	ViewerCount       *float64 `json:"viewer_count"`
+	ViewerCount *float64 `json:"viewer_count"`
+	// RequestsPerSecond counts each chain of an open and each redemption, as a load run does.
 	RequestsPerSecond *float64 `json:"requests_per_second"`
 	RefusalsPerSecond *float64 `json:"refusals_per_second"`
 	TokensPerSecond   *float64 `json:"tokens_per_second"`
-	// PeerShare and RebufferShare are fractions of what players reported in the last minute.
+	// PeerShare and RebufferShare are fractions of what players reported in the last
+	// ReportSeconds, which grow to a minute.
+	ReportSeconds float64  `json:"report_seconds"`
 	PeerShare     *float64 `json:"peer_share"`
 	RebufferShare *float64 `json:"rebuffer_share"`
-	// LatencyP99Seconds is the upper bound of a histogram bucket. Above the last
+	// LatencyP99Seconds covers a viewer's request from its arrival at a gateway's host to its
+	// reply. It is the upper bound of a histogram bucket. Above the last
 	// bucket, it is that bucket's bound, and LatencyIsAbove is set.
 	LatencyP99Seconds *float64 `json:"latency_p99_seconds"`
 	LatencyIsAbove    bool     `json:"latency_is_above,omitempty"`
+	// LedgerLatencyP99Seconds is such a bound for the brokers' part.
+	LedgerLatencyP99Seconds *float64 `json:"ledger_latency_p99_seconds"`
+	GatewayHeadroom         Headroom `json:"gateway_headroom"`
+	BrokerHeadroom          Headroom `json:"broker_headroom"`
 
 	overloadsPerSecond float64
 }
@@ -83,8 +93,21 @@ func (r *Report) Summary() string {
 	return r.Problems[0].Summary
 }
 
+// IsSettled reports whether every problem is advisory.
+func (r *Report) IsSettled() bool {
+	return !slices.ContainsFunc(r.Problems, func(problem Problem) bool { return !problem.IsAdvisory })
+}
+
 func (r *Report) addProblem(level Level, summary, detail, advice string) {
-	r.Problems = append(r.Problems, Problem{level, summary, detail, advice})
+	r.insertProblem(Problem{level, summary, detail, advice, false})
+}
+
+func (r *Report) addAdvisory(summary, detail, advice string) {
+	r.insertProblem(Problem{Warning, summary, detail, advice, true})
+}
+
+func (r *Report) insertProblem(problem Problem) {
+	r.Problems = append(r.Problems, problem)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(levelRanks[b.Level], levelRanks[a.Level]) })
 	r.Level = r.Problems[0].Level
 }

@@ -14,6 +14,11 @@ function readObservationTime() {
   return Date.now() - Number(document.getElementById("content")?.dataset.ageMs);
 }
 
+/** @param {ParentNode} content @returns {string} The headline and the problems. */
+function readVerdict(content) {
+  return [...content.querySelectorAll("h1, #problems strong, .notice")].map((element) => element.textContent).join();
+}
+
 let observationTime = readObservationTime();
 let isServerReachable = true;
 
@@ -35,8 +40,12 @@ async function refreshContent() {
     const response = await fetch("content", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
     const content = await response.text();
     isServerReachable = response.ok;
-    // A replacement would clear a selection, such as that of a command being copied.
-    if (response.ok && (getSelection()?.isCollapsed !== false || Date.now() - observationTime > MAX_AGE_MS / 2)) {
+    // A replacement would clear a selection, such as that of a command being copied. Only figures may wait for that.
+    const mayWait =
+      getSelection()?.isCollapsed === false &&
+      Date.now() - observationTime <= MAX_AGE_MS / 2 &&
+      readVerdict(new DOMParser().parseFromString(content, "text/html")) === readVerdict(main);
+    if (response.ok && !mayWait) {
       main.innerHTML = content;
       observationTime = readObservationTime();
     }

@@ -40,7 +40,11 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
 		ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
 	}
-	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims)
+	return i.signClaims(&claims)
+}
+
+func (i *Issuer) signClaims(claims jwt.Claims) (string, error) {
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims)
 	token.Header[jwkset.HeaderKID] = formatKeyID(i.key.Public().(ed25519.PublicKey))
 	return token.SignedString(i.key)
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,6 +42,15 @@ type KeySet interface {
 	waitForRefresh() error
 	// CheckLoaded returns an error until the set has keys.
 	CheckLoaded() error
+	DescribeKeys() KeyState
+}
+
+// KeyState describes a key set that is fetched from a URL. For a file, it is the zero value.
+type KeyState struct {
+	// Digest and FetchedAt are those of the last document that was fetched.
+	Digest         string
+	FetchedAt      time.Time
+	HasFetchFailed bool
 }
 
 // parseKeySet returns the signature keys of a JWKS document. It skips a key that it
@@ -110,6 +120,8 @@ func (s fileKeySet) waitForRefresh() error { return nil }
 
 func (s fileKeySet) CheckLoaded() error { return nil }
 
+func (s fileKeySet) DescribeKeys() KeyState { return KeyState{} }
+
 // remoteKeySet keeps its last keys while their source fails.
 type remoteKeySet struct {
 	client *http.Client
@@ -122,6 +134,7 @@ type remoteKeySet struct {
 	keys keyfunc.Keyfunc
 	// fetchErr is the result of the last fetch.
 	fetchErr error
+	state    KeyState
 	// nextFetchDone is closed at the end of the next fetch that has not yet started.
 	nextFetchDone chan struct{}
 }
@@ -159,19 +172,23 @@ func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
 	s.nextFetchDone = make(chan struct{})
 	s.mutex.Unlock()
 
-	keys, err := s.fetchKeys(ctx)
+	var keys keyfunc.Keyfunc
+	document, err := s.fetchDocument(ctx)
+	if err == nil {
+		keys, err = parseKeySet(document)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		s.keys = keys
+		s.keys, s.state = keys, KeyState{Digest: fmt.Sprintf("%x", sha256.Sum256(document)), FetchedAt: time.Now()}
 	} else if ctx.Err() == nil && (s.fetchErr == nil || s.fetchErr.Error() != err.Error()) {
 		slog.Warn("cannot fetch the login key set", "url", s.url, "error", err)
 	}
-	s.fetchErr = err
+	s.fetchErr, s.state.HasFetchFailed = err, err != nil
 	return err
 }
 
-func (s *remoteKeySet) fetchKeys(ctx context.Context) (keyfunc.Keyfunc, error) {
+func (s *remoteKeySet) fetchDocument(ctx context.Context) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, nil)
@@ -186,11 +203,13 @@ func (s *remoteKeySet) fetchKeys(ctx context.Context) (keyfunc.Keyfunc, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("HTTP status is %d, expected 200", response.StatusCode)
 	}
-	document, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetSize))
-	if err != nil {
-		return nil, err
-	}
-	return parseKeySet(document)
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetSize))
+}
+
+func (s *remoteKeySet) DescribeKeys() KeyState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
 }
 
 func (s *remoteKeySet) readState() (keys keyfunc.Keyfunc, nextFetchDone <-chan struct{}, fetchErr error) {

@@ -17,10 +17,10 @@ type Member struct {
 	// argument. It must be set before the first Review.
 	WrapListener func(*net.TCPListener) (net.Listener, error)
 
-	election *election
-	index    int
-	socketFD int
-	address  net.Addr
+	election           *election
+	index              int
+	socketFD, memoryFD int
+	address            net.Addr
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -42,7 +42,7 @@ func newMember(socketFD, memoryFD, index int) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{election: shared, index: index, socketFD: socketFD, address: listener.Addr()}
+	m := &Member{election: shared, index: index, socketFD: socketFD, memoryFD: memoryFD, address: listener.Addr()}
 	m.changed.L = &m.mutex
 	return m, listener.Close()
 }
@@ -121,10 +121,7 @@ func (m *Member) Accept() (net.Conn, error) {
 			// An inherited listener enables keep-alives, which only add packets.
 			_ = socket.SetKeepAlive(false)
 		}
-		if errors.Is(err, syscall.EINVAL) {
-			// This follows Group.StopListening.
-			break
-		} else if !errors.Is(err, net.ErrClosed) {
+		if !errors.Is(err, net.ErrClosed) {
 			return connection, err
 		}
 	}

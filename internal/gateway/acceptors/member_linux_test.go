@@ -3,6 +3,7 @@ package acceptors
 import (
 	"errors"
 	"net"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,7 @@ func TestSuccessorAcceptsTheConnectionsThatItsPredecessorLeft(t *testing.T) {
 	testutil.RequireEqual(t, "address", accepted.RemoteAddr().String(), dialed.LocalAddr().String())
 
 	testutil.RequireNoError(t, group.StopListening())
-	if _, err := members[1].Accept(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("Accept after StopListening returned %v, expected %v", err, net.ErrClosed)
+	if _, err := members[1].Accept(); !errors.Is(err, syscall.EINVAL) {
+		t.Errorf("Accept after StopListening returned %v, expected %v", err, syscall.EINVAL)
 	}
 }

@@ -12,10 +12,12 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
@@ -26,6 +28,7 @@ const (
 	connectionsPerCore = 87_000
 	// maxProcessesPerCore bounds the processes under a very low open-file limit.
 	maxProcessesPerCore = 5
+	maxZoneLength       = 63
 )
 
 // Options configures RunHost.
@@ -34,6 +37,8 @@ type Options struct {
 	Identity config.Identity
 	// Listen and AdminListen, if set, override the addresses in the configuration.
 	Listen, AdminListen string
+	// Zone names the hosts that can fail together, for monitoring.
+	Zone string
 	// ProcessCount is 0 for the default: one process for a listed gateway, and as
 	// many as the host can use for a gateway of the pool.
 	ProcessCount int
@@ -56,6 +61,9 @@ func (o *Options) resolveDefaults() error {
 		return err
 	}
 	o.Listen, o.AdminListen = cmp.Or(o.Listen, node.ListenAddress()), cmp.Or(o.AdminListen, node.AdminListenAddress())
+	if len(o.Zone) > maxZoneLength {
+		return fmt.Errorf("the zone has %d bytes, maximum %d", len(o.Zone), maxZoneLength)
+	}
 	if o.ProcessCount < 0 || o.ProcessCount > acceptors.MaxProcessCount {
 		return fmt.Errorf("the process count is %d, expected 1 to %d", o.ProcessCount, acceptors.MaxProcessCount)
 	}
@@ -100,16 +108,19 @@ func RunHost(ctx context.Context, options Options) error {
 	defer heartbeats.Wait()
 	defer deregister()
 	hostName, _ := os.Hostname() // The name is only displayed.
-	host := registry.Host{Name: hostName, AdminAddress: adminListener.Addr().String()}
+	host := registry.Host{
+		Name: hostName, Zone: options.Zone, Address: listener.Addr().String(), AdminAddress: adminListener.Addr().String(), StartedAtMillis: time.Now().UnixMilli(),
+	}
+	state := hoststate.Open(options.Cluster, options.Identity)
 	for _, broker := range options.Cluster.Brokers {
 		heartbeats.Go(func() {
-			registry.SendHeartbeats(registered, host, func(ctx context.Context) (net.Conn, error) { return network.DialBroker(ctx, broker, registry.Protocol) })
+			registry.SendHeartbeats(registered, host, state, func(ctx context.Context) (net.Conn, error) { return network.DialBroker(ctx, broker, registry.Protocol) })
 		})
 	}
 	adminListener = tls.NewListener(adminListener, network.AdminServerTLS())
 	logger := slog.With("gateway", options.Identity.ID)
 	if options.ProcessCount > 1 {
-		return superviseWorkers(ctx, options, listener, adminListener, logger)
+		return superviseWorkers(ctx, options, state, listener, adminListener, logger)
 	}
 	return gateway.Run(ctx, gateway.Options{
 		Cluster: options.Cluster, Identity: options.Identity, Listener: listener, AdminListener: adminListener, Logger: logger,

@@ -23,7 +23,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
 
 // supervisor answers the monitoring requests of a host for all of its workers.
@@ -32,10 +35,10 @@ type supervisor struct {
 	registry *prometheus.Registry
 }
 
-func superviseWorkers(ctx context.Context, options Options, listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger) error {
+func superviseWorkers(ctx context.Context, options Options, state *hoststate.Store, listener *net.TCPListener, adminListener net.Listener, logger *slog.Logger) error {
 	logger.Info("starting gateway processes", "count", options.ProcessCount, "address", options.Listen, "admin_address", adminListener.Addr())
 	// Further threads would only add wake-ups.
-	runtime.GOMAXPROCS(1)
+	coreCount := runtime.GOMAXPROCS(1)
 	acceptorGroup, err := acceptors.NewGroup(listener, options.ProcessCount)
 	if err != nil {
 		return err
@@ -54,7 +57,9 @@ func superviseWorkers(ctx context.Context, options Options, listener *net.TCPLis
 	}
 	s.registerMetrics()
 	mux := http.NewServeMux()
-	httpserver.AddMonitoringRoutes(mux, prometheus.GathererFunc(s.gatherMetrics), s.checkReadiness)
+	metrics := &utilization.Gatherer{Processes: prometheus.GathererFunc(s.gatherMetrics), CoreCount: min(coreCount, options.ProcessCount)}
+	httpserver.AddMonitoringRoutes(mux, metrics, s.checkReadiness)
+	mux.HandleFunc("POST "+registry.OrderPath, state.ServeOrder)
 	// Monitoring outlives ctx, so that it shows the drain.
 	monitoring, stopMonitoring := context.WithCancel(context.WithoutCancel(ctx))
 	served := make(chan error, 1)

@@ -65,6 +65,15 @@ func (c *Cluster) Isolate(identity config.Identity) error {
 	return nil
 }
 
+// StartPartitionProxy returns the value of mtls.ProxyVariable for a process that the caller
+// starts. Block and Isolate then know that process as source.
+func (c *Cluster) StartPartitionProxy(source config.Identity) (string, error) {
+	if c.network == nil {
+		return "", errNotPartitionable
+	}
+	return c.network.startProxy(source)
+}
+
 // Heal unblocks all traffic from and to a node.
 func (c *Cluster) Heal(identity config.Identity) error {
 	if c.network == nil {

@@ -41,11 +41,11 @@ func (m *Metadata) Transcode(c *codec.Codec) {
 	}
 }
 
-// PeersEnabled reports whether the rollout includes account. Raising the
+// IsInRollout reports whether a rollout of percent includes account. Raising the
 // percentage excludes no account that was included.
-func (m *Metadata) PeersEnabled(account payword.AccountID) bool {
+func IsInRollout(account payword.AccountID, percent uint8) bool {
 	// The first four bytes select the shard; the rollout is independent of it.
-	return binary.LittleEndian.Uint64(account[8:])%100 < uint64(m.RolloutPercent)
+	return binary.LittleEndian.Uint64(account[8:])%100 < uint64(percent)
 }
 
 // RouteRequest returns the shard that serves a viewer's ledger request. It

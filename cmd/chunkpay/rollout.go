@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/admin/killswitch"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// rolloutLedgerTimeout is the time that the ledger has for a rollout before a signed order replaces it.
+const rolloutLedgerTimeout = 3 * time.Second
+
+// setRollout stores percent together with changeOthers, which may be nil, and also sends it to the
+// gateways as a signed order. That reaches them without a quorum, or while they are cut off.
+func setRollout(command *cobra.Command, client *adminclient.Client, percent uint8, changeOthers func(*admin.Settings)) error {
+	if percent > 100 {
+		return fmt.Errorf("rollout_percent %d exceeds 100", percent)
+	}
+	cluster, err := loadCluster(command)
+	if err != nil {
+		return err
+	}
+	// A token stands for its holder's roles, which the admin key must not widen.
+	_, keyErr := cluster.LoadAdminIssuer()
+	canSign := keyErr == nil && command.Flag("admin-token").Value.String() == ""
+	ctx := command.Context()
+	if canSign {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, rolloutLedgerTimeout)
+		defer cancel()
+	}
+	setAtMillis := time.Now().UnixMilli()
+	settings, ledgerErr := storeRollout(ctx, client, percent, &setAtMillis, changeOthers)
+	switch refusal, _ := errors.AsType[*protocol.Error](ledgerErr); {
+	case refusal != nil && !refusal.Reason.Retryable():
+		return ledgerErr
+	case !canSign && ledgerErr != nil:
+		return fmt.Errorf("%w; without the ledger, the rollout can be lowered only with keys/admin.key and no --admin-token", ledgerErr)
+	case canSign:
+		client.RetryTimeout = 0
+		outcome, err := killswitch.SendOrder(command.Context(), cluster, client, percent, setAtMillis)
+		if err != nil {
+			return errors.Join(ledgerErr, err)
+		}
+		if ledgerErr != nil {
+			return reportOrder(command, outcome, percent, ledgerErr, changeOthers != nil)
+		}
+	}
+	return printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
+}
+
+// storeRollout raises setAtMillis if the current setting is as late.
+func storeRollout(ctx context.Context, client *adminclient.Client, percent uint8, setAtMillis *int64, changeOthers func(*admin.Settings)) (*admin.Settings, error) {
+	for sendsTime := true; ; sendsTime = false {
+		settings, err := client.UpdateSettings(ctx, func(s *admin.Settings) {
+			if s.RolloutPercent, s.RolloutLimit = percent, nil; changeOthers != nil {
+				changeOthers(s)
+			}
+			if *setAtMillis, s.RolloutSetAtMillis = max(*setAtMillis, s.RolloutSetAtMillis+1), 0; sendsTime {
+				s.RolloutSetAtMillis = *setAtMillis
+			}
+		})
+		// During an upgrade, a broker of release 0.3 refuses the time.
+		if refusal, _ := errors.AsType[*protocol.Error](err); refusal == nil || refusal.Reason != protocol.CodeMalformed || !sendsTime {
+			return settings, err
+		}
+	}
+}
+
+// reportOrder fails if no gateway has the order, or if other changes have needed the ledger.
+func reportOrder(command *cobra.Command, outcome *killswitch.Outcome, percent uint8, ledgerErr error, hasOtherChanges bool) error {
+	for _, address := range slices.Sorted(maps.Keys(outcome.Failures)) {
+		command.PrintErrf("The gateway at %s has not confirmed the order: %s\n", address, outcome.Failures[address])
+	}
+	if len(outcome.Confirmed) == 0 {
+		return fmt.Errorf("no gateway has confirmed the signed order, and the ledger does not answer: %w", ledgerErr)
+	}
+	err := printResult(command, map[string]any{"rollout_limit": percent, "order": outcome}, func(output io.Writer) {
+		fmt.Fprintf(output, "The ledger does not answer. A signed order limits the rollout to %d%% on %d of %d gateways.\n"+
+			"The others get it from any broker that they reach. It holds until the next `chunkpay settings --rollout`.\n",
+			percent, len(outcome.Confirmed), len(outcome.Confirmed)+len(outcome.Failures))
+	})
+	if hasOtherChanges {
+		return errors.Join(err, fmt.Errorf("the other settings need the ledger: %w", ledgerErr))
+	}
+	return err
+}

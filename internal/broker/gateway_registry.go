@@ -1,0 +1,131 @@
+package broker
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/reload"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	hostsFileName    = "gateway-hosts.json"
+	orderFileName    = "rollout-order.jwt"
+	registryInterval = time.Second
+)
+
+// gatewayRegistry is what a broker exchanges with gateway hosts. It implements registry.Broker.
+type gatewayRegistry struct {
+	registry.Table
+	broker          *broker
+	path, orderPath string
+	adminKeySet     *reload.Value[[]byte]
+
+	mutex sync.Mutex
+	// order is the latest that any host has reported.
+	order auth.RolloutOrder
+}
+
+func (g *gatewayRegistry) open(b *broker, dataDirectory string) (err error) {
+	g.broker, g.path, g.orderPath = b, filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
+	if err := g.Load(g.path); err != nil {
+		b.logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
+	}
+	g.adminKeySet, err = reload.New(func() ([]byte, error) {
+		keySet, err := os.ReadFile(b.cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
+		if err == nil && !json.Valid(keySet) {
+			err = fmt.Errorf("%s is not valid JSON", keystore.AdminKeySetName)
+		}
+		return keySet, err
+	})
+	if token, readErr := os.ReadFile(g.orderPath); err == nil && readErr == nil {
+		g.ReceiveOrder(string(token))
+	}
+	return err
+}
+
+func (g *gatewayRegistry) getOrder() auth.RolloutOrder {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.order
+}
+
+// ReceiveOrder implements registry.Broker.
+func (g *gatewayRegistry) ReceiveOrder(token string) {
+	if token == g.getOrder().Token {
+		return
+	}
+	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.broker.cluster.ID, token)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err == nil && order.IssuedAtMillis > g.order.IssuedAtMillis {
+		g.order = order
+	}
+}
+
+// BuildNotice implements registry.Broker.
+func (g *gatewayRegistry) BuildNotice() registry.Notice {
+	notice := registry.Notice{Peers: g.ListPeers(), AdminKeySet: g.adminKeySet.Get(), Order: g.getOrder().Token}
+	if settings := g.broker.settings.Load(); settings != nil {
+		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.stamp}
+	}
+	return notice
+}
+
+// findRolloutLimit returns the limit of an order that lowers the rollout of settings, or nil.
+func (g *gatewayRegistry) findRolloutLimit(settings *admin.Settings) *uint8 {
+	if order := g.getOrder(); order.IssuedAtMillis > settings.RolloutSetAtMillis && order.MaxPercent < settings.RolloutPercent {
+		return &order.MaxPercent
+	}
+	return nil
+}
+
+// run saves the hosts and the order until ctx ends.
+func (g *gatewayRegistry) run(ctx context.Context) {
+	for savedToken := ""; ctx.Err() == nil; {
+		_ = sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), registryInterval)) // They are saved once more after ctx has ended.
+		err := g.Save(g.path)
+		if token := g.getOrder().Token; err == nil && token != savedToken {
+			if err = durable.WriteFile(g.orderPath, []byte(token)); err == nil {
+				savedToken = token
+			}
+		}
+		if err != nil {
+			g.broker.logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
+		}
+	}
+}
+
+var forgetHostMethod = defineControlMethod("ForgetGatewayHost", func(_ context.Context, b *broker, host registry.Host) struct{} {
+	b.gateways.RecordStop(host)
+	return struct{}{}
+})
+
+// RemoveGatewayHost implements adminserver.Backend.
+func (b *broker) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
+	hosts := b.GetStatus(ctx).Gateways
+	index := slices.IndexFunc(hosts, func(host registry.Host) bool { return host.AdminAddress == adminAddress })
+	if index < 0 {
+		return protocol.Errorf(protocol.CodeNotFound, "no gateway host has the admin address %q", adminAddress)
+	}
+	for _, answer := range forgetHostMethod.callEach(ctx, b, b.listMembers(), hosts[index]) {
+		// The latest record of any broker counts.
+		if answer.err == nil {
+			return nil
+		}
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "no broker has recorded the removal of %q", adminAddress)
+}

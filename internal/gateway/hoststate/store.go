@@ -1,0 +1,170 @@
+// Package hoststate keeps what a gateway host must know without the brokers: the other
+// hosts, the admin keys and the latest rollout order. The processes of a host share it
+// through two files, which also outlast a restart.
+package hoststate
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+
+	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const maxOrderRequestSize = 1 << 10
+
+// State is the content of a Store. Callers do not modify it.
+type State struct {
+	Notice registry.Notice
+	Order  auth.RolloutOrder
+}
+
+// FindRolloutLimit returns the highest rollout that metadata of the given revision may have.
+func (s State) FindRolloutLimit(metadataRevision uint64) uint8 {
+	setting := s.Notice.Rollout
+	if s.Order.Token == "" || setting.SetAtMillis >= s.Order.IssuedAtMillis && metadataRevision >= setting.MetadataRevision {
+		return 100
+	}
+	return s.Order.MaxPercent
+}
+
+// file is a JSON file whose content is read again only after it has been replaced.
+type file[Content any] struct {
+	path    string
+	info    fs.FileInfo
+	content Content
+}
+
+func (f *file[Content]) read() Content {
+	info, err := os.Stat(f.path)
+	if err != nil || os.SameFile(info, f.info) && info.ModTime().Equal(f.info.ModTime()) {
+		return f.content
+	}
+	var content Content
+	data, err := os.ReadFile(f.path)
+	if err != nil {
+		return f.content
+	}
+	if f.info, err = info, json.Unmarshal(data, &content); err != nil {
+		slog.Error("a state file of the gateway is damaged, and is ignored", "path", f.path, "error", err)
+	} else {
+		f.content = content
+	}
+	return f.content
+}
+
+func (f *file[Content]) write(content Content) error {
+	data, _ := json.Marshal(content) // No field can fail to encode.
+	if err := durable.MakeDirectory(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	f.info = nil
+	return durable.WriteOutput(f.path, data, 0o600)
+}
+
+// Store is safe for concurrent use. It implements registry.Listener.
+type Store struct {
+	clusterID string
+
+	mutex  sync.Mutex
+	notice file[registry.Notice]
+	order  file[auth.RolloutOrder]
+}
+
+// Open returns the Store of a gateway in the cluster directory.
+func Open(cluster *config.Cluster, identity config.Identity) *Store {
+	s, directory := &Store{clusterID: cluster.ID}, cluster.ResolvePath(filepath.Join("state", identity.String()))
+	s.notice.path, s.order.path = filepath.Join(directory, "notice.json"), filepath.Join(directory, "rollout-order.json")
+	return s
+}
+
+// Read returns the current state.
+func (s *Store) Read() State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return State{s.notice.read(), s.order.read()}
+}
+
+// GetPendingOrder implements registry.Listener.
+func (s *Store) GetPendingOrder() string {
+	if state := s.Read(); state.Order.IssuedAtMillis > state.Notice.Rollout.SetAtMillis {
+		return state.Order.Token
+	}
+	return ""
+}
+
+// ReceiveNotice implements registry.Listener.
+func (s *Store) ReceiveNotice(notice registry.Notice) {
+	err := s.storeNotice(notice)
+	if notice.Order != "" {
+		if refusal := s.storeOrder(notice.Order); refusal != nil {
+			err = errors.Join(err, refusal)
+		}
+	}
+	if err != nil {
+		slog.Error("cannot store a broker's notice", "error", err)
+	}
+}
+
+func (s *Store) storeNotice(notice registry.Notice) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored := s.notice.read()
+	// A broker may be behind the others, or have lost its disk.
+	if notice.Rollout.SetAtMillis <= stored.Rollout.SetAtMillis {
+		notice.Rollout = stored.Rollout
+	}
+	if len(notice.AdminKeySet) == 0 {
+		notice.AdminKeySet = stored.AdminKeySet
+	}
+	if notice.Order = ""; reflect.DeepEqual(notice, stored) {
+		return nil
+	}
+	return s.notice.write(notice)
+}
+
+// storeOrder verifies token, and keeps it unless a later order is stored.
+func (s *Store) storeOrder(token string) *protocol.Error {
+	keySet := s.Read().Notice.AdminKeySet
+	if len(keySet) == 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "the gateway has not stored the admin keys from a broker")
+	}
+	order, err := auth.VerifyRolloutOrder(keySet, s.clusterID, token)
+	if err != nil {
+		return protocol.Errorf(protocol.CodeUnauthenticated, "%v", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored := s.order.read()
+	if order.IssuedAtMillis < stored.IssuedAtMillis || order.IssuedAtMillis == stored.IssuedAtMillis && order.MaxPercent >= stored.MaxPercent {
+		return nil
+	}
+	if err := s.order.write(order); err != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "the order cannot be stored: %v", err)
+	}
+	return nil
+}
+
+// ServeOrder answers a request for registry.OrderPath.
+func (s *Store) ServeOrder(writer http.ResponseWriter, request *http.Request) {
+	var body registry.OrderRequest
+	refusal := httpjson.ReadBody(request, maxOrderRequestSize, &body)
+	if refusal == nil {
+		refusal = s.storeOrder(body.Order)
+	}
+	state := s.Read()
+	httpjson.WriteResponse(writer, registry.OrderReceipt{
+		LatestMillis: max(state.Order.IssuedAtMillis, state.Notice.Rollout.SetAtMillis), Peers: state.Notice.Peers,
+	}, refusal)
+}

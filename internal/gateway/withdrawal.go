@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/readiness"
+	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// checkReadiness requires a shard leader only if another host reaches it. During an outage
+// of the whole ledger, a load balancer must not take every gateway out of service.
+func (s *Server) checkReadiness() (string, error) {
+	shards := fmt.Sprintf("%d of %d shards", s.router.CountServedShards(), s.shardCount)
+	switch verdict := s.verdict.Load(); {
+	case s.draining.Load():
+		return "", errors.New("the gateway is draining")
+	case verdict != nil && verdict.Cause == readiness.CauseLedger:
+		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more", shards, verdict.Witness)
+	case s.router.Metadata() == nil:
+		return "", errors.New(newNoMetadataError().Message)
+	case verdict != nil:
+		return "", cmp.Or(s.logins.CheckLoaded(), fmt.Errorf("the login keys cannot be fetched, and %s has newer ones", verdict.Witness))
+	}
+	return "ok: " + shards + " have a leader", s.logins.CheckLoaded()
+}
+
+func (s *Server) readOwnState() readiness.OwnState {
+	keys, servedCount, hasKeys := s.logins.DescribeKeys(), s.router.CountServedShards(), s.logins.CheckLoaded() == nil
+	_, occupancy := s.readHostConnections()
+	return readiness.OwnState{
+		State: readiness.State{
+			IsReady:          hasKeys && !s.draining.Load() && s.verdict.Load() == nil && s.router.Metadata() != nil,
+			ServedShardCount: servedCount, Occupancy: occupancy, KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
+		},
+		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
+	}
+}
+
+func (s *Server) readHostConnections() (count int, occupancy float64) {
+	if s.member == nil {
+		return int(s.listener.openCount.Load()), s.listener.readOccupancy()
+	}
+	host := s.member.GetHostLoad()
+	return host.ConnectionCount, float64(host.ConnectionCount) / float64(max(host.ConnectionCount+host.FreeConnectionCount, 1))
+}
+
+// formatHostID returns the same text in all processes that share listener.
+func formatHostID(listener net.Listener) string {
+	name, _ := os.Hostname()             // The addresses also tell hosts apart.
+	addresses, _ := net.InterfaceAddrs() // So does the name.
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, name, addresses, listener.Addr())))
+}
+
+func (s *Server) serveHostState(writer http.ResponseWriter, request *http.Request) *protocol.Error {
+	return s.exchange.ServeState(writer, request, s.readOwnState().State)
+}
+
+// listOtherAddresses returns the addresses at which another host may answer.
+func (s *Server) listOtherAddresses() []string {
+	addresses := s.control.cluster.ListPublicAddresses()
+	if metadata := s.router.Metadata(); metadata != nil {
+		addresses = slices.Clone(metadata.Directory.Gateways)
+	}
+	for _, peer := range s.hostState.Read().Notice.Peers {
+		addresses = append(addresses, peer.Address)
+	}
+	return addresses
+}
+
+func (s *Server) fetchHostState(ctx context.Context, address string) (readiness.State, error) {
+	isPeer := slices.ContainsFunc(s.hostState.Read().Notice.Peers, func(peer registry.Peer) bool { return peer.Address == address })
+	return s.exchange.FetchState(ctx, address, isPeer)
+}
+
+// followVerdicts withdraws the gateway while another host serves better, until ctx ends.
+//
+// A withdrawn host refuses TCP connections. Unlike an HTTP status, that also sends a browser
+// to the next address of a DNS name, and a proxy without health checks to its next server.
+func (s *Server) followVerdicts(ctx context.Context) {
+	judge := readiness.Judge{ReadOwnState: s.readOwnState, ListAddresses: s.listOtherAddresses, FetchState: s.fetchHostState}
+	const drainRoundCount = int(MaxDrainTime / acceptors.ReviewInterval)
+	// A predecessor of this process may have ended while the host was withdrawn.
+	s.setListening(true)
+	for remainingRounds := drainRoundCount; sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), acceptors.ReviewInterval)) == nil; {
+		verdict := judge.Review(ctx)
+		if verdict.Cause == readiness.NoCause {
+			if remainingRounds = drainRoundCount; s.verdict.Load() != nil && ctx.Err() == nil && s.setListening(true) {
+				s.verdict.Store(nil)
+				s.logger.Info("the gateway accepts viewers again")
+			}
+			continue
+		}
+		if previous := s.verdict.Swap(new(verdict)); previous == nil || previous.Cause != verdict.Cause {
+			s.logger.Warn("the gateway leaves its viewers to other hosts", "lacks", verdict.Cause, "witness", verdict.Witness)
+		}
+		if s.member != nil {
+			s.reviewElection()
+		}
+		s.setListening(s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
+		if verdict.Cause == readiness.CauseLedger {
+			s.hub.update(func() { s.hub.shedViewers(remainingRounds) })
+			remainingRounds = max(remainingRounds-1, 1)
+		}
+	}
+}
+
+// setListening reports whether the host's socket now has the given state, or cannot change it on this system.
+func (s *Server) setListening(isListening bool) bool {
+	err := s.socketSwitch.SetListening(isListening)
+	if err != nil {
+		s.logger.Error("cannot start or stop listening", "listening", isListening, "error", err)
+	}
+	return err == nil
+}
+
+// followHostState applies rollout orders, and moves viewers to new hosts, until ctx ends.
+func (s *Server) followHostState(ctx context.Context, isInPool bool) {
+	rebalancer := readiness.Rebalancer{FetchState: s.fetchHostState}
+	for sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), readiness.RebalanceInterval)) == nil {
+		state := s.hostState.Read()
+		var audience readiness.Audience
+		s.hub.update(func() {
+			s.hub.applyHostState(state)
+			audience.ViewerCount = s.hub.viewers.countViewers()
+		})
+		if !isInPool {
+			continue
+		}
+		audience.HostViewerCount, audience.HostOccupancy = s.readHostConnections()
+		// In congestion, a viewer that has left might not get back in.
+		if count := rebalancer.CountMoves(ctx, state.Notice.Peers, audience, int(s.shardCount)); count > 0 && s.listener.admission.getShare() == 1 {
+			s.hub.update(func() { s.hub.disconnectIdleViewers(count) })
+		}
+	}
+}
+
+func (s *Server) addReadinessGauges() {
+	for _, cause := range []readiness.Cause{readiness.CauseLedger, readiness.CauseLoginKeys} {
+		s.metrics.addGauge("lacks_"+string(cause), "1 while the gateway turns viewers away for this cause.", func() int {
+			if verdict := s.verdict.Load(); verdict != nil && verdict.Cause == cause || cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() != nil {
+				return 1
+			}
+			return 0
+		})
+	}
+}
