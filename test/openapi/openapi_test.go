@@ -18,6 +18,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
@@ -222,7 +223,7 @@ func callClusterOperations(api *checkedAPI) {
 	api.call(http.MethodPut, "/v1/settings", settings, http.StatusOK, nil)
 	api.call(http.MethodPut, "/v1/brokers/1", admin.BrokerChange{Member: admin.Member{Zone: "east"}}, http.StatusOK, nil)
 	var status admin.Status
-	testutil.WaitUntil(api.t, time.Minute, "the gateway has registered", func() bool {
+	testutil.WaitUntil(api.T, time.Minute, "the gateway has registered", func() bool {
 		api.call(http.MethodGet, "/v1/status", nil, http.StatusOK, &status)
 		return len(status.Gateways) > 0
 	})

@@ -83,7 +83,7 @@ func TestLossOfAZoneIsProjectedFromTheTightestResource(t *testing.T) {
 	var hosts []*probe
 	for index, zone := range []string{"a", "a", "b", "c"} {
 		hosts = append(hosts, &probe{name: fmt.Sprint("edge", index), address: "host", zone: zone, metrics: parseAt(0, fmt.Sprintf(
-			"chunkpay_utilization_ratio{resource=\"cpu\"} %g\nchunkpay_utilization_ratio{resource=\"memory\"} 0.2", 0.35+0.1*float64(index)))})
+			"# TYPE chunkpay_utilization_ratio gauge\nchunkpay_utilization_ratio{resource=\"cpu\"} %g\nchunkpay_utilization_ratio{resource=\"memory\"} 0.2", 0.35+0.1*float64(index)))})
 	}
 	report := &Report{Level: OK}
 	report.checkHeadroom(config.RoleGateway, measureHeadroom(hosts, "cpu", "memory"), "")

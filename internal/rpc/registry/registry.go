@@ -116,7 +116,7 @@ func isDisplayable(text string) bool {
 // completeAddress replaces an unspecified host by the source of connection. It returns "" for an invalid address.
 func completeAddress(address string, connection net.Conn) string {
 	name, port, err := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || !hostPattern.MatchString(name) {
+	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || len(port) > len("65535") || !hostPattern.MatchString(name) {
 		return ""
 	}
 	if name == "" || net.ParseIP(name).IsUnspecified() {

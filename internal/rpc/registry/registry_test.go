@@ -22,7 +22,7 @@ func sendHeartbeat(t *testing.T, table *Table, id uint16, host Host) {
 func TestHeartbeatsAreValidated(t *testing.T) {
 	var table Table
 	for _, host := range []Host{
-		{AdminAddress: "edge/path:1"}, {AdminAddress: "user@edge:1"}, {AdminAddress: "edge:port"},
+		{AdminAddress: "edge/path:1"}, {AdminAddress: "user@edge:1"}, {AdminAddress: "edge:port"}, {AdminAddress: "edge:000001"},
 		{AdminAddress: "edge:1", Name: "\x1b[2J"}, {AdminAddress: "edge:1", Zone: "a\nb"},
 	} {
 		sendHeartbeat(t, &table, 0, host)
