@@ -3,6 +3,7 @@ package playback
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,12 +35,18 @@ func testRelayThatTampersOnlyDelaysAPair(t *testing.T, f *fixture) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := f.startNeighbourhood(t, viewerOptions{interceptWrite: intercept}, false)
-			downloader := f.startViewer(t, "downloader", viewerOptions{policy: singleSource})
+			var payees sync.Map
+			var payeeCount atomic.Int32
+			downloader := f.startViewer(t, "downloader", viewerOptions{policy: singleSource, observeOpen: func(event client.OpenEvent) {
+				if _, isKnown := payees.LoadOrStore(event.Payee.Account, true); !isKnown {
+					payeeCount.Add(1)
+				}
+			}})
 			// The third offer shows that the second, a relayed one, has failed.
 			downloader.waitFor(0, "relayed offers fail", func(s peer.Statistics) bool { return s.OfferCount >= 3 || s.StandbyCount > 0 })
-			statistics, escrow := downloader.Statistics(), f.getBalance(t, downloader.subject).Escrow
-			if statistics.StandbyCount != 0 || statistics.BanCount != 0 || escrow > (protocol.UnprovenChainLength+2*256)*int64(f.settings.Price) {
-				t.Fatalf("statistics = %+v and Escrow = %d, expected no standby pair, no ban, and only the first pair's chains", statistics, escrow)
+			statistics := downloader.Statistics()
+			if statistics.StandbyCount != 0 || statistics.BanCount != 0 || payeeCount.Load() != 1 {
+				t.Fatalf("statistics = %+v and chains to %d payees, expected no standby pair, no ban, and only the first pair's chains", statistics, payeeCount.Load())
 			}
 			n.findFirstSource().close()
 			downloader.waitFor(0, "the tracker supplies the other uploader", func(s peer.Statistics) bool { return s.PairCount == 2 })
