@@ -9,13 +9,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
-const (
-	// busyLoginCount is the number of connections without a login at which an acceptor asks
-	// for help. It stands for about 700 joins a second, or a third of a core.
-	busyLoginCount = 64
-	// minLoadedHostConnections is the audience of a host whose requests exceed a light load.
-	minLoadedHostConnections = 2000
-)
+// minLoadedHostConnections is the audience of a host whose requests exceed a light load.
+const minLoadedHostConnections = 2000
 
 // runElection takes part in the election of the host's acceptors until ctx ends.
 func (s *Server) runElection(ctx context.Context) {
@@ -30,7 +25,7 @@ func (s *Server) runElection(ctx context.Context) {
 
 func (s *Server) reviewElection() {
 	load := acceptors.Load{
-		ConnectionCount: int(s.listener.openCount.Load()), IsBusy: s.listener.sources.countConnections() >= busyLoginCount,
+		ConnectionCount: int(s.listener.openCount.Load()), PendingLoginCount: s.listener.sources.countConnections(),
 		DroppedShare: 1 - s.listener.admission.getShare(),
 	}
 	if _, err := s.checkReadiness(); err == nil {
@@ -52,4 +47,12 @@ func (s *Server) readOccupancy() float64 {
 // expectsJoiners reports whether a login may arrive within the next window.
 func (s *Server) expectsJoiners() bool {
 	return s.member == nil || s.member.IsAccepting() || s.listener.sources.hasConnections()
+}
+
+// getProcessIndex returns 0 on a host with one process.
+func (s *Server) getProcessIndex() int {
+	if s.member == nil {
+		return 0
+	}
+	return s.member.GetIndex()
 }

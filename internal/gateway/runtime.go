@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
@@ -15,12 +16,15 @@ const (
 	// connectionsPerThread is the number of connections whose handshakes one core
 	// repeats within about ten seconds when they all reconnect.
 	connectionsPerThread = 25_000
+	// gcPercent is below the default because processes fill up one after another, and each
+	// keeps the heap of its fullest time.
+	gcPercent = 60
 	// timerSlack is longer than most bursts of work, and small against a tick.
 	timerSlack = 2 * time.Millisecond
 	// singleThreadTimerSlack lets the runtime's monitor sleep through whole ticks. It
 	// applies to an event loop, whose own timer is exact, on one thread: with several,
 	// the scheduler makes short sleeps that must stay short.
-	singleThreadTimerSlack = 50 * time.Millisecond
+	singleThreadTimerSlack = 100 * time.Millisecond
 )
 
 // TuneRuntime configures the Go runtime for a process that is one gateway. A host
@@ -34,6 +38,9 @@ func TuneRuntime(settings *config.GatewaySettings) error {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+limit/connectionsPerThread))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
 	slack := timerSlack
 	if settings.Tick > 0 && runtime.GOMAXPROCS(0) == 1 {

@@ -147,7 +147,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
 		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, Trackers: s.hub,
-		FlushDelay: flushDelay, UsesSlowLane: flushDelay == 0, ShedLoad: true, Logger: logger,
+		FlushDelay: flushDelay, UsesSlowLane: flushDelay == 0, SlowLanePhase: int(identity.ID) + s.getProcessIndex(), ShedLoad: true, Logger: logger,
 	})
 	s.hub.submitRequest = s.router.Submit
 	s.addGauges()

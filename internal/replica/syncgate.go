@@ -3,14 +3,12 @@ package replica
 import (
 	"slices"
 	"time"
-
-	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
 // syncGate lets one sync cover a whole round. Under load, all leaders propose at
 // the same wall time, once per round interval, so the nodes whose entries arrived
-// one period of the slow lane ago are about to send more. The gate delays the write
-// until they have. A wrong prediction costs at most a twelfth of the interval.
+// one interval ago are about to send more. The gate delays the write until they
+// have. A wrong prediction costs at most a twelfth of the interval.
 // journal/broker-rounds.md has the measurements.
 type syncGate struct {
 	// interval is Config.RoundInterval. With 0, the gate is always open.
@@ -18,7 +16,7 @@ type syncGate struct {
 	// slot numbers the current half interval of wall time.
 	slot int64
 	// sources[age] lists the nodes whose entries arrived in slot-age.
-	sources [2*pacing.SlowWindowCount + 1][]NodeID
+	sources [3][]NodeID
 	// deadline ends the delay of the current slot.
 	deadline time.Time
 }
@@ -30,9 +28,7 @@ func (g *syncGate) recordEntries(source NodeID, now time.Time) {
 	}
 	if slot := now.UnixNano() / int64(g.interval/2); slot != g.slot {
 		for range min(uint64(slot-g.slot), uint64(len(g.sources))) {
-			oldest := g.sources[len(g.sources)-1]
-			copy(g.sources[1:], g.sources[:])
-			g.sources[0] = oldest[:0]
+			g.sources = [3][]NodeID{g.sources[2][:0], g.sources[0], g.sources[1]}
 		}
 		g.slot, g.deadline = slot, now.Add(g.interval/12)
 	}
@@ -43,7 +39,7 @@ func (g *syncGate) recordEntries(source NodeID, now time.Time) {
 
 // findDelay returns how much longer writes should wait, or 0.
 func (g *syncGate) findDelay(now time.Time) time.Duration {
-	for _, expected := range g.sources[len(g.sources)-1] {
+	for _, expected := range g.sources[2] {
 		if !slices.Contains(g.sources[0], expected) {
 			return max(g.deadline.Sub(now), 0)
 		}

@@ -61,7 +61,7 @@ type Service struct {
 }
 
 // NewService returns a Service that allows each account offerLimit. Under load, output
-// waits until the ledger has answered the slow lane, to share the write of those replies.
+// waits for up to a period of the slow lane, to share a write with the ledger's replies.
 func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s := &Service{
 		startTime: time.Now(), offerLimit: offerLimit, window: window, pacer: pacing.NewRouterPacer(window),
@@ -71,14 +71,29 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s.flushTimer = pacing.NewStoppedTimer(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.flushLocked()
+		s.flushOverdueLocked()
 	})
 	return s
 }
 
-// findFlushDelay returns the time until half a window into the next period of the slow lane.
+// findFlushDelay returns the time until the middle of a window, when its round has ended.
 func (s *Service) findFlushDelay(now time.Time) time.Duration {
-	return pacing.FindAlignedDelay(now.Add(-s.window/2), pacing.SlowWindowCount*s.window)
+	return pacing.FindAlignedDelay(now.Add(-s.window/2), s.window)
+}
+
+// flushOverdueLocked is called once in each window while any session has output.
+func (s *Service) flushOverdueLocked() {
+	s.unflushed = slices.DeleteFunc(s.unflushed, func(session *Session) bool {
+		age := session.incrementOutputAge()
+		if age >= pacing.SlowWindowCount {
+			session.connection.Flush()
+		}
+		session.unflushed = age > 0 && age < pacing.SlowWindowCount
+		return !session.unflushed
+	})
+	if len(s.unflushed) > 0 {
+		s.flushTimer.Reset(s.findFlushDelay(time.Now()))
+	}
 }
 
 func (s *Service) flushLocked() {

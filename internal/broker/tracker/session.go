@@ -44,6 +44,8 @@ type Session struct {
 	outputMutex sync.Mutex
 	// output holds the items of the next packet.
 	output []byte
+	// outputAge is the number of windows in which output has not been taken.
+	outputAge int
 }
 
 // Connect starts the session of a gateway.
@@ -82,10 +84,20 @@ func (g *Session) isSilent() bool { return g.silentSweeps.Load() > maxListedSile
 func (g *Session) AppendOutput(packets []byte) []byte {
 	g.outputMutex.Lock()
 	defer g.outputMutex.Unlock()
-	if len(g.output) > 0 {
+	if g.outputAge = 0; len(g.output) > 0 {
 		packets, g.output = wire.AppendPacket(packets, wire.PacketTracker, g.output), g.output[:0]
 	}
 	return packets
+}
+
+// incrementOutputAge returns the new outputAge, which stays 0 without output.
+func (g *Session) incrementOutputAge() int {
+	g.outputMutex.Lock()
+	defer g.outputMutex.Unlock()
+	if len(g.output) > 0 {
+		g.outputAge++
+	}
+	return g.outputAge
 }
 
 // queueItem returns false, and queues nothing, if the output has more than maxBacklog bytes.

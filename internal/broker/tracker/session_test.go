@@ -103,8 +103,8 @@ func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
 		sender.flushCount.Store(0)
 		sendSignal(true)
 		testutil.RequireEqual(t, "flushes before the window", [2]int32{sender.flushCount.Load(), receiver.flushCount.Load()}, [2]int32{1, 1})
-		time.Sleep(testWindow)
-		testutil.RequireEqual(t, "flushes after the window", receiver.flushCount.Load(), 2)
+		time.Sleep(2 * testWindow)
+		testutil.RequireEqual(t, "flushes after two windows", receiver.flushCount.Load(), 2)
 
 		for range 2 * maxRelayBacklog / protocol.MaxSignalSize {
 			sendSignal(false)

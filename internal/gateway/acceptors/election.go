@@ -21,7 +21,10 @@ const (
 	ReviewInterval = 200 * time.Millisecond
 	// reviewTimeout is the time without a review after which a process counts as stopped.
 	reviewTimeout = 3 * ReviewInterval
-	// helpTime is the time without a busy acceptor after which half of the helpers stop.
+	// loginsPerAcceptor is a third of the logins that a process runs at once. With a round
+	// trip of 40 ms, it stands for about 900 joins a second, or half of a core.
+	loginsPerAcceptor = 64
+	// helpTime is the time with too many helpers after which up to half of them stop.
 	helpTime = 2 * time.Second
 
 	// The primary asks for a successor at 1/handoverDivisor of its connections free, which
@@ -33,8 +36,8 @@ const (
 type Load struct {
 	// ConnectionLimit is 0 while the process cannot serve new viewers.
 	ConnectionCount, ConnectionLimit int
-	// IsBusy is true if further handshakes would wait for those in progress.
-	IsBusy bool
+	// PendingLoginCount is the number of connections without a login.
+	PendingLoginCount int
 	// DroppedShare is the share of the host's new connections that the process would drop.
 	DroppedShare float64
 }
@@ -44,13 +47,13 @@ type Load struct {
 type election struct {
 	processCount, primaryIndex atomic.Int64
 	// helperCount is the number of processes that accept beside the primary.
-	helperCount, helpersChangedAt atomic.Int64
-	processes                     [MaxProcessCount]processState
+	helperCount, helpersNeededAt atomic.Int64
+	processes                    [MaxProcessCount]processState
 }
 
 // processState is written by its process, or by the supervisor while there is none.
 type processState struct {
-	expiresAt, connectionCount, connectionLimit atomic.Int64
+	expiresAt, connectionCount, connectionLimit, pendingLoginCount atomic.Int64
 	// droppedShareBits is 0 unless the process accepts.
 	droppedShareBits atomic.Uint64
 }
@@ -73,7 +76,8 @@ func (e *election) review(index int, load Load, now time.Duration) bool {
 	own.connectionCount.Store(int64(load.ConnectionCount))
 	own.connectionLimit.Store(int64(load.ConnectionLimit))
 	own.expiresAt.Store(int64(now + reviewTimeout))
-	e.adjustHelperCount(load.IsBusy, now)
+	own.pendingLoginCount.Store(int64(load.PendingLoginCount))
+	e.adjustHelperCount(now)
 	isElected := e.elect(index, now)
 	if !isElected {
 		load.DroppedShare = 0
@@ -115,19 +119,12 @@ func (e *election) elect(index int, now time.Duration) bool {
 	return isCandidate && rank < e.helperCount.Load()
 }
 
-// adjustHelperCount doubles the acceptors at most once in each review interval.
-func (e *election) adjustHelperCount(isBusy bool, now time.Duration) {
-	count, changedAt := e.helperCount.Load(), e.helpersChangedAt.Load()
-	switch age := now - time.Duration(changedAt); {
-	case isBusy && age > ReviewInterval/2:
-		count = min(2*count+1, e.processCount.Load()-1)
-	case count > 0 && age > helpTime:
-		count /= 2
-	default:
-		return
-	}
-	if e.helpersChangedAt.CompareAndSwap(changedAt, int64(now)) {
-		e.helperCount.Store(count)
+// adjustHelperCount adds the helpers that the pending logins need at once, and removes others slowly.
+func (e *election) adjustHelperCount(now time.Duration) {
+	neededCount := min(int64(e.sumLoads(now).pendingLoginCount/loginsPerAcceptor), e.processCount.Load()-1)
+	if count := e.helperCount.Load(); neededCount >= count || now-time.Duration(e.helpersNeededAt.Load()) > helpTime {
+		e.helpersNeededAt.Store(int64(now))
+		e.helperCount.Store(max(neededCount, count/2))
 	}
 }
 
@@ -135,7 +132,8 @@ func (e *election) adjustHelperCount(isBusy bool, now time.Duration) {
 type HostLoad struct {
 	ConnectionCount, FreeConnectionCount, AcceptorCount int
 	// DroppedShare is the highest Load.DroppedShare of the acceptors.
-	DroppedShare float64
+	DroppedShare      float64
+	pendingLoginCount int
 }
 
 func (e *election) sumLoads(now time.Duration) HostLoad {
@@ -145,6 +143,7 @@ func (e *election) sumLoads(now time.Duration) HostLoad {
 			connectionCount := int(process.connectionCount.Load())
 			host.ConnectionCount += connectionCount
 			host.FreeConnectionCount += max(int(process.connectionLimit.Load())-connectionCount, 0)
+			host.pendingLoginCount += int(process.pendingLoginCount.Load())
 			host.DroppedShare = max(host.DroppedShare, math.Float64frombits(process.droppedShareBits.Load()))
 		}
 	}

@@ -72,11 +72,13 @@ func TestHelpersFollowTheLoad(t *testing.T) {
 	h := newTestHost(t, 6)
 	h.loads[1].ConnectionCount = testLimit
 	h.requireAcceptors(1, 0)
-	h.loads[0].IsBusy = true
+	h.loads[0].PendingLoginCount = loginsPerAcceptor
 	h.requireAcceptors(1, 0, 2)
-	h.requireAcceptors(1, 0, 2, 3, 4)
-	h.requireAcceptors(100, 0, 2, 3, 4, 5)
-	h.loads[0].IsBusy = false
+	h.loads[0].PendingLoginCount, h.loads[2].PendingLoginCount = loginsPerAcceptor/2, loginsPerAcceptor/2
+	h.requireAcceptors(100, 0, 2)
+	h.loads[0].PendingLoginCount = 100 * loginsPerAcceptor
+	h.requireAcceptors(1, 0, 2, 3, 4, 5)
+	h.loads[0].PendingLoginCount = 0
 	const reviewsPerStep = int(helpTime/ReviewInterval) + 1
 	h.requireAcceptors(reviewsPerStep, 0, 2, 3)
 	h.requireAcceptors(2*reviewsPerStep, 0)

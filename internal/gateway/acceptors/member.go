@@ -153,3 +153,6 @@ func (m *Member) Close() error {
 
 // Addr implements net.Listener.
 func (m *Member) Addr() net.Addr { return m.address }
+
+// GetIndex returns the argument of Join.
+func (m *Member) GetIndex() int { return m.index }

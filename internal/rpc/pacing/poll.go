@@ -31,7 +31,8 @@ type PollState struct {
 // usually ended. Without joiners, it uses only the last window of each period of the
 // SlowLane. It is not safe for concurrent use. See journal/window-schedule.md.
 type PollSchedule struct {
-	window time.Duration
+	window   time.Duration
+	slowLane SlowLane
 	// replyOffset is the time, from the start of a window, of the first poll for replies.
 	replyOffset time.Duration
 	// testsOffset is true if the last planned poll was at replyOffset, with replies due.
@@ -39,20 +40,22 @@ type PollSchedule struct {
 	// searchLead moves PollAll forward where trackers answer slowly.
 	searchLead time.Duration
 	wasHolding bool
+	// plannedLead is the time from the next PollAll to the end of its window.
+	plannedLead time.Duration
 	// windowEnd is that of the window for which the viewers were last read.
 	windowEnd time.Time
 }
 
-// NewPollSchedule returns the schedule for a batch window.
-func NewPollSchedule(window time.Duration) PollSchedule {
-	return PollSchedule{window: window, replyOffset: window / 3}
+// NewPollSchedule returns the schedule for a batch window, and a SlowLane.Phase.
+func NewPollSchedule(window time.Duration, phase int) PollSchedule {
+	return PollSchedule{window: window, slowLane: SlowLane{Window: window, Phase: phase}, replyOffset: window / 3, plannedLead: findWriteLead(window)}
 }
 
 // PlanPoll must be called after each poll. It returns the next one, and the time until then.
 func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (Poll, time.Duration) {
 	lead, awaitsReplies := findWriteLead(s.window), state.LongestWait > 0
 	if previous == PollAll {
-		s.windowEnd = now.Add(lead + s.searchLead - s.window + FindAlignedDelay(now.Add(lead+s.searchLead), s.window))
+		s.windowEnd = now.Add(s.plannedLead - s.window + FindAlignedDelay(now.Add(s.plannedLead), s.window))
 	}
 	untilEnd := s.windowEnd.Sub(now)
 	poll, delay := PollBrokers, untilEnd+s.replyOffset
@@ -64,10 +67,13 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 		s.searchLead = s.adjustEstimate(s.searchLead, untilEnd < 0, 16, s.window/5)
 	}
 	s.testsOffset, s.wasHolding = false, state.HoldsRequests
-	untilPollAll := untilEnd + s.window - lead - s.searchLead
-	if state.IsInSlowLane {
-		untilPollAll += FindAlignedDelay(s.windowEnd.Add(s.window/2), SlowWindowCount*s.window) - s.window/2
+	untilNextEnd := untilEnd + s.window
+	if s.plannedLead = lead + s.searchLead; state.IsInSlowLane {
+		// The host's cores and the trackers are then free again for the joiners.
+		s.plannedLead = max(s.plannedLead, 2*lead)
+		untilNextEnd = s.slowLane.findNextEnd(s.windowEnd).Sub(now)
 	}
+	untilPollAll := untilNextEnd - s.plannedLead
 	switch {
 	case state.HoldsRequests:
 		delay = lead / 3

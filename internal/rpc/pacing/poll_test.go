@@ -12,7 +12,7 @@ const testWindow = 50 * time.Millisecond
 var testWindowEnd = time.Unix(1_800_000_000, 0)
 
 func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for index, step := range []struct {
 		state          PollState
 		expectedPoll   Poll
@@ -36,7 +36,7 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 func TestViewersAreReadInEveryWindow(t *testing.T) {
 	for _, state := range []PollState{{}, {ExpectsOpen: true}, {HoldsRequests: true}, {LongestWait: time.Millisecond}} {
 		for _, workTime := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
-			schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd, 0
+			schedule, poll, now, count := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd, 0
 			for now.Before(testWindowEnd.Add(100*testWindow - maxWriteLead)) {
 				var delay time.Duration
 				if poll, delay = schedule.PlanPoll(now, poll, state); poll == PollAll {
@@ -52,7 +52,7 @@ func TestViewersAreReadInEveryWindow(t *testing.T) {
 }
 
 func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for _, roundEnd := range []time.Duration{10 * time.Millisecond, 22 * time.Millisecond} {
 		for range 1000 {
 			var delay time.Duration
@@ -70,7 +70,7 @@ func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
 }
 
 func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for _, searchTime := range []time.Duration{14 * time.Millisecond, 2 * time.Millisecond} {
 		var searchedAt time.Time
 		for range 5000 {
@@ -88,7 +88,7 @@ func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
 }
 
 func TestLongestLeadCausesNoFurtherRound(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
 	broker := NewBrokerPacer(testWindow)
 	for range 1000 {
 		if broker.RecordRequests(now, 1000); poll == PollAll && broker.FindDelay(now) < FindAlignedDelay(now, testWindow) {
@@ -112,14 +112,17 @@ func TestSlackEndsBeforeTheRound(t *testing.T) {
 
 func TestSlowLaneReadsViewersOnceInEachPeriod(t *testing.T) {
 	const period = SlowWindowCount * testWindow
-	schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(testWindow-maxWriteLead), 0
-	for now.Before(testWindowEnd.Add(100*period - maxWriteLead)) {
-		var delay time.Duration
-		poll, delay = schedule.PlanPoll(now, poll, PollState{IsInSlowLane: true})
-		if now = now.Add(delay); poll == PollAll {
-			count++
-			testutil.RequireEqual(t, "time until the period ends", FindAlignedDelay(now, period), maxWriteLead)
+	for phase := range SlowWindowCount {
+		shift := time.Duration(phase) * testWindow
+		schedule, poll, now, count := NewPollSchedule(testWindow, phase), PollAll, testWindowEnd.Add(shift+testWindow-maxWriteLead), 0
+		for now.Before(testWindowEnd.Add(shift + 100*period - maxWriteLead)) {
+			var delay time.Duration
+			poll, delay = schedule.PlanPoll(now, poll, PollState{IsInSlowLane: true})
+			if now = now.Add(delay); poll == PollAll {
+				count++
+				testutil.RequireEqual(t, "time until the period ends", FindAlignedDelay(now.Add(shift), period), 2*maxWriteLead)
+			}
 		}
+		testutil.RequireEqual(t, "reads in 100 periods", count, 100)
 	}
-	testutil.RequireEqual(t, "reads in 100 periods", count, 100)
 }

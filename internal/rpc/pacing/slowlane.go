@@ -5,11 +5,14 @@ import "time"
 // SlowWindowCount is the number of windows in a period of the slow lane.
 const SlowWindowCount = 2
 
-// SlowLane times the requests that no joiner waits for. They leave only at the multiples
-// of SlowWindowCount windows, so the rounds in between have few routers and few shards.
-// The zero value is always due. It is not safe for concurrent use. See journal/two-lanes.md.
+// SlowLane times the requests that no joiner waits for. They leave once in SlowWindowCount
+// windows, which divides their fixed costs. The zero value is always due. It is not safe
+// for concurrent use. See journal/two-lanes.md.
 type SlowLane struct {
 	Window time.Duration
+	// Phase is the number of windows by which the periods are shifted. The processes of a host
+	// use different ones, so that joiners never wait behind the requests of all.
+	Phase int
 	// dueAt is the end of the first period for which nothing has been sent.
 	dueAt time.Time
 }
@@ -24,7 +27,10 @@ func (l *SlowLane) FindDelay(now time.Time) time.Duration {
 }
 
 // RecordDispatch notes that all requests have been sent.
-func (l *SlowLane) RecordDispatch(now time.Time) {
+func (l *SlowLane) RecordDispatch(now time.Time) { l.dueAt = l.findNextEnd(now) }
+
+// findNextEnd returns the first end of a period after the end of a window that is nearest to now.
+func (l *SlowLane) findNextEnd(now time.Time) time.Time {
 	start := now.Add(l.Window / 2)
-	l.dueAt = start.Add(FindAlignedDelay(start, SlowWindowCount*l.Window))
+	return start.Add(FindAlignedDelay(start.Add(time.Duration(l.Phase)*l.Window), SlowWindowCount*l.Window))
 }

@@ -54,8 +54,9 @@ type Options struct {
 	// next window, since a broker would hold the requests until then anyway.
 	Window time.Duration
 	// UsesSlowLane lets requests that are not urgent wait for a pacing.SlowLane. It
-	// requires a FlushDelay of 0.
-	UsesSlowLane bool
+	// requires a FlushDelay of 0. SlowLanePhase is its Phase.
+	UsesSlowLane  bool
+	SlowLanePhase int
 	// Timeout limits the time from Submit to the reply.
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
@@ -141,7 +142,7 @@ func New(options Options) *Router {
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	if options.UsesSlowLane {
-		r.slowLane.Window = options.Window
+		r.slowLane = pacing.SlowLane{Window: options.Window, Phase: options.SlowLanePhase}
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
@@ -193,7 +194,7 @@ func (r *Router) CountServedShards() int {
 
 // NewPollSchedule returns the schedule for a caller that polls while Backlog.Paced is true.
 func (r *Router) NewPollSchedule() pacing.PollSchedule {
-	return pacing.NewPollSchedule(r.options.Window)
+	return pacing.NewPollSchedule(r.options.Window, r.slowLane.Phase)
 }
 
 // Backlog describes the unanswered requests.
