@@ -63,6 +63,17 @@ func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
 	})
 }
 
+func TestProbesFindTheFewViewersThatRemain(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers := f.connectAudience("viewer", 10_000, 1)
+		for _, v := range viewers[minProbedViewerCount:] {
+			v.disconnect()
+		}
+		minShare, _ := f.runProbes(new(shareController), 10*time.Minute, 0, viewers[:minProbedViewerCount])
+		testutil.RequireEqual(t, "lowest share", minShare, 1)
+	})
+}
+
 func TestLastingLatenessBecomesNormal(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		viewers, controller := f.connectAudience("distant", 200, 1), new(shareController)

@@ -99,7 +99,7 @@ func (p *latencyProber) evaluateSample(now time.Duration) pathState {
 }
 
 func (h *hub) sendProbes(probeCount int) {
-	const maxDrawsPerProbe = 64
+	maxDrawsPerProbe := 32 * len(h.viewers.slots) / h.viewers.countViewers()
 	p := &h.prober
 	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), h.now
 	// A probe for which no viewer is found counts as late.

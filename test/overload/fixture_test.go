@@ -142,6 +142,7 @@ func (f *fixture) startBench(initialCount, titleCount, secondCount int, events .
 	path := filepath.Join(f.directory, "workload.json")
 	testutil.RequireNoError(f.t, os.WriteFile(path, testutil.Must(json.Marshal(audience)), 0o600))
 	f.bench = f.startChunkpay(f.viewers, "bench %s --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2 --report %s/report.json", path, f.directory)
+	f.t.Cleanup(func() { f.writeOutput(".log", []byte(f.readLog("bench")+f.readLog("gateway"))) })
 	f.waitForLog("bench", "initial viewers are paired", 1)
 	f.startTime, f.secondCount = time.Now(), secondCount
 }
@@ -186,10 +187,12 @@ func (f *fixture) finishBench() *timeline {
 	}
 	line := &timeline{f.t, result, f.queueHistory}
 	line.checkSettlement()
-	if *outputDirectory != "" {
-		path := filepath.Join(*outputDirectory, strings.ReplaceAll(f.t.Name(), "/", "_"))
-		testutil.RequireNoError(f.t, os.WriteFile(path+".csv", line.formatCSV(), 0o600))
-		testutil.RequireNoError(f.t, os.WriteFile(path+".log", []byte(f.readLog("bench")+f.readLog("gateway")), 0o600))
-	}
+	f.writeOutput(".csv", line.formatCSV())
 	return line
+}
+
+func (f *fixture) writeOutput(extension string, data []byte) {
+	if *outputDirectory != "" {
+		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(*outputDirectory, strings.ReplaceAll(f.t.Name(), "/", "_")+extension), data, 0o600))
+	}
 }
