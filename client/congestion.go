@@ -13,6 +13,8 @@ import (
 const (
 	// congestedReplyDelay is the excess over a link's fastest reply that indicates congestion.
 	congestedReplyDelay = 250 * time.Millisecond
+	// uncongestedReplyTime ends the pause of a backlog.
+	uncongestedReplyTime = time.Second
 	// pairingPauseFactor converts that excess to a pause, of at most maxPairingPause.
 	pairingPauseFactor = 16
 	maxPairingPause    = 30 * time.Second
@@ -45,13 +47,25 @@ func (g *pairingGate) postpone(dueAt time.Time) time.Time {
 func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 	link := n.link
 	link.minReplyTime = min(link.minReplyTime, replyTime)
-	if replyTime >= requestFailoverDelay {
-		// The client skips the period that it has missed, since catching up would prolong the congestion.
-		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
-	}
+	n.paceBacklog(replyTime, now)
 	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && now.Sub(link.openedAt) >= stableConnectionAge {
 		n.resetBackoff()
 	}
+}
+
+// paceBacklog skips the period that a very late reply has made the client miss, since catching
+// up would prolong the congestion. One small request shows whether that has already ended.
+func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
+	if replyTime < uncongestedReplyTime {
+		n.env.backlogNotBefore = time.Time{}
+	} else if replyTime >= requestFailoverDelay && !n.env.isBacklogPaused(now) && !n.env.closing {
+		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
+		n.link.needsProbe = true
+	}
+}
+
+func (e *environment) isBacklogPaused(now time.Time) bool {
+	return now.Before(e.backlogNotBefore) && !e.closing
 }
 
 // detectCongestion reports whether a wait for a reply is too long for the link, and

@@ -125,17 +125,22 @@ func TestSilentGatewaysDoNotHideALiveOne(t *testing.T) {
 	}
 }
 
-func TestBacklogWaitsAfterAVeryLateReply(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		client := f.startClient("alice")
-		f.setDialDelay(time.Hour)
-		f.setReplyDelay(10 * time.Second)
-		requireBalanceRead(t, client)
-		f.takeFrames("alice")
-		testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
-		advanceTime(19 * time.Second)
-		f.requireFrames("alice")
-		advanceTime(2 * time.Second)
-		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce})
-	})
+func TestBacklogWaitsOnlyWhileCongestionLasts(t *testing.T) {
+	for laterReplyDelay, expectedDelay := range map[time.Duration]time.Duration{0: 0, 2 * time.Second: 20 * time.Second} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			f.setDialDelay(time.Hour)
+			f.setReplyDelay(10 * time.Second)
+			requireBalanceRead(t, client)
+			f.setReplyDelay(laterReplyDelay)
+			f.takeFrames("alice")
+			start := time.Now()
+			testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
+			advanceTime(30 * time.Second)
+			frames := f.takeFrames("alice")
+			testutil.RequireEqual(t, "frame count", len(frames), 2)
+			testutil.RequireEqual(t, "type after the probe", frames[1].listTypes()[0], protocol.TypeAnnounce)
+			testutil.RequireEqual(t, "delay", frames[1].at.Sub(start).Round(time.Second), expectedDelay)
+		})
+	}
 }

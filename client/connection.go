@@ -45,6 +45,8 @@ type link struct {
 	helloID                     uint32
 	helloDue, pongDue, loggedIn bool
 	refreshingLogin             bool
+	// needsProbe is set from the start of a backlog's pause until the request that may end it.
+	needsProbe bool
 	// writing is set while a frame is being written with mutex released.
 	writing bool
 	outage  outage
@@ -170,7 +172,7 @@ func (n *connection) sleep(duration time.Duration, isInterrupted func() bool) {
 
 // connect makes attempt with mutex released. It returns the new link, or sets lastErr.
 func (n *connection) connect(attempt *dialAttempt) *link {
-	err := n.prepareAttempt(n.env.lifetime, attempt, n.gateways.needsDirectory(time.Now()))
+	err := n.prepareAttempt(n.env.lifetime, attempt, n.gateways.needsDirectory(&n.dialPacer, time.Now()))
 	if n.gateways.lastAddress = ""; err != nil {
 		n.lastErr = err
 		return nil
@@ -205,6 +207,7 @@ func (n *connection) startLink(link *link) error {
 		n.dropLink(errDisconnectCalled)
 		return nil
 	}
+	n.env.backlogNotBefore = time.Time{}
 	n.host.handleNewLink(now)
 	if n.sendDueFrame(now); n.link != link && !n.env.isStopped() && !errors.Is(n.lastErr, errDisconnectCalled) {
 		return n.lastErr

@@ -29,9 +29,15 @@ func (l *gatewayList) setDirectory(directory *Directory, now time.Time) {
 	l.directory, l.updatedAt = directory, now
 }
 
-// needsDirectory reports whether a call of Config.Directory precedes the next dial.
-func (l *gatewayList) needsDirectory(now time.Time) bool {
-	return l.configuredAddress == "" || l.dialCount > 0 && !l.isConfirmed && now.Sub(l.updatedAt) >= directoryMaxAge
+// needsDirectory reports whether a call of Config.Directory precedes the dial after the failures
+// in pacer. A silent or overloaded address usually serves the directory too, and a fetch would
+// take a handshake from a viewer. So only every fifth dial has one once a failure has been slow.
+func (l *gatewayList) needsDirectory(pacer *dialPacer, now time.Time) bool {
+	if l.configuredAddress == "" {
+		return true
+	}
+	isDue := pacer.failureCount > 0 && (!pacer.hasSlowFailure() || pacer.failureCount%5 == 0)
+	return isDue && !l.isConfirmed && now.Sub(l.updatedAt) >= directoryMaxAge
 }
 
 func (l *gatewayList) listAddresses() []string {

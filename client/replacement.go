@@ -188,7 +188,7 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 // openVerifiedLink returns a link whose gateway has accepted the login and, with checksLedger,
 // has read the balance. It releases mutex meanwhile.
 func (n *connection) openVerifiedLink(ctx context.Context, attempt *dialAttempt, checksLedger bool) (*link, error) {
-	if err := n.prepareAttempt(ctx, attempt, n.gateways.directory == nil && n.gateways.needsDirectory(time.Now())); err != nil {
+	if err := n.prepareAttempt(ctx, attempt, false); err != nil {
 		return nil, err
 	}
 	helloID := n.env.requests.allocateRequestID()

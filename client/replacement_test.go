@@ -221,14 +221,15 @@ func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
 }
 
 func TestDirectoryIsFetchedAfterAFailure(t *testing.T) {
-	for _, dialDelay := range []time.Duration{0, time.Hour} {
+	for dialDelay, maxDialCount := range map[time.Duration]int{0: 2, time.Hour: 8} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			f.dialDelays = map[string]time.Duration{"cdn:1": dialDelay}
 			f.refuseDial = func(address string) bool { return address == "cdn:1" }
 			client := f.startClient("alice", func(config *Config) { config.Address = "cdn:1" })
-			advanceTime(failoverTarget)
-			testutil.RequireEqual(t, "Connected", client.Connected(), true)
-			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
+			testutil.RequireNoError(t, client.WaitConnected(t.Context()))
+			if dialCount := f.countDials(); dialCount > maxDialCount {
+				t.Errorf("dial count is %d, expected at most %d", dialCount, maxDialCount)
+			}
 		})
 	}
 }

@@ -54,9 +54,13 @@ type dialPacer struct {
 	unacceptedDoublingCount, acceptedDoublingCount int
 }
 
+func (p *dialPacer) hasSlowFailure() bool {
+	return p.unacceptedDoublingCount+p.acceptedDoublingCount > 0
+}
+
 // allowsFallback reports whether a dial may send a SYN to a second host.
 func (p *dialPacer) allowsFallback() bool {
-	return p.unacceptedDoublingCount+p.acceptedDoublingCount == 0 && p.failureCount <= maxImmediateRetries
+	return !p.hasSlowFailure() && p.failureCount <= maxImmediateRetries
 }
 
 // findTCPTimeout allows a single SYN after a TCP handshake has timed out. Every fourth dial

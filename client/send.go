@@ -24,8 +24,12 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
 	}
 	messageAt := n.host.findMessageDeadline(now)
-	if !messageAt.IsZero() && !n.env.closing {
-		messageAt = findLatest(messageAt, n.env.backlogNotBefore)
+	if isDue(messageAt, n.env.backlogNotBefore) && n.env.isBacklogPaused(now) {
+		if link.needsProbe {
+			messageAt = messageAt.Add(-uncongestedReplyTime)
+		} else {
+			messageAt = n.env.backlogNotBefore
+		}
 	}
 	return findEarliest(n.env.requests.findRequestDeadline(), messageAt)
 }
@@ -70,7 +74,12 @@ func (n *connection) buildFrame(now time.Time) []byte {
 		link.helloDue, link.helloID = false, n.env.requests.allocateRequestID()
 		frame = n.appendHello(frame, link.helloID)
 	}
-	frame = n.host.appendMessages(frame, now)
+	if !n.env.isBacklogPaused(now) {
+		frame = n.host.appendMessages(frame, now)
+	} else if link.needsProbe {
+		link.needsProbe = false
+		n.env.requests.startRequest(now, &protocol.GetBalance{}, new(Balance), func(Timing, *Error) {}).once = true
+	}
 	frame = n.env.requests.appendRequests(frame, now)
 	if len(frame) == 0 && link.pongDue {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})

@@ -78,7 +78,9 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, attempt.tcpTimeout)
 	defer cancel()
-	if attempt.fallbackAddress == "" {
+	// A dial that must cost a congested network little sends no second SYN to the same host.
+	isSameHost := attempt.fallbackAddress == attempt.address && len(destinations) == 1
+	if attempt.fallbackAddress == "" || isSameHost && attempt.tcpTimeout == singleSYNTimeout {
 		return d.connectInOrder(ctx, destinations)
 	}
 	fallbackResult := make(chan dialResult)

@@ -17,8 +17,8 @@ const (
 	// minSampleSize is the number of probes that a verdict needs.
 	minSampleSize = 16
 	// In a second with a reason to measure, one viewer in viewersPerProbe is probed, within
-	// these limits. That adds about 5% to their packets. Any other second has one probe.
-	viewersPerProbe              = 200
+	// these limits. That adds about 3% to their packets. Any other second has one probe.
+	viewersPerProbe              = 500
 	minProbeCount, maxProbeCount = minSampleSize / 2, 2 * minSampleSize
 	// congestedLateShare and clearLateShare are excesses over the normal share of late probes.
 	congestedLateShare, clearLateShare = 0.3, 0.1
@@ -70,7 +70,9 @@ func (h *hub) probeLatency(isThrottling bool) (state pathState, viewerCount int)
 		}
 		state = p.evaluateSample(h.now)
 		probeCount := 1
-		if p.isAlert || isThrottling {
+		if p.lastState == pathSaturated {
+			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
+		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
 		}
 		h.sendProbes(probeCount)

@@ -115,6 +115,8 @@ func (p *leasePool) removeOldestWaiterLocked() *acceptedConn {
 func (p *leasePool) grantLeases() {
 	for {
 		switch granted, evicted, delay := p.findNextStep(time.Now()); {
+		case granted != nil && time.Since(granted.lease.queuedAt) >= maxFIFOWait && hasPeerClosed(granted.Conn):
+			granted.Close() // Its client has timed out, or has connected elsewhere.
 		case granted != nil:
 			p.serve(granted)
 		case evicted != nil:

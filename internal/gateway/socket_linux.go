@@ -90,3 +90,15 @@ func peekInput(socket net.Conn, buffer []byte, block bool, inspect func(fd int, 
 	}
 	return accepted
 }
+
+// hasPeerClosed reports whether a FIN or a reset follows the unread input of socket.
+func hasPeerClosed(socket net.Conn) bool {
+	_, isPolled := socket.(*polledSocket)
+	if _, hasDescriptor := socket.(syscall.Conn); !isPolled && !hasDescriptor {
+		return false
+	}
+	return peekInput(socket, make([]byte, 1), false, func(fd int, _ []byte) bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) // An error gives -1.
+		return readyCount > 0
+	})
+}

@@ -21,3 +21,5 @@ func moveToRuntime(socket net.Conn) (net.Conn, error) { return socket, nil }
 
 // peekInput inspects nothing, so only Linux reads PROXY headers.
 func peekInput(net.Conn, []byte, bool, func(int, []byte) bool) bool { return true }
+
+func hasPeerClosed(net.Conn) bool { return false }

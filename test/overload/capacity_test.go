@@ -67,7 +67,7 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 	overloadResults := map[string]int{}
 	runJoins := func(f *fixture, offeredRate int) {
 		cpu := f.pinToCPU(f.gatewayHosts)
-		f.startBench(viewerCount, titleCount, joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart})
+		f.startBench(buildWorkload(joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart}))
 		f.waitForSecond(0)
 		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 4)
 		f.waitForSecond(joinEnd + 1)
@@ -124,10 +124,13 @@ func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 				if resource == "cpu" {
 					cpu = f.pinToCPU(f.brokers)
 				}
-				// With one title, no joiner waits for an uploader to appear.
-				f.startBench(3*viewerCount, 1, secondCount,
+				audience := buildWorkload(secondCount,
 					workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
 					workload.Event{At: burstStart, Type: workload.Leave, Count: 5 * viewerCount / 2, Over: burstSeconds})
+				// With one title and ample upload, no joiner waits for an uploader to appear.
+				audience.Viewers.InitialCount, audience.Catalog.TitleCount = 3*viewerCount, 1
+				audience.UploadClasses = []workload.UploadClass{{Fraction: 1, UploadMbps: 200, CacheMiB: 1024}}
+				f.startBench(audience)
 				var removeLimit func()
 				if resource == "cpu" {
 					busyLoop := f.limitCPU(f.brokers, cpu, 10)

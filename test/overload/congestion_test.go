@@ -34,7 +34,7 @@ func (f *fixture) applyBudget(queueTime time.Duration) int {
 // runCongestion lowers the budget to a tenth for 30 s, and observes the recovery for recoverySeconds.
 func (f *fixture) runCongestion(queueTime time.Duration, recoverySeconds int) (line *timeline, faultEnd int) {
 	faultEnd = faultStart + 30
-	f.startBench(viewerCount, titleCount, faultEnd+recoverySeconds+windowSeconds)
+	f.startBench(buildWorkload(faultEnd + recoverySeconds + windowSeconds))
 	budget := f.applyBudget(queueTime)
 	f.setPacketBudget(budget/10, queueTime)
 	f.waitForSecond(faultEnd)
@@ -77,7 +77,7 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
 		const faultEnd, secondCount = faultStart + 40, faultStart + 160
-		f.startBench(viewerCount, titleCount, secondCount)
+		f.startBench(buildWorkload(secondCount))
 		f.waitForSecond(faultStart)
 		initialCount := f.countAnsweredSYNs()
 		f.setPacketBudget(unlimitedRate, 0)
@@ -99,7 +99,7 @@ func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
 		const faultEnd, secondCount = faultStart + 5, faultStart + 400
-		f.startBench(viewerCount, titleCount, secondCount)
+		f.startBench(buildWorkload(secondCount))
 		f.applyBudget(shortQueueTime)
 		for _, host := range f.gatewayHosts {
 			killGroup(host)

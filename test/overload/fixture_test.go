@@ -69,7 +69,7 @@ func startService(t *testing.T, isBehindProxy bool) *fixture {
 		t.Skip("run scripts/test-overload.sh as root")
 	}
 	f := &fixture{network: createNetwork(t), directory: t.TempDir(), isBehindProxy: isBehindProxy}
-	f.runCommand("%s init --dir %s --brokers %[3]s,%[3]s,%[3]s --pool %[3]s:%[4]d --origin %[3]s:7080", *executable, f.getClusterDirectory(), serviceHost, publicPort)
+	f.runCommand("%s init --dir %s --brokers %[3]s,%[3]s,%[3]s --pool 127.0.0.1:%[4]d --origin %[3]s:7080", *executable, f.getClusterDirectory(), serviceHost, publicPort)
 	for id := 1; id <= 3; id++ {
 		f.brokers = append(f.brokers, f.startChunkpay(f.service, "broker --id %d", id))
 	}
@@ -134,17 +134,22 @@ func killGroup(command *exec.Cmd) {
 	}
 }
 
-// startBench plays the audience of finale.json, with events instead of its own.
-func (f *fixture) startBench(initialCount, titleCount, secondCount int, events ...workload.Event) {
+// buildWorkload returns the audience of finale.json, with events instead of its own.
+func buildWorkload(secondCount int, events ...workload.Event) *workload.Workload {
 	audience := testutil.Must(workload.Load("finale.json"))
-	audience.Catalog.TitleCount = titleCount
-	audience.Viewers.InitialCount, audience.Duration, audience.Events = initialCount, workload.Seconds(secondCount), append([]workload.Event{}, events...)
+	audience.Catalog.TitleCount, audience.Viewers.InitialCount = titleCount, viewerCount
+	audience.Duration, audience.Events = workload.Seconds(secondCount), append([]workload.Event{}, events...)
+	return audience
+}
+
+// startBench returns at second 0.
+func (f *fixture) startBench(audience *workload.Workload) {
 	path := filepath.Join(f.directory, "workload.json")
 	testutil.RequireNoError(f.t, os.WriteFile(path, testutil.Must(json.Marshal(audience)), 0o600))
 	f.bench = f.startChunkpay(f.viewers, "bench %s --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2 --report %s/report.json", path, f.directory)
 	f.t.Cleanup(func() { f.writeOutput(".log", []byte(f.readLog("bench")+f.readLog("gateway"))) })
 	f.waitForLog("bench", "initial viewers are paired", 1)
-	f.startTime, f.secondCount = time.Now(), secondCount
+	f.startTime, f.secondCount = time.Now(), audience.SecondCount()
 }
 
 func (f *fixture) readLog(logName string) string {

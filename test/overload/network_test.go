@@ -47,10 +47,15 @@ func createNetwork(t *testing.T) *network {
 	n.attachNamespace(n.service, "to-service", "192.0.2")
 	n.attachNamespace(n.viewers, "to-viewers", "198.51.100")
 	testutil.RequireNoError(t, exec.Command("ip", "netns", "exec", n.viewers, "sysctl", "net.ipv4.ip_local_port_range=1024 65535").Run())
-	// Each connection gets a source address of its own, as a real viewer has.
-	n.runCommand("ip netns exec %s nft add table ip nat ; add chain ip nat sources { type nat hook postrouting priority 100 ; } ; "+
-		"add rule ip nat sources tcp dport %d snat to numgen inc mod 65536 offset %d", n.router, publicPort, uint32(firstSourceAddress))
-	n.runCommand("ip netns exec %s nft add counter ip nat accepted ; add chain ip nat handshakes { type filter hook forward priority 0 ; } ; "+
+	// Each connection gets a source address of its own, as a real viewer has. bench dials loopback,
+	// where it varies its source too: with one source, the search for a free port takes most of its CPU.
+	n.runCommand("ip netns exec %s sysctl net.ipv4.conf.all.route_localnet=1", n.viewers)
+	n.runCommand("ip -n %s route add 198.18.0.0/16 via 198.51.100.1", n.router)
+	n.runCommand("ip netns exec %s nft add table ip nat ; add chain ip nat service { type nat hook output priority 0 ; } ; "+
+		"add rule ip nat service tcp dport %d dnat to %s ; add chain ip nat sources { type nat hook postrouting priority 100 ; } ; "+
+		"add rule ip nat sources tcp dport %[2]d snat to numgen inc mod 65536 offset %[4]d", n.viewers, publicPort, serviceHost, uint32(firstSourceAddress))
+	n.runCommand("ip netns exec %s sysctl net.netfilter.nf_conntrack_tcp_be_liberal=1", n.viewers)
+	n.runCommand("ip netns exec %s nft add table ip nat ; add counter ip nat accepted ; add chain ip nat handshakes { type filter hook forward priority 0 ; } ; "+
 		"add rule ip nat handshakes tcp sport %d tcp flags syn counter name accepted", n.router, publicPort)
 	return n
 }

@@ -34,6 +34,13 @@ func (g *generator) lookupHost(ctx context.Context, name string) ([]string, erro
 	return hosts, nil
 }
 
+// findLaterHost returns the host that a client reaches dialCount dials after address, since it
+// uses the IP addresses of a name in turn.
+func (g *generator) findLaterHost(address string, dialCount int) string {
+	addresses := g.Cluster.ListPublicAddresses()
+	return addresses[(slices.Index(addresses, address)+dialCount)%len(addresses)]
+}
+
 // newDirectorySource returns what a shipped viewer calls once its configured address has
 // failed. It makes the request of client.FetchDirectory, but on the viewer's simulated path.
 func (g *generator) newDirectorySource(dialer *client.TLSDialer) client.DirectorySource {

@@ -39,6 +39,9 @@ type session struct {
 	isStarted atomic.Bool
 	// reconnectAt is the end of the session's last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
+	// configuredAddress stands for a name with one IP address for each host.
+	configuredAddress   string
+	configuredDialCount atomic.Int32
 	// loss is set once a fault has taken the session's gateway.
 	loss atomic.Pointer[gatewayLoss]
 	// otherPendingCount is the sum of the calls of Session.AddPendingRedemptions.
@@ -88,10 +91,10 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	if a.wallet == nil {
 		a.wallet = new(client.MemoryStore)
 	}
-	s := &session{generator: g, account: a, dueAt: dueAt}
+	s := &session{generator: g, account: a, dueAt: dueAt, configuredAddress: g.drawGatewayAddress()}
 	s.isFirstCommitmentDue.Store(action.Kind == schedule.Arrive)
 	configuration := g.newClientConfig(a)
-	configuration.Wallet, configuration.Address = a.wallet, g.drawGatewayAddress()
+	configuration.Wallet, configuration.Address = a.wallet, s.configuredAddress
 	dialer := &client.TLSDialer{TLS: g.viewerTLS, DialTCP: s.dialGateway, LookupHost: g.lookupHost}
 	if g.RoundTrip > 0 {
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
@@ -112,6 +115,9 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 
 func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
 	s.recordDial(time.Now())
+	if address == s.configuredAddress {
+		address = s.generator.findLaterHost(address, int(s.configuredDialCount.Add(1)-1))
+	}
 	return s.generator.dialService(ctx, networkName, address)
 }
 
