@@ -76,15 +76,14 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	}
 	if !n.env.isBacklogPaused(now) {
 		frame = n.host.appendMessages(frame, now)
-	} else if link.needsProbe {
-		link.needsProbe = false
+	} else if link.needsProbe && !isDue(n.env.requests.findRequestDeadline(), now) {
 		n.env.requests.startRequest(now, &protocol.GetBalance{}, new(Balance), func(Timing, *Error) {}).once = true
 	}
 	frame = n.env.requests.appendRequests(frame, now)
 	if len(frame) == 0 && link.pongDue {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
 	}
-	link.pongDue = false
+	link.pongDue, link.needsProbe = false, false
 	return frame
 }
 

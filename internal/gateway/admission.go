@@ -58,7 +58,8 @@ func (c *shareController) findPathFactor(sample loadSample) float64 {
 	}
 	if c.lastPath == pathSaturated {
 		// Few of the SYNs that pass then become connections, so admittedCount understates their cost.
-		return factor
+		// Samples are half as frequent, so each counts twice.
+		return factor * factor
 	}
 	return max(factor, min(float64(guaranteedRate)/float64(sample.admittedCount+1), 2))
 }

@@ -15,31 +15,48 @@ import (
 )
 
 const (
-	// The steady demand is measured over one period of the viewers' frames.
-	demandStart, demandEnd = 5, 60
-	faultStart             = demandEnd + 5
-	shortQueueTime         = 100 * time.Millisecond
+	// faultStart leaves one period of the viewers' frames for the measurement of the demand.
+	faultStart     = 65
+	shortQueueTime = 100 * time.Millisecond
 )
 
-// applyBudget limits the network to 1.5 times the steady demand, and returns that rate at faultStart.
-func (f *fixture) applyBudget(queueTime time.Duration) int {
+// applyBudget limits the network to 1.5 times the steady demand, and returns that rate at second.
+func (f *fixture) applyBudget(queueTime time.Duration, second int) int {
+	const marginSeconds = 5
+	demandStart, demandEnd := marginSeconds, second-marginSeconds
 	f.waitForSecond(demandEnd)
 	demand := (f.queueHistory[demandEnd].Packets - f.queueHistory[demandStart].Packets) / (demandEnd - demandStart)
 	f.t.Logf("the steady demand is %d packets a second", demand)
 	f.setPacketBudget(demand*3/2, queueTime)
-	f.waitForSecond(faultStart)
+	f.waitForSecond(second)
 	return demand * 3 / 2
 }
 
 // runCongestion lowers the budget to a tenth for 30 s, and observes the recovery for recoverySeconds.
-func (f *fixture) runCongestion(queueTime time.Duration, recoverySeconds int) (line *timeline, faultEnd int) {
-	faultEnd = faultStart + 30
+func (f *fixture) runCongestion(queueTime time.Duration, startSecond, recoverySeconds int) (line *timeline, faultEnd int) {
+	faultEnd = startSecond + 30
 	f.startBench(buildWorkload(faultEnd + recoverySeconds + windowSeconds))
-	budget := f.applyBudget(queueTime)
+	budget := f.applyBudget(queueTime, startSecond)
 	f.setPacketBudget(budget/10, queueTime)
 	f.waitForSecond(faultEnd)
 	f.setPacketBudget(budget, queueTime)
 	return f.finishBench(), faultEnd
+}
+
+// TestShortCongestion ends before the latency must have recovered. It checks what a collapse
+// would already have lost by then: the connections and the throughput.
+func TestShortCongestion(t *testing.T) {
+	t.Parallel()
+	const startSecond, recoverySeconds = 25, 50
+	line, faultEnd := startService(t, false).runCongestion(shortQueueTime, startSecond, recoverySeconds)
+	end := faultEnd + recoverySeconds + windowSeconds
+	share := line.findConnectedShare(end - 1)
+	countBefore := line.sumSeconds(0, startSecond).Counters[measure.RedemptionsAcknowledged]
+	countAfter := line.sumSeconds(end-startSecond, end).Counters[measure.RedemptionsAcknowledged]
+	t.Logf("%.1f%% are connected, and redeem %d chains in %d s, against %d before", 100*share, countAfter, startSecond, countBefore)
+	if share < 0.9 || countAfter < countBefore*2/3 {
+		t.Error("expected at least 90% of the connections and two thirds of the redemptions")
+	}
 }
 
 func TestCongestionEnds(t *testing.T) {
@@ -48,7 +65,7 @@ func TestCongestionEnds(t *testing.T) {
 		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) {
 			t.Parallel()
 			runVariants(t, func(_ *testing.T, f *fixture) {
-				line, faultEnd := f.runCongestion(queueTime, 300)
+				line, faultEnd := f.runCongestion(queueTime, faultStart, 300)
 				line.checkRecovery(faultEnd, 0.95, 120)
 				line.checkRecovery(faultEnd, 0.99, 300)
 			})
@@ -100,7 +117,7 @@ func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 	runVariants(t, func(t *testing.T, f *fixture) {
 		const faultEnd, secondCount = faultStart + 5, faultStart + 400
 		f.startBench(buildWorkload(secondCount))
-		f.applyBudget(shortQueueTime)
+		f.applyBudget(shortQueueTime, faultStart)
 		for _, host := range f.gatewayHosts {
 			killGroup(host)
 		}
