@@ -61,7 +61,7 @@ func (f *fixture) limitCPU(groups []*exec.Cmd, cpu, niceIncrement int) (busyLoop
 // TestJoinsBeyondTheGatewaysCPU takes the highest rate that any run admits as the capacity.
 func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 	t.Parallel()
-	const joinStart, joinEnd, overloadRate = 10, 70, 450
+	const joinStart, joinEnd, overloadRate = 10, 70, 600
 	var mutex sync.Mutex
 	var capacity int
 	overloadResults := map[string]int{}
@@ -69,7 +69,8 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		cpu := f.pinToCPU(f.gatewayHosts)
 		f.startBench(buildWorkload(joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart}))
 		f.waitForSecond(0)
-		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 4)
+		// Two hosts have half the weight each.
+		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 5+3*len(f.gatewayHosts))
 		f.waitForSecond(joinEnd + 1)
 		killGroup(busyLoop)
 		line := f.finishBench()

@@ -17,12 +17,11 @@ import (
 
 // The addresses are reserved for documentation and benchmarks, and exist only in the namespaces.
 const (
-	serviceHost = "192.0.2.1"
-	publicPort  = 443
-	// firstSourceAddress is 198.18.0.0.
-	firstSourceAddress = 198<<24 | 18<<16
-	packetSize         = 1514
-	unlimitedRate      = 1_000_000
+	serviceHost   = "192.0.2.1"
+	publicPort    = 443
+	sourceCount   = 8192
+	packetSize    = 1514
+	unlimitedRate = 1_000_000
 )
 
 var networkCount atomic.Int32
@@ -47,13 +46,17 @@ func createNetwork(t *testing.T) *network {
 	n.attachNamespace(n.service, "to-service", "192.0.2")
 	n.attachNamespace(n.viewers, "to-viewers", "198.51.100")
 	testutil.RequireNoError(t, exec.Command("ip", "netns", "exec", n.viewers, "sysctl", "net.ipv4.ip_local_port_range=1024 65535").Run())
-	// Each connection gets a source address of its own, as a real viewer has. bench dials loopback,
+	// Connections get many source addresses, as real viewers have. bench dials loopback,
 	// where it varies its source too: with one source, the search for a free port takes most of its CPU.
 	n.runCommand("ip netns exec %s sysctl net.ipv4.conf.all.route_localnet=1", n.viewers)
+	sources := make([]string, sourceCount)
+	for index := range sources {
+		sources[index] = fmt.Sprintf("%d : 198.18.%d.%d", index, index/256, index%256)
+	}
 	n.runCommand("ip -n %s route add 198.18.0.0/16 via 198.51.100.1", n.router)
 	n.runCommand("ip netns exec %s nft add table ip nat ; add chain ip nat service { type nat hook output priority 0 ; } ; "+
 		"add rule ip nat service tcp dport %d dnat to %s ; add chain ip nat sources { type nat hook postrouting priority 100 ; } ; "+
-		"add rule ip nat sources tcp dport %[2]d snat to numgen inc mod 65536 offset %[4]d", n.viewers, publicPort, serviceHost, uint32(firstSourceAddress))
+		"add rule ip nat sources tcp dport %[2]d snat to numgen inc mod %[4]d map { %s }", n.viewers, publicPort, serviceHost, sourceCount, strings.Join(sources, ", "))
 	n.runCommand("ip netns exec %s sysctl net.netfilter.nf_conntrack_tcp_be_liberal=1", n.viewers)
 	n.runCommand("ip netns exec %s nft add table ip nat ; add counter ip nat accepted ; add chain ip nat handshakes { type filter hook forward priority 0 ; } ; "+
 		"add rule ip nat handshakes tcp sport %d tcp flags syn counter name accepted", n.router, publicPort)
