@@ -14,6 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 )
@@ -39,7 +40,7 @@ func newStatementCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	addArchiveFlag(command)
-	dayCount := command.Flags().Uint16("days", history.DefaultDayCount, "number of days to itemize")
+	dayCount := command.Flags().Uint16("days", wire.DefaultDayCount, "number of days to itemize")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {

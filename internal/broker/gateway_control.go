@@ -32,7 +32,7 @@ const maxViewerStatements = 4
 var viewerStatementSlots = make(chan struct{}, maxViewerStatements)
 
 var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *broker, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
-	if _, failure := history.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
+	if _, failure := wire.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
 		return nil, failure
 	}
 	select {

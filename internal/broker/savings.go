@@ -3,8 +3,8 @@ package broker
 import (
 	"context"
 
-	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
@@ -15,26 +15,26 @@ import (
 const deliveryShard = 0
 
 // titleFilter sees all reports, because gateways send them to the first broker that they reach.
-var titleFilter savings.TitleFilter
+var titleFilter delivery.TitleFilter
 
-var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []savings.Delivery) (struct{}, *protocol.Error) {
+var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []delivery.Delivery) (struct{}, *protocol.Error) {
 	if failure := validateDeliveries(deliveries); failure != nil {
 		return struct{}{}, failure
 	}
 	titleFilter.ClearExcessTitles(deliveries, b.clock.now())
-	request := &op.Request{Operation: savings.BuildOperation(deliveries)}
+	request := &op.Request{Operation: delivery.BuildOperation(deliveries)}
 	return struct{}{}, b.reportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
 
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
 // A gateway of 0.3.0 forwards invalid titles, and would repeat a refused batch forever.
-func validateDeliveries(deliveries []savings.Delivery) *protocol.Error {
+func validateDeliveries(deliveries []delivery.Delivery) *protocol.Error {
 	for index := range deliveries {
 		if protocol.ValidateTitle(deliveries[index].Title) != nil {
 			deliveries[index].Title = ""
 		}
 	}
-	if count := len(savings.SelectBatch(deliveries)); count < len(deliveries) {
+	if count := len(delivery.SelectBatch(deliveries)); count < len(deliveries) {
 		return protocol.Errorf(protocol.CodeTooLarge, "only %d of %d deliveries fit in %d bytes", count, len(deliveries), op.MaxPayloadSize)
 	}
 	return nil

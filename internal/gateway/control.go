@@ -8,14 +8,13 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
-	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -58,7 +57,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 
 // sendDeliveries tries the brokers in the order that all gateways use, so that one applies the quota of
 // titles. After a failure it uses a random order once, since the first may be cut off from the others.
-func (s *Server) sendDeliveries(ctx context.Context, deliveries []savings.Delivery) *protocol.Error {
+func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Delivery) *protocol.Error {
 	listOrder := rand.New(rand.NewPCG(0, 0)).Perm
 	if s.hub.deliveries.HasLastSendFailed() {
 		listOrder = rand.Perm
@@ -73,7 +72,7 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 	if refusal != nil {
 		return refusal
 	}
-	dayCount, refusal := history.ParseDayCount(request.URL.Query().Get("days"))
+	dayCount, refusal := wire.ParseDayCount(request.URL.Query().Get("days"))
 	if refusal != nil {
 		return refusal
 	}

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin/savings"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -71,7 +71,7 @@ type hub struct {
 	lastTrackerChange trackerChange
 	// instance tells this process from another that has drawn the same route.
 	instance   uint64
-	deliveries savings.Collector
+	deliveries delivery.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
 	releasedOpens   map[requestKey][]protocol.PeerID
 	joins           joinTable

@@ -4,13 +4,14 @@ import (
 	"net/http"
 
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	dayCount, failure := history.ParseDayCount(request.FormValue("days"))
+	dayCount, failure := wire.ParseDayCount(request.FormValue("days"))
 	if failure != nil {
 		return nil, failure
 	}

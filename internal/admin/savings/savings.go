@@ -2,7 +2,7 @@
 //
 // The ledger knows how many chunks were paid for, but neither their titles nor their
 // sizes, nor the origin's bytes. Those come from viewers' reports, which gateways sum
-// in a [Collector]. Reports can lie, so they never raise a day above the ledger.
+// in a [delivery.Collector]. Reports can lie, so they never raise a day above the ledger.
 package savings
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -73,7 +74,7 @@ func (r *Row) setPrices(query *Query) {
 // day is what all shards know about one day.
 type day struct {
 	paidChunks, creditPaid int64
-	deliveries             history.DeliveryTable
+	deliveries             delivery.Table
 }
 
 // BuildReport combines the usage of all shards.

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"math"
+	"strconv"
+
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -15,7 +18,7 @@ const (
 const (
 	// MethodReadStatement takes a StatementQuery, and returns the owner's view of a history.Statement.
 	MethodReadStatement = "ReadStatement"
-	// MethodReportDeliveries takes a list of savings.Delivery.
+	// MethodReportDeliveries takes a list of delivery.Delivery.
 	MethodReportDeliveries = "ReportDeliveries"
 )
 
@@ -29,4 +32,19 @@ type StatementQuery struct {
 type ControlAnswer[Result any] struct {
 	Result  Result
 	Failure *protocol.Error
+}
+
+// DefaultDayCount is the span of a statement unless the caller sets another.
+const DefaultDayCount = 90
+
+// ParseDayCount parses the span of a statement in a request, which may be empty.
+func ParseDayCount(text string) (int, *protocol.Error) {
+	if text == "" {
+		return DefaultDayCount, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 16)
+	if err != nil || count == 0 {
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "days %q is not an integer between 1 and %d", text, math.MaxUint16)
+	}
+	return int(count), nil
 }

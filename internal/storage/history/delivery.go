@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -9,67 +8,8 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-const (
-	// MaxTitleCount is the limit of AddBounded, because viewers choose the titles that they announce.
-	MaxTitleCount = 20_000
-	// evictedTitleCount is how many rows a full table frees at once. A new title thus has the
-	// time of that many further titles to outgrow the smallest rows.
-	evictedTitleCount = MaxTitleCount / 8
-)
-
 // deliveryAccount is the key of the record that holds a segment's deliveries.
 var deliveryAccount payword.AccountID
-
-// DeliveryTable sums deliveries by title. The zero value is empty.
-type DeliveryTable struct {
-	// Rows must not be modified by callers.
-	Rows    []op.Delivery
-	indexes map[string]int
-}
-
-// Add adds each of deliveries to the row of its title, without a limit on the rows.
-func (t *DeliveryTable) Add(deliveries ...op.Delivery) {
-	if t.indexes == nil {
-		t.indexes = map[string]int{}
-	}
-	for _, delivery := range deliveries {
-		if index, found := t.indexes[delivery.Title]; found {
-			t.Rows[index].PeerKiB += delivery.PeerKiB
-			t.Rows[index].OriginKiB += delivery.OriginKiB
-		} else {
-			t.indexes[delivery.Title], t.Rows = len(t.Rows), append(t.Rows, delivery)
-		}
-	}
-}
-
-// AddBounded is Add for at most MaxTitleCount rows. A new title always gets a row: a full
-// table first sums its smallest rows under the title "".
-func (t *DeliveryTable) AddBounded(delivery op.Delivery) {
-	if !t.hasCapacity(delivery.Title) {
-		t.evictSmallestRows()
-	}
-	t.Add(delivery)
-}
-
-func (t *DeliveryTable) hasCapacity(title string) bool {
-	if len(t.Rows) < MaxTitleCount {
-		return true
-	}
-	_, found := t.indexes[title]
-	return found
-}
-
-// evictSmallestRows depends only on Rows, so all replicas evict the same rows.
-func (t *DeliveryTable) evictSmallestRows() {
-	rows := slices.SortedStableFunc(slices.Values(t.Rows), func(a, b op.Delivery) int {
-		return cmp.Compare(a.PeerKiB+a.OriginKiB, b.PeerKiB+b.OriginKiB)
-	})
-	for index := range evictedTitleCount {
-		rows[index].Title = ""
-	}
-	*t = DeliveryTable{}
-	t.Add(rows...)
-}
 
 // DayPayments sums the redemptions of one shard on one UTC day.
 type DayPayments struct {
@@ -153,13 +93,13 @@ func (r *Recorder) getOpenPaymentsLocked() DayPayments {
 func (r *Recorder) recordDeliveries(encoded []byte) {
 	var report op.ReportDeliveries
 	_ = codec.Decode(encoded, &report) // the ledger has just encoded it
-	for _, delivery := range report.Deliveries {
-		if r.segmentVersion >= op.Version3 || r.deliveries.hasCapacity(delivery.Title) {
-			r.deliveries.AddBounded(delivery)
+	for _, row := range report.Deliveries {
+		if r.segmentVersion >= op.Version3 || r.deliveries.HasCapacity(row.Title) {
+			r.deliveries.AddBounded(row)
 		} else {
 			// Replicas of 0.3.0 evict nothing.
-			delivery.Title = ""
-			r.deliveries.Add(delivery)
+			row.Title = ""
+			r.deliveries.Add(row)
 		}
 	}
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 )
 
 func TestRealTitleGetsARowInAFullTable(t *testing.T) {
 	realRow, report := op.Delivery{Title: "real", PeerKiB: 1000}, new(op.ReportDeliveries)
-	for number := range MaxTitleCount {
+	for number := range delivery.MaxTitleCount {
 		report.Deliveries = append(report.Deliveries, op.Delivery{Title: fmt.Sprint(number), PeerKiB: 1})
 	}
 	report.Deliveries = append(report.Deliveries, realRow)

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -52,7 +53,7 @@ func encodeSnapshot(keeper *Keeper) *bytes.Buffer {
 }
 
 func readStatement(keeper *Keeper) *Statement {
-	return keeper.ReadAccount(deriveAccount(7)).BuildStatement(firstDay.AddDate(0, 0, 5), DefaultDayCount)
+	return keeper.ReadAccount(deriveAccount(7)).BuildStatement(firstDay.AddDate(0, 0, 5), wire.DefaultDayCount)
 }
 
 func TestRebuiltReplicaFetchesTheHistory(t *testing.T) {
@@ -152,7 +153,7 @@ func TestChainTotalsEqualTheSumsOfEvents(t *testing.T) {
 	}
 	for account, expectedDays := range expected {
 		days := map[string]ChainTotals{}
-		for _, day := range l.findShard(account).follower.ReadAccount(account).BuildStatement(l.now, DefaultDayCount).Days {
+		for _, day := range l.findShard(account).follower.ReadAccount(account).BuildStatement(l.now, wire.DefaultDayCount).Days {
 			testutil.RequireEqual(t, "unitemized change", day.Unitemized, 0)
 			days[day.Date] = day.ChainTotals
 		}

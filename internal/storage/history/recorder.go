@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -62,7 +63,7 @@ type segmentContent struct {
 	items  itemLog
 	// payments has no Day.
 	payments   DayPayments
-	deliveries DeliveryTable
+	deliveries delivery.Table
 }
 
 // NewRecorder returns the empty shard id of a cluster of shardCount shards.

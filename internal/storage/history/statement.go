@@ -4,21 +4,16 @@ import (
 	"cmp"
 	"encoding/hex"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
-	// DefaultDayCount is the span of a statement unless the caller sets another.
-	DefaultDayCount = 90
 	// MaxMovementCount is the limit on Statement.Movements.
 	MaxMovementCount = 10_000
 )
@@ -275,16 +270,4 @@ func (s *Statement) RemoveInternalDetails() {
 	for index := range s.Movements {
 		s.Movements[index].Attribution = Attribution{Reference: s.Movements[index].Reference}
 	}
-}
-
-// ParseDayCount parses the span of a statement in a request, which may be empty.
-func ParseDayCount(text string) (int, *protocol.Error) {
-	if text == "" {
-		return DefaultDayCount, nil
-	}
-	count, err := strconv.ParseUint(text, 10, 16)
-	if err != nil || count == 0 {
-		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "days %q is not an integer between 1 and %d", text, math.MaxUint16)
-	}
-	return int(count), nil
 }

@@ -1,4 +1,6 @@
-package savings
+// Package delivery sums the bytes that viewers report for each title. Gateways send the sums
+// to a broker, which stores them in the ledger's history.
+package delivery
 
 import (
 	"context"
@@ -10,7 +12,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -45,7 +46,7 @@ func BuildOperation(deliveries []Delivery) *op.ReportDeliveries {
 // ready, and its methods are safe for concurrent use.
 type Collector struct {
 	mutex   sync.Mutex
-	pending history.DeliveryTable
+	pending Table
 	quota   titleQuota
 	// reporters has the latest account to report each pending title.
 	reporters         map[string]payword.AccountID
@@ -78,7 +79,7 @@ func (c *Collector) takeDeliveries() (deliveries []Delivery) {
 	for _, row := range c.pending.Rows {
 		deliveries = append(deliveries, Delivery{row, c.reporters[row.Title]})
 	}
-	c.pending, c.reporters = history.DeliveryTable{}, nil
+	c.pending, c.reporters = Table{}, nil
 	return deliveries
 }
 

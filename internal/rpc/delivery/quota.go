@@ -1,10 +1,9 @@
-package savings
+package delivery
 
 import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -13,7 +12,7 @@ const (
 	// report on one UTC day.
 	maxNewTitlesPerAccount = 50
 	// maxKnownTitleCount bounds the memory of a titleQuota, which starts again when it is full.
-	maxKnownTitleCount = 5 * history.MaxTitleCount
+	maxKnownTitleCount = 5 * MaxTitleCount
 )
 
 // titleQuota limits the rows that an account can create. The service has no list of the
@@ -25,7 +24,7 @@ type titleQuota struct {
 }
 
 func (q *titleQuota) admitTitle(account payword.AccountID, title string, now time.Time) bool {
-	if day := now.UnixMilli() / history.MillisPerDay; q.knownTitles == nil || day != q.day || len(q.knownTitles) == maxKnownTitleCount {
+	if day := now.UnixMilli() / (24 * time.Hour).Milliseconds(); q.knownTitles == nil || day != q.day || len(q.knownTitles) == maxKnownTitleCount {
 		*q = titleQuota{day, map[string]struct{}{"": {}}, map[payword.AccountID]uint8{}}
 	}
 	if _, isKnown := q.knownTitles[title]; isKnown {
