@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
@@ -16,7 +15,7 @@ const frozenPollInterval = 2 * time.Second
 func (b *broker) publishFrozenAccounts(ctx context.Context) {
 	type version struct{ servingChanges, revision uint64 }
 	publisher, published := tracker.NewFrozenPublisher(b.tracker), make([]version, len(b.shards))
-	for sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), frozenPollInterval)) == nil {
+	for pacing.WaitForAlignedTime(ctx, frozenPollInterval) {
 		for _, s := range b.shards {
 			previous, current := published[s.id], version{s.servingChanges.Load(), s.ledger.FrozenRevision()}
 			if published[s.id] = current; current.servingChanges != previous.servingChanges {

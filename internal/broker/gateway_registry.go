@@ -13,7 +13,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/reload"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -96,7 +95,7 @@ func (g *gatewayRegistry) findRolloutLimit(settings *admin.Settings) *uint8 {
 // run saves the hosts and the order until ctx ends.
 func (g *gatewayRegistry) run(ctx context.Context) {
 	for savedToken := ""; ctx.Err() == nil; {
-		_ = sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), registryInterval)) // They are saved once more after ctx has ended.
+		_ = pacing.WaitForAlignedTime(ctx, registryInterval) // They are saved once more after ctx has ended.
 		err := g.Save(g.path)
 		if token := g.getOrder().Token; err == nil && token != savedToken {
 			if err = durable.WriteFile(g.orderPath, []byte(token)); err == nil {

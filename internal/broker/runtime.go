@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
 	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
 	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
@@ -63,7 +62,7 @@ func TuneRuntime(ctx context.Context, logger *slog.Logger) {
 // adaptAffinity keeps a broker that needs only one thread on a few CPUs.
 func adaptAffinity(ctx context.Context, logger *slog.Logger) {
 	var packer affinity.Packer
-	for waitForAlignedTime(ctx, time.Second) {
+	for pacing.WaitForAlignedTime(ctx, time.Second) {
 		if err := packer.Review(runtime.GOMAXPROCS(0) == 1); err != nil {
 			logger.Debug("cannot change the CPU affinity", "error", err)
 		}
@@ -76,7 +75,7 @@ func adaptAffinity(ctx context.Context, logger *slog.Logger) {
 func adaptThreadCount(ctx context.Context) {
 	governor := threadGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
 	previousSeconds, previousTime := 0.0, time.Now()
-	for waitForAlignedTime(ctx, threadReviewInterval) {
+	for pacing.WaitForAlignedTime(ctx, threadReviewInterval) {
 		seconds, err := measureCPUSeconds()
 		if err != nil {
 			runtime.SetDefaultGOMAXPROCS()
@@ -86,12 +85,6 @@ func adaptThreadCount(ctx context.Context) {
 		runtime.GOMAXPROCS(governor.review((seconds - previousSeconds) / now.Sub(previousTime).Seconds()))
 		previousSeconds, previousTime = seconds, now
 	}
-}
-
-// waitForAlignedTime waits for the next multiple of interval, when the process
-// is likely to be awake anyway. It returns false if ctx ends first.
-func waitForAlignedTime(ctx context.Context, interval time.Duration) bool {
-	return sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), interval)) == nil
 }
 
 // threadGovernor adds threads at once, and gives them up slowly.

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -94,7 +93,7 @@ func (s *Server) followVerdicts(ctx context.Context) {
 	const drainRoundCount = int(MaxDrainTime / acceptors.ReviewInterval)
 	// A predecessor of this process may have ended while the host was withdrawn.
 	s.setListening(true)
-	for remainingRounds := drainRoundCount; sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), acceptors.ReviewInterval)) == nil; {
+	for remainingRounds := drainRoundCount; pacing.WaitForAlignedTime(ctx, acceptors.ReviewInterval); {
 		verdict := judge.Review(ctx)
 		if verdict.Cause == readiness.NoCause {
 			if remainingRounds = drainRoundCount; s.verdict.Load() != nil && ctx.Err() == nil && s.setListening(true) {
@@ -129,7 +128,7 @@ func (s *Server) setListening(isListening bool) bool {
 // followHostState applies rollout orders, and moves viewers to new hosts, until ctx ends.
 func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 	rebalancer := readiness.Rebalancer{FetchState: s.fetchHostState}
-	for sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), readiness.RebalanceInterval)) == nil {
+	for pacing.WaitForAlignedTime(ctx, readiness.RebalanceInterval) {
 		state := s.hostState.Read()
 		var audience readiness.Audience
 		s.hub.update(func() {

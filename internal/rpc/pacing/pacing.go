@@ -8,7 +8,12 @@
 // has the measurements.
 package pacing
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+)
 
 const (
 	// Load counts as light below one request per lightInterval, after a burst of
@@ -94,4 +99,10 @@ func NewStoppedTimer(action func()) *time.Timer {
 	timer := time.AfterFunc(time.Hour, action)
 	timer.Stop()
 	return timer
+}
+
+// WaitForAlignedTime waits for the next multiple of interval, when the process
+// is likely to be awake anyway. It returns false if ctx ends first.
+func WaitForAlignedTime(ctx context.Context, interval time.Duration) bool {
+	return sleep.For(ctx, FindAlignedDelay(time.Now(), interval)) == nil
 }
