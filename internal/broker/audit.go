@@ -69,7 +69,7 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 		if s.isServing() {
 			proposals.Add(1)
 			b.node.Propose(replica.GroupID(s.id), replica.Proposal{
-				Data: buildCheckpointEntry(b.clock.now()), Context: &indexes[s.id], Done: func(error) { proposals.Done() },
+				Data: buildCheckpointEntry(b.clock.Now()), Context: &indexes[s.id], Done: func(error) { proposals.Done() },
 			})
 		}
 	}

@@ -25,6 +25,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -66,7 +67,7 @@ type broker struct {
 	logger  *slog.Logger
 	network *mtls.Network
 	keys    *keyring
-	clock   clusterClock
+	clock   *clusterclock.Clock
 	metrics *metrics
 
 	shards   []*shard
@@ -214,9 +215,7 @@ func newBroker(options Options) (*broker, error) {
 		cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID),
 		metrics: newMetrics(), connections: map[*connection]struct{}{},
 	}
-	if b.clock.readLocal = options.ReadClock; options.ReadClock == nil {
-		b.clock.readLocal = time.Now
-	}
+	b.clock = clusterclock.New(options.ReadClock)
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
 	_, err := cluster.FindNode(identity)
 	if err != nil {

@@ -25,7 +25,7 @@ func (b *broker) publishFrozenAccounts(ctx context.Context) {
 			if current == previous || !s.isServing() {
 				continue
 			}
-			if omittedCount := publisher.PublishShard(s.id, s.shardCount, s.ledger.ListFrozen(), b.clock.now()); omittedCount > 0 {
+			if omittedCount := publisher.PublishShard(s.id, s.shardCount, s.ledger.ListFrozen(), b.clock.Now()); omittedCount > 0 {
 				b.logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.id, "omitted_count", omittedCount)
 			}
 		}

@@ -45,7 +45,7 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(b.clock.now(), query.DayCount)
+	statement := accountHistory.BuildStatement(b.clock.Now(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

@@ -26,7 +26,7 @@ type greeting struct {
 }
 
 var greetMethod = defineControlMethod("Greet", func(_ context.Context, b *broker, _ struct{}) greeting {
-	return greeting{Time: b.clock.readLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
+	return greeting{Time: b.clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
 })
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
@@ -42,7 +42,7 @@ func (b *broker) followMembers(ctx context.Context) {
 
 // isSettled reports whether a greeting can bring nothing but a more recent time.
 func (b *broker) isSettled() bool {
-	_, isAgreed := b.clock.read()
+	_, isAgreed := b.clock.Read()
 	return isAgreed && b.supportsLatestVersion.Load()
 }
 
@@ -57,7 +57,7 @@ func (b *broker) getSupportedVersion() uint16 {
 func (b *broker) greetMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	status, start := b.node.Status(), b.clock.readLocal().Round(0)
+	status, start := b.node.Status(), b.clock.ReadLocal().Round(0)
 	var offsets []time.Duration
 	versions, minClockCount := map[uint16]uint16{b.id: op.LatestVersion}, min(2, b.cluster.ReplicaCount)
 	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
@@ -68,11 +68,11 @@ func (b *broker) greetMembers(ctx context.Context) {
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
-	if _, isAgreed := b.clock.read(); !isAgreed && b.isOnlyVoter(&status) {
+	if _, isAgreed := b.clock.Read(); !isAgreed && b.isOnlyVoter(&status) {
 		minClockCount = 1
 	}
 	// Offsets from a time before a pause or a jump of the local clock would be wrong.
-	if elapsed := b.clock.readLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
+	if elapsed := b.clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
 		b.recordClockOffsets(offsets, minClockCount)
 	}
 	b.recordMemberVersions(status.Members, versions)
@@ -105,7 +105,7 @@ func (b *broker) isOnlyVoter(status *replica.Status) bool {
 }
 
 func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {
-	offset, isAgreed := b.clock.recordOffsets(offsets, minCount)
+	offset, isAgreed := b.clock.RecordOffsets(offsets, minCount)
 	if isAgreed {
 		b.metrics.clockOffset.Set(offset.Seconds())
 	}
@@ -131,3 +131,6 @@ func newUpgradeRefusal(definition *op.Definition) *protocol.Error {
 	return protocol.Errorf(protocol.CodeUnavailable,
 		"operation %s needs ledger version %d, which starts once every broker is reachable and supports it", definition.Name, definition.MinVersion)
 }
+
+// ReadClock implements adminserver.Backend.
+func (b *broker) ReadClock() time.Time { return b.clock.Now() }

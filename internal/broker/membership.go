@@ -108,7 +108,7 @@ var (
 	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, b *broker, start generationStart) error {
 		batch := ledger.NewBatch(b.cluster.ShardCount)
 		batch.Append(&op.StartGeneration{Generation: start.Generation})
-		return b.node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.clock.now(), ledger.DefaultTariff()))
+		return b.node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.clock.Now(), ledger.DefaultTariff()))
 	})
 )
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -18,8 +19,8 @@ import (
 // newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
 func newOfflineBroker() *broker {
 	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shard{newShard(0, 1)}, keys: new(keyring)}
-	b.cluster.ShardCount, b.clock.readLocal = 1, time.Now
-	b.clock.recordOffsets(nil, 1)
+	b.cluster.ShardCount, b.clock = 1, clusterclock.New(nil)
+	b.clock.RecordOffsets(nil, 1)
 	b.keys.keys.Store(&[]keystore.LedgerKey{{MACKey: []byte("key")}})
 	b.shards[0].setServing(true)
 	b.pipeline = newPipeline(b)

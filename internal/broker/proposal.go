@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -81,7 +82,7 @@ func (p *proposal) buildEntry() {
 		p.batch.SetPolicy(policy)
 	}
 	p.maintenance.appendOperations(p.batch)
-	now, isTimeAgreed := b.clock.read()
+	now, isTimeAgreed := b.clock.Read()
 	if !p.maintenance.isEmpty() && isTimeAgreed && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
 	}
@@ -98,7 +99,7 @@ func (p *proposal) buildEntry() {
 		case r.definition.MinVersion > p.version:
 			r.failure = newUpgradeRefusal(r.definition)
 		case r.definition.NeedsClock && !isTimeAgreed:
-			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", b.id, clockTolerance)
+			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", b.id, clusterclock.Tolerance)
 		default:
 			operationCount := p.batch.Len()
 			if r.handler.propose(p, r); p.batch.Len() > operationCount {

@@ -56,7 +56,7 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 		state.BillPeriod = account.BillPeriod
 	}
 	// A clock that may be wrong must not hide an entitlement. The origin checks the expiry again.
-	if now, isAgreed := w.broker.clock.read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
+	if now, isAgreed := w.broker.clock.Read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
 		state.Entitlement, failure = w.signEntitlement(r.account, state.ExpiresAt, p.tariff.KeyID)
 	}
 	state.Transcode(c)

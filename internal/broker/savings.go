@@ -21,7 +21,7 @@ var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Contex
 	if failure := validateDeliveries(deliveries); failure != nil {
 		return struct{}{}, failure
 	}
-	titleFilter.ClearExcessTitles(deliveries, b.clock.now())
+	titleFilter.ClearExcessTitles(deliveries, b.clock.Now())
 	request := &op.Request{Operation: delivery.BuildOperation(deliveries)}
 	return struct{}{}, b.reportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })

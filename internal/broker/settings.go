@@ -268,7 +268,7 @@ func (b *broker) buildNextSettings(ctx context.Context, current *activeSettings,
 	}
 	next := &storedSettings{Settings: *settings}
 	next.Windows = admin.Windows{}
-	now, isTimeAgreed := b.clock.read()
+	now, isTimeAgreed := b.clock.Read()
 	if settings.Windows != current.Windows && (!current.hasWindows || !isTimeAgreed) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")
 	}

@@ -67,14 +67,14 @@ func (b *broker) readFileWindows() admin.Windows {
 func (b *broker) adoptFileWindows(settings *storedSettings) {
 	policy := b.selectPolicy(b.shards[settingsShard].ledger)
 	settings.Windows = admin.NewWindows(policy.SpendWindow, policy.RedemptionWindow, policy.EpochDuration)
-	settings.changeWindows(b.readFileWindows(), b.clock.now())
+	settings.changeWindows(b.readFileWindows(), b.clock.Now())
 }
 
 // maintainWindows stores the windows if the settings have none, and ends a
 // transition that is due. Only the leader of the settings shard does so.
 func (b *broker) maintainWindows(ctx context.Context) {
 	current := b.settings.Load()
-	now, isAgreed := b.clock.read()
+	now, isAgreed := b.clock.Read()
 	if current == nil || !isAgreed || !b.shards[settingsShard].isServing() {
 		return
 	}

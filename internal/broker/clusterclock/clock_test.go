@@ -1,4 +1,4 @@
-package broker
+package clusterclock
 
 import (
 	"testing"
@@ -18,9 +18,9 @@ func TestClockNeedsAMajority(t *testing.T) {
 		{[]time.Duration{time.Second, time.Hour}, 0, true},
 		{[]time.Duration{time.Hour, time.Hour + time.Second}, time.Hour, true},
 	} {
-		clock := clusterClock{readLocal: time.Now}
-		clock.recordOffsets(testCase.offsets, 2)
-		if now, isAgreed := clock.read(); isAgreed != testCase.isAgreed || time.Until(now).Round(time.Hour) != testCase.expectedOffset {
+		clock := Clock{readLocal: time.Now}
+		clock.RecordOffsets(testCase.offsets, 2)
+		if now, isAgreed := clock.Read(); isAgreed != testCase.isAgreed || time.Until(now).Round(time.Hour) != testCase.expectedOffset {
 			t.Errorf("with offsets %v, read = (%v, %t), expected an offset of %v and %t", testCase.offsets, now, isAgreed, testCase.expectedOffset, testCase.isAgreed)
 		}
 	}
@@ -28,10 +28,10 @@ func TestClockNeedsAMajority(t *testing.T) {
 
 func TestJumpOfTheLocalClockEndsTheAgreement(t *testing.T) {
 	var jump time.Duration
-	clock := clusterClock{readLocal: func() time.Time { return time.Now().Add(jump) }}
-	clock.recordOffsets([]time.Duration{0}, 2)
+	clock := Clock{readLocal: func() time.Time { return time.Now().Add(jump) }}
+	clock.RecordOffsets([]time.Duration{0}, 2)
 	jump = 2 * time.Hour
-	if now, isAgreed := clock.read(); isAgreed || time.Until(now).Round(time.Hour) != 0 {
+	if now, isAgreed := clock.Read(); isAgreed || time.Until(now).Round(time.Hour) != 0 {
 		t.Errorf("after a jump, read = (%v, %t), expected the time without the jump and false", now, isAgreed)
 	}
 }

@@ -1,4 +1,5 @@
-package broker
+// Package clusterclock derives one time from the clocks of all brokers.
+package clusterclock
 
 import (
 	"slices"
@@ -6,17 +7,28 @@ import (
 	"time"
 )
 
-// clockTolerance is the largest difference between two clocks that agree.
-const clockTolerance = 5 * time.Second
+// Tolerance is the largest difference between two clocks that agree.
+const Tolerance = 5 * time.Second
 
-// clusterClock tells the time on which a majority of the brokers agree, so that
+// Clock tells the time on which a majority of the brokers agree, so that
 // one wrong clock dates no entitlement, expiry, dispute or period.
-type clusterClock struct {
+type Clock struct {
 	// readLocal returns the time of this host.
 	readLocal func() time.Time
 	// agreement is nil until the clocks have agreed once.
 	agreement atomic.Pointer[clockAgreement]
 }
+
+// New returns a clock without an agreement. If readLocal is nil, it uses time.Now.
+func New(readLocal func() time.Time) *Clock {
+	if readLocal == nil {
+		readLocal = time.Now
+	}
+	return &Clock{readLocal: readLocal}
+}
+
+// ReadLocal returns the time of this host.
+func (c *Clock) ReadLocal() time.Time { return c.readLocal() }
 
 // clockAgreement holds for as long as the local clock does not jump.
 type clockAgreement struct {
@@ -26,33 +38,33 @@ type clockAgreement struct {
 	localTime, monotonicTime time.Time
 }
 
-// read returns the best estimate of the time, and whether the brokers agree on it.
-func (c *clusterClock) read() (now time.Time, isAgreed bool) {
+// Read returns the best estimate of the time, and whether the brokers agree on it.
+func (c *Clock) Read() (now time.Time, isAgreed bool) {
 	local, agreement := c.readLocal().Round(0), c.agreement.Load()
 	if agreement == nil {
 		return local, false
 	}
 	expected := agreement.localTime.Add(time.Since(agreement.monotonicTime))
-	if local.Sub(expected).Abs() > clockTolerance {
+	if local.Sub(expected).Abs() > Tolerance {
 		return expected.Add(agreement.offset), false
 	}
 	return local.Add(agreement.offset), true
 }
 
-// now returns the time for an entry that holds no operation with NeedsClock.
-func (c *clusterClock) now() time.Time {
-	now, _ := c.read()
+// Now returns the time for an entry that holds no operation with NeedsClock.
+func (c *Clock) Now() time.Time {
+	now, _ := c.Read()
 	return now
 }
 
-// recordOffsets takes the other brokers' times less the local time. It adopts the
+// RecordOffsets takes the other brokers' times less the local time. It adopts the
 // time that at least minCount clocks, and a majority, share. Without one, it keeps
 // the last agreement and returns false.
-func (c *clusterClock) recordOffsets(offsets []time.Duration, minCount int) (agreedOffset time.Duration, isAgreed bool) {
+func (c *Clock) RecordOffsets(offsets []time.Duration, minCount int) (agreedOffset time.Duration, isAgreed bool) {
 	// The local clock is first, so that it stays unchanged if it is among the majority.
 	candidates := append([]time.Duration{0}, offsets...)
 	for _, candidate := range candidates {
-		agreeing := slices.DeleteFunc(slices.Clone(candidates), func(offset time.Duration) bool { return (offset - candidate).Abs() > clockTolerance })
+		agreeing := slices.DeleteFunc(slices.Clone(candidates), func(offset time.Duration) bool { return (offset - candidate).Abs() > Tolerance })
 		if len(agreeing) >= minCount && 2*len(agreeing) > len(candidates) {
 			c.agreement.Store(&clockAgreement{offset: candidate, localTime: c.readLocal().Round(0), monotonicTime: time.Now()})
 			return candidate, true
@@ -60,6 +72,3 @@ func (c *clusterClock) recordOffsets(offsets []time.Duration, minCount int) (agr
 	}
 	return 0, false
 }
-
-// ReadClock implements adminserver.Backend.
-func (b *broker) ReadClock() time.Time { return b.clock.now() }
