@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -48,7 +49,7 @@ func (b *broker) readCounterpartReports(ctx context.Context) ([]ledger.Report, *
 	reports, failures := make([]ledger.Report, len(b.shards)), make([]*protocol.Error, len(b.shards))
 	var reads sync.WaitGroup
 	for _, s := range b.shards {
-		reads.Go(func() { reports[s.id], failures[s.id] = queryLeader(ctx, b, s.id, reportCounterpartsMethod, s.id) })
+		reads.Go(func() { reports[s.ID], failures[s.ID] = queryLeader(ctx, b, s.ID, reportCounterpartsMethod, s.ID) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
@@ -66,10 +67,10 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 	indexes := make([]uint64, len(b.shards))
 	var proposals sync.WaitGroup
 	for _, s := range b.shards {
-		if s.isServing() {
+		if s.IsServing() {
 			proposals.Add(1)
-			b.node.Propose(replica.GroupID(s.id), replica.Proposal{
-				Data: buildCheckpointEntry(b.clock.Now()), Context: &indexes[s.id], Done: func(error) { proposals.Done() },
+			b.node.Propose(replica.GroupID(s.ID), replica.Proposal{
+				Data: shardstate.BuildCheckpointEntry(b.clock.Now()), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
 			})
 		}
 	}
@@ -78,14 +79,14 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 })
 
 // readCheckpointsMethod returns, for each shard, the checkpoint at indexes[shard], or nil.
-var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *broker, indexes []uint64) []*Checkpoint {
-	checkpoints := make([]*Checkpoint, len(b.shards))
+var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *broker, indexes []uint64) []*shardstate.Checkpoint {
+	checkpoints := make([]*shardstate.Checkpoint, len(b.shards))
 	applyDeadline := time.Now().Add(checkpointApplyTimeout)
 	for _, group := range b.node.Status().Groups {
 		if group.Role == roleAbsent || int(group.Group) >= len(indexes) {
 			continue
 		}
-		if checkpoint, exists := b.shards[group.Group].checkpoints.waitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
+		if checkpoint, exists := b.shards[group.Group].Checkpoints.WaitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
 			checkpoints[group.Group] = &checkpoint
 		}
 	}
@@ -111,10 +112,10 @@ func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *protocol.Erro
 	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, b, reachable, indexes), len(indexes))
 }
 
-func compareCheckpoints(answers []controlAnswer[[]*Checkpoint], shardCount int) (*auditRound, *protocol.Error) {
+func compareCheckpoints(answers []controlAnswer[[]*shardstate.Checkpoint], shardCount int) (*auditRound, *protocol.Error) {
 	round := new(auditRound)
 	for shard := range shardCount {
-		var first *Checkpoint
+		var first *shardstate.Checkpoint
 		var firstBroker uint16
 		var report *ledger.Report
 		for _, answer := range answers {

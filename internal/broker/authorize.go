@@ -92,7 +92,7 @@ func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 	case kind == kindReports && isReport:
 		*request = op.Request{Operation: request.Operation}
 		return nil
-	case kind == kindUndeclared && p.shard.ledger.Version() < op.Version3:
+	case kind == kindUndeclared && p.shard.Ledger.Version() < op.Version3:
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeForbidden, "operation %s is not permitted on this connection", definition.Name)

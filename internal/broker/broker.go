@@ -26,6 +26,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -70,7 +71,7 @@ type broker struct {
 	clock   *clusterclock.Clock
 	metrics *metrics
 
-	shards   []*shard
+	shards   []*shardstate.Shard
 	node     *replica.Node
 	pipeline *pipeline
 	// router reaches the leaders of all shards, this broker included. It must carry no
@@ -234,16 +235,13 @@ func newBroker(options Options) (*broker, error) {
 	if err := b.checkSettings(b.buildDefaultSettings()); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.FileName, err)
 	}
-	for id := range cluster.ShardCount {
-		b.shards = append(b.shards, newShard(id, cluster.ShardCount))
+	if b.shards, err = shardstate.OpenAll(cluster, options.DataDirectory, b.logger); err != nil {
+		return nil, err
 	}
 	if err := b.gateways.open(b, options.DataDirectory); err != nil {
 		return nil, err
 	}
 	b.erasures.load(options.DataDirectory, len(b.shards))
-	if err := b.openSpools(options.DataDirectory); err != nil {
-		return nil, err
-	}
 	b.pipeline, b.settler, b.tracker = newPipeline(b), newSettler(b), newTracker(cluster)
 	return b, nil
 }
@@ -262,7 +260,7 @@ func (b *broker) startReplicas(directory string) (err error) {
 			if uint16(leader) == b.id {
 				b.offerTracker()
 			}
-			if b.shards[group].setServing(uint16(leader) == b.id) {
+			if b.shards[group].SetServing(uint16(leader) == b.id) {
 				b.broadcast((*connection).sendLeadership)
 			}
 		},

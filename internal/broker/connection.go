@@ -216,7 +216,7 @@ func (c *connection) sendLeadership() {
 	defer c.mutex.Unlock()
 	serving := make([]byte, len(c.broker.shards))
 	for id, s := range c.broker.shards {
-		if s.isServing() && (c.trusted || c.broker.acceptsGateways.Load()) {
+		if s.IsServing() && (c.trusted || c.broker.acceptsGateways.Load()) {
 			serving[id] = 1
 		}
 	}

@@ -56,7 +56,7 @@ func (e *erasureProgress) load(dataDirectory string, shardCount int) {
 
 func (b *broker) countAppliedErasures() (counts []uint64) {
 	for _, s := range b.shards {
-		counts = append(counts, s.ledger.Status().ErasureCount)
+		counts = append(counts, s.Ledger.Status().ErasureCount)
 	}
 	return counts
 }
@@ -69,9 +69,9 @@ func (b *broker) countKnownErasures() []uint64 {
 	purged, reported := b.erasures.purged, slices.Clone(b.erasures.reported)
 	b.erasures.mutex.Unlock()
 	for _, s := range b.shards {
-		if s.ledger.Position().EntryCount == 0 {
-			if counts[s.id] = purged[s.id]; reported[s.id] > purged[s.id] && !b.hostsReplica(s.id) {
-				counts[s.id] = reported[s.id]
+		if s.Ledger.Position().EntryCount == 0 {
+			if counts[s.ID] = purged[s.ID]; reported[s.ID] > purged[s.ID] && !b.hostsReplica(s.ID) {
+				counts[s.ID] = reported[s.ID]
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (b *broker) countPurgedErasures() []uint64 {
 	counts := slices.Clone(b.erasures.getPurged())
 	for _, s := range b.shards {
 		if b.hasUnhostedFiles(s) {
-			counts[s.id] = 0
+			counts[s.ID] = 0
 		}
 	}
 	return counts
@@ -109,12 +109,12 @@ func (b *broker) purgeFiles(ctx context.Context, dataDirectory string, counts []
 	defer cancel()
 	err := b.node.Purge(ctx)
 	for _, s := range b.shards {
-		if plainNamesEnd := s.ledger.Status().PlainNamesEnd; !b.hostsReplica(s.id) {
-			err = errors.Join(err, s.spool.DeleteThrough(math.MaxUint64))
+		if plainNamesEnd := s.Ledger.Status().PlainNamesEnd; !b.hostsReplica(s.ID) {
+			err = errors.Join(err, s.Spool.DeleteThrough(math.MaxUint64))
 		} else if plainNamesEnd > 0 {
-			err = errors.Join(err, s.spool.DeleteThrough(plainNamesEnd))
+			err = errors.Join(err, s.Spool.DeleteThrough(plainNamesEnd))
 		}
-		err = errors.Join(err, s.history.ApplyErasures())
+		err = errors.Join(err, s.History.ApplyErasures())
 	}
 	if err != nil {
 		return err

@@ -2,37 +2,20 @@ package broker
 
 import (
 	"context"
-	"fmt"
-	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/internal/storage/history"
-	"github.com/novellastream/chunkpay/internal/storage/references"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // spoolFlushInterval bounds only memory: a read of the feed flushes first, and a
 // restart applies the unflushed entries again.
 const spoolFlushInterval = time.Second
-
-func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }
-
-// openSpools also tells each shard where its history and its spills are.
-func (b *broker) openSpools(dataDirectory string) (err error) {
-	maxSize := int64(b.cluster.Broker.FeedRetentionMiB) << 20 / int64(len(b.shards))
-	index := references.NewIndex(filepath.Join(dataDirectory, "references", "index"), b.logger)
-	for _, s := range b.shards {
-		s.history.Store, s.references.Store, s.references.Index = locateHistory(dataDirectory, s.id), locateSpills(dataDirectory, s.id), index
-		if s.spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", formatShardName(s.id)), maxSize); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // flushSpools runs until ctx ends, and then closes the spools. It also maintains the history and the spills.
 func (b *broker) flushSpools(ctx context.Context) {
@@ -49,8 +32,8 @@ func (b *broker) flushSpools(ctx context.Context) {
 		case <-ticker.C:
 		}
 		for _, s := range b.shards {
-			if err := write(s.spool); err != nil {
-				b.logger.Error("feed cannot be written", "shard", s.id, "error", err)
+			if err := write(s.Spool); err != nil {
+				b.logger.Error("feed cannot be written", "shard", s.ID, "error", err)
 			}
 		}
 	}
@@ -61,12 +44,12 @@ func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *proto
 	done := make(chan error, 1)
 	b.node.Read(replica.GroupID(shard), func(err error) {
 		if err == nil {
-			read(b.shards[shard].ledger)
+			read(b.shards[shard].Ledger)
 		}
 		done <- err
 	})
 	if err := <-done; err != nil {
-		return protocol.Errorf(classifyReplicaError(err), "broker %d: %v", b.id, err)
+		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", b.id, err)
 	}
 	return nil
 }
@@ -79,7 +62,7 @@ func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *
 
 // TakeArchiveSnapshot implements adminserver.FeedBackend.
 func (b *broker) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
-	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].history.Snapshot() }); failure == nil {
+	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].History.Snapshot() }); failure == nil {
 		snapshot.RemoveTexts()
 	}
 	return snapshot, failure
@@ -93,7 +76,7 @@ func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure 
 
 // ReadSpool implements adminserver.FeedBackend.
 func (b *broker) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
-	spool := b.shards[shard].spool
+	spool := b.shards[shard].Spool
 	if err := spool.Flush(); err != nil {
 		return nil, err
 	}

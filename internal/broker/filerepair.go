@@ -9,6 +9,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/internal/storage/references"
@@ -29,15 +30,15 @@ func (b *broker) maintainHistory(ctx context.Context) {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
 		for _, s := range b.shards {
 			if verifies {
-				s.history.VerifyNextFile()
+				s.History.VerifyNextFile()
 			}
-			err := errors.Join(s.history.ApplyErasures(), b.deleteUnhostedFiles(ctx, s))
-			if s.updateMissingFiles(nil); retriesLost || s.missing.countFiles(fetchLost, "") < len(s.missing.getResults()) {
+			err := errors.Join(s.History.ApplyErasures(), b.deleteUnhostedFiles(ctx, s))
+			if s.UpdateMissingFiles(nil); retriesLost || s.Missing.CountFiles(shardstate.FetchLost, "") < len(s.Missing.GetResults()) {
 				err = errors.Join(err, b.fetchMissingFiles(ctx, s))
 			}
-			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.id] {
-				lastErrors[s.id] = err.Error()
-				b.logger.Error("history is incomplete on this broker", "shard", s.id, "error", err)
+			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.ID] {
+				lastErrors[s.ID] = err.Error()
+				b.logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
 			}
 		}
 		if verifies {
@@ -49,8 +50,8 @@ func (b *broker) maintainHistory(ctx context.Context) {
 	}
 }
 
-func (b *broker) fetchMissingFiles(ctx context.Context, s *shard) error {
-	fetcher := &fileFetcher{broker: b, leader: b.getLeader(s.id), sources: b.listOtherMembers(), results: map[string]fetchResult{}}
+func (b *broker) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
+	fetcher := &fileFetcher{broker: b, leader: b.getLeader(s.ID), sources: b.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
 	// Until the settings are read, the address of a member may be unknown.
 	for _, member := range b.node.Status().Members {
 		if id := uint16(member.ID); id != b.id && fetcher.findSource(id) < 0 {
@@ -60,14 +61,14 @@ func (b *broker) fetchMissingFiles(ctx context.Context, s *shard) error {
 	if index := fetcher.findSource(fetcher.leader); index > 0 {
 		fetcher.sources[0], fetcher.sources[index] = fetcher.sources[index], fetcher.sources[0]
 	}
-	defer s.updateMissingFiles(fetcher.results)
+	defer s.UpdateMissingFiles(fetcher.results)
 	return errors.Join(
-		s.references.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
+		s.References.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
 			name := references.FormatName(index, checksum)
-			return fetchFile(ctx, fetcher, name, readSpillMethod, spillName{s.id, name})
+			return fetchFile(ctx, fetcher, name, readSpillMethod, spillName{s.ID, name})
 		}),
-		s.history.Repair(ctx, func(ctx context.Context, segment history.Segment) ([]byte, error) {
-			return fetchFile(ctx, fetcher, segment.FormatName(), readHistorySegmentMethod, shardSegment{s.id, segment})
+		s.History.Repair(ctx, func(ctx context.Context, segment history.Segment) ([]byte, error) {
+			return fetchFile(ctx, fetcher, segment.FormatName(), readHistorySegmentMethod, shardSegment{s.ID, segment})
 		}))
 }
 
@@ -80,7 +81,7 @@ type fileFetcher struct {
 	// unreachableIDs are not asked again in this round, so that each costs one timeout.
 	unreachableIDs []uint16
 	// results has the name of each file that was not found.
-	results map[string]fetchResult
+	results map[string]shardstate.FetchResult
 }
 
 func (f *fileFetcher) findSource(id uint16) int {
@@ -101,12 +102,12 @@ func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, m
 	}
 	switch {
 	case len(f.unreachableIDs) == 0:
-		f.results[name] = fetchLost
+		f.results[name] = shardstate.FetchLost
 		return nil, errors.New("no broker has a copy")
 	case f.leader == 0 || slices.Contains(f.unreachableIDs, f.leader):
-		f.results[name] = fetchPending
+		f.results[name] = shardstate.FetchPending
 	default:
-		f.results[name] = fetchUnreachable
+		f.results[name] = shardstate.FetchUnreachable
 	}
 	return nil, fmt.Errorf("brokers %v do not answer, and no other has a copy", f.unreachableIDs)
 }
@@ -124,22 +125,22 @@ func encodeFileAnswer(file []byte, err error) []byte {
 }
 
 // hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
-func (b *broker) hasUnhostedFiles(s *shard) bool {
-	return s.ledger.Position().EntryCount == 0 && s.history.Store.Exists() && !b.hostsReplica(s.id)
+func (b *broker) hasUnhostedFiles(s *shardstate.Shard) bool {
+	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !b.hostsReplica(s.ID)
 }
 
 // deleteUnhostedFiles deletes the files of a shard that has moved away, once a full
 // set of voters needs none of them.
-func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shard) error {
+func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
 	if !b.hasUnhostedFiles(s) {
 		return nil
 	}
 	hasIntactCopy := func(name string) bool {
-		file, _ := s.references.ReadNamedFile(name) // nil after an error
-		return file != nil || s.history.Store.HasIntactFile(name)
+		file, _ := s.References.ReadNamedFile(name) // nil after an error
+		return file != nil || s.History.Store.HasIntactFile(name)
 	}
 	completeCount := 0
-	for _, answer := range listMissingFilesMethod.callEach(ctx, b, b.listOtherMembers(), s.id) {
+	for _, answer := range listMissingFilesMethod.callEach(ctx, b, b.listOtherMembers(), s.ID) {
 		if answer.err == nil && answer.result.Failure == nil && !slices.ContainsFunc(answer.result.Result, hasIntactCopy) {
 			completeCount++
 		}
@@ -147,5 +148,5 @@ func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shard) error {
 	if completeCount < b.cluster.ReplicaCount || !b.hasUnhostedFiles(s) {
 		return nil
 	}
-	return errors.Join(s.references.DeleteFiles(), s.history.DeleteFiles())
+	return errors.Join(s.References.DeleteFiles(), s.History.DeleteFiles())
 }

@@ -17,16 +17,16 @@ func (b *broker) publishFrozenAccounts(ctx context.Context) {
 	publisher, published := tracker.NewFrozenPublisher(b.tracker), make([]version, len(b.shards))
 	for pacing.WaitForAlignedTime(ctx, frozenPollInterval) {
 		for _, s := range b.shards {
-			previous, current := published[s.id], version{s.servingChanges.Load(), s.ledger.FrozenRevision()}
-			if published[s.id] = current; current.servingChanges != previous.servingChanges {
+			previous, current := published[s.ID], version{s.GetServingChanges(), s.Ledger.FrozenRevision()}
+			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
 				// Another leader may have published since, so equal pages must be sent again too.
-				publisher.WithdrawShard(s.id)
+				publisher.WithdrawShard(s.ID)
 			}
-			if current == previous || !s.isServing() {
+			if current == previous || !s.IsServing() {
 				continue
 			}
-			if omittedCount := publisher.PublishShard(s.id, s.shardCount, s.ledger.ListFrozen(), b.clock.Now()); omittedCount > 0 {
-				b.logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.id, "omitted_count", omittedCount)
+			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), b.clock.Now()); omittedCount > 0 {
+				b.logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
 			}
 		}
 		publisher.SendPages()

@@ -88,7 +88,7 @@ func (b *broker) recordMemberVersions(members []replica.Member, versions map[uin
 		}
 	}
 	for _, shard := range b.shards {
-		supported = max(supported, shard.ledger.Version())
+		supported = max(supported, shard.Ledger.Version())
 	}
 	if supported >= op.LatestVersion {
 		b.supportsLatestVersion.Store(true)

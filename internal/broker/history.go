@@ -2,11 +2,11 @@ package broker
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -18,10 +18,6 @@ const (
 	lossPollInterval = 20 * time.Millisecond
 	lossTimeout      = 3 * time.Second
 )
-
-func locateHistory(dataDirectory string, shard uint16) history.Store {
-	return history.Store{Directory: filepath.Join(dataDirectory, "history", formatShardName(shard))}
-}
 
 func (b *broker) hostsReplica(shard uint16) bool {
 	return slices.ContainsFunc(b.node.Status().Groups, func(group replica.GroupStatus) bool {
@@ -41,20 +37,20 @@ type shardSegment struct {
 
 // readHistorySegmentMethod answers as encodeFileAnswer does, whether or not the broker still hosts the shard.
 var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, b *broker, request shardSegment) []byte {
-	return encodeFileAnswer(b.shards[request.Shard].history.ReadFile(request.Segment))
+	return encodeFileAnswer(b.shards[request.Shard].History.ReadFile(request.Segment))
 })
 
 // ReadRecentItems implements adminserver.FeedBackend.
 func (b *broker) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
-	return b.shards[shard].history.ReadItemsAfter(after)
+	return b.shards[shard].History.ReadItemsAfter(after)
 }
 
 // ReadHistoryFile implements adminserver.FeedBackend.
 func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
-	if file, err := b.shards[shard].references.ReadNamedFile(name); err == nil && file != nil {
+	if file, err := b.shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
 		return file, nil
 	}
-	keeper := b.shards[shard].history
+	keeper := b.shards[shard].History
 	notLeading := b.confirmLeadership(shard)
 	if name == "" && notLeading == nil {
 		return history.EncodeFile(keeper.ListOpenItems()), nil
@@ -62,7 +58,7 @@ func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.E
 	for _, segment := range keeper.GetCatalog().Closed {
 		if segment.FormatName() == name {
 			data, err := keeper.ReadFile(segment)
-			if err != nil && b.shards[shard].missing.getResults()[name] == fetchLost {
+			if err != nil && b.shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
 				break
 			} else if err != nil {
 				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", b.id, err)
@@ -84,14 +80,14 @@ func (b *broker) ReadAccountHistory(ctx context.Context, account payword.Account
 var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, b *broker, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
 	shard := account.Shard(b.cluster.ShardCount)
 	if answer.Failure = b.confirmLeadership(shard); answer.Failure == nil {
-		answer.Result = b.shards[shard].history.ReadAccount(account)
-		answer.Failure = b.shards[shard].refuseRepairableGaps(answer.Result.ListUnreadableGaps())
+		answer.Result = b.shards[shard].History.ReadAccount(account)
+		answer.Failure = b.shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
 	}
 	return answer
 })
 
 var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, b *broker, shard uint16) []ledger.Loss {
-	return append([]ledger.Loss{}, b.shards[shard].history.GetCatalog().Losses...)
+	return append([]ledger.Loss{}, b.shards[shard].History.GetCatalog().Losses...)
 })
 
 // waitForLoss returns the time of the last entry before start on the broker id, or

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -118,7 +119,7 @@ func defineChangeMethod[Argument any](name string, change func(context.Context, 
 		ctx, cancel := context.WithTimeout(ctx, controlTimeout/2)
 		defer cancel()
 		err := change(ctx, b, argument)
-		code := classifyReplicaError(err)
+		code := shardstate.ClassifyReplicaError(err)
 		if code == protocol.CodeUnknown && ctx.Err() == nil && !errors.Is(err, replica.ErrUnknownOutcome) {
 			code = protocol.CodeConflict
 		}

@@ -102,8 +102,8 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 	emit(backlogMetric, c.broker.pipeline.measureBacklog())
 	emit(unservedShardsMetric, len(c.broker.shards)-c.broker.router.CountServedShards())
 	for _, s := range c.broker.shards {
-		if s.isServing() {
-			status, label := s.ledger.Status(), strconv.Itoa(int(s.id))
+		if s.IsServing() {
+			status, label := s.Ledger.Status(), strconv.Itoa(int(s.ID))
 			emit(accountsMetric, status.AccountCount, label)
 			emit(openChainsMetric, status.OpenChainCount, label)
 			emit(outboxMetric, status.OutboxLength, label)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -18,11 +19,11 @@ import (
 
 // newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
 func newOfflineBroker() *broker {
-	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shard{newShard(0, 1)}, keys: new(keyring)}
+	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shardstate.Shard{shardstate.New(0, 1)}, keys: new(keyring)}
 	b.cluster.ShardCount, b.clock = 1, clusterclock.New(nil)
 	b.clock.RecordOffsets(nil, 1)
 	b.keys.keys.Store(&[]keystore.LedgerKey{{MACKey: []byte("key")}})
-	b.shards[0].setServing(true)
+	b.shards[0].SetServing(true)
 	b.pipeline = newPipeline(b)
 	return b
 }
@@ -42,7 +43,7 @@ func parseBatch(c *connection, requests []byte) (*inboundBatch, error) {
 
 func decodeBatch(b *broker, batch *inboundBatch, queueDelay time.Duration) *proposal {
 	p := newProposal(b.pipeline)
-	p.shard, p.batches = b.shards[0], []*inboundBatch{batch}
+	p.shard, p.batches = b.pipeline.shards[0], []*inboundBatch{batch}
 	p.decode(b.pipeline.limits, batch.arrival.Add(queueDelay))
 	return p
 }
@@ -124,9 +125,9 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 }
 
 func TestAuditReportsDivergentReplica(t *testing.T) {
-	answers := make([]controlAnswer[[]*Checkpoint], 4)
-	for index, checkpoint := range []*Checkpoint{{Hash: 1}, nil, {Hash: 1, Report: new(ledger.Report)}, {Hash: 2}} {
-		answers[index].result = []*Checkpoint{checkpoint}
+	answers := make([]controlAnswer[[]*shardstate.Checkpoint], 4)
+	for index, checkpoint := range []*shardstate.Checkpoint{{Hash: 1}, nil, {Hash: 1, Report: new(ledger.Report)}, {Hash: 2}} {
+		answers[index].result = []*shardstate.Checkpoint{checkpoint}
 	}
 	if round, failure := compareCheckpoints(answers, 1); failure != nil || len(round.divergences) != 1 || round.comparedCount != 3 {
 		t.Errorf("compareCheckpoints = %+v, %v, expected one divergence among 3 replicas", round, failure)
@@ -150,7 +151,7 @@ func FuzzBatch(f *testing.F) {
 		p, w := decodeBatch(b, batch, 0), newWorker(b)
 		w.verifyRedemptions([]*proposal{p}, b.pipeline.limits, batch.arrival)
 		if p.buildEntry(); p.entry != nil {
-			if err := b.shards[0].ledger.Apply(p.entry, &p.results); err != nil {
+			if err := b.shards[0].Ledger.Apply(p.entry, &p.results); err != nil {
 				t.Fatalf("the broker built an entry that stops every replica: %v", err)
 			}
 		}

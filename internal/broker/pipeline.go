@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -42,6 +43,7 @@ const (
 // full queue is cut without waiting for one.
 type pipeline struct {
 	broker        *broker
+	shards        []*leaderState
 	maxActiveSize int
 	limits        *accountLimits
 	roundTimer    *time.Timer
@@ -70,6 +72,13 @@ type pipeline struct {
 	nextShard int
 }
 
+// leaderState is a shard with the state that only its leader keeps, in memory.
+type leaderState struct {
+	*shardstate.Shard
+	retirements retirementTable
+	quotes      quoteTable
+}
+
 // shardQueue holds the work of one shard that is in no proposal yet.
 type shardQueue struct {
 	// batches is ordered by arrival.
@@ -88,6 +97,9 @@ func newPipeline(b *broker) *pipeline {
 		broker: b, pacer: pacing.NewBrokerPacer(b.cluster.Broker.BatchWindow), limits: newAccountLimits(b.cluster.Broker),
 		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(b.shards)),
 	}
+	for _, s := range b.shards {
+		p.shards = append(p.shards, &leaderState{Shard: s})
+	}
 	p.proposalPool.create = func() *proposal { return newProposal(p) }
 	p.workerPool.create = func() *worker { return newWorker(b) }
 	p.roundTimer = pacing.NewStoppedTimer(p.runRound)
@@ -98,7 +110,7 @@ func newPipeline(b *broker) *pipeline {
 
 // enqueue takes ownership of batch, and answers it exactly once.
 func (p *pipeline) enqueue(batch *inboundBatch) {
-	if !p.broker.shards[batch.shard].isServing() {
+	if !p.shards[batch.shard].IsServing() {
 		batch.fail(protocol.CodeNotLeader)
 		batch.release()
 		return
@@ -190,7 +202,7 @@ func (p *pipeline) cutDueLocked() (proposals []*proposal) {
 func (p *pipeline) cutLocked(shard uint16) *proposal {
 	queue := &p.queues[shard]
 	next := p.proposalPool.take()
-	next.shard, next.maintenance, queue.maintenance = p.broker.shards[shard], queue.maintenance, maintenance{}
+	next.shard, next.maintenance, queue.maintenance = p.shards[shard], queue.maintenance, maintenance{}
 	for len(queue.batches) > 0 && next.size+len(queue.batches[0].requests) <= maxProposalSize {
 		batch := p.popLocked(queue)
 		next.batches = append(next.batches, batch)
@@ -277,7 +289,7 @@ func (p *pipeline) answer(proposals []*proposal) {
 
 	p.mutex.Lock()
 	for _, answered := range proposals {
-		p.queues[answered.shard.id].activeCount--
+		p.queues[answered.shard.ID].activeCount--
 		p.activeSize -= answered.size
 	}
 	p.addRecipientsLocked(w.recipients)

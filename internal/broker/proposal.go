@@ -2,10 +2,10 @@ package broker
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -17,7 +17,7 @@ import (
 // owns it. Proposals are reused, so the steady state allocates only the entry.
 type proposal struct {
 	pipeline *pipeline
-	shard    *shard
+	shard    *leaderState
 	batches  []*inboundBatch
 	// size is the total size of the requests of batches.
 	size        int
@@ -73,7 +73,7 @@ func (p *proposal) reset() {
 
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
-	b, state := p.pipeline.broker, p.shard.ledger
+	b, state := p.pipeline.broker, p.shard.Ledger
 	storedVersion := state.Version()
 	if p.version = max(storedVersion, b.getSupportedVersion()); p.version > storedVersion {
 		p.batch.Append(&op.Upgrade{Version: p.version})
@@ -117,11 +117,11 @@ func (p *proposal) buildEntry() {
 // after they arrived, so its commit proves that the state is current.
 func (p *proposal) submit() {
 	b := p.pipeline.broker
-	group := replica.GroupID(p.shard.id)
+	group := replica.GroupID(p.shard.ID)
 	switch {
 	case p.entry != nil:
 		b.metrics.entries.Inc()
-		b.node.Propose(group, replica.Proposal{Data: p.entry, Context: p, Done: p.done})
+		b.node.Propose(group, replica.Proposal{Data: p.entry, Context: &p.results, Done: p.done})
 	case len(p.reads) > 0:
 		b.node.Read(group, p.done)
 	default:
@@ -130,22 +130,8 @@ func (p *proposal) submit() {
 }
 
 func (p *proposal) handleOutcome(err error) {
-	if p.code = classifyReplicaError(err); p.code == protocol.CodeOK {
+	if p.code = shardstate.ClassifyReplicaError(err); p.code == protocol.CodeOK {
 		p.executeReads()
 	}
 	p.pipeline.complete(p)
-}
-
-// classifyReplicaError returns a refusal only for errors that rule out an effect.
-func classifyReplicaError(err error) protocol.Code {
-	if err == nil {
-		return protocol.CodeOK
-	}
-	if _, isNotLeader := errors.AsType[replica.NotLeaderError](err); isNotLeader || errors.Is(err, replica.ErrStopped) {
-		return protocol.CodeNotLeader
-	}
-	if errors.Is(err, replica.ErrOverloaded) {
-		return protocol.CodeOverloaded
-	}
-	return protocol.CodeUnknown
 }

@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
-	"github.com/novellastream/chunkpay/internal/storage/references"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -25,10 +23,6 @@ const (
 	// spillVerifyInterval reads the 5,000 spills of a shard after three years in about four days.
 	spillVerifyInterval = time.Minute
 )
-
-func locateSpills(dataDirectory string, shard uint16) references.Store {
-	return references.Store{Directory: filepath.Join(dataDirectory, "references", formatShardName(shard))}
-}
 
 // maintainIndex keeps the reference index current until ctx ends, and then closes it.
 func (b *broker) maintainIndex(ctx context.Context) {
@@ -44,17 +38,17 @@ func (b *broker) maintainIndex(ctx context.Context) {
 		for _, s := range b.shards {
 			updates.Go(func() error {
 				if verifies {
-					s.references.VerifyNextFile()
+					s.References.VerifyNextFile()
 				}
-				backlog, err := s.references.UpdateIndex(spillsPerRound)
-				if err == nil && s.isServing() {
-					err = s.references.DiscardLostSpills()
+				backlog, err := s.References.UpdateIndex(spillsPerRound)
+				if err == nil && s.IsServing() {
+					err = s.References.DiscardLostSpills()
 				}
 				if err == nil && backlog > 0 {
 					hasBacklog.Store(true)
-				} else if err != nil && err.Error() != lastErrors[s.id] {
-					lastErrors[s.id] = err.Error()
-					b.logger.Warn("reference index is behind", "shard", s.id, "backlog", backlog, "error", err)
+				} else if err != nil && err.Error() != lastErrors[s.ID] {
+					lastErrors[s.ID] = err.Error()
+					b.logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
 				}
 				return ctx.Err()
 			})
@@ -63,7 +57,7 @@ func (b *broker) maintainIndex(ctx context.Context) {
 			delay = 0
 		}
 	}
-	if err := b.shards[0].references.Index.Close(); err != nil {
+	if err := b.shards[0].References.Index.Close(); err != nil {
 		b.logger.Warn("reference index cannot be closed", "error", err)
 	}
 }
@@ -74,7 +68,7 @@ type spillName struct {
 }
 
 var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *broker, request spillName) []byte {
-	return encodeFileAnswer(b.shards[request.Shard].references.ReadNamedFile(request.Name))
+	return encodeFileAnswer(b.shards[request.Shard].References.ReadNamedFile(request.Name))
 })
 
 type recallQuery struct {
@@ -89,8 +83,8 @@ var recallMethod = defineControlMethod("Recall", func(_ context.Context, b *brok
 
 func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Recall]) {
 	s := b.shards[query.Shard]
-	if !s.isServing() && s.ledger.Position().EntryCount == 0 {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.id, s.id)
+	if !s.IsServing() && s.Ledger.Position().EntryCount == 0 {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.id, s.ID)
 		return answer
 	}
 	recalls := make([]op.Recall, len(query.Keys))
@@ -98,7 +92,7 @@ func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Reca
 	for index, key := range query.Keys {
 		recalls[index].Key, answer.Result[index] = key, &recalls[index]
 	}
-	if err := s.references.Recall(answer.Result); err != nil {
+	if err := s.References.Recall(answer.Result); err != nil {
 		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.id, err)
 	}
 	return answer

@@ -154,8 +154,8 @@ func (p *proposal) finishDecoding(r *request, c *codec.Codec, key *payword.Accou
 	if err := c.Finish(); err != nil {
 		return protocol.ClassifyDecodeError(r.messageType, err)
 	}
-	if key != nil && key.Shard(p.shard.shardCount) != p.shard.id {
-		return protocol.Errorf(protocol.CodeInvalidArgument, "account %v belongs to shard %d, not %d", *key, key.Shard(p.shard.shardCount), p.shard.id)
+	if key != nil && key.Shard(p.shard.ShardCount) != p.shard.ID {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "account %v belongs to shard %d, not %d", *key, key.Shard(p.shard.ShardCount), p.shard.ID)
 	}
 	return nil
 }
@@ -185,9 +185,9 @@ func (p *proposal) addRead(r *request, operation op.Operation) {
 func (p *proposal) executeReads() {
 	for index := range p.reads {
 		if r := &p.reads[index]; r.operation == nil {
-			r.state = p.shard.ledger.Account(r.account)
+			r.state = p.shard.Ledger.Account(r.account)
 		} else {
-			r.result = new(p.shard.ledger.Read(r.operation))
+			r.result = new(p.shard.Ledger.Read(r.operation))
 		}
 	}
 }

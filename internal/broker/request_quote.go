@@ -45,7 +45,7 @@ func (t *quoteTable) findPeriod(account payword.AccountID, servingChanges uint64
 
 // encodeQuote is encodeEntitlementState, and records the quote.
 func encodeQuote(w *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
-	p.shard.quotes.recordQuote(r.account, &p.reads[r.first].state, p.shard.servingChanges.Load())
+	p.shard.quotes.recordQuote(r.account, &p.reads[r.first].state, p.shard.GetServingChanges())
 	return encodeEntitlementState(w, p, r, result, c)
 }
 
@@ -55,7 +55,7 @@ func proposePurchase(p *proposal, r *request) {
 	operation := p.operations[r.first].Operation
 	if purchase, lacksPeriod := operation.(*op.Purchase); lacksPeriod {
 		// A quote has a period only from op.Version3.
-		if period := p.shard.quotes.findPeriod(r.account, p.shard.servingChanges.Load()); period != 0 {
+		if period := p.shard.quotes.findPeriod(r.account, p.shard.GetServingChanges()); period != 0 {
 			operation = &op.PurchaseInPeriod{Purchase: *purchase, BillPeriod: period}
 		}
 	}

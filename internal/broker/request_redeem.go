@@ -62,7 +62,7 @@ func decodeRedeem(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Er
 // proposeRedeem appends the redemptions of r that passed verification and cannot grow the ledger for free.
 func proposeRedeem(p *proposal, r *request) {
 	redemptions, redeemResults := p.redemptions[r.first:r.first+r.count], p.redeemResults[r.first:r.first+r.count]
-	payee, state := redemptions[0].Terms.Payee.Account, p.shard.ledger
+	payee, state := redemptions[0].Terms.Payee.Account, p.shard.Ledger
 	if r.fromPayee && !r.isOverBudget && !slices.ContainsFunc(redeemResults, isRefusedRedemption) {
 		p.batch.Redeem(payee, redemptions)
 		return

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -73,8 +74,8 @@ func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores 
 			})
 			for id, state := range shards {
 				if _, isHosted := hosted.Load(id); isHosted && err == nil {
-					err = errors.Join(stores[id].CopyTo(locateHistory(directory, uint16(id)), state.GetCatalog()),
-						spills[id].CopyTo(locateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
+					err = errors.Join(stores[id].CopyTo(shardstate.LocateHistory(directory, uint16(id)), state.GetCatalog()),
+						spills[id].CopyTo(shardstate.LocateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
 				}
 			}
 			return err

@@ -52,8 +52,8 @@ func (b *broker) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay 
 
 var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, b *broker, query usageQuery) (answer shardAnswer[*history.Usage]) {
 	if answer.Failure = b.confirmLeadership(query.Shard); answer.Failure == nil {
-		answer.Result = b.shards[query.Shard].history.ReadUsage(query.FirstDay, query.LastDay)
-		answer.Failure = b.shards[query.Shard].refuseRepairableGaps(answer.Result.Gaps)
+		answer.Result = b.shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
+		answer.Failure = b.shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
 	}
 	return answer
 })

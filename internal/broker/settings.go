@@ -103,7 +103,7 @@ func (b *broker) listBrokers() []config.Node {
 func (b *broker) followSettings(ctx context.Context) {
 	for {
 		// The local replica is enough to start from while the shard has no leader.
-		if local := b.shards[settingsShard].ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
+		if local := b.shards[settingsShard].Ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
 			_ = b.activateSettings(local.Number, local.Record) // refreshSettings reports the same error.
 		}
 		b.refreshSettings(ctx)

@@ -101,7 +101,7 @@ func (s *settler) runRound(tickDue bool) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for _, from := range s.broker.shards {
-		source, servingChanges := &s.sources[from.id], from.servingChanges.Load()
+		source, servingChanges := &s.sources[from.ID], from.GetServingChanges()
 		if source.servingChanges != servingChanges {
 			*source = settlementSource{servingChanges: servingChanges, lastTick: now}
 			if servingChanges%2 == 1 {
@@ -109,10 +109,10 @@ func (s *settler) runRound(tickDue bool) {
 			}
 		}
 		for destination := range source.streams {
-			s.sendLocked(from.id, uint16(destination))
+			s.sendLocked(from.ID, uint16(destination))
 		}
 		if tickDue && source.streams != nil && now.After(source.lastTick) {
-			s.broker.pipeline.enqueueMaintenance(from.id, source.takeMaintenance(now))
+			s.broker.pipeline.enqueueMaintenance(from.ID, source.takeMaintenance(now))
 		}
 	}
 }
@@ -137,7 +137,7 @@ func (s *settler) sendLocked(from, destination uint16) {
 		return
 	}
 	var itemCount int
-	s.payload, itemCount = s.broker.shards[from].ledger.AppendSettlement(s.payload[:0], destination, stream.cursor)
+	s.payload, itemCount = s.broker.shards[from].Ledger.AppendSettlement(s.payload[:0], destination, stream.cursor)
 	if itemCount == 0 {
 		return
 	}

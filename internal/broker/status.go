@@ -46,7 +46,7 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *
 	result := description{Replicas: b.describeReplicas(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
 	result.LostFiles = b.countLostFiles()
 	for _, s := range b.shards {
-		result.Ledgers = append(result.Ledgers, s.ledger.Status())
+		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
 	}
 	return result
 })

@@ -41,7 +41,7 @@ type keyWork struct {
 }
 
 type checkOrigin struct {
-	shard  *shard
+	shard  *leaderState
 	sender *payword.AccountID
 	result *protocol.RedeemResult
 }
@@ -49,10 +49,10 @@ type checkOrigin struct {
 func newWorker(b *broker) *worker { return &worker{broker: b} }
 
 // findKeyWork returns the work for the chains of generation. It returns nil if the key is not installed.
-func (w *worker) findKeyWork(s *shard, keyID, generation uint16) *keyWork {
+func (w *worker) findKeyWork(s *leaderState, keyID, generation uint16) *keyWork {
 	var restoreID ledger.RestoreID
 	if generation > 0 {
-		restoreID = s.ledger.FindRestoreID(generation)
+		restoreID = s.Ledger.FindRestoreID(generation)
 	}
 	for _, work := range w.keyWork {
 		if work.key.ID == keyID && work.restoreID == restoreID {
@@ -84,7 +84,7 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		work.authenticator.CheckRedemptions(work.checks)
 		for index, origin := range work.origins {
 			switch check := &work.checks[index]; {
-			case !check.TagValid && origin.shard.ledger.IsChainOfOtherRestore(check.Redemption.Terms.Chain):
+			case !check.TagValid && origin.shard.Ledger.IsChainOfOtherRestore(check.Redemption.Terms.Chain):
 				origin.result.Code = protocol.CodeChainLost
 			case !check.TagValid:
 				origin.result.Code = protocol.CodeBadTag
@@ -102,7 +102,7 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 
 // collectCheck refuses a redemption that sender may not submit, and otherwise
 // queues its verification.
-func (w *worker) collectCheck(s *shard, sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
+func (w *worker) collectCheck(s *leaderState, sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
 	terms := &redemption.Terms
 	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final && !s.retirements.permitsPayerFinal(terms)) {
 		result.Code = protocol.CodeForbidden

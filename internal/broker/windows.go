@@ -65,7 +65,7 @@ func (b *broker) readFileWindows() admin.Windows {
 // adoptFileWindows gives settings without windows those of the configuration
 // file, as a change from the ones that the settings shard has applied.
 func (b *broker) adoptFileWindows(settings *storedSettings) {
-	policy := b.selectPolicy(b.shards[settingsShard].ledger)
+	policy := b.selectPolicy(b.shards[settingsShard].Ledger)
 	settings.Windows = admin.NewWindows(policy.SpendWindow, policy.RedemptionWindow, policy.EpochDuration)
 	settings.changeWindows(b.readFileWindows(), b.clock.Now())
 }
@@ -75,7 +75,7 @@ func (b *broker) adoptFileWindows(settings *storedSettings) {
 func (b *broker) maintainWindows(ctx context.Context) {
 	current := b.settings.Load()
 	now, isAgreed := b.clock.Read()
-	if current == nil || !isAgreed || !b.shards[settingsShard].isServing() {
+	if current == nil || !isAgreed || !b.shards[settingsShard].IsServing() {
 		return
 	}
 	next := current.storedSettings

@@ -1,4 +1,4 @@
-package broker
+package shardstate
 
 import (
 	"context"
@@ -22,7 +22,8 @@ var checkpointEntrySize = ledger.NewBatch(1).Size()
 
 func isCheckpointEntry(entry []byte) bool { return len(entry) == checkpointEntrySize }
 
-func buildCheckpointEntry(now time.Time) []byte {
+// BuildCheckpointEntry returns an entry that makes every replica compute a Checkpoint.
+func BuildCheckpointEntry(now time.Time) []byte {
 	return ledger.NewBatch(1).Finish(now, ledger.DefaultTariff())
 }
 
@@ -34,8 +35,8 @@ type Checkpoint struct {
 	Report *ledger.Report
 }
 
-// checkpointStore keeps the most recent checkpoints of one shard.
-type checkpointStore struct {
+// CheckpointStore keeps the most recent checkpoints of one shard.
+type CheckpointStore struct {
 	mutex          sync.Mutex
 	computingCount int
 	completed      []Checkpoint
@@ -43,7 +44,7 @@ type checkpointStore struct {
 
 // capture computes the checkpoint of state in the background. It skips the
 // checkpoint if too many are being computed, as when a long log is replayed.
-func (s *checkpointStore) capture(index uint64, state *history.Recorder, includeReport bool) {
+func (s *CheckpointStore) capture(index uint64, state *history.Recorder, includeReport bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.computingCount == maxCheckpoints {
@@ -64,9 +65,9 @@ func (s *checkpointStore) capture(index uint64, state *history.Recorder, include
 	}()
 }
 
-// waitForCheckpoint returns the checkpoint at index. It returns false if ctx
+// WaitForCheckpoint returns the checkpoint at index. It returns false if ctx
 // ends, or if none is being computed at applyDeadline or later.
-func (s *checkpointStore) waitForCheckpoint(ctx context.Context, index uint64, applyDeadline time.Time) (Checkpoint, bool) {
+func (s *CheckpointStore) WaitForCheckpoint(ctx context.Context, index uint64, applyDeadline time.Time) (Checkpoint, bool) {
 	for {
 		s.mutex.Lock()
 		completed, computing := s.completed, s.computingCount > 0

@@ -1,0 +1,39 @@
+package shardstate
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/internal/storage/references"
+)
+
+// OpenAll returns an empty copy of each shard of cluster, with its files under dataDirectory.
+func OpenAll(cluster *config.Cluster, dataDirectory string, logger *slog.Logger) (shards []*Shard, err error) {
+	maxSpoolSize := int64(cluster.Broker.FeedRetentionMiB) << 20 / int64(cluster.ShardCount)
+	index := references.NewIndex(filepath.Join(dataDirectory, "references", "index"), logger)
+	for id := range cluster.ShardCount {
+		s := New(id, cluster.ShardCount)
+		s.History.Store, s.References.Store, s.References.Index = LocateHistory(dataDirectory, id), LocateSpills(dataDirectory, id), index
+		if s.Spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", formatShardName(id)), maxSpoolSize); err != nil {
+			return nil, err
+		}
+		shards = append(shards, s)
+	}
+	return shards, nil
+}
+
+func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }
+
+// LocateHistory returns the history files of shard.
+func LocateHistory(dataDirectory string, shard uint16) history.Store {
+	return history.Store{Directory: filepath.Join(dataDirectory, "history", formatShardName(shard))}
+}
+
+// LocateSpills returns the spilled references of shard.
+func LocateSpills(dataDirectory string, shard uint16) references.Store {
+	return references.Store{Directory: filepath.Join(dataDirectory, "references", formatShardName(shard))}
+}
