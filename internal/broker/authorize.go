@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -123,7 +122,7 @@ func (b *broker) findRequiredRole(operation op.Operation) auth.Role {
 	case *op.Deliver, *op.GetMetadata, *op.GetAccount:
 		return ""
 	case *op.SetMetadata:
-		if own := b.windowsRecord.Load(); own != nil && bytes.Equal(*own, operation.Record) {
+		if b.settings.IsOwnRecord(operation.Record) {
 			return ""
 		}
 		return auth.RoleOperator

@@ -26,6 +26,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -67,7 +68,6 @@ type broker struct {
 	id      uint16
 	logger  *slog.Logger
 	network *mtls.Network
-	keys    *keyring
 	clock   *clusterclock.Clock
 	metrics *metrics
 
@@ -88,12 +88,7 @@ type broker struct {
 
 	erasures erasureProgress
 
-	// settingsMutex orders the changes of settings.
-	settingsMutex sync.Mutex
-	// settings is nil until shard 0 has been read.
-	settings atomic.Pointer[activeSettings]
-	// windowsRecord is the settings record that maintainWindows is storing, or nil.
-	windowsRecord atomic.Pointer[[]byte]
+	settings *settings.Store
 	// acceptsGateways is set once the first read of the settings has ended, with
 	// or without success. Until then, gateways hold their requests, because the
 	// broker would refuse opens.
@@ -165,6 +160,7 @@ func Run(ctx context.Context, options Options) error {
 		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
 	})
 	defer b.router.Close()
+	b.settings.Router = b.router
 	// b.router logs the same outages.
 	b.reportRouter = router.Connect(b.cluster, b.network, router.Options{HelloFlags: wire.HelloReports, Logger: slog.New(slog.DiscardHandler)})
 	defer b.reportRouter.Close()
@@ -184,7 +180,7 @@ func Run(ctx context.Context, options Options) error {
 	var goroutines, adminGoroutine sync.WaitGroup
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
-	goroutines.Go(func() { b.followSettings(serving) })
+	goroutines.Go(func() { b.settings.Run(serving, b.acceptGateways) })
 	goroutines.Go(func() { b.gateways.run(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
@@ -225,20 +221,19 @@ func newBroker(options Options) (*broker, error) {
 	if b.network, err = mtls.LoadNetwork(cluster, identity); err != nil {
 		return nil, err
 	}
-	if b.keys, err = loadKeyring(cluster); err != nil {
-		return nil, err
-	}
 	if b.adminVerifier, err = cluster.LoadAdminVerifier(); err != nil {
 		return nil, err
 	}
 	b.adminVerifier.ReadClock = b.ReadClock
-	if err := b.checkSettings(b.buildDefaultSettings()); err != nil {
-		return nil, fmt.Errorf("%s: %w", config.FileName, err)
-	}
 	if b.shards, err = shardstate.OpenAll(cluster, options.DataDirectory, b.logger); err != nil {
 		return nil, err
 	}
 	if err := b.gateways.open(b, options.DataDirectory); err != nil {
+		return nil, err
+	}
+	if b.settings, err = settings.NewStore(settings.Options{
+		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shard: b.shards[settings.ShardID], OnChange: func() { b.broadcastMetadata() },
+	}); err != nil {
 		return nil, err
 	}
 	b.erasures.load(options.DataDirectory, len(b.shards))
@@ -269,7 +264,7 @@ func (b *broker) startReplicas(directory string) (err error) {
 }
 
 func (b *broker) dialBroker(ctx context.Context, id uint16, protocol string) (net.Conn, error) {
-	for _, node := range b.listBrokers() {
+	for _, node := range b.settings.ListBrokers() {
 		if node.ID == id {
 			return b.network.DialBroker(ctx, node, protocol)
 		}

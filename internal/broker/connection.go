@@ -84,6 +84,16 @@ func (b *broker) broadcast(send func(*connection)) {
 	}
 }
 
+// broadcastMetadata sends the active settings to every router.
+func (b *broker) broadcastMetadata() { b.broadcast((*connection).sendMetadata) }
+
+// acceptGateways lets gateways send requests from now on.
+func (b *broker) acceptGateways() {
+	if !b.acceptsGateways.Swap(true) {
+		b.broadcast((*connection).sendLeadership)
+	}
+}
+
 func (c *connection) register() (unregister func()) {
 	b := c.broker
 	b.connectionMutex.Lock()
@@ -225,8 +235,8 @@ func (c *connection) sendLeadership() {
 }
 
 func (c *connection) sendMetadata() {
-	if settings := c.broker.settings.Load(); settings != nil {
-		c.send(settings.metadataPacket)
+	if settings := c.broker.settings.GetActive(); settings != nil {
+		c.send(settings.MetadataPacket)
 	}
 }
 

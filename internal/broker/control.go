@@ -97,7 +97,7 @@ func (m controlMethod[Argument, Result]) callEach(ctx context.Context, b *broker
 
 // callBroker calls m on the broker with id. A failure to reach it has failureCode.
 func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, b *broker, id uint16, argument Argument, failureCode protocol.Code) (result Result, _ *protocol.Error) {
-	for _, node := range b.listBrokers() {
+	for _, node := range b.settings.ListBrokers() {
 		if node.ID == id {
 			result, err := m.callNode(ctx, b, node, argument)
 			if err != nil {

@@ -78,8 +78,8 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 // BuildNotice implements registry.Broker.
 func (g *gatewayRegistry) BuildNotice() registry.Notice {
 	notice := registry.Notice{Peers: g.ListPeers(), AdminKeySet: g.adminKeySet.Get(), Order: g.getOrder().Token}
-	if settings := g.broker.settings.Load(); settings != nil {
-		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.stamp}
+	if settings := g.broker.settings.GetActive(); settings != nil {
+		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.Stamp}
 	}
 	return notice
 }

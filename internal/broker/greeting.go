@@ -119,8 +119,8 @@ func (b *broker) finishUpgrade(ctx context.Context) error {
 	if !b.isSettled() {
 		b.greetMembers(ctx)
 	}
-	if !b.settings.Load().hasWindows {
-		if b.refreshSettings(ctx); !b.settings.Load().hasWindows {
+	if !b.settings.GetActive().HasWindows {
+		if b.settings.Refresh(ctx); !b.settings.GetActive().HasWindows {
 			return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -19,23 +20,23 @@ import (
 // SetBroker implements adminserver.Backend. The address enters the settings first, so
 // that every service can reach the broker before it hosts a replica.
 func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
-	settings, failure := b.GetSettings(ctx)
+	current, failure := b.GetSettings(ctx)
 	if failure != nil {
 		return failure
 	}
-	others := removeBrokerAddress(settings.Brokers, id)
+	others := removeBrokerAddress(current.Brokers, id)
 	address := wire.BrokerAddress{ID: id, Address: change.Address}
-	if change.Address == "" && len(others) == len(settings.Brokers) {
+	if change.Address == "" && len(others) == len(current.Brokers) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is not known, so it needs an address", id)
 	}
-	if change.Address != "" && (settings.Revision == 0 || !slices.Contains(settings.Brokers, address)) {
-		settings.Brokers = append(others, address)
-		if _, failure := b.ReplaceSettings(ctx, *settings); failure != nil {
+	if change.Address != "" && (current.Revision == 0 || !slices.Contains(current.Brokers, address)) {
+		current.Brokers = append(others, address)
+		if _, failure := b.ReplaceSettings(ctx, *current); failure != nil {
 			return failure
 		}
 	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	return changeOnBroker(ctx, b, b.getLeader(settingsShard), setMemberMethod, member)
+	return changeOnBroker(ctx, b, b.getLeader(settings.ShardID), setMemberMethod, member)
 }
 
 // RemoveBroker implements adminserver.Backend.
@@ -44,17 +45,17 @@ func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 		if failure := b.waitUntilFilesAreFetched(ctx, id); failure != nil {
 			return failure
 		}
-		if failure := changeOnBroker(ctx, b, b.getLeader(settingsShard), removeMemberMethod, replica.NodeID(id)); failure != nil {
+		if failure := changeOnBroker(ctx, b, b.getLeader(settings.ShardID), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}
 	}
-	settings, failure := b.GetSettings(ctx)
+	current, failure := b.GetSettings(ctx)
 	if failure != nil {
 		return failure
 	}
-	if others := removeBrokerAddress(settings.Brokers, id); len(others) < len(settings.Brokers) {
-		settings.Brokers = others
-		_, failure = b.ReplaceSettings(ctx, *settings)
+	if others := removeBrokerAddress(current.Brokers, id); len(others) < len(current.Brokers) {
+		current.Brokers = others
+		_, failure = b.ReplaceSettings(ctx, *current)
 	}
 	return failure
 }
@@ -138,7 +139,7 @@ func changeOnBroker[Argument any](ctx context.Context, b *broker, id uint16, met
 // listMembers returns the brokers that are members, as far as this broker knows.
 func (b *broker) listMembers() []config.Node {
 	members := b.node.Status().Members
-	return slices.DeleteFunc(b.listBrokers(), func(node config.Node) bool {
+	return slices.DeleteFunc(b.settings.ListBrokers(), func(node config.Node) bool {
 		return len(members) > 0 && node.ID != b.id && findMember(members, node.ID) == nil
 	})
 }

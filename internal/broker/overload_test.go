@@ -2,14 +2,16 @@ package broker
 
 import (
 	"bytes"
+	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/config/keystore"
+	"github.com/novellastream/chunkpay/internal/config/authority"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -17,12 +19,22 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// createCluster returns a cluster of one shard, with key files.
+func createCluster(t testing.TB) *config.Cluster {
+	cluster := config.NewCluster()
+	cluster.ShardCount, cluster.ReplicaCount, cluster.Origin.Address = 1, 1, "127.0.0.1:1"
+	cluster.Brokers = []config.Node{{ID: 1, Address: "127.0.0.1:2", AdminAddress: "127.0.0.1:3"}}
+	cluster.Gateways = []config.Node{{ID: 1, Address: "127.0.0.1:4", AdminAddress: "127.0.0.1:5"}}
+	testutil.RequireNoError(t, authority.CreateCluster(cluster, t.TempDir()))
+	return cluster
+}
+
 // newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
-func newOfflineBroker() *broker {
-	b := &broker{cluster: config.NewCluster(), metrics: newMetrics(), shards: []*shardstate.Shard{shardstate.New(0, 1)}, keys: new(keyring)}
-	b.cluster.ShardCount, b.clock = 1, clusterclock.New(nil)
+func newOfflineBroker(cluster *config.Cluster) *broker {
+	b := &broker{cluster: cluster, metrics: newMetrics(), shards: []*shardstate.Shard{shardstate.New(0, 1)}}
+	b.clock = clusterclock.New(nil)
 	b.clock.RecordOffsets(nil, 1)
-	b.keys.keys.Store(&[]keystore.LedgerKey{{MACKey: []byte("key")}})
+	b.settings = testutil.Must(settings.NewStore(settings.Options{Cluster: b.cluster, Logger: slog.New(slog.DiscardHandler), Clock: b.clock, Shard: b.shards[0], OnChange: func() {}}))
 	b.shards[0].SetServing(true)
 	b.pipeline = newPipeline(b)
 	return b
@@ -56,7 +68,7 @@ var requestsByPriority = encodeRequests(
 )
 
 func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
-	b := newOfflineBroker()
+	b := newOfflineBroker(createCluster(t))
 	batch, err := parseBatch(&connection{broker: b}, requestsByPriority)
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +84,7 @@ func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
 }
 
 func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
-	b := newOfflineBroker()
+	b := newOfflineBroker(createCluster(t))
 	b.pipeline.maxActiveSize = 0
 	c := &connection{broker: b}
 	requests := bytes.Repeat(encodeRequests(&protocol.Redeem{Redemptions: make([]payword.Redemption, 40)}), 50)
@@ -140,9 +152,12 @@ func FuzzBatch(f *testing.F) {
 	f.Add(requestsByPriority, false)
 	f.Add(encodeRequests(&protocol.Spend{}, &protocol.Purchase{},
 		&op.Request{Operation: &op.Deliver{}, Operator: "name", Note: []byte("note")}, &op.Request{Operation: &op.GetAccount{}}), true)
+	cluster := createCluster(f)
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
-		b := newOfflineBroker()
-		b.settings.Store(&activeSettings{storedSettings: storedSettings{Settings: admin.Settings{Price: 2, QualityPrice: 1}}})
+		b := newOfflineBroker(cluster)
+		if failure := b.settings.Activate(0, nil); failure != nil {
+			t.Fatal(failure)
+		}
 		c := &connection{broker: b, trusted: trusted, kind: classifyConnection(trusted, nil)}
 		batch, err := parseBatch(c, requests)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 
 func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
 	for _, otherActiveSize := range []int{0, 1} {
-		b := newOfflineBroker()
+		b := newOfflineBroker(createCluster(t))
 		c := &connection{broker: b, writeSignal: make(chan struct{}, 1)}
 		// An empty open is refused during decoding, so its reply needs no replica.
 		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&protocol.Open{}))), 0)

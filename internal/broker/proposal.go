@@ -78,7 +78,7 @@ func (p *proposal) buildEntry() {
 	if p.version = max(storedVersion, b.getSupportedVersion()); p.version > storedVersion {
 		p.batch.Append(&op.Upgrade{Version: p.version})
 	}
-	if policy := b.selectPolicy(state); policy != state.Policy() {
+	if policy := b.settings.SelectPolicy(state); policy != state.Policy() {
 		p.batch.SetPolicy(policy)
 	}
 	p.maintenance.appendOperations(p.batch)
@@ -87,7 +87,7 @@ func (p *proposal) buildEntry() {
 		p.batch.Append(&op.ExpirePromo{})
 	}
 	var tariffFailure *protocol.Error
-	p.tariff, tariffFailure = b.getTariff()
+	p.tariff, tariffFailure = b.settings.GetTariff()
 	for index := range p.requests {
 		r := &p.requests[index]
 		r.operation = noIndex

@@ -89,7 +89,7 @@ func encodeSpent(w *worker, _ *proposal, r *request, result *ledger.Result, c *c
 
 func (w *worker) signEntitlement(account payword.AccountID, expiresAt int64, keyID uint16) (payword.Entitlement, *protocol.Error) {
 	entitlement := payword.Entitlement{Account: account, ExpiresAt: expiresAt, KeyID: keyID}
-	key := w.broker.keys.findKey(keyID)
+	key := w.broker.settings.Keys.FindKey(keyID)
 	if key == nil {
 		return entitlement, newUnsignedFailure(keyID)
 	}

@@ -6,18 +6,18 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
 // would otherwise omit the write ID.
 func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.settings.Load() == nil; {
-		if time.Now().After(deadline) || sleep.For(ctx, settingsRetryInterval) != nil {
+	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.settings.GetActive() == nil; {
+		if time.Now().After(deadline) || sleep.For(ctx, settings.RetryInterval) != nil {
 			return
 		}
 	}
@@ -33,12 +33,6 @@ func (b *broker) BuildRequest(shard uint16, request *op.Request) router.Request 
 		request.WriteID = op.WriteID{}
 	}
 	return router.Request{Shard: shard, Message: request}
-}
-
-// callShard sends operation to the leader of shard.
-func (b *broker) callShard(ctx context.Context, shard uint16, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
-	failure = b.router.Call(ctx, shard, payword.AccountID{}, &op.Request{Operation: operation}, &outcome)
-	return outcome, failure
 }
 
 func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {

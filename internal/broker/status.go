@@ -40,10 +40,10 @@ type description struct {
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
 var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *broker, _ struct{}) description {
-	if err := b.keys.reload(); err != nil {
+	if err := b.settings.Keys.Reload(); err != nil {
 		b.logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.describeReplicas(), PublicKeys: b.keys.listPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
+	result := description{Replicas: b.describeReplicas(), PublicKeys: b.settings.Keys.ListPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
 	result.LostFiles = b.countLostFiles()
 	for _, s := range b.shards {
 		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
@@ -66,7 +66,7 @@ func (b *broker) CheckReadiness() error {
 	if served := b.router.CountServedShards(); served < len(b.shards) {
 		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.shards))
 	}
-	if b.settings.Load() == nil {
+	if b.settings.GetActive() == nil {
 		return errors.New("settings have not been read yet")
 	}
 	return b.finishUpgrade(context.Background())

@@ -27,7 +27,7 @@ func selectHeaviestSuspects(suspects []admin.Suspect, count int) []admin.Suspect
 // ListSuspects implements adminserver.Backend.
 func (b *broker) ListSuspects(ctx context.Context) *admin.SuspectList {
 	list, totals := &admin.SuspectList{MissingBrokers: []uint16{}}, map[payword.AccountID]admin.Suspect{}
-	for _, answer := range listSuspectsMethod.callEach(ctx, b, b.listBrokers(), struct{}{}) {
+	for _, answer := range listSuspectsMethod.callEach(ctx, b, b.settings.ListBrokers(), struct{}{}) {
 		if answer.err != nil {
 			list.MissingBrokers = append(list.MissingBrokers, answer.node.ID)
 		}

@@ -59,7 +59,7 @@ func (w *worker) findKeyWork(s *leaderState, keyID, generation uint16) *keyWork 
 			return work
 		}
 	}
-	key := w.broker.keys.findKey(keyID)
+	key := w.broker.settings.Keys.FindKey(keyID)
 	if key == nil {
 		return nil
 	}

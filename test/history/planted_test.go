@@ -96,8 +96,8 @@ var plantedBugs = []struct {
 		Original: "if len(recall.Row) == 0 {", Replacement: "if true {",
 	}, []string{"spill"}},
 	{planted.Bug{
-		Name: "windows come from the configuration file", File: "broker/windows.go",
-		Original: "return settings.policy", Replacement: "return (&storedSettings{Settings: admin.Settings{Windows: b.readFileWindows()}}).buildPolicy()",
+		Name: "windows come from the configuration file", File: "broker/settings/windows.go",
+		Original: "return settings.policy", Replacement: "return (&storedSettings{Settings: admin.Settings{Windows: s.readFileWindows()}}).buildPolicy()",
 	}, []string{"windows"}},
 	{planted.Bug{
 		Name: "statement omits the closed files", File: "storage/history/keeper.go",

@@ -1,4 +1,4 @@
-package broker
+package settings
 
 import (
 	"cmp"
@@ -45,50 +45,50 @@ func (s *storedSettings) buildPolicy() ledger.Policy {
 
 func convertSeconds(seconds uint32) time.Duration { return time.Duration(seconds) * time.Second }
 
-// selectPolicy returns the policy that state should have. Until the settings have
+// SelectPolicy returns the policy that state should have. Until the settings have
 // windows, only a shard without accounts takes those of the configuration file.
-func (b *broker) selectPolicy(state *ledger.Shard) ledger.Policy {
-	if settings := b.settings.Load(); settings != nil && settings.hasWindows {
+func (s *Store) SelectPolicy(state *ledger.Shard) ledger.Policy {
+	if settings := s.active.Load(); settings != nil && settings.HasWindows {
 		return settings.policy
 	}
 	if state.Status().AccountCount == 0 {
-		return (&storedSettings{Settings: admin.Settings{Windows: b.readFileWindows()}}).buildPolicy()
+		return (&storedSettings{Settings: admin.Settings{Windows: s.readFileWindows()}}).buildPolicy()
 	}
 	return state.Policy()
 }
 
-func (b *broker) readFileWindows() admin.Windows {
-	payments := &b.cluster.Payments
+func (s *Store) readFileWindows() admin.Windows {
+	payments := &s.Cluster.Payments
 	return admin.NewWindows(payments.SpendWindow, payments.RedemptionWindow, payments.EpochLength)
 }
 
 // adoptFileWindows gives settings without windows those of the configuration
 // file, as a change from the ones that the settings shard has applied.
-func (b *broker) adoptFileWindows(settings *storedSettings) {
-	policy := b.selectPolicy(b.shards[settingsShard].Ledger)
+func (s *Store) adoptFileWindows(settings *storedSettings) {
+	policy := s.SelectPolicy(s.Shard.Ledger)
 	settings.Windows = admin.NewWindows(policy.SpendWindow, policy.RedemptionWindow, policy.EpochDuration)
-	settings.changeWindows(b.readFileWindows(), b.clock.Now())
+	settings.changeWindows(s.readFileWindows(), s.Clock.Now())
 }
 
 // maintainWindows stores the windows if the settings have none, and ends a
 // transition that is due. Only the leader of the settings shard does so.
-func (b *broker) maintainWindows(ctx context.Context) {
-	current := b.settings.Load()
-	now, isAgreed := b.clock.Read()
-	if current == nil || !isAgreed || !b.shards[settingsShard].IsServing() {
+func (s *Store) maintainWindows(ctx context.Context) {
+	current := s.active.Load()
+	now, isAgreed := s.Clock.Read()
+	if current == nil || !isAgreed || !s.Shard.IsServing() {
 		return
 	}
 	next := current.storedSettings
 	switch {
-	case !current.hasWindows:
+	case !current.HasWindows:
 		next.Transition = windowTransition{}
-		b.adoptFileWindows(&next)
+		s.adoptFileWindows(&next)
 	case next.Transition != windowTransition{} && now.After(next.Transition.EndsAt):
 		next.Transition = windowTransition{}
 	default:
 		return
 	}
-	b.windowsRecord.Store(new(encodeSettings(&next)))
-	defer b.windowsRecord.Store(nil)
-	_ = b.storeSettings(ctx, current, &next) // The next poll repeats it.
+	s.windowsRecord.Store(new(encodeSettings(&next)))
+	defer s.windowsRecord.Store(nil)
+	_ = s.storeSettings(ctx, current, &next) // The next poll repeats it.
 }

@@ -1,4 +1,4 @@
-package broker
+package settings
 
 import (
 	"cmp"
@@ -11,20 +11,20 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// keyring holds the ledger keys that are installed on this broker.
-type keyring struct {
+// Keyring holds the ledger keys that are installed on this broker.
+type Keyring struct {
 	cluster *config.Cluster
 	// keys is sorted by ID, and is replaced as a whole.
 	keys atomic.Pointer[[]keystore.LedgerKey]
 }
 
-func loadKeyring(cluster *config.Cluster) (*keyring, error) {
-	k := &keyring{cluster: cluster}
-	return k, k.reload()
+func loadKeyring(cluster *config.Cluster) (*Keyring, error) {
+	k := &Keyring{cluster: cluster}
+	return k, k.Reload()
 }
 
-// reload reads the key files again.
-func (k *keyring) reload() error {
+// Reload reads the key files again.
+func (k *Keyring) Reload() error {
 	keys, err := k.cluster.LoadLedgerKeys()
 	if err == nil {
 		slices.SortFunc(keys, func(a, b keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
@@ -33,8 +33,8 @@ func (k *keyring) reload() error {
 	return err
 }
 
-// findKey returns the key with the given ID, or nil.
-func (k *keyring) findKey(id uint16) *keystore.LedgerKey {
+// FindKey returns the key with the given ID, or nil.
+func (k *Keyring) FindKey(id uint16) *keystore.LedgerKey {
 	keys := *k.keys.Load()
 	for index := range keys {
 		if keys[index].ID == id {
@@ -44,7 +44,7 @@ func (k *keyring) findKey(id uint16) *keystore.LedgerKey {
 	return nil
 }
 
-func (k *keyring) listPublicKeys() (publicKeys []protocol.PublicKey) {
+func (k *Keyring) ListPublicKeys() (publicKeys []protocol.PublicKey) {
 	for _, key := range *k.keys.Load() {
 		publicKeys = append(publicKeys, protocol.PublicKey{ID: key.ID, Key: key.SigningKey.Public().(ed25519.PublicKey)})
 	}

@@ -1,0 +1,335 @@
+// Package settings keeps a broker current with the prices, windows, keys and addresses that are
+// stored in the ledger, and changes them.
+package settings
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// ShardID stores the settings as its metadata record.
+	ShardID = 0
+	// recordFormat is the first byte of the record. JSON follows it.
+	recordFormat = 1
+
+	pollInterval  = time.Second
+	RetryInterval = 20 * time.Millisecond
+)
+
+// storedSettings is the metadata record. At revision 0, only its windows count,
+// and the other settings follow the configuration file.
+type storedSettings struct {
+	admin.Settings
+	Transition windowTransition `json:"window_transition,omitzero"`
+}
+
+// Active is an immutable version of the settings.
+type Active struct {
+	storedSettings
+	// HasWindows is false until maintainWindows has first stored them.
+	HasWindows bool
+	policy     ledger.Policy
+	// Stamp is the Number of an op.GetMetadata.
+	Stamp          uint64
+	MetadataPacket []byte
+}
+
+// Options holds the dependencies of a Store.
+type Options struct {
+	Cluster  *config.Cluster
+	BrokerID uint16
+	Logger   *slog.Logger
+	Clock    *clusterclock.Clock
+	// Shard is the local copy of ShardID.
+	Shard *shardstate.Shard
+	// Router may be set later, but before the first call that takes a context.
+	Router *router.Router
+	// OnChange is called after each change of the result of GetActive.
+	OnChange func()
+}
+
+// Store is a broker's view of the settings. Its methods are safe for concurrent use.
+type Store struct {
+	Options
+	Keys *Keyring
+
+	// mutex orders the changes of active.
+	mutex  sync.Mutex
+	active atomic.Pointer[Active]
+	// windowsRecord is the record that maintainWindows is storing, or nil.
+	windowsRecord atomic.Pointer[[]byte]
+}
+
+// NewStore loads the ledger keys, and checks the settings in the configuration file.
+func NewStore(options Options) (*Store, error) {
+	keys, err := loadKeyring(options.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{Options: options, Keys: keys}
+	if err := s.checkSettings(s.buildDefaultSettings()); err != nil {
+		return nil, fmt.Errorf("%s: %w", config.FileName, err)
+	}
+	return s, nil
+}
+
+// GetActive returns nil until ShardID has been read.
+func (s *Store) GetActive() *Active { return s.active.Load() }
+
+// IsOwnRecord reports whether the broker is storing record by itself, without an operator.
+func (s *Store) IsOwnRecord(record []byte) bool {
+	own := s.windowsRecord.Load()
+	return own != nil && bytes.Equal(*own, record)
+}
+
+// buildDefaultSettings returns revision 0, which follows the configuration file.
+func (s *Store) buildDefaultSettings() *admin.Settings {
+	payments, publicKeys := s.Cluster.Payments, s.Keys.ListPublicKeys()
+	settings := &admin.Settings{
+		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
+		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100, Windows: s.readFileWindows(),
+		Gateways: s.Cluster.ListPublicAddresses(),
+	}
+	for _, node := range s.Cluster.Brokers {
+		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
+	}
+	return settings
+}
+
+func buildTariff(settings *admin.Settings) ledger.Tariff {
+	return ledger.Tariff{Price: settings.Price, Fee: settings.Fee, QualityPrice: settings.QualityPrice, KeyID: settings.KeyID}
+}
+
+func (s *Store) checkSettings(settings *admin.Settings) error {
+	tariff, payments := buildTariff(settings), s.Cluster.Payments
+	payments.SpendWindow, payments.RedemptionWindow, payments.EpochLength = settings.GetDurations()
+	return errors.Join(settings.Validate(), tariff.Validate(), payments.ValidateWindows())
+}
+
+// GetTariff returns the tariff for a new entry. With a failure, the entry must
+// hold no open and no spend.
+func (s *Store) GetTariff() (ledger.Tariff, *protocol.Error) {
+	settings := s.active.Load()
+	switch {
+	case settings == nil:
+		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the settings from shard %d yet", s.BrokerID, ShardID)
+	case s.Keys.FindKey(settings.KeyID) == nil:
+		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, s.BrokerID)
+	}
+	return buildTariff(&settings.Settings), nil
+}
+
+// ListBrokers returns the brokers of the configuration file and of the settings.
+func (s *Store) ListBrokers() []config.Node {
+	nodes := slices.Clone(s.Cluster.Brokers)
+	if settings := s.active.Load(); settings != nil {
+		for _, address := range settings.Brokers {
+			if node := router.ResolveBroker(s.Cluster, address); !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+// Run polls the settings until ctx ends. It calls afterPoll after each read, also a failed one.
+func (s *Store) Run(ctx context.Context, afterPoll func()) {
+	for {
+		// The local replica is enough to start from while the shard has no leader.
+		if local := s.Shard.Ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
+			_ = s.Activate(local.Number, local.Record) // Refresh reports the same error.
+		}
+		s.Refresh(ctx)
+		afterPoll()
+		interval := pollInterval
+		if settings := s.active.Load(); settings == nil {
+			interval = RetryInterval
+		} else {
+			s.loadMissingKeys(settings.PublicKeys)
+		}
+		if sleep.For(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+func (s *Store) loadMissingKeys(publicKeys []protocol.PublicKey) {
+	if slices.ContainsFunc(publicKeys, func(key protocol.PublicKey) bool { return s.Keys.FindKey(key.ID) == nil }) {
+		if err := s.Keys.Reload(); err != nil {
+			s.Logger.Error("ledger keys cannot be read", "error", err)
+		}
+	}
+}
+
+func (s *Store) Refresh(ctx context.Context) {
+	if _, failure := s.Read(ctx); failure == nil {
+		s.maintainWindows(ctx)
+	} else if !failure.Reason.Retryable() {
+		s.Logger.Error("settings cannot be read", "error", failure)
+	}
+}
+
+// Read makes a linearizable read, and activates its result.
+func (s *Store) Read(ctx context.Context) (*Active, *protocol.Error) {
+	var read op.GetMetadata
+	if current := s.active.Load(); current != nil {
+		read.KnownStamp = current.Stamp
+	}
+	outcome, failure := s.callShard(ctx, &read)
+	if failure == nil {
+		failure = s.Activate(outcome.Number, outcome.Record)
+	}
+	return s.active.Load(), failure
+}
+
+// Activate makes record the active settings, unless they are as recent.
+func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.active.Load(); current != nil && current.Stamp >= stamp {
+		return nil
+	}
+	settings := &Active{Stamp: stamp}
+	if err := settings.decode(record); err != nil {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
+	}
+	if windows := settings.Windows; settings.Revision == 0 {
+		settings.Settings = *s.buildDefaultSettings()
+		settings.Windows = windows
+	}
+	if settings.HasWindows = settings.Windows != (admin.Windows{}); !settings.HasWindows {
+		s.adoptFileWindows(&settings.storedSettings)
+	}
+	if settings.Revision == 0 && settings.Windows != s.readFileWindows() {
+		s.Logger.Warn("the windows in the configuration file are ignored; change them with `chunkpay settings`", "windows", settings.Windows)
+	}
+	settings.policy = settings.buildPolicy()
+	spendWindowSeconds, _ := settings.getSpendWindowRange()
+	s.loadMissingKeys(settings.PublicKeys)
+	metadata := wire.Metadata{
+		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
+		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways},
+		Parameters: protocol.Parameters{
+			ShardCount: s.Cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
+			SpendWindowSeconds: spendWindowSeconds, PublicKeys: settings.PublicKeys,
+		},
+	}
+	settings.MetadataPacket = wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))
+	s.active.Store(settings)
+	s.OnChange()
+	return nil
+}
+
+// decode leaves s unchanged if record is empty.
+func (s *storedSettings) decode(record []byte) error {
+	switch {
+	case len(record) == 0:
+		return nil
+	case record[0] != recordFormat:
+		return fmt.Errorf("format %d is not supported, expected %d", record[0], recordFormat)
+	}
+	return json.Unmarshal(record[1:], s)
+}
+
+func encodeSettings(settings any) []byte {
+	data, _ := json.Marshal(settings) // No field can fail to encode.
+	return append([]byte{recordFormat}, data...)
+}
+
+// storeSettings replaces current with next, and activates the result. It fails
+// with protocol.CodeConflict if the record has changed since current.
+func (s *Store) storeSettings(ctx context.Context, current *Active, next *storedSettings) *protocol.Error {
+	change := op.SetMetadata{ExpectedVersion: uint64(uint32(current.Stamp)), Record: encodeSettings(next)}
+	if len(change.Record) > op.MaxPayloadSize {
+		return protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(change.Record), op.MaxPayloadSize)
+	}
+	_, failure := s.callShard(ctx, &change)
+	if failure == nil {
+		_, failure = s.Read(ctx)
+	}
+	return failure
+}
+
+// KeyCheck returns the reason to refuse the keys of next, or nil.
+type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol.Error
+
+// Replace stores settings as the revision after settings.Revision. A new RolloutPercent supersedes the order that getOrder returns.
+func (s *Store) Replace(ctx context.Context, settings admin.Settings, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
+	settings.Revision++
+	for {
+		current, failure := s.Read(ctx)
+		if failure != nil {
+			return nil, failure
+		}
+		settings.Windows = settings.FillFrom(current.Windows)
+		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
+		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
+			return &settings, nil // An earlier attempt has made this change.
+		}
+		next, failure := s.buildNextSettings(current, &settings, getOrder())
+		if failure == nil {
+			failure = checkKeys(ctx, &current.Settings, &settings)
+		}
+		if failure == nil {
+			// A conflict here may be with an earlier attempt, or with maintainWindows.
+			if failure = s.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
+				continue
+			}
+		}
+		return &settings, failure
+	}
+}
+
+// buildNextSettings returns the record that changes current to settings, or the reason to refuse that.
+func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, order auth.RolloutOrder) (*storedSettings, *protocol.Error) {
+	if err := s.checkSettings(settings); err != nil {
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	if settings.Revision != current.Revision+1 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
+	}
+	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
+		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis)
+	}
+	next := &storedSettings{Settings: *settings}
+	next.Windows = admin.Windows{}
+	now, isTimeAgreed := s.Clock.Read()
+	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")
+	}
+	if current.HasWindows {
+		next.Windows, next.Transition = current.Windows, current.Transition
+		next.changeWindows(settings.Windows, now)
+	}
+	return next, nil
+}
+
+// callShard sends operation to the leader of ShardID.
+func (s *Store) callShard(ctx context.Context, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
+	failure = s.Router.Call(ctx, ShardID, payword.AccountID{}, &op.Request{Operation: operation}, &outcome)
+	return outcome, failure
+}

@@ -1,0 +1,60 @@
+package broker
+
+import (
+	"context"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// GetSettings implements adminserver.Backend.
+func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
+	current, failure := b.settings.Read(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	settings := current.Settings
+	settings.RolloutLimit = b.gateways.findRolloutLimit(&settings)
+	return &settings, nil
+}
+
+// ReplaceSettings implements adminserver.Backend.
+func (b *broker) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
+	next.RolloutLimit = nil
+	stored, failure := b.settings.Replace(ctx, next, b.gateways.getOrder, b.checkKeyChange)
+	if stored != nil {
+		stored.RolloutLimit = b.gateways.findRolloutLimit(stored)
+	}
+	return stored, failure
+}
+
+// checkKeyChange refuses a key that a broker lacks, and the use of a key that
+// viewers have not been told about.
+func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+	if !containsKeyID(current.PublicKeys, next.KeyID) {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
+	}
+	for _, key := range next.PublicKeys {
+		if containsKey(current.PublicKeys, key) {
+			continue
+		}
+		for _, answer := range b.describeBrokers(ctx) {
+			if answer.err != nil {
+				return protocol.Errorf(protocol.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
+			}
+			if !containsKey(answer.result.PublicKeys, key) {
+				return protocol.Errorf(protocol.CodeInvalidArgument, "key %d is not installed on broker %d", key.ID, answer.node.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func containsKeyID(keys []protocol.PublicKey, id uint16) bool {
+	return slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return key.ID == id })
+}
+
+func containsKey(keys []protocol.PublicKey, expected protocol.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return key.ID == expected.ID && key.Key.Equal(expected.Key) })
+}
