@@ -27,6 +27,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
+	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -78,7 +79,7 @@ type broker struct {
 	// data of a viewer or a gateway; reportRouter does that.
 	router, reportRouter *router.Router
 	adminVerifier        *auth.Verifier
-	settler              *settler
+	settler              *settlement.Settler
 	tracker              *tracker.Service
 	// gateways holds the hosts that have registered, for status.
 	gateways gatewayRegistry
@@ -157,10 +158,10 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	b.router = router.Connect(b.cluster, b.network, router.Options{
-		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.handleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
+		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.HandleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
 	})
 	defer b.router.Close()
-	b.settings.Router = b.router
+	b.settings.Router, b.settler.Router = b.router, b.router
 	// b.router logs the same outages.
 	b.reportRouter = router.Connect(b.cluster, b.network, router.Options{HelloFlags: wire.HelloReports, Logger: slog.New(slog.DiscardHandler)})
 	defer b.reportRouter.Close()
@@ -184,7 +185,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.gateways.run(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
-	goroutines.Go(func() { b.settler.run(serving) })
+	goroutines.Go(func() { b.settler.Run(serving) })
 	goroutines.Go(func() { b.runTracker(serving) })
 	goroutines.Go(func() { b.publishFrozenAccounts(serving) })
 	goroutines.Go(func() { b.flushSpools(serving) })
@@ -237,7 +238,9 @@ func newBroker(options Options) (*broker, error) {
 		return nil, err
 	}
 	b.erasures.load(options.DataDirectory, len(b.shards))
-	b.pipeline, b.settler, b.tracker = newPipeline(b), newSettler(b), newTracker(cluster)
+	b.tracker = newTracker(cluster)
+	b.pipeline = newPipeline(b)
+	b.settler = settlement.NewSettler(b.shards, b.pipeline.enqueueMaintenance, b.logger)
 	return b, nil
 }
 

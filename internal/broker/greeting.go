@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -32,7 +33,7 @@ var greetMethod = defineControlMethod("Greet", func(_ context.Context, b *broker
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
 func (b *broker) followMembers(ctx context.Context) {
 	var lastGreeting time.Time
-	for running := true; running; running = pacing.WaitForAlignedTime(ctx, settlementInterval) {
+	for running := true; running; running = pacing.WaitForAlignedTime(ctx, settlement.Interval) {
 		if !b.isSettled() || time.Since(lastGreeting) > greetingInterval {
 			lastGreeting = time.Now()
 			b.greetMembers(ctx)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/protocol"
@@ -84,13 +85,13 @@ type shardQueue struct {
 	// batches is ordered by arrival.
 	batches     []*inboundBatch
 	size        int
-	maintenance maintenance
+	maintenance settlement.Maintenance
 	// due is true if a round could not empty the queue.
 	due         bool
 	activeCount int
 }
 
-func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenance.isEmpty() }
+func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenance.IsEmpty() }
 
 func newPipeline(b *broker) *pipeline {
 	p := &pipeline{
@@ -137,7 +138,7 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 }
 
 // enqueueMaintenance adds the broker's own operations to the next entry of shard.
-func (p *pipeline) enqueueMaintenance(shard uint16, work maintenance) {
+func (p *pipeline) enqueueMaintenance(shard uint16, work settlement.Maintenance) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queues[shard].maintenance = work
@@ -202,7 +203,7 @@ func (p *pipeline) cutDueLocked() (proposals []*proposal) {
 func (p *pipeline) cutLocked(shard uint16) *proposal {
 	queue := &p.queues[shard]
 	next := p.proposalPool.take()
-	next.shard, next.maintenance, queue.maintenance = p.shards[shard], queue.maintenance, maintenance{}
+	next.shard, next.maintenance, queue.maintenance = p.shards[shard], queue.maintenance, settlement.Maintenance{}
 	for len(queue.batches) > 0 && next.size+len(queue.batches[0].requests) <= maxProposalSize {
 		batch := p.popLocked(queue)
 		next.batches = append(next.batches, batch)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -21,7 +22,7 @@ type proposal struct {
 	batches  []*inboundBatch
 	// size is the total size of the requests of batches.
 	size        int
-	maintenance maintenance
+	maintenance settlement.Maintenance
 
 	// requests has one element for each request of batches, in order. Each
 	// refers to a range of one of the slices below.
@@ -63,7 +64,7 @@ func (p *proposal) reset() {
 		batch.release()
 	}
 	clear(p.batches)
-	p.batches, p.size, p.maintenance = p.batches[:0], 0, maintenance{}
+	p.batches, p.size, p.maintenance = p.batches[:0], 0, settlement.Maintenance{}
 	p.requests, p.chains, p.redemptions, p.redeemResults = p.requests[:0], p.chains[:0], p.redemptions[:0], p.redeemResults[:0]
 	clear(p.operations)
 	p.operations, p.reads = p.operations[:0], p.reads[:0]
@@ -81,9 +82,9 @@ func (p *proposal) buildEntry() {
 	if policy := b.settings.SelectPolicy(state); policy != state.Policy() {
 		p.batch.SetPolicy(policy)
 	}
-	p.maintenance.appendOperations(p.batch)
+	p.maintenance.AppendOperations(p.batch)
 	now, isTimeAgreed := b.clock.Read()
-	if !p.maintenance.isEmpty() && isTimeAgreed && state.HasDuePromo(now) {
+	if !p.maintenance.IsEmpty() && isTimeAgreed && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
 	}
 	var tariffFailure *protocol.Error

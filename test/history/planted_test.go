@@ -72,7 +72,7 @@ var plantedBugs = []struct {
 		Original: "complete(proposal.Done, ErrUnknownOutcome)", Replacement: "complete(proposal.Done, refusal)",
 	}, []string{"one-way", "split"}},
 	{planted.Bug{
-		Name: "pause counts towards expiry", File: "broker/settlement.go",
+		Name: "pause counts towards expiry", File: "broker/settlement/settlement.go",
 		Original: "min(now.Sub(s.lastTick), maxTickElapsed)", Replacement: "now.Sub(s.lastTick)",
 	}, []string{"pause-all"}},
 	{planted.Bug{

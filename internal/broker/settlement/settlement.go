@@ -1,11 +1,15 @@
-package broker
+// Package settlement sends the results of closed chains from the shards of payees to those of
+// payers, which refund the unused escrow.
+package settlement
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -15,25 +19,25 @@ import (
 )
 
 const (
-	// settlementInterval is the usual delay of a refund. Each interval costs one
+	// Interval is the usual delay of a refund. Each interval costs one
 	// message for every pair of shards with closed chains. It is a multiple of the period
 	// of the slow lane, whose rounds have an entry for every shard anyway.
-	settlementInterval = 500 * time.Millisecond
+	Interval = 500 * time.Millisecond
 	// settlementLead lets the messages join the window that ends with their interval.
 	settlementLead = 4 * time.Millisecond
 	// tickInterval is the resolution of serving time.
 	tickInterval = time.Second
 	// maxTickElapsed keeps the time for which a process was paused, and so not
 	// serving, from counting towards a seal.
-	maxTickElapsed = tickInterval + settlementInterval
+	maxTickElapsed = tickInterval + Interval
 )
 
 // A settlement message must fit a request; otherwise this does not compile.
 const _ = uint(op.MaxPayloadSize - ledger.MaxSettlementSize)
 
-// maintenance holds the operations that a leader adds on its own. Losing them is
+// Maintenance holds the operations that a leader adds on its own. Losing them is
 // harmless: a lost tick delays a seal, and a later acknowledgement covers a lost one.
-type maintenance struct {
+type Maintenance struct {
 	elapsed          time.Duration
 	acknowledgements []acknowledgement
 }
@@ -43,22 +47,28 @@ type acknowledgement struct {
 	cursor      ledger.Cursor
 }
 
-func (m *maintenance) isEmpty() bool { return m.elapsed == 0 }
+// IsEmpty reports whether m has no operation.
+func (m *Maintenance) IsEmpty() bool { return m.elapsed == 0 }
 
-func (m *maintenance) appendOperations(batch *ledger.Batch) {
+// AppendOperations appends the acknowledgements and the tick to batch.
+func (m *Maintenance) AppendOperations(batch *ledger.Batch) {
 	for _, next := range m.acknowledgements {
 		batch.Append(next.cursor.BuildAcknowledge(next.destination))
 	}
-	if !m.isEmpty() {
+	if !m.IsEmpty() {
 		batch.Append(&op.Tick{Elapsed: m.elapsed})
 	}
 }
 
-// settler carries the settlement messages of the shards that this broker serves,
+// Settler carries the settlement messages of the shards that this broker serves,
 // and advances their serving time. All its state is soft: a new leader starts
 // from the acknowledgements in the log.
-type settler struct {
-	broker *broker
+type Settler struct {
+	// Router must be set before Run, and must pass its replies to HandleReplies.
+	Router  *router.Router
+	shards  []*shardstate.Shard
+	enqueue func(shard uint16, work Maintenance)
+	logger  *slog.Logger
 
 	mutex   sync.Mutex
 	sources []settlementSource
@@ -85,22 +95,24 @@ type settlementStream struct {
 	backlogged bool
 }
 
-func newSettler(b *broker) *settler {
-	return &settler{broker: b, sources: make([]settlementSource, len(b.shards))}
+// NewSettler returns a settler of shards. enqueue adds work to the next entry of a shard.
+func NewSettler(shards []*shardstate.Shard, enqueue func(shard uint16, work Maintenance), logger *slog.Logger) *Settler {
+	return &Settler{shards: shards, enqueue: enqueue, logger: logger, sources: make([]settlementSource, len(shards))}
 }
 
-func (s *settler) run(ctx context.Context) {
-	for round := 1; sleep.For(ctx, pacing.FindAlignedDelay(time.Now().Add(settlementLead), settlementInterval)) == nil; round++ {
-		s.runRound(round%int(tickInterval/settlementInterval) == 0)
-		s.broker.router.Flush()
+// Run settles until ctx ends.
+func (s *Settler) Run(ctx context.Context) {
+	for round := 1; sleep.For(ctx, pacing.FindAlignedDelay(time.Now().Add(settlementLead), Interval)) == nil; round++ {
+		s.runRound(round%int(tickInterval/Interval) == 0)
+		s.Router.Flush()
 	}
 }
 
-func (s *settler) runRound(tickDue bool) {
+func (s *Settler) runRound(tickDue bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	for _, from := range s.broker.shards {
+	for _, from := range s.shards {
 		source, servingChanges := &s.sources[from.ID], from.GetServingChanges()
 		if source.servingChanges != servingChanges {
 			*source = settlementSource{servingChanges: servingChanges, lastTick: now}
@@ -112,13 +124,13 @@ func (s *settler) runRound(tickDue bool) {
 			s.sendLocked(from.ID, uint16(destination))
 		}
 		if tickDue && source.streams != nil && now.After(source.lastTick) {
-			s.broker.pipeline.enqueueMaintenance(from.ID, source.takeMaintenance(now))
+			s.enqueue(from.ID, source.takeMaintenance(now))
 		}
 	}
 }
 
-func (s *settlementSource) takeMaintenance(now time.Time) maintenance {
-	work := maintenance{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
+func (s *settlementSource) takeMaintenance(now time.Time) Maintenance {
+	work := Maintenance{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
 	s.lastTick = now
 	for destination := range s.streams {
 		if stream := &s.streams[destination]; stream.unrecorded {
@@ -130,26 +142,26 @@ func (s *settlementSource) takeMaintenance(now time.Time) maintenance {
 }
 
 // sendLocked submits the next message of a stream, unless one is in flight.
-func (s *settler) sendLocked(from, destination uint16) {
+func (s *Settler) sendLocked(from, destination uint16) {
 	source := &s.sources[from]
 	stream := &source.streams[destination]
 	if from == destination || stream.inFlight {
 		return
 	}
 	var itemCount int
-	s.payload, itemCount = s.broker.shards[from].Ledger.AppendSettlement(s.payload[:0], destination, stream.cursor)
+	s.payload, itemCount = s.shards[from].Ledger.AppendSettlement(s.payload[:0], destination, stream.cursor)
 	if itemCount == 0 {
 		return
 	}
 	s.message = protocol.AppendMessage(s.message[:0], 1, &op.Request{Operation: &op.Deliver{Message: s.payload}})
 	tag := source.servingChanges<<32 | uint64(from)<<16 | uint64(destination)
-	stream.inFlight = s.broker.router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
+	stream.inFlight = s.Router.Submit(destination, payword.AccountID{}, s.message, tag) == nil
 	stream.backlogged = len(s.payload) > ledger.MaxSettlementSize/2
 }
 
-// handleReplies records the destinations' cursors. After a failure, the next
+// HandleReplies records the destinations' cursors. After a failure, the next
 // round sends the same items again.
-func (s *settler) handleReplies(replies []router.Reply) {
+func (s *Settler) HandleReplies(replies []router.Reply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	submitted := false
@@ -164,7 +176,7 @@ func (s *settler) handleReplies(replies []router.Reply) {
 		var outcome op.Outcome
 		if failure := reply.Message.Decode(&outcome); failure != nil {
 			if !failure.Reason.Retryable() {
-				s.broker.logger.Error("settlement message refused", "source", from, "destination", destination, "error", failure)
+				s.logger.Error("settlement message refused", "source", from, "destination", destination, "error", failure)
 			}
 			continue
 		}
@@ -177,6 +189,6 @@ func (s *settler) handleReplies(replies []router.Reply) {
 		}
 	}
 	if submitted {
-		s.broker.router.Flush()
+		s.Router.Flush()
 	}
 }
