@@ -1,15 +1,12 @@
-// Package broker serves the ledger. A broker hosts replicas of shards, and for
-// the shards that it leads it turns batches of requests into log entries.
+// Package broker runs one broker process. It connects these parts:
 //
-// A request passes through these stages, each of which handles whole batches:
-//
-//	connection  reads batches from routers and queues them by shard
-//	pipeline    cuts the queues into proposals, once per window
-//	prepare     decodes, applies limits, verifies tags and tokens, builds the entry
-//	replica     commits the entry and applies it to the ledger
-//	reply       signs commitments and encodes the replies
-//
-// Nothing is signed or acknowledged before its entry is committed.
+//	shardstate    the local copy of each shard, to which replicas apply their logs
+//	pipeline      batches of requests, from the connection to the signed reply
+//	settlement    refunds between shards, and serving time
+//	settings      prices, windows, keys and addresses
+//	clusterclock  the time on which the brokers agree
+//	control       the admin API's backend, calls between brokers, and file maintenance
+//	tracker       the matching of viewers
 package broker
 
 import (
@@ -23,9 +20,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/pipeline"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
@@ -65,16 +65,16 @@ type Options struct {
 
 // broker is the state of one broker process.
 type broker struct {
-	cluster *config.Cluster
-	id      uint16
-	logger  *slog.Logger
-	network *mtls.Network
-	clock   *clusterclock.Clock
-	metrics *metrics
+	cluster     *config.Cluster
+	id          uint16
+	logger      *slog.Logger
+	network     *mtls.Network
+	clock       *clusterclock.Clock
+	clockOffset prometheus.Gauge
 
 	shards   []*shardstate.Shard
 	node     *replica.Node
-	pipeline *pipeline
+	pipeline *pipeline.Pipeline
 	// router reaches the leaders of all shards, this broker included. It must carry no
 	// data of a viewer or a gateway; reportRouter does that.
 	router, reportRouter *router.Router
@@ -90,15 +90,6 @@ type broker struct {
 	erasures erasureProgress
 
 	settings *settings.Store
-	// acceptsGateways is set once the first read of the settings has ended, with
-	// or without success. Until then, gateways hold their requests, because the
-	// broker would refuse opens.
-	acceptsGateways atomic.Bool
-	// offersTracker is set once the broker has caught up or leads a shard.
-	offersTracker atomic.Bool
-
-	connectionMutex sync.Mutex
-	connections     map[*connection]struct{}
 }
 
 // Format creates the disk of one of the initial brokers of cluster.
@@ -181,7 +172,7 @@ func Run(ctx context.Context, options Options) error {
 	var goroutines, adminGoroutine sync.WaitGroup
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
-	goroutines.Go(func() { b.settings.Run(serving, b.acceptGateways) })
+	goroutines.Go(func() { b.settings.Run(serving, b.pipeline.AcceptGateways) })
 	goroutines.Go(func() { b.gateways.run(serving) })
 	goroutines.Go(func() { b.followMembers(serving) })
 	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
@@ -200,7 +191,7 @@ func Run(ctx context.Context, options Options) error {
 	stopServingAdmin()
 	adminGoroutine.Wait()
 	err = errors.Join(err, b.node.Close())
-	b.pipeline.drain()
+	b.pipeline.Drain()
 	time.Sleep(redirectDelay)
 	stopServing()
 	goroutines.Wait()
@@ -211,7 +202,7 @@ func newBroker(options Options) (*broker, error) {
 	cluster := options.Cluster
 	b := &broker{
 		cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID),
-		metrics: newMetrics(), connections: map[*connection]struct{}{},
+		clockOffset: prometheus.NewGauge(prometheus.GaugeOpts{Name: "clock_offset_seconds", Help: "Time of the majority of brokers less the local time, or 0 if they agree."}),
 	}
 	b.clock = clusterclock.New(options.ReadClock)
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
@@ -233,14 +224,17 @@ func newBroker(options Options) (*broker, error) {
 		return nil, err
 	}
 	if b.settings, err = settings.NewStore(settings.Options{
-		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shard: b.shards[settings.ShardID], OnChange: func() { b.broadcastMetadata() },
+		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shard: b.shards[settings.ShardID], OnChange: func() { b.pipeline.BroadcastMetadata() },
 	}); err != nil {
 		return nil, err
 	}
 	b.erasures.load(options.DataDirectory, len(b.shards))
 	b.tracker = newTracker(cluster)
-	b.pipeline = newPipeline(b)
-	b.settler = settlement.NewSettler(b.shards, b.pipeline.enqueueMaintenance, b.logger)
+	b.pipeline = pipeline.New(pipeline.Options{
+		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Settings: b.settings, Tracker: b.tracker, AdminVerifier: b.adminVerifier,
+		GetSupportedVersion: b.getSupportedVersion,
+	}, b.shards)
+	b.settler = settlement.NewSettler(b.shards, b.pipeline.EnqueueMaintenance, b.logger)
 	return b, nil
 }
 
@@ -255,14 +249,10 @@ func (b *broker) startReplicas(directory string) (err error) {
 			return b.dialBroker(ctx, uint16(peer), raftProtocol)
 		},
 		OnLeaderChange: func(group replica.GroupID, leader replica.NodeID) {
-			if uint16(leader) == b.id {
-				b.offerTracker()
-			}
-			if b.shards[group].SetServing(uint16(leader) == b.id) {
-				b.broadcast((*connection).sendLeadership)
-			}
+			b.pipeline.SetServing(uint16(group), uint16(leader) == b.id)
 		},
 	})
+	b.pipeline.Node = b.node
 	return err
 }
 
@@ -304,7 +294,7 @@ func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 	isBroker := peer.Role == config.RoleBroker
 	protocol := stream.ConnectionState().NegotiatedProtocol
 	if protocol == wire.BatchProtocol {
-		b.serveBatches(ctx, stream, peer)
+		b.pipeline.ServeBatches(ctx, stream, peer)
 		return
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
-	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 const (
@@ -108,7 +110,7 @@ func (b *broker) isOnlyVoter(status *replica.Status) bool {
 func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {
 	offset, isAgreed := b.clock.RecordOffsets(offsets, minCount)
 	if isAgreed {
-		b.metrics.clockOffset.Set(offset.Seconds())
+		b.clockOffset.Set(offset.Seconds())
 	}
 	if offset != 0 {
 		b.logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
@@ -128,10 +130,27 @@ func (b *broker) finishUpgrade(ctx context.Context) error {
 	return nil
 }
 
-func newUpgradeRefusal(definition *op.Definition) *protocol.Error {
-	return protocol.Errorf(protocol.CodeUnavailable,
-		"operation %s needs ledger version %d, which starts once every broker is reachable and supports it", definition.Name, definition.MinVersion)
-}
-
 // ReadClock implements adminserver.Backend.
 func (b *broker) ReadClock() time.Time { return b.clock.Now() }
+
+// WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
+// would otherwise omit the write ID.
+func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.settings.GetActive() == nil; {
+		if time.Now().After(deadline) || sleep.For(ctx, settings.RetryInterval) != nil {
+			return
+		}
+	}
+	if !b.supportsLatestVersion.Load() {
+		b.recordMemberVersions(nil, nil) // The local shards may have loaded since the last greeting.
+	}
+}
+
+// BuildRequest implements adminserver.Backend. Until every member is known to support
+// op.Version3, it omits the write ID.
+func (b *broker) BuildRequest(shard uint16, request *op.Request) router.Request {
+	if b.getSupportedVersion() < op.Version3 {
+		request.WriteID = op.WriteID{}
+	}
+	return router.Request{Shard: shard, Message: request}
+}

@@ -81,7 +81,7 @@ func (b *broker) waitUntilFilesAreFetched(ctx context.Context, id uint16) *proto
 }
 
 func (b *broker) newHistoryGauge() prometheus.Collector {
-	options := prometheus.GaugeOpts{Name: metricPrefix + "missing_history_files", Help: "Files of history and references that this broker lacks and has not yet fetched from another."}
+	options := prometheus.GaugeOpts{Name: "missing_history_files", Help: "Files of history and references that this broker lacks and has not yet fetched from another."}
 	return prometheus.NewGaugeFunc(options, func() (count float64) {
 		for _, s := range b.shards {
 			count += float64(len(s.Missing.GetResults()))

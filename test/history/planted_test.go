@@ -80,7 +80,7 @@ var plantedBugs = []struct {
 		Original: "listener.Close()", Replacement: "listener.Close(); d.server.Close()",
 	}, []string{"rolling-restart"}},
 	{planted.Bug{
-		Name: "payer finalizes a kept chain", File: "broker/request_retire.go",
+		Name: "payer finalizes a kept chain", File: "broker/pipeline/request_retire.go",
 		Original: " && !slices.Contains(retirement.Kept, terms.Chain)", Replacement: "",
 	}, []string{"kill"}},
 	{planted.Bug{

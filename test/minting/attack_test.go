@@ -131,7 +131,7 @@ var (
 		{File: "broker/savings.go", Original: "validateDeliveries(deliveries);", Replacement: "validateDeliveries(nil);"},
 	}
 	missingAuthorization = []planted.Bug{
-		{File: "broker/authorize.go", Original: "case definition.Sender != op.SenderBroker:", Replacement: "case definition.Sender == op.SenderBroker:\nreturn nil"},
+		{File: "broker/pipeline/authorize.go", Original: "case definition.Sender != op.SenderBroker:", Replacement: "case definition.Sender == op.SenderBroker:\nreturn nil"},
 	}
 )
 

@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"encoding/binary"
@@ -40,7 +40,7 @@ func TestRefusedRetirementHasNoEffect(t *testing.T) {
 	requests := encodeRequests(&protocol.RetireHandles{Nonces: []payword.Nonce{terms.Payee.Nonce}})
 	// Without a queue delay the request passes decoding, and its proposal may still be refused as a whole.
 	for _, queueDelay := range []time.Duration{0, time.Minute} {
-		p := decodeBatch(newOfflineBroker(createCluster(t)), testutil.Must(parseBatch(new(connection), requests)), queueDelay)
+		p := decodeBatch(newOfflinePipeline(createCluster(t)), testutil.Must(parseBatch(new(connection), requests)), queueDelay)
 		testutil.RequireEqual(t, "refused", p.requests[0].failure != nil, queueDelay > 0)
 		terms.Payee.Account = p.requests[0].account
 		testutil.RequireEqual(t, "permission", p.shard.retirements.permitsPayerFinal(&terms), false)

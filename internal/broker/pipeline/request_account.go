@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -56,7 +56,7 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 		state.BillPeriod = account.BillPeriod
 	}
 	// A clock that may be wrong must not hide an entitlement. The origin checks the expiry again.
-	if now, isAgreed := w.broker.clock.Read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
+	if now, isAgreed := w.pipeline.Clock.Read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
 		state.Entitlement, failure = w.signEntitlement(r.account, state.ExpiresAt, p.tariff.KeyID)
 	}
 	state.Transcode(c)
@@ -89,7 +89,7 @@ func encodeSpent(w *worker, _ *proposal, r *request, result *ledger.Result, c *c
 
 func (w *worker) signEntitlement(account payword.AccountID, expiresAt int64, keyID uint16) (payword.Entitlement, *protocol.Error) {
 	entitlement := payword.Entitlement{Account: account, ExpiresAt: expiresAt, KeyID: keyID}
-	key := w.broker.settings.Keys.FindKey(keyID)
+	key := w.pipeline.Settings.Keys.FindKey(keyID)
 	if key == nil {
 		return entitlement, newUnsignedFailure(keyID)
 	}

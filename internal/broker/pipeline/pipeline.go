@@ -1,12 +1,31 @@
-package broker
+// Package pipeline turns batches of requests into log entries and replies, for the shards that a broker leads.
+//
+// A request passes through these stages, each of which handles whole batches:
+//
+//	connection  reads batches from routers and queues them by shard
+//	pipeline    cuts the queues into proposals, once per window
+//	prepare     decodes, applies limits, verifies tags and tokens, builds the entry
+//	replica     commits the entry and applies it to the ledger
+//	reply       signs commitments and encodes the replies
+//
+// Nothing is signed or acknowledged before its entry is committed.
+package pipeline
 
 import (
+	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/broker/tracker"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -37,13 +56,29 @@ const (
 	drainTimeout = time.Second
 )
 
-// pipeline schedules the work on batches. It has no goroutine of its own.
+// Options holds the dependencies of a Pipeline.
+type Options struct {
+	Cluster       *config.Cluster
+	BrokerID      uint16
+	Logger        *slog.Logger
+	Clock         *clusterclock.Clock
+	Settings      *settings.Store
+	Tracker       *tracker.Service
+	AdminVerifier *auth.Verifier
+	// Node may be set later, but before the first call of ServeBatches or EnqueueMaintenance.
+	Node *replica.Node
+	// GetSupportedVersion returns the highest ledger version that every member is known to support.
+	GetSupportedVersion func() uint16
+}
+
+// Pipeline schedules the work on batches. It has no goroutine of its own.
 //
 // A round cuts the queues of all shards at once, so that their entries share
 // one fsync and one message per follower. Package pacing times the rounds, and a
 // full queue is cut without waiting for one.
-type pipeline struct {
-	broker        *broker
+type Pipeline struct {
+	Options
+	metrics       *metrics
 	shards        []*leaderState
 	maxActiveSize int
 	limits        *accountLimits
@@ -52,6 +87,15 @@ type pipeline struct {
 	writeTimer    *time.Timer
 	proposalPool  freeList[proposal]
 	workerPool    freeList[worker]
+
+	// acceptsGateways is set once the first read of the settings has ended, with
+	// or without success. Until then, gateways hold their requests, because the
+	// broker would refuse opens.
+	acceptsGateways atomic.Bool
+	// offersTracker is set once the broker has caught up or leads a shard.
+	offersTracker   atomic.Bool
+	connectionMutex sync.Mutex
+	connections     map[*connection]struct{}
 
 	mutex  sync.Mutex
 	queues []shardQueue
@@ -93,16 +137,18 @@ type shardQueue struct {
 
 func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenance.IsEmpty() }
 
-func newPipeline(b *broker) *pipeline {
-	p := &pipeline{
-		broker: b, pacer: pacing.NewBrokerPacer(b.cluster.Broker.BatchWindow), limits: newAccountLimits(b.cluster.Broker),
-		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(b.shards)),
+// New returns a pipeline for shards, which are indexed by ID.
+func New(options Options, shards []*shardstate.Shard) *Pipeline {
+	p := &Pipeline{
+		Options: options, metrics: newMetrics(), connections: map[*connection]struct{}{},
+		pacer: pacing.NewBrokerPacer(options.Cluster.Broker.BatchWindow), limits: newAccountLimits(options.Cluster.Broker),
+		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(shards)),
 	}
-	for _, s := range b.shards {
+	for _, s := range shards {
 		p.shards = append(p.shards, &leaderState{Shard: s})
 	}
 	p.proposalPool.create = func() *proposal { return newProposal(p) }
-	p.workerPool.create = func() *worker { return newWorker(b) }
+	p.workerPool.create = func() *worker { return newWorker(p) }
 	p.roundTimer = pacing.NewStoppedTimer(p.runRound)
 	p.replyTimer = pacing.NewStoppedTimer(p.answerCommitted)
 	p.writeTimer = pacing.NewStoppedTimer(p.wakeWriters)
@@ -110,7 +156,7 @@ func newPipeline(b *broker) *pipeline {
 }
 
 // enqueue takes ownership of batch, and answers it exactly once.
-func (p *pipeline) enqueue(batch *inboundBatch) {
+func (p *Pipeline) enqueue(batch *inboundBatch) {
 	if !p.shards[batch.shard].IsServing() {
 		batch.fail(protocol.CodeNotLeader)
 		batch.release()
@@ -137,8 +183,8 @@ func (p *pipeline) enqueue(batch *inboundBatch) {
 	}
 }
 
-// enqueueMaintenance adds the broker's own operations to the next entry of shard.
-func (p *pipeline) enqueueMaintenance(shard uint16, work settlement.Maintenance) {
+// EnqueueMaintenance adds the broker's own operations to the next entry of shard.
+func (p *Pipeline) EnqueueMaintenance(shard uint16, work settlement.Maintenance) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queues[shard].maintenance = work
@@ -146,7 +192,7 @@ func (p *pipeline) enqueueMaintenance(shard uint16, work settlement.Maintenance)
 }
 
 // expireLocked refuses the batches that are too old for any priority.
-func (p *pipeline) expireLocked(queue *shardQueue, now time.Time) {
+func (p *Pipeline) expireLocked(queue *shardQueue, now time.Time) {
 	for len(queue.batches) > 0 && now.Sub(queue.batches[0].arrival) > maxQueueDelay {
 		batch := p.popLocked(queue)
 		batch.fail(protocol.CodeOverloaded)
@@ -154,7 +200,7 @@ func (p *pipeline) expireLocked(queue *shardQueue, now time.Time) {
 	}
 }
 
-func (p *pipeline) popLocked(queue *shardQueue) *inboundBatch {
+func (p *Pipeline) popLocked(queue *shardQueue) *inboundBatch {
 	batch := queue.batches[0]
 	queue.batches[0], queue.batches = nil, queue.batches[1:]
 	queue.size -= len(batch.requests)
@@ -162,14 +208,14 @@ func (p *pipeline) popLocked(queue *shardQueue) *inboundBatch {
 	return batch
 }
 
-func (p *pipeline) scheduleRoundLocked() {
+func (p *Pipeline) scheduleRoundLocked() {
 	if !p.roundScheduled {
 		p.roundScheduled = true
 		p.roundTimer.Reset(p.pacer.FindDelay(time.Now()))
 	}
 }
 
-func (p *pipeline) runRound() {
+func (p *Pipeline) runRound() {
 	p.mutex.Lock()
 	p.roundScheduled = false
 	now := time.Now()
@@ -182,12 +228,12 @@ func (p *pipeline) runRound() {
 	p.propose(proposals)
 }
 
-func (p *pipeline) canCutLocked(queue *shardQueue) bool {
+func (p *Pipeline) canCutLocked(queue *shardQueue) bool {
 	return queue.activeCount < maxActiveProposalsPerShard && p.activeSize < p.maxActiveSize
 }
 
 // cutDueLocked cuts each due or full queue that the limits allow.
-func (p *pipeline) cutDueLocked() (proposals []*proposal) {
+func (p *Pipeline) cutDueLocked() (proposals []*proposal) {
 	first := p.nextShard
 	for offset := range p.queues {
 		shard := (first + offset) % len(p.queues)
@@ -200,7 +246,7 @@ func (p *pipeline) cutDueLocked() (proposals []*proposal) {
 }
 
 // cutLocked moves the oldest work of a shard's queue to a new active proposal.
-func (p *pipeline) cutLocked(shard uint16) *proposal {
+func (p *Pipeline) cutLocked(shard uint16) *proposal {
 	queue := &p.queues[shard]
 	next := p.proposalPool.take()
 	next.shard, next.maintenance, queue.maintenance = p.shards[shard], queue.maintenance, settlement.Maintenance{}
@@ -216,22 +262,22 @@ func (p *pipeline) cutLocked(shard uint16) *proposal {
 	return next
 }
 
-// isWorthAThread reports whether proposals of size should be handled apart from the
+// needsOwnGoroutine reports whether proposals of size should be handled apart from the
 // rest of their round. With one thread, that only adds signatures and goroutines.
-func isWorthAThread(size int) bool {
+func needsOwnGoroutine(size int) bool {
 	return size >= fullProposalSize || size >= workUnitSize && runtime.GOMAXPROCS(0) > 1
 }
 
 // propose prepares proposals in parallel, in groups of about workUnitSize. It then
 // submits them together, so that they share one sync and one frame per follower.
-func (p *pipeline) propose(proposals []*proposal) {
+func (p *Pipeline) propose(proposals []*proposal) {
 	var units sync.WaitGroup
 	start, size := 0, 0
 	for index, next := range proposals {
 		size += next.size
 		if unit := proposals[start : index+1]; index == len(proposals)-1 {
 			p.prepare(unit)
-		} else if isWorthAThread(size) {
+		} else if needsOwnGoroutine(size) {
 			units.Go(func() { p.prepare(unit) })
 			start, size = index+1, 0
 		}
@@ -242,7 +288,7 @@ func (p *pipeline) propose(proposals []*proposal) {
 	}
 }
 
-func (p *pipeline) prepare(proposals []*proposal) {
+func (p *Pipeline) prepare(proposals []*proposal) {
 	w := p.workerPool.take()
 	defer p.workerPool.release(w)
 	now := time.Now()
@@ -256,13 +302,13 @@ func (p *pipeline) prepare(proposals []*proposal) {
 }
 
 // complete schedules the replies of a proposal that has its outcome. It does not block.
-func (p *pipeline) complete(next *proposal) {
+func (p *Pipeline) complete(next *proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.uncommittedCount--
 	p.committed = append(p.committed, next)
 	p.committedSize += next.size
-	if p.uncommittedCount == 0 || isWorthAThread(p.committedSize) {
+	if p.uncommittedCount == 0 || needsOwnGoroutine(p.committedSize) {
 		p.replyTimer.Stop()
 		go p.answer(p.takeCommittedLocked())
 	} else if len(p.committed) == 1 {
@@ -270,13 +316,13 @@ func (p *pipeline) complete(next *proposal) {
 	}
 }
 
-func (p *pipeline) takeCommittedLocked() []*proposal {
+func (p *Pipeline) takeCommittedLocked() []*proposal {
 	committed := p.committed
 	p.committed, p.committedSize = nil, 0
 	return committed
 }
 
-func (p *pipeline) answerCommitted() {
+func (p *Pipeline) answerCommitted() {
 	p.mutex.Lock()
 	committed := p.takeCommittedLocked()
 	p.mutex.Unlock()
@@ -284,7 +330,7 @@ func (p *pipeline) answerCommitted() {
 }
 
 // answer sends the replies of proposals, and then cuts the queues that waited for them.
-func (p *pipeline) answer(proposals []*proposal) {
+func (p *Pipeline) answer(proposals []*proposal) {
 	w := p.workerPool.take()
 	w.buildReplies(proposals)
 
@@ -308,7 +354,7 @@ func (p *pipeline) answer(proposals []*proposal) {
 
 // addRecipientsLocked schedules the writes to recipients. Each router has batches
 // in most proposals, so the writes wait until the whole round is answered.
-func (p *pipeline) addRecipientsLocked(recipients []*connection) {
+func (p *Pipeline) addRecipientsLocked(recipients []*connection) {
 	wasEmpty := len(p.recipients) == 0
 	p.recipients = append(p.recipients, recipients...)
 	if p.activeSize == 0 {
@@ -319,13 +365,13 @@ func (p *pipeline) addRecipientsLocked(recipients []*connection) {
 	}
 }
 
-func (p *pipeline) wakeWriters() {
+func (p *Pipeline) wakeWriters() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.wakeWritersLocked()
 }
 
-func (p *pipeline) wakeWritersLocked() {
+func (p *Pipeline) wakeWritersLocked() {
 	for _, recipient := range p.recipients {
 		recipient.wakeWriter()
 	}
@@ -333,16 +379,16 @@ func (p *pipeline) wakeWritersLocked() {
 	p.recipients = p.recipients[:0]
 }
 
-// measureBacklog returns the bytes of requests that are queued or active.
-func (p *pipeline) measureBacklog() int {
+// MeasureBacklog returns the bytes of requests that are queued or active.
+func (p *Pipeline) MeasureBacklog() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.queuedSize + p.activeSize
 }
 
-// drain waits until the accepted batches are answered.
-func (p *pipeline) drain() {
-	for deadline := time.Now().Add(drainTimeout); p.measureBacklog() > 0 && time.Now().Before(deadline); {
+// Drain waits until the accepted batches are answered.
+func (p *Pipeline) Drain() {
+	for deadline := time.Now().Add(drainTimeout); p.MeasureBacklog() > 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 }

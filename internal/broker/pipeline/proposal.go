@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ import (
 // proposal is the work for one log entry of one shard. One goroutine at a time
 // owns it. Proposals are reused, so the steady state allocates only the entry.
 type proposal struct {
-	pipeline *pipeline
+	pipeline *Pipeline
 	shard    *leaderState
 	batches  []*inboundBatch
 	// size is the total size of the requests of batches.
@@ -53,8 +53,8 @@ type proposal struct {
 	done func(error)
 }
 
-func newProposal(owner *pipeline) *proposal {
-	p := &proposal{pipeline: owner, batch: ledger.NewBatch(owner.broker.cluster.ShardCount)}
+func newProposal(owner *Pipeline) *proposal {
+	p := &proposal{pipeline: owner, batch: ledger.NewBatch(owner.Cluster.ShardCount)}
 	p.done = p.handleOutcome
 	return p
 }
@@ -74,21 +74,21 @@ func (p *proposal) reset() {
 
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
-	b, state := p.pipeline.broker, p.shard.Ledger
+	owner, state := p.pipeline, p.shard.Ledger
 	storedVersion := state.Version()
-	if p.version = max(storedVersion, b.getSupportedVersion()); p.version > storedVersion {
+	if p.version = max(storedVersion, owner.GetSupportedVersion()); p.version > storedVersion {
 		p.batch.Append(&op.Upgrade{Version: p.version})
 	}
-	if policy := b.settings.SelectPolicy(state); policy != state.Policy() {
+	if policy := owner.Settings.SelectPolicy(state); policy != state.Policy() {
 		p.batch.SetPolicy(policy)
 	}
 	p.maintenance.AppendOperations(p.batch)
-	now, isTimeAgreed := b.clock.Read()
+	now, isTimeAgreed := owner.Clock.Read()
 	if !p.maintenance.IsEmpty() && isTimeAgreed && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
 	}
 	var tariffFailure *protocol.Error
-	p.tariff, tariffFailure = b.settings.GetTariff()
+	p.tariff, tariffFailure = owner.Settings.GetTariff()
 	for index := range p.requests {
 		r := &p.requests[index]
 		r.operation = noIndex
@@ -100,7 +100,7 @@ func (p *proposal) buildEntry() {
 		case r.definition.MinVersion > p.version:
 			r.failure = newUpgradeRefusal(r.definition)
 		case r.definition.NeedsClock && !isTimeAgreed:
-			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", b.id, clusterclock.Tolerance)
+			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", owner.BrokerID, clusterclock.Tolerance)
 		default:
 			operationCount := p.batch.Len()
 			if r.handler.propose(p, r); p.batch.Len() > operationCount {
@@ -117,14 +117,14 @@ func (p *proposal) buildEntry() {
 // need no ReadIndex round if the proposal has an entry: the entry was proposed
 // after they arrived, so its commit proves that the state is current.
 func (p *proposal) submit() {
-	b := p.pipeline.broker
+	owner := p.pipeline
 	group := replica.GroupID(p.shard.ID)
 	switch {
 	case p.entry != nil:
-		b.metrics.entries.Inc()
-		b.node.Propose(group, replica.Proposal{Data: p.entry, Context: &p.results, Done: p.done})
+		owner.metrics.entries.Inc()
+		owner.Node.Propose(group, replica.Proposal{Data: p.entry, Context: &p.results, Done: p.done})
 	case len(p.reads) > 0:
-		b.node.Read(group, p.done)
+		owner.Node.Read(group, p.done)
 	default:
 		p.handleOutcome(nil)
 	}
@@ -135,4 +135,9 @@ func (p *proposal) handleOutcome(err error) {
 		p.executeReads()
 	}
 	p.pipeline.complete(p)
+}
+
+func newUpgradeRefusal(definition *op.Definition) *protocol.Error {
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"operation %s needs ledger version %d, which starts once every broker is reachable and supports it", definition.Name, definition.MinVersion)
 }

@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"bufio"
@@ -32,8 +32,8 @@ const (
 
 // connection serves the batch protocol to one router.
 type connection struct {
-	broker *broker
-	stream net.Conn
+	pipeline *Pipeline
+	stream   net.Conn
 	// trusted is true for a broker, to which per-account limits do not apply.
 	trusted bool
 	// kind is constant after the hello.
@@ -52,9 +52,9 @@ type connection struct {
 	closed bool
 }
 
-// serveBatches returns when the connection has ended.
-func (b *broker) serveBatches(ctx context.Context, stream net.Conn, peer config.Identity) {
-	c := &connection{broker: b, stream: stream, trusted: peer.Role == config.RoleBroker, writeSignal: make(chan struct{}, 1)}
+// ServeBatches returns when the connection has ended.
+func (p *Pipeline) ServeBatches(ctx context.Context, stream net.Conn, peer config.Identity) {
+	c := &connection{pipeline: p, stream: stream, trusted: peer.Role == config.RoleBroker, writeSignal: make(chan struct{}, 1)}
 	ctx, stop := context.WithCancel(ctx)
 	c.stop = stop
 	context.AfterFunc(ctx, func() {
@@ -68,7 +68,7 @@ func (b *broker) serveBatches(ctx context.Context, stream net.Conn, peer config.
 	})
 	err := c.readPackets(bufio.NewReaderSize(stream, readBufferSize))
 	if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		b.logger.Warn("batch connection refused", "peer", peer.String(), "error", err)
+		p.Logger.Warn("batch connection refused", "peer", peer.String(), "error", err)
 		c.send(wire.AppendPacket(nil, wire.PacketRefusal, []byte(err.Error())))
 	}
 	stop()
@@ -76,35 +76,45 @@ func (b *broker) serveBatches(ctx context.Context, stream net.Conn, peer config.
 }
 
 // broadcast calls send for every router that has completed its hello.
-func (b *broker) broadcast(send func(*connection)) {
-	b.connectionMutex.Lock()
-	defer b.connectionMutex.Unlock()
-	for c := range b.connections {
+func (p *Pipeline) broadcast(send func(*connection)) {
+	p.connectionMutex.Lock()
+	defer p.connectionMutex.Unlock()
+	for c := range p.connections {
 		send(c)
 	}
 }
 
-// broadcastMetadata sends the active settings to every router.
-func (b *broker) broadcastMetadata() { b.broadcast((*connection).sendMetadata) }
+// BroadcastMetadata sends the active settings to every router.
+func (p *Pipeline) BroadcastMetadata() { p.broadcast((*connection).sendMetadata) }
 
-// acceptGateways lets gateways send requests from now on.
-func (b *broker) acceptGateways() {
-	if !b.acceptsGateways.Swap(true) {
-		b.broadcast((*connection).sendLeadership)
+// AcceptGateways lets gateways send requests from now on.
+func (p *Pipeline) AcceptGateways() {
+	if !p.acceptsGateways.Swap(true) {
+		p.broadcast((*connection).sendLeadership)
+	}
+}
+
+// SetServing records whether the broker leads shard, and tells the routers. Calls for one shard must not be concurrent.
+func (p *Pipeline) SetServing(shard uint16, isServing bool) {
+	if isServing {
+		p.OfferTracker()
+	}
+	if p.shards[shard].SetServing(isServing) {
+		p.broadcast((*connection).sendLeadership)
 	}
 }
 
 func (c *connection) register() (unregister func()) {
-	b := c.broker
-	b.connectionMutex.Lock()
-	defer b.connectionMutex.Unlock()
-	b.connections[c] = struct{}{}
+	p := c.pipeline
+	p.connectionMutex.Lock()
+	defer p.connectionMutex.Unlock()
+	p.connections[c] = struct{}{}
 	c.sendMetadata()
 	c.openTracker()
 	return func() {
-		b.connectionMutex.Lock()
-		delete(b.connections, c)
-		b.connectionMutex.Unlock()
+		p.connectionMutex.Lock()
+		delete(p.connections, c)
+		p.connectionMutex.Unlock()
 		if session := c.trackerSession.Load(); session != nil {
 			session.Close()
 		}
@@ -114,7 +124,7 @@ func (c *connection) register() (unregister func()) {
 func (c *connection) readPackets(reader io.Reader) error {
 	kind, payload, err := wire.ReadPacket(reader, nil, wire.MaxRequestsSize)
 	if err == nil {
-		err = wire.CheckBatchHello(kind, payload, c.broker.cluster.ShardCount)
+		err = wire.CheckBatchHello(kind, payload, c.pipeline.Cluster.ShardCount)
 	}
 	if err != nil {
 		return err
@@ -148,11 +158,11 @@ func (c *connection) readPackets(reader io.Reader) error {
 			}
 			fallthrough
 		case wire.PacketRequests:
-			if err := batch.parse(c.broker.cluster.ShardCount); err != nil {
+			if err := batch.parse(c.pipeline.Cluster.ShardCount); err != nil {
 				return err
 			}
 			batch.credential = c.verifyCredential(batch)
-			c.broker.pipeline.enqueue(batch)
+			c.pipeline.enqueue(batch)
 		default:
 			return fmt.Errorf("packet has unknown kind %d", kind)
 		}
@@ -224,9 +234,9 @@ func (c *connection) send(packets []byte) {
 func (c *connection) sendLeadership() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	serving := make([]byte, len(c.broker.shards))
-	for id, s := range c.broker.shards {
-		if s.IsServing() && (c.trusted || c.broker.acceptsGateways.Load()) {
+	serving := make([]byte, len(c.pipeline.shards))
+	for id, s := range c.pipeline.shards {
+		if s.IsServing() && (c.trusted || c.pipeline.acceptsGateways.Load()) {
 			serving[id] = 1
 		}
 	}
@@ -235,7 +245,7 @@ func (c *connection) sendLeadership() {
 }
 
 func (c *connection) sendMetadata() {
-	if settings := c.broker.settings.GetActive(); settings != nil {
+	if settings := c.pipeline.Settings.GetActive(); settings != nil {
 		c.send(settings.MetadataPacket)
 	}
 }
@@ -292,5 +302,5 @@ func (b *inboundBatch) parse(shardCount uint16) (err error) {
 func (b *inboundBatch) fail(code protocol.Code) {
 	var buffer [wire.PacketHeaderSize + wire.RepliesHeaderSize]byte
 	b.connection.send(wire.FinishPacket(wire.BeginReplies(buffer[:0], b.id, code), 0))
-	b.connection.broker.metrics.failedRequests.WithLabelValues(code.String()).Add(float64(b.requestCount))
+	b.connection.pipeline.metrics.failedRequests.WithLabelValues(code.String()).Add(float64(b.requestCount))
 }

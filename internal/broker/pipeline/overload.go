@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/authority"
-	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -29,15 +28,13 @@ func createCluster(t testing.TB) *config.Cluster {
 	return cluster
 }
 
-// newOfflineBroker returns a broker that claims to serve its one shard, but has no replica.
-func newOfflineBroker(cluster *config.Cluster) *broker {
-	b := &broker{cluster: cluster, metrics: newMetrics(), shards: []*shardstate.Shard{shardstate.New(0, 1)}}
-	b.clock = clusterclock.New(nil)
-	b.clock.RecordOffsets(nil, 1)
-	b.settings = testutil.Must(settings.NewStore(settings.Options{Cluster: b.cluster, Logger: slog.New(slog.DiscardHandler), Clock: b.clock, Shard: b.shards[0], OnChange: func() {}}))
-	b.shards[0].SetServing(true)
-	b.pipeline = newPipeline(b)
-	return b
+// newOfflinePipeline returns a pipeline that serves the only shard of cluster, but has no replica.
+func newOfflinePipeline(cluster *config.Cluster) *Pipeline {
+	clock, shard := clusterclock.New(nil), shardstate.New(0, 1)
+	clock.RecordOffsets(nil, 1)
+	shard.SetServing(true)
+	store := testutil.Must(settings.NewStore(settings.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clock, Shard: shard, OnChange: func() {}}))
+	return New(Options{Cluster: cluster, Clock: clock, Settings: store, GetSupportedVersion: func() uint16 { return op.Version2 }}, []*shardstate.Shard{shard})
 }
 
 func encodeRequests(messages ...protocol.Message) (requests []byte) {
@@ -53,10 +50,10 @@ func parseBatch(c *connection, requests []byte) (*inboundBatch, error) {
 	return batch, batch.parse(1)
 }
 
-func decodeBatch(b *broker, batch *inboundBatch, queueDelay time.Duration) *proposal {
-	p := newProposal(b.pipeline)
-	p.shard, p.batches = b.pipeline.shards[0], []*inboundBatch{batch}
-	p.decode(b.pipeline.limits, batch.arrival.Add(queueDelay))
+func decodeBatch(owner *Pipeline, batch *inboundBatch, queueDelay time.Duration) *proposal {
+	p := newProposal(owner)
+	p.shard, p.batches = owner.shards[0], []*inboundBatch{batch}
+	p.decode(owner.limits, batch.arrival.Add(queueDelay))
 	return p
 }
 
@@ -68,13 +65,13 @@ var requestsByPriority = encodeRequests(
 )
 
 func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
-	b := newOfflineBroker(createCluster(t))
-	batch, err := parseBatch(&connection{broker: b}, requestsByPriority)
+	owner := newOfflinePipeline(createCluster(t))
+	batch, err := parseBatch(&connection{pipeline: owner}, requestsByPriority)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for queueDelay, refusedCount := range map[time.Duration]int{100 * time.Millisecond: 0, 300 * time.Millisecond: 1, 500 * time.Millisecond: 4, time.Second: 6} {
-		for index, r := range decodeBatch(b, batch, queueDelay).requests {
+		for index, r := range decodeBatch(owner, batch, queueDelay).requests {
 			refused := r.failure != nil && r.failure.Reason == protocol.CodeOverloaded && r.failure.RetryAfter() > 0
 			if refused != (index < refusedCount) {
 				t.Errorf("after %v, request %d has failure %v, expected the first %d to be overloaded", queueDelay, index, r.failure, refusedCount)
@@ -84,17 +81,17 @@ func TestQueueDelayRefusesLowPrioritiesFirst(t *testing.T) {
 }
 
 func TestQueuesAreBoundedWhileNothingCommits(t *testing.T) {
-	b := newOfflineBroker(createCluster(t))
-	b.pipeline.maxActiveSize = 0
-	c := &connection{broker: b}
+	owner := newOfflinePipeline(createCluster(t))
+	owner.maxActiveSize = 0
+	c := &connection{pipeline: owner}
 	requests := bytes.Repeat(encodeRequests(&protocol.Redeem{Redemptions: make([]payword.Redemption, 40)}), 50)
 	for range 2 * maxQueuedSize / len(requests) {
 		batch, err := parseBatch(c, requests)
 		if err != nil {
 			t.Fatal(err)
 		}
-		b.pipeline.enqueue(batch)
-		if backlog := b.pipeline.measureBacklog(); backlog > maxQueuedSize {
+		owner.enqueue(batch)
+		if backlog := owner.MeasureBacklog(); backlog > maxQueuedSize {
 			t.Fatalf("backlog is %d bytes, maximum %d", backlog, maxQueuedSize)
 		}
 	}
@@ -136,16 +133,6 @@ func TestAccountRateIsLimitedAfterItsBurst(t *testing.T) {
 	}
 }
 
-func TestAuditReportsDivergentReplica(t *testing.T) {
-	answers := make([]controlAnswer[[]*shardstate.Checkpoint], 4)
-	for index, checkpoint := range []*shardstate.Checkpoint{{Hash: 1}, nil, {Hash: 1, Report: new(ledger.Report)}, {Hash: 2}} {
-		answers[index].result = []*shardstate.Checkpoint{checkpoint}
-	}
-	if round, failure := compareCheckpoints(answers, 1); failure != nil || len(round.divergences) != 1 || round.comparedCount != 3 {
-		t.Errorf("compareCheckpoints = %+v, %v, expected one divergence among 3 replicas", round, failure)
-	}
-}
-
 // FuzzBatch passes a batch through every stage but replication, and checks that
 // each request receives exactly one reply.
 func FuzzBatch(f *testing.F) {
@@ -154,19 +141,19 @@ func FuzzBatch(f *testing.F) {
 		&op.Request{Operation: &op.Deliver{}, Operator: "name", Note: []byte("note")}, &op.Request{Operation: &op.GetAccount{}}), true)
 	cluster := createCluster(f)
 	f.Fuzz(func(t *testing.T, requests []byte, trusted bool) {
-		b := newOfflineBroker(cluster)
-		if failure := b.settings.Activate(0, nil); failure != nil {
+		owner := newOfflinePipeline(cluster)
+		if failure := owner.Settings.Activate(0, nil); failure != nil {
 			t.Fatal(failure)
 		}
-		c := &connection{broker: b, trusted: trusted, kind: classifyConnection(trusted, nil)}
+		c := &connection{pipeline: owner, trusted: trusted, kind: classifyConnection(trusted, nil)}
 		batch, err := parseBatch(c, requests)
 		if err != nil {
 			return
 		}
-		p, w := decodeBatch(b, batch, 0), newWorker(b)
-		w.verifyRedemptions([]*proposal{p}, b.pipeline.limits, batch.arrival)
+		p, w := decodeBatch(owner, batch, 0), newWorker(owner)
+		w.verifyRedemptions([]*proposal{p}, owner.limits, batch.arrival)
 		if p.buildEntry(); p.entry != nil {
-			if err := b.shards[0].Ledger.Apply(p.entry, &p.results); err != nil {
+			if err := owner.shards[0].Ledger.Apply(p.entry, &p.results); err != nil {
 				t.Fatalf("the broker built an entry that stops every replica: %v", err)
 			}
 		}
@@ -183,19 +170,4 @@ func FuzzBatch(f *testing.F) {
 			t.Errorf("%d requests received %d replies", batch.requestCount, replyCount)
 		}
 	})
-}
-
-func TestThreadCountRisesAtOnceAndFallsSlowly(t *testing.T) {
-	governor := threadGovernor{count: 16, maxCount: 16}
-	for index, step := range []struct {
-		busyCores             float64
-		reviewCount, expected int
-	}{{0.1, scaleDownReviewCount - 1, 16}, {0.1, 1, 1}, {0.9, 1, 4}, {3.5, 1, 16}, {1, scaleDownReviewCount, 3}} {
-		for range step.reviewCount {
-			governor.review(step.busyCores)
-		}
-		if governor.count != step.expected {
-			t.Fatalf("step %d: thread count is %d, expected %d", index, governor.count, step.expected)
-		}
-	}
 }

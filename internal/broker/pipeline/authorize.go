@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"time"
@@ -73,7 +73,7 @@ func (c *connection) verifyCredential(batch *inboundBatch) *credential {
 		return &credential{failure: failure}
 	}
 	if last := c.lastCredential; last == nil || last.adminToken != presented.AdminToken || batch.arrival.Sub(last.verifiedAt) > credentialCacheDuration {
-		claims, failure := c.broker.adminVerifier.VerifyToken(presented.AdminToken)
+		claims, failure := c.pipeline.AdminVerifier.VerifyToken(presented.AdminToken)
 		c.lastCredential = &credential{presented.AdminToken, batch.arrival, claims, failure}
 	}
 	return c.lastCredential
@@ -98,8 +98,8 @@ func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 }
 
 func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Error {
-	b, presented, name := p.pipeline.broker, p.decodedBatch.credential, request.Operation.Definition().Name
-	switch role := b.findRequiredRole(request.Operation); {
+	owner, presented, name := p.pipeline, p.decodedBatch.credential, request.Operation.Definition().Name
+	switch role := owner.findRequiredRole(request.Operation); {
 	case role == "":
 		request.Operator = ""
 	case presented == nil:
@@ -107,7 +107,7 @@ func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Err
 	case presented.failure != nil:
 		// The sender has accepted the token, so it has just expired or this broker's admin keys
 		// differ. A final refusal would deny the effect of an earlier attempt.
-		return protocol.Errorf(protocol.CodeUnavailable, "broker %d does not accept the admin token: %s", b.id, presented.failure.Message)
+		return protocol.Errorf(protocol.CodeUnavailable, "broker %d does not accept the admin token: %s", owner.BrokerID, presented.failure.Message)
 	case !presented.claims.HasRole(role):
 		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs role %s, but the token of %q has %v", name, role, presented.claims.Subject, presented.claims.Roles)
 	default:
@@ -117,12 +117,12 @@ func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Err
 }
 
 // findRequiredRole returns the role that operation needs, or "" if brokers request it by themselves.
-func (b *broker) findRequiredRole(operation op.Operation) auth.Role {
+func (p *Pipeline) findRequiredRole(operation op.Operation) auth.Role {
 	switch operation := operation.(type) {
 	case *op.Deliver, *op.GetMetadata, *op.GetAccount:
 		return ""
 	case *op.SetMetadata:
-		if b.settings.IsOwnRecord(operation.Record) {
+		if p.Settings.IsOwnRecord(operation.Record) {
 			return ""
 		}
 		return auth.RoleOperator

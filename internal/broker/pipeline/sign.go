@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import "github.com/novellastream/chunkpay/payword"
 

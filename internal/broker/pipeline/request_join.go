@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -19,7 +19,7 @@ func decodeOpenAssigned(p *proposal, r *request, c *codec.Codec) (demand, *proto
 	if len(assigned.Payees) > len(assigned.Open.Chains) {
 		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "%d payees are assigned to %d chains", len(assigned.Payees), len(assigned.Open.Chains))
 	}
-	if version := max(p.shard.Ledger.Version(), p.pipeline.broker.getSupportedVersion()); version < openAssignedDefinition.MinVersion {
+	if version := max(p.shard.Ledger.Version(), p.pipeline.GetSupportedVersion()); version < openAssignedDefinition.MinVersion {
 		// The refusal is final, so that the viewer opens its chains one by one and does not wait for the upgrade.
 		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "a join needs ledger version %d, and the shard has %d", openAssignedDefinition.MinVersion, version)
 	}

@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"time"
@@ -12,11 +12,11 @@ import (
 
 // worker holds the scratch space of one goroutine that prepares or answers proposals.
 type worker struct {
-	broker  *broker
-	keyWork []*keyWork
-	output  []byte
-	encoder codec.Codec
-	counts  requestCounts
+	pipeline *Pipeline
+	keyWork  []*keyWork
+	output   []byte
+	encoder  codec.Codec
+	counts   requestCounts
 	// recipients lists the connections whose output this worker has made non-empty.
 	recipients []*connection
 	opened     protocol.Opened
@@ -46,7 +46,7 @@ type checkOrigin struct {
 	result *protocol.RedeemResult
 }
 
-func newWorker(b *broker) *worker { return &worker{broker: b} }
+func newWorker(p *Pipeline) *worker { return &worker{pipeline: p} }
 
 // findKeyWork returns the work for the chains of generation. It returns nil if the key is not installed.
 func (w *worker) findKeyWork(s *leaderState, keyID, generation uint16) *keyWork {
@@ -59,7 +59,7 @@ func (w *worker) findKeyWork(s *leaderState, keyID, generation uint16) *keyWork 
 			return work
 		}
 	}
-	key := w.broker.settings.Keys.FindKey(keyID)
+	key := w.pipeline.Settings.Keys.FindKey(keyID)
 	if key == nil {
 		return nil
 	}

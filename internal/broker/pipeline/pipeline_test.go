@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"testing"
@@ -10,13 +10,13 @@ import (
 
 func TestRepliesAreWrittenAtEndOfRoundOrAfterDelay(t *testing.T) {
 	for _, otherActiveSize := range []int{0, 1} {
-		b := newOfflineBroker(createCluster(t))
-		c := &connection{broker: b, writeSignal: make(chan struct{}, 1)}
+		owner := newOfflinePipeline(createCluster(t))
+		c := &connection{pipeline: owner, writeSignal: make(chan struct{}, 1)}
 		// An empty open is refused during decoding, so its reply needs no replica.
-		p := decodeBatch(b, testutil.Must(parseBatch(c, encodeRequests(&protocol.Open{}))), 0)
+		p := decodeBatch(owner, testutil.Must(parseBatch(c, encodeRequests(&protocol.Open{}))), 0)
 		p.buildEntry()
-		b.pipeline.activeSize = otherActiveSize
-		b.pipeline.answer([]*proposal{p})
+		owner.activeSize = otherActiveSize
+		owner.answer([]*proposal{p})
 		if otherActiveSize == 0 && len(c.writeSignal) == 0 {
 			t.Error("the last answer of a round did not wake the writer")
 		}

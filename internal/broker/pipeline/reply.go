@@ -1,4 +1,4 @@
-package broker
+package pipeline
 
 import (
 	"time"
@@ -24,7 +24,7 @@ func (w *worker) buildReplies(proposals []*proposal) {
 	for _, work := range w.keyWork {
 		work.grants, work.sentCount = work.grants[:0], 0
 	}
-	w.broker.metrics.addCounts(&w.counts)
+	w.pipeline.metrics.addCounts(&w.counts)
 }
 
 // collectGrants lists the chains that p escrowed, for takeCommitment.
@@ -71,7 +71,7 @@ func (w *worker) queueReplies(p *proposal) {
 		}
 	}
 	if len(p.batches) > 0 {
-		w.broker.metrics.latency.Observe(now.Sub(p.batches[0].arrival).Seconds())
+		w.pipeline.metrics.latency.Observe(now.Sub(p.batches[0].arrival).Seconds())
 	}
 }
 

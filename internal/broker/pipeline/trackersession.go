@@ -1,0 +1,42 @@
+package pipeline
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/novellastream/chunkpay/internal/broker/tracker"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+)
+
+// OfferTracker lasts until the broker stops, since each change moves titles.
+func (p *Pipeline) OfferTracker() {
+	if !p.offersTracker.Swap(true) {
+		p.broadcast((*connection).openTracker)
+	}
+}
+
+// openTracker starts the session that the gateway has asked for, if the broker offers its
+// tracker. It needs Pipeline.connectionMutex.
+func (c *connection) openTracker() {
+	if c.wantsTracker && c.pipeline.offersTracker.Load() && c.trackerSession.Load() == nil {
+		c.trackerSession.Store(c.pipeline.Tracker.Connect(trackerConnection{c}))
+		c.send(wire.AppendPacket(nil, wire.PacketTrackerReady, binary.LittleEndian.AppendUint16(nil, c.pipeline.BrokerID)))
+	}
+}
+
+func handleTrackerPacket(session *tracker.Session, kind wire.PacketKind, payload []byte) error {
+	if session == nil {
+		return errors.New("tracker packet precedes the offer of the tracker")
+	}
+	return session.HandleItems(payload, kind == wire.PacketUrgentTracker)
+}
+
+// trackerConnection implements tracker.Connection.
+type trackerConnection struct{ connection *connection }
+
+func (t trackerConnection) Flush() { t.connection.wakeWriter() }
+
+func (t trackerConnection) Close() { t.connection.stop() }
+
+// IsTrackerOffered reports whether OfferTracker has been called.
+func (p *Pipeline) IsTrackerOffered() bool { return p.offersTracker.Load() }
