@@ -17,14 +17,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
+	"github.com/novellastream/chunkpay/internal/broker/control"
 	"github.com/novellastream/chunkpay/internal/broker/pipeline"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
@@ -39,7 +37,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
-// ALPN names of the services for brokers. Gateways may call only the gatewayMethods.
+// ALPN names of the services for brokers.
 const (
 	raftProtocol    = "chunkpay-raft"
 	controlProtocol = wire.ControlProtocol
@@ -65,29 +63,21 @@ type Options struct {
 
 // broker is the state of one broker process.
 type broker struct {
-	cluster     *config.Cluster
-	id          uint16
-	logger      *slog.Logger
-	network     *mtls.Network
-	clock       *clusterclock.Clock
-	clockOffset prometheus.Gauge
+	cluster *config.Cluster
+	id      uint16
+	logger  *slog.Logger
+	network *mtls.Network
+	clock   *clusterclock.Clock
 
 	shards   []*shardstate.Shard
 	node     *replica.Node
 	pipeline *pipeline.Pipeline
-	// router reaches the leaders of all shards, this broker included. It must carry no
-	// data of a viewer or a gateway; reportRouter does that.
-	router, reportRouter *router.Router
-	adminVerifier        *auth.Verifier
-	settler              *settlement.Settler
-	tracker              *tracker.Service
-	// gateways holds the hosts that have registered, for status.
-	gateways gatewayRegistry
-
-	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
-	supportsLatestVersion atomic.Bool
-
-	erasures erasureProgress
+	// router reaches the leaders of all shards, this broker included.
+	router        *router.Router
+	control       *control.Service
+	adminVerifier *auth.Verifier
+	settler       *settlement.Settler
+	tracker       *tracker.Service
 
 	settings *settings.Store
 }
@@ -154,14 +144,9 @@ func Run(ctx context.Context, options Options) error {
 	defer b.router.Close()
 	b.settings.Router, b.settler.Router = b.router, b.router
 	// b.router logs the same outages.
-	b.reportRouter = router.Connect(b.cluster, b.network, router.Options{HelloFlags: wire.HelloReports, Logger: slog.New(slog.DiscardHandler)})
-	defer b.reportRouter.Close()
-	registry := b.newRegistry()
-	registry.MustRegister(b.tracker.Collectors()...)
-	adminServer, err := adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b, Logger: b.logger,
-		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: options.DataDirectory},
-	})
+	reportRouter := router.Connect(b.cluster, b.network, router.Options{HelloFlags: wire.HelloReports, Logger: slog.New(slog.DiscardHandler)})
+	defer reportRouter.Close()
+	adminServer, err := b.newControlPlane(options.DataDirectory, reportRouter)
 	if err != nil {
 		return errors.Join(err, b.node.Close())
 	}
@@ -173,13 +158,9 @@ func Run(ctx context.Context, options Options) error {
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
 	goroutines.Go(func() { b.settings.Run(serving, b.pipeline.AcceptGateways) })
-	goroutines.Go(func() { b.gateways.run(serving) })
-	goroutines.Go(func() { b.followMembers(serving) })
-	goroutines.Go(func() { b.followErasures(serving, options.DataDirectory) })
 	goroutines.Go(func() { b.settler.Run(serving) })
 	goroutines.Go(func() { b.runTracker(serving) })
-	goroutines.Go(func() { b.publishFrozenAccounts(serving) })
-	goroutines.Go(func() { b.flushSpools(serving) })
+	goroutines.Go(func() { b.control.Run(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 
 	select {
@@ -200,11 +181,7 @@ func Run(ctx context.Context, options Options) error {
 
 func newBroker(options Options) (*broker, error) {
 	cluster := options.Cluster
-	b := &broker{
-		cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID),
-		clockOffset: prometheus.NewGauge(prometheus.GaugeOpts{Name: "clock_offset_seconds", Help: "Time of the majority of brokers less the local time, or 0 if they agree."}),
-	}
-	b.clock = clusterclock.New(options.ReadClock)
+	b := &broker{cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID), clock: clusterclock.New(options.ReadClock)}
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
 	_, err := cluster.FindNode(identity)
 	if err != nil {
@@ -216,11 +193,8 @@ func newBroker(options Options) (*broker, error) {
 	if b.adminVerifier, err = cluster.LoadAdminVerifier(); err != nil {
 		return nil, err
 	}
-	b.adminVerifier.ReadClock = b.ReadClock
+	b.adminVerifier.ReadClock = b.clock.Now
 	if b.shards, err = shardstate.OpenAll(cluster, options.DataDirectory, b.logger); err != nil {
-		return nil, err
-	}
-	if err := b.gateways.open(b, options.DataDirectory); err != nil {
 		return nil, err
 	}
 	if b.settings, err = settings.NewStore(settings.Options{
@@ -228,14 +202,29 @@ func newBroker(options Options) (*broker, error) {
 	}); err != nil {
 		return nil, err
 	}
-	b.erasures.load(options.DataDirectory, len(b.shards))
 	b.tracker = newTracker(cluster)
 	b.pipeline = pipeline.New(pipeline.Options{
 		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Settings: b.settings, Tracker: b.tracker, AdminVerifier: b.adminVerifier,
-		GetSupportedVersion: b.getSupportedVersion,
+		GetSupportedVersion: func() uint16 { return b.control.GetSupportedVersion() },
 	}, b.shards)
 	b.settler = settlement.NewSettler(b.shards, b.pipeline.EnqueueMaintenance, b.logger)
 	return b, nil
+}
+
+// newControlPlane sets b.control, and returns the server of its admin API.
+func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Router) (_ *adminserver.Server, err error) {
+	if b.control, err = control.NewService(control.Options{
+		Cluster: b.cluster, BrokerID: b.id, DataDirectory: dataDirectory, Logger: b.logger, Network: b.network, Clock: b.clock, Settings: b.settings,
+		Shards: b.shards, Node: b.node, Tracker: b.tracker, Router: b.router, ReportRouter: reportRouter,
+	}); err != nil {
+		return nil, err
+	}
+	registry := b.newRegistry()
+	registry.MustRegister(b.tracker.Collectors()...)
+	return adminserver.New(adminserver.Options{
+		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b.control, Logger: b.logger,
+		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: dataDirectory},
+	})
 }
 
 func (b *broker) startReplicas(directory string) (err error) {
@@ -302,9 +291,9 @@ func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 	case protocol == raftProtocol && isBroker:
 		b.node.ServeConn(stream)
 	case protocol == controlProtocol && (isBroker || peer.Role == config.RoleGateway):
-		b.serveControl(ctx, stream, isBroker)
+		b.control.ServeCall(ctx, stream, isBroker)
 	case protocol == registry.Protocol && !isBroker:
-		b.gateways.ServeHeartbeats(ctx, stream, peer.ID, &b.gateways)
+		b.control.ServeHeartbeats(ctx, stream, peer.ID)
 	default:
 		b.logger.Warn("connection refused: the peer may not use the protocol", "peer", peer.String(), "protocol", protocol)
 	}

@@ -18,7 +18,7 @@ func (b *broker) newRegistry() *prometheus.Registry {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
 		stateCollector{b},
 	)
-	prometheus.WrapRegistererWithPrefix(metricPrefix, registry).MustRegister(append(b.pipeline.Collectors(), b.Collectors()...)...)
+	prometheus.WrapRegistererWithPrefix(metricPrefix, registry).MustRegister(append(b.pipeline.Collectors(), b.control.Collectors()...)...)
 	mtls.RegisterRenewalGauges(registry, b.cluster.KeyFiles(), keystore.AuthorityName, b.network.Identity.String())
 	return registry
 }
@@ -54,9 +54,4 @@ func (c stateCollector) Collect(samples chan<- prometheus.Metric) {
 			emit(outboxMetric, status.OutboxLength, label)
 		}
 	}
-}
-
-// Collectors returns the metrics of the clock and the files. Their names have no prefix.
-func (b *broker) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{b.clockOffset, b.newHistoryGauge()}
 }

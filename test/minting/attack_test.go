@@ -128,7 +128,7 @@ var (
 	}
 	unvalidatedText = []planted.Bug{
 		{File: "gateway/swarm.go", Original: "protocol.ValidateTitle(announce.Title)", Replacement: "nil"},
-		{File: "broker/savings.go", Original: "validateDeliveries(deliveries);", Replacement: "validateDeliveries(nil);"},
+		{File: "broker/control/savings.go", Original: "validateDeliveries(deliveries);", Replacement: "validateDeliveries(nil);"},
 	}
 	missingAuthorization = []planted.Bug{
 		{File: "broker/pipeline/authorize.go", Original: "case definition.Sender != op.SenderBroker:", Replacement: "case definition.Sender == op.SenderBroker:\nreturn nil"},

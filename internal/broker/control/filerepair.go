@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -24,11 +24,11 @@ const (
 )
 
 // maintainHistory writes, erases, verifies and repairs the shards' files until ctx ends.
-func (b *broker) maintainHistory(ctx context.Context) {
-	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(b.shards))
+func (b *Service) maintainHistory(ctx context.Context) {
+	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(b.Shards))
 	for sleep.For(ctx, historyInterval) == nil {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
-		for _, s := range b.shards {
+		for _, s := range b.Shards {
 			if verifies {
 				s.History.VerifyNextFile()
 			}
@@ -38,7 +38,7 @@ func (b *broker) maintainHistory(ctx context.Context) {
 			}
 			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.ID] {
 				lastErrors[s.ID] = err.Error()
-				b.logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
+				b.Logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
 			}
 		}
 		if verifies {
@@ -50,11 +50,11 @@ func (b *broker) maintainHistory(ctx context.Context) {
 	}
 }
 
-func (b *broker) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
+func (b *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
 	fetcher := &fileFetcher{broker: b, leader: b.getLeader(s.ID), sources: b.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
 	// Until the settings are read, the address of a member may be unknown.
-	for _, member := range b.node.Status().Members {
-		if id := uint16(member.ID); id != b.id && fetcher.findSource(id) < 0 {
+	for _, member := range b.Node.Status().Members {
+		if id := uint16(member.ID); id != b.BrokerID && fetcher.findSource(id) < 0 {
 			fetcher.unreachableIDs = append(fetcher.unreachableIDs, id)
 		}
 	}
@@ -74,7 +74,7 @@ func (b *broker) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) err
 
 // fileFetcher is the state of one round of fetches for one shard.
 type fileFetcher struct {
-	broker *broker
+	broker *Service
 	// leader is the ID of the broker that serves the shard, or 0.
 	leader  uint16
 	sources []config.Node
@@ -125,13 +125,13 @@ func encodeFileAnswer(file []byte, err error) []byte {
 }
 
 // hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
-func (b *broker) hasUnhostedFiles(s *shardstate.Shard) bool {
+func (b *Service) hasUnhostedFiles(s *shardstate.Shard) bool {
 	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !b.hostsReplica(s.ID)
 }
 
 // deleteUnhostedFiles deletes the files of a shard that has moved away, once a full
 // set of voters needs none of them.
-func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
+func (b *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
 	if !b.hasUnhostedFiles(s) {
 		return nil
 	}
@@ -145,7 +145,7 @@ func (b *broker) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) e
 			completeCount++
 		}
 	}
-	if completeCount < b.cluster.ReplicaCount || !b.hasUnhostedFiles(s) {
+	if completeCount < b.Cluster.ReplicaCount || !b.hasUnhostedFiles(s) {
 		return nil
 	}
 	return errors.Join(s.References.DeleteFiles(), s.History.DeleteFiles())

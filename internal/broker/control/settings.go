@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 )
 
 // GetSettings implements adminserver.Backend.
-func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
-	current, failure := b.settings.Read(ctx)
+func (b *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
+	current, failure := b.Settings.Read(ctx)
 	if failure != nil {
 		return nil, failure
 	}
@@ -20,9 +20,9 @@ func (b *broker) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Er
 }
 
 // ReplaceSettings implements adminserver.Backend.
-func (b *broker) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
+func (b *Service) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
 	next.RolloutLimit = nil
-	stored, failure := b.settings.Replace(ctx, next, b.gateways.getOrder, b.checkKeyChange)
+	stored, failure := b.Settings.Replace(ctx, next, b.gateways.getOrder, b.checkKeyChange)
 	if stored != nil {
 		stored.RolloutLimit = b.gateways.findRolloutLimit(stored)
 	}
@@ -31,7 +31,7 @@ func (b *broker) ReplaceSettings(ctx context.Context, next admin.Settings) (*adm
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
 // viewers have not been told about.
-func (b *broker) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+func (b *Service) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
 	if !containsKeyID(current.PublicKeys, next.KeyID) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
 	}

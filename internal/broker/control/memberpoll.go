@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -15,55 +15,55 @@ import (
 )
 
 const (
-	// greetingInterval applies once the clocks agree and the ledger is upgraded.
-	greetingInterval = 10 * time.Second
-	greetingTimeout  = time.Second
+	// memberPollInterval applies once the clocks agree and the ledger is upgraded.
+	memberPollInterval = 10 * time.Second
+	memberPollTimeout  = time.Second
 )
 
-// greeting is what brokers tell each other to agree on the time, the ledger's version and its erasures.
-type greeting struct {
+// memberState is what brokers tell each other to agree on the time, the ledger's version and its erasures.
+type memberState struct {
 	Time          time.Time
 	LatestVersion uint16
 	// ErasureCounts is indexed by shard.
 	ErasureCounts []uint64
 }
 
-var greetMethod = defineControlMethod("Greet", func(_ context.Context, b *broker, _ struct{}) greeting {
-	return greeting{Time: b.clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
+var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, b *Service, _ struct{}) memberState {
+	return memberState{Time: b.Clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
 })
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
-func (b *broker) followMembers(ctx context.Context) {
-	var lastGreeting time.Time
+func (b *Service) followMembers(ctx context.Context) {
+	var polledAt time.Time
 	for running := true; running; running = pacing.WaitForAlignedTime(ctx, settlement.Interval) {
-		if !b.isSettled() || time.Since(lastGreeting) > greetingInterval {
-			lastGreeting = time.Now()
-			b.greetMembers(ctx)
+		if !b.hasConverged() || time.Since(polledAt) > memberPollInterval {
+			polledAt = time.Now()
+			b.pollMembers(ctx)
 		}
 	}
 }
 
-// isSettled reports whether a greeting can bring nothing but a more recent time.
-func (b *broker) isSettled() bool {
-	_, isAgreed := b.clock.Read()
+// hasConverged reports whether a poll can bring nothing but a more recent time.
+func (b *Service) hasConverged() bool {
+	_, isAgreed := b.Clock.Read()
 	return isAgreed && b.supportsLatestVersion.Load()
 }
 
-// getSupportedVersion returns the highest ledger version that every member is known to support.
-func (b *broker) getSupportedVersion() uint16 {
+// GetSupportedVersion returns the highest ledger version that every member is known to support.
+func (b *Service) GetSupportedVersion() uint16 {
 	if b.supportsLatestVersion.Load() {
 		return op.LatestVersion
 	}
 	return op.Version2
 }
 
-func (b *broker) greetMembers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+func (b *Service) pollMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, memberPollTimeout)
 	defer cancel()
-	status, start := b.node.Status(), b.clock.ReadLocal().Round(0)
+	status, start := b.Node.Status(), b.Clock.ReadLocal().Round(0)
 	var offsets []time.Duration
-	versions, minClockCount := map[uint16]uint16{b.id: op.LatestVersion}, min(2, b.cluster.ReplicaCount)
-	for _, answer := range greetMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
+	versions, minClockCount := map[uint16]uint16{b.BrokerID: op.LatestVersion}, min(2, b.Cluster.ReplicaCount)
+	for _, answer := range getMemberStateMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
 		if answer.err == nil {
 			b.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
@@ -71,11 +71,11 @@ func (b *broker) greetMembers(ctx context.Context) {
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
-	if _, isAgreed := b.clock.Read(); !isAgreed && b.isOnlyVoter(&status) {
+	if _, isAgreed := b.Clock.Read(); !isAgreed && b.isOnlyVoter(&status) {
 		minClockCount = 1
 	}
 	// Offsets from a time before a pause or a jump of the local clock would be wrong.
-	if elapsed := b.clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*greetingTimeout {
+	if elapsed := b.Clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*memberPollTimeout {
 		b.recordClockOffsets(offsets, minClockCount)
 	}
 	b.recordMemberVersions(status.Members, versions)
@@ -83,14 +83,14 @@ func (b *broker) greetMembers(ctx context.Context) {
 
 // recordMemberVersions takes the latest version of each broker that answered, by ID. A local
 // shard at some version also proves that every member supports it.
-func (b *broker) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
+func (b *Service) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
 	var supported uint16
 	for index, member := range members {
 		if version := versions[uint16(member.ID)]; index == 0 || version < supported {
 			supported = version
 		}
 	}
-	for _, shard := range b.shards {
+	for _, shard := range b.Shards {
 		supported = max(supported, shard.Ledger.Version())
 	}
 	if supported >= op.LatestVersion {
@@ -98,32 +98,32 @@ func (b *broker) recordMemberVersions(members []replica.Member, versions map[uin
 	}
 }
 
-func (b *broker) isOnlyVoter(status *replica.Status) bool {
+func (b *Service) isOnlyVoter(status *replica.Status) bool {
 	for _, group := range status.Groups {
-		if group.Serving && len(group.Voters) == 1 && uint16(group.Voters[0]) == b.id {
+		if group.Serving && len(group.Voters) == 1 && uint16(group.Voters[0]) == b.BrokerID {
 			return true
 		}
 	}
 	return false
 }
 
-func (b *broker) recordClockOffsets(offsets []time.Duration, minCount int) {
-	offset, isAgreed := b.clock.RecordOffsets(offsets, minCount)
+func (b *Service) recordClockOffsets(offsets []time.Duration, minCount int) {
+	offset, isAgreed := b.Clock.RecordOffsets(offsets, minCount)
 	if isAgreed {
 		b.clockOffset.Set(offset.Seconds())
 	}
 	if offset != 0 {
-		b.logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
+		b.Logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
 	}
 }
 
 // finishUpgrade learns the members' versions, and returns an error until the stored settings have windows.
-func (b *broker) finishUpgrade(ctx context.Context) error {
-	if !b.isSettled() {
-		b.greetMembers(ctx)
+func (b *Service) finishUpgrade(ctx context.Context) error {
+	if !b.hasConverged() {
+		b.pollMembers(ctx)
 	}
-	if !b.settings.GetActive().HasWindows {
-		if b.settings.Refresh(ctx); !b.settings.GetActive().HasWindows {
+	if !b.Settings.GetActive().HasWindows {
+		if b.Settings.Refresh(ctx); !b.Settings.GetActive().HasWindows {
 			return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
 		}
 	}
@@ -131,25 +131,25 @@ func (b *broker) finishUpgrade(ctx context.Context) error {
 }
 
 // ReadClock implements adminserver.Backend.
-func (b *broker) ReadClock() time.Time { return b.clock.Now() }
+func (b *Service) ReadClock() time.Time { return b.Clock.Now() }
 
 // WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
 // would otherwise omit the write ID.
-func (b *broker) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.settings.GetActive() == nil; {
+func (b *Service) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.Settings.GetActive() == nil; {
 		if time.Now().After(deadline) || sleep.For(ctx, settings.RetryInterval) != nil {
 			return
 		}
 	}
 	if !b.supportsLatestVersion.Load() {
-		b.recordMemberVersions(nil, nil) // The local shards may have loaded since the last greeting.
+		b.recordMemberVersions(nil, nil) // The local shards may have loaded since the last poll.
 	}
 }
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version3, it omits the write ID.
-func (b *broker) BuildRequest(shard uint16, request *op.Request) router.Request {
-	if b.getSupportedVersion() < op.Version3 {
+func (b *Service) BuildRequest(shard uint16, request *op.Request) router.Request {
+	if b.GetSupportedVersion() < op.Version3 {
 		request.WriteID = op.WriteID{}
 	}
 	return router.Request{Shard: shard, Message: request}

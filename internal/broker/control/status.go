@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"cmp"
@@ -39,34 +39,34 @@ type description struct {
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
-var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *broker, _ struct{}) description {
-	if err := b.settings.Keys.Reload(); err != nil {
-		b.logger.Error("ledger keys cannot be read", "error", err)
+var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *Service, _ struct{}) description {
+	if err := b.Settings.Keys.Reload(); err != nil {
+		b.Logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.describeReplicas(), PublicKeys: b.settings.Keys.ListPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
+	result := description{Replicas: b.describeReplicas(), PublicKeys: b.Settings.Keys.ListPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
 	result.LostFiles = b.countLostFiles()
-	for _, s := range b.shards {
+	for _, s := range b.Shards {
 		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
 	}
 	return result
 })
 
 // describeBrokers asks every member of the cluster.
-func (b *broker) describeBrokers(ctx context.Context) []controlAnswer[description] {
+func (b *Service) describeBrokers(ctx context.Context) []controlAnswer[description] {
 	return describeMethod.callEach(ctx, b, b.listMembers(), struct{}{})
 }
 
 // CheckReadiness implements adminserver.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
-func (b *broker) CheckReadiness() error {
-	if err := checkReplicas(b.describeReplicas(), b.cluster.ReplicaCount); err != nil {
+func (b *Service) CheckReadiness() error {
+	if err := checkReplicas(b.describeReplicas(), b.Cluster.ReplicaCount); err != nil {
 		return err
 	}
-	if served := b.router.CountServedShards(); served < len(b.shards) {
-		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.shards))
+	if served := b.Router.CountServedShards(); served < len(b.Shards) {
+		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.Shards))
 	}
-	if b.settings.GetActive() == nil {
+	if b.Settings.GetActive() == nil {
 		return errors.New("settings have not been read yet")
 	}
 	return b.finishUpgrade(context.Background())
@@ -90,9 +90,9 @@ func checkReplicas(status replica.Status, replicaCount int) error {
 }
 
 // GetStatus implements adminserver.Backend.
-func (b *broker) GetStatus(ctx context.Context) *admin.Status {
+func (b *Service) GetStatus(ctx context.Context) *admin.Status {
 	return waitForHandovers(ctx, func() *admin.Status {
-		return buildStatus(b.describeBrokers(ctx), b.node.Status().Members, b.cluster.ShardCount)
+		return buildStatus(b.describeBrokers(ctx), b.Node.Status().Members, b.Cluster.ShardCount)
 	})
 }
 

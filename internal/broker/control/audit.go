@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ type auditRound struct {
 
 // RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
-func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
+func (b *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
 	first, failure := b.readCounterpartReports(ctx)
 	if failure != nil {
 		return nil, failure
@@ -45,17 +45,17 @@ func (b *broker) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
 }
 
 // readCounterpartReports is the first round, which needs neither hashes nor accounts.
-func (b *broker) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
-	reports, failures := make([]ledger.Report, len(b.shards)), make([]*protocol.Error, len(b.shards))
+func (b *Service) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
+	reports, failures := make([]ledger.Report, len(b.Shards)), make([]*protocol.Error, len(b.Shards))
 	var reads sync.WaitGroup
-	for _, s := range b.shards {
+	for _, s := range b.Shards {
 		reads.Go(func() { reports[s.ID], failures[s.ID] = queryLeader(ctx, b, s.ID, reportCounterpartsMethod, s.ID) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
 }
 
-var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *broker, shard uint16) shardAnswer[ledger.Report] {
+var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *Service, shard uint16) shardAnswer[ledger.Report] {
 	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
 		return snapshot.ReportCounterparts(), nil
 	})
@@ -63,14 +63,14 @@ var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context
 
 // commitCheckpointsMethod commits a checkpoint entry on each shard that the broker
 // serves. It returns the log index of the entry, or 0, for each shard.
-var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ context.Context, b *broker, _ struct{}) []uint64 {
-	indexes := make([]uint64, len(b.shards))
+var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ context.Context, b *Service, _ struct{}) []uint64 {
+	indexes := make([]uint64, len(b.Shards))
 	var proposals sync.WaitGroup
-	for _, s := range b.shards {
+	for _, s := range b.Shards {
 		if s.IsServing() {
 			proposals.Add(1)
-			b.node.Propose(replica.GroupID(s.ID), replica.Proposal{
-				Data: shardstate.BuildCheckpointEntry(b.clock.Now()), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
+			b.Node.Propose(replica.GroupID(s.ID), replica.Proposal{
+				Data: shardstate.BuildCheckpointEntry(b.Clock.Now()), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
 			})
 		}
 	}
@@ -79,22 +79,22 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 })
 
 // readCheckpointsMethod returns, for each shard, the checkpoint at indexes[shard], or nil.
-var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *broker, indexes []uint64) []*shardstate.Checkpoint {
-	checkpoints := make([]*shardstate.Checkpoint, len(b.shards))
+var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *Service, indexes []uint64) []*shardstate.Checkpoint {
+	checkpoints := make([]*shardstate.Checkpoint, len(b.Shards))
 	applyDeadline := time.Now().Add(checkpointApplyTimeout)
-	for _, group := range b.node.Status().Groups {
+	for _, group := range b.Node.Status().Groups {
 		if group.Role == roleAbsent || int(group.Group) >= len(indexes) {
 			continue
 		}
-		if checkpoint, exists := b.shards[group.Group].Checkpoints.WaitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
+		if checkpoint, exists := b.Shards[group.Group].Checkpoints.WaitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
 			checkpoints[group.Group] = &checkpoint
 		}
 	}
 	return checkpoints
 })
 
-func (b *broker) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
-	indexes := make([]uint64, len(b.shards))
+func (b *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
+	indexes := make([]uint64, len(b.Shards))
 	var reachable []config.Node
 	for _, answer := range commitCheckpointsMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
 		if answer.err == nil && len(answer.result) == len(indexes) {

@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -23,11 +23,11 @@ const fetchingPrefix = "fetching files from other brokers"
 
 // describeReplicas is the node's status, in which a replica also waits for the files
 // that its state lists, unless they are lost.
-func (b *broker) describeReplicas() replica.Status {
-	status := b.node.Status()
+func (b *Service) describeReplicas() replica.Status {
+	status := b.Node.Status()
 	for index := range status.Groups {
 		group := &status.Groups[index]
-		missing := &b.shards[group.Group].Missing
+		missing := &b.Shards[group.Group].Missing
 		pendingCount, unreachableCount := missing.CountFiles(shardstate.FetchPending, ""), missing.CountFiles(shardstate.FetchUnreachable, "")
 		if pendingCount+unreachableCount == 0 || group.Role == roleAbsent || group.WaitReason != "" && group.Role != roleLearner {
 			continue
@@ -40,9 +40,9 @@ func (b *broker) describeReplicas() replica.Status {
 }
 
 // countLostFiles returns the counts of the shards that have lost any file.
-func (b *broker) countLostFiles() map[uint16]admin.LostFiles {
+func (b *Service) countLostFiles() map[uint16]admin.LostFiles {
 	counts := map[uint16]admin.LostFiles{}
-	for _, s := range b.shards {
+	for _, s := range b.Shards {
 		if count := s.Missing.CountFiles(shardstate.FetchLost, ""); count > 0 {
 			referenceCount := s.Missing.CountFiles(shardstate.FetchLost, references.FileSuffix)
 			counts[s.ID] = admin.LostFiles{HistoryCount: count - referenceCount, ReferenceCount: referenceCount}
@@ -52,20 +52,20 @@ func (b *broker) countLostFiles() map[uint16]admin.LostFiles {
 }
 
 // listMissingFilesMethod returns the names of the files that a voter of the shard lacks.
-var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, b *broker, shard uint16) (answer shardAnswer[[]string]) {
-	if !slices.ContainsFunc(b.node.Status().Groups, func(group replica.GroupStatus) bool {
+var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, b *Service, shard uint16) (answer shardAnswer[[]string]) {
+	if !slices.ContainsFunc(b.Node.Status().Groups, func(group replica.GroupStatus) bool {
 		return uint16(group.Group) == shard && group.Role != roleAbsent && group.WaitReason == ""
 	}) {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d is not a current voter of shard %d", b.id, shard)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d is not a current voter of shard %d", b.BrokerID, shard)
 		return answer
 	}
-	b.shards[shard].UpdateMissingFiles(nil)
-	answer.Result = slices.Collect(maps.Keys(b.shards[shard].Missing.GetResults()))
+	b.Shards[shard].UpdateMissingFiles(nil)
+	answer.Result = slices.Collect(maps.Keys(b.Shards[shard].Missing.GetResults()))
 	return answer
 })
 
 // waitUntilFilesAreFetched delays the removal of the broker id while it is up, since it may have the only copies.
-func (b *broker) waitUntilFilesAreFetched(ctx context.Context, id uint16) *protocol.Error {
+func (b *Service) waitUntilFilesAreFetched(ctx context.Context, id uint16) *protocol.Error {
 	isFetching := func(answer controlAnswer[description]) bool {
 		return slices.ContainsFunc(answer.result.Replicas.Groups, func(group replica.GroupStatus) bool { return strings.HasPrefix(group.WaitReason, fetchingPrefix) })
 	}
@@ -80,10 +80,10 @@ func (b *broker) waitUntilFilesAreFetched(ctx context.Context, id uint16) *proto
 	}
 }
 
-func (b *broker) newHistoryGauge() prometheus.Collector {
+func (b *Service) newHistoryGauge() prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "missing_history_files", Help: "Files of history and references that this broker lacks and has not yet fetched from another."}
 	return prometheus.NewGaugeFunc(options, func() (count float64) {
-		for _, s := range b.shards {
+		for _, s := range b.Shards {
 			count += float64(len(s.Missing.GetResults()))
 		}
 		return count

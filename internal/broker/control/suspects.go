@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"cmp"
@@ -11,9 +11,9 @@ import (
 )
 
 // listSuspectsMethod returns one more than admin.MaxSuspects, if it can, to show the truncation.
-var listSuspectsMethod = defineControlMethod("ListSuspects", func(_ context.Context, b *broker, _ struct{}) []admin.Suspect {
+var listSuspectsMethod = defineControlMethod("ListSuspects", func(_ context.Context, b *Service, _ struct{}) []admin.Suspect {
 	suspects := []admin.Suspect{} // JSON-RPC takes a null result for a failure.
-	for _, suspect := range b.tracker.ListSuspects() {
+	for _, suspect := range b.Tracker.ListSuspects() {
 		suspects = append(suspects, admin.Suspect(suspect))
 	}
 	return selectHeaviestSuspects(suspects, admin.MaxSuspects+1)
@@ -25,9 +25,9 @@ func selectHeaviestSuspects(suspects []admin.Suspect, count int) []admin.Suspect
 }
 
 // ListSuspects implements adminserver.Backend.
-func (b *broker) ListSuspects(ctx context.Context) *admin.SuspectList {
+func (b *Service) ListSuspects(ctx context.Context) *admin.SuspectList {
 	list, totals := &admin.SuspectList{MissingBrokers: []uint16{}}, map[payword.AccountID]admin.Suspect{}
-	for _, answer := range listSuspectsMethod.callEach(ctx, b, b.settings.ListBrokers(), struct{}{}) {
+	for _, answer := range listSuspectsMethod.callEach(ctx, b, b.Settings.ListBrokers(), struct{}{}) {
 		if answer.err != nil {
 			list.MissingBrokers = append(list.MissingBrokers, answer.node.ID)
 		}

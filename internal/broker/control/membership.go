@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 
 // SetBroker implements adminserver.Backend. The address enters the settings first, so
 // that every service can reach the broker before it hosts a replica.
-func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
+func (b *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
 	current, failure := b.GetSettings(ctx)
 	if failure != nil {
 		return failure
@@ -40,8 +40,8 @@ func (b *broker) SetBroker(ctx context.Context, id uint16, change admin.BrokerCh
 }
 
 // RemoveBroker implements adminserver.Backend.
-func (b *broker) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
-	if findMember(b.node.Status().Members, id) != nil {
+func (b *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
+	if findMember(b.Node.Status().Members, id) != nil {
 		if failure := b.waitUntilFilesAreFetched(ctx, id); failure != nil {
 			return failure
 		}
@@ -65,7 +65,7 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 }
 
 // OverrideShard implements adminserver.Backend.
-func (b *broker) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
+func (b *Service) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
 	answers := b.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
 	if status.Serving {
@@ -100,23 +100,23 @@ type generationStart struct{ Shard, Generation uint16 }
 
 var (
 	// setMemberMethod and removeMemberMethod must be called on the leader of shard 0.
-	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, b *broker, member replica.Member) error {
-		return b.node.SetMember(ctx, member)
+	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, b *Service, member replica.Member) error {
+		return b.Node.SetMember(ctx, member)
 	})
-	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, b *broker, id replica.NodeID) error {
-		return b.node.RemoveMember(ctx, id)
+	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, b *Service, id replica.NodeID) error {
+		return b.Node.RemoveMember(ctx, id)
 	})
 	// overrideMethod makes the broker the only voter of a shard, in a new generation.
-	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, b *broker, start generationStart) error {
-		batch := ledger.NewBatch(b.cluster.ShardCount)
+	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, b *Service, start generationStart) error {
+		batch := ledger.NewBatch(b.Cluster.ShardCount)
 		batch.Append(&op.StartGeneration{Generation: start.Generation})
-		return b.node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.clock.Now(), ledger.DefaultTariff()))
+		return b.Node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.Clock.Now(), ledger.DefaultTariff()))
 	})
 )
 
 // defineChangeMethod defines a method that changes the cluster. Its result has protocol.CodeOK on success.
-func defineChangeMethod[Argument any](name string, change func(context.Context, *broker, Argument) error) controlMethod[Argument, protocol.Error] {
-	return defineControlMethod(name, func(ctx context.Context, b *broker, argument Argument) protocol.Error {
+func defineChangeMethod[Argument any](name string, change func(context.Context, *Service, Argument) error) controlMethod[Argument, protocol.Error] {
+	return defineControlMethod(name, func(ctx context.Context, b *Service, argument Argument) protocol.Error {
 		ctx, cancel := context.WithTimeout(ctx, controlTimeout/2)
 		defer cancel()
 		err := change(ctx, b, argument)
@@ -128,7 +128,7 @@ func defineChangeMethod[Argument any](name string, change func(context.Context, 
 	})
 }
 
-func changeOnBroker[Argument any](ctx context.Context, b *broker, id uint16, method controlMethod[Argument, protocol.Error], argument Argument) *protocol.Error {
+func changeOnBroker[Argument any](ctx context.Context, b *Service, id uint16, method controlMethod[Argument, protocol.Error], argument Argument) *protocol.Error {
 	outcome, failure := method.callBroker(ctx, b, id, argument, protocol.CodeUnknown)
 	if failure == nil && outcome.Reason != protocol.CodeOK {
 		return &outcome
@@ -137,15 +137,15 @@ func changeOnBroker[Argument any](ctx context.Context, b *broker, id uint16, met
 }
 
 // listMembers returns the brokers that are members, as far as this broker knows.
-func (b *broker) listMembers() []config.Node {
-	members := b.node.Status().Members
-	return slices.DeleteFunc(b.settings.ListBrokers(), func(node config.Node) bool {
-		return len(members) > 0 && node.ID != b.id && findMember(members, node.ID) == nil
+func (b *Service) listMembers() []config.Node {
+	members := b.Node.Status().Members
+	return slices.DeleteFunc(b.Settings.ListBrokers(), func(node config.Node) bool {
+		return len(members) > 0 && node.ID != b.BrokerID && findMember(members, node.ID) == nil
 	})
 }
 
-func (b *broker) listOtherMembers() []config.Node {
-	return slices.DeleteFunc(b.listMembers(), func(node config.Node) bool { return node.ID == b.id })
+func (b *Service) listOtherMembers() []config.Node {
+	return slices.DeleteFunc(b.listMembers(), func(node config.Node) bool { return node.ID == b.BrokerID })
 }
 
 func findMember(members []replica.Member, id uint16) *replica.Member {

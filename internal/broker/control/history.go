@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -19,14 +19,14 @@ const (
 	lossTimeout      = 3 * time.Second
 )
 
-func (b *broker) hostsReplica(shard uint16) bool {
-	return slices.ContainsFunc(b.node.Status().Groups, func(group replica.GroupStatus) bool {
+func (b *Service) hostsReplica(shard uint16) bool {
+	return slices.ContainsFunc(b.Node.Status().Groups, func(group replica.GroupStatus) bool {
 		return uint16(group.Group) == shard && group.Role != roleAbsent
 	})
 }
 
 // confirmLeadership fails unless the broker leads shard and has applied all that was committed.
-func (b *broker) confirmLeadership(shard uint16) *protocol.Error {
+func (b *Service) confirmLeadership(shard uint16) *protocol.Error {
 	return b.readLinearizably(shard, func(*ledger.Shard) {})
 }
 
@@ -36,21 +36,21 @@ type shardSegment struct {
 }
 
 // readHistorySegmentMethod answers as encodeFileAnswer does, whether or not the broker still hosts the shard.
-var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, b *broker, request shardSegment) []byte {
-	return encodeFileAnswer(b.shards[request.Shard].History.ReadFile(request.Segment))
+var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, b *Service, request shardSegment) []byte {
+	return encodeFileAnswer(b.Shards[request.Shard].History.ReadFile(request.Segment))
 })
 
 // ReadRecentItems implements adminserver.FeedBackend.
-func (b *broker) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
-	return b.shards[shard].History.ReadItemsAfter(after)
+func (b *Service) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
+	return b.Shards[shard].History.ReadItemsAfter(after)
 }
 
 // ReadHistoryFile implements adminserver.FeedBackend.
-func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
-	if file, err := b.shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
+func (b *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
+	if file, err := b.Shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
 		return file, nil
 	}
-	keeper := b.shards[shard].History
+	keeper := b.Shards[shard].History
 	notLeading := b.confirmLeadership(shard)
 	if name == "" && notLeading == nil {
 		return history.EncodeFile(keeper.ListOpenItems()), nil
@@ -58,10 +58,10 @@ func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.E
 	for _, segment := range keeper.GetCatalog().Closed {
 		if segment.FormatName() == name {
 			data, err := keeper.ReadFile(segment)
-			if err != nil && b.shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
+			if err != nil && b.Shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
 				break
 			} else if err != nil {
-				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", b.id, err)
+				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", b.BrokerID, err)
 			}
 			return data, nil
 		}
@@ -73,26 +73,26 @@ func (b *broker) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.E
 }
 
 // ReadAccountHistory implements adminserver.FeedBackend.
-func (b *broker) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
-	return queryLeader(ctx, b, account.Shard(b.cluster.ShardCount), readAccountHistoryMethod, account)
+func (b *Service) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
+	return queryLeader(ctx, b, account.Shard(b.Cluster.ShardCount), readAccountHistoryMethod, account)
 }
 
-var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, b *broker, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
-	shard := account.Shard(b.cluster.ShardCount)
+var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, b *Service, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
+	shard := account.Shard(b.Cluster.ShardCount)
 	if answer.Failure = b.confirmLeadership(shard); answer.Failure == nil {
-		answer.Result = b.shards[shard].History.ReadAccount(account)
-		answer.Failure = b.shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
+		answer.Result = b.Shards[shard].History.ReadAccount(account)
+		answer.Failure = b.Shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
 	}
 	return answer
 })
 
-var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, b *broker, shard uint16) []ledger.Loss {
-	return append([]ledger.Loss{}, b.shards[shard].History.GetCatalog().Losses...)
+var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, b *Service, shard uint16) []ledger.Loss {
+	return append([]ledger.Loss{}, b.Shards[shard].History.GetCatalog().Losses...)
 })
 
 // waitForLoss returns the time of the last entry before start on the broker id, or
 // the zero time if that broker does not apply start within lossTimeout.
-func (b *broker) waitForLoss(ctx context.Context, id uint16, start generationStart) time.Time {
+func (b *Service) waitForLoss(ctx context.Context, id uint16, start generationStart) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
 	defer cancel()
 	for {

@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -17,13 +17,13 @@ const deliveryShard = 0
 // titleFilter sees all reports, because gateways send them to the first broker that they reach.
 var titleFilter delivery.TitleFilter
 
-var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *broker, deliveries []delivery.Delivery) (struct{}, *protocol.Error) {
+var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *Service, deliveries []delivery.Delivery) (struct{}, *protocol.Error) {
 	if failure := validateDeliveries(deliveries); failure != nil {
 		return struct{}{}, failure
 	}
-	titleFilter.ClearExcessTitles(deliveries, b.clock.Now())
+	titleFilter.ClearExcessTitles(deliveries, b.Clock.Now())
 	request := &op.Request{Operation: delivery.BuildOperation(deliveries)}
-	return struct{}{}, b.reportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
+	return struct{}{}, b.ReportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
 
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
@@ -46,14 +46,14 @@ type usageQuery struct {
 }
 
 // ReadUsage implements adminserver.FeedBackend.
-func (b *broker) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
+func (b *Service) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
 	return queryLeader(ctx, b, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
 }
 
-var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, b *broker, query usageQuery) (answer shardAnswer[*history.Usage]) {
+var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, b *Service, query usageQuery) (answer shardAnswer[*history.Usage]) {
 	if answer.Failure = b.confirmLeadership(query.Shard); answer.Failure == nil {
-		answer.Result = b.shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
-		answer.Failure = b.shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
+		answer.Result = b.Shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
+		answer.Failure = b.Shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
 	}
 	return answer
 })

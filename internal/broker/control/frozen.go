@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -12,11 +12,11 @@ const frozenPollInterval = 2 * time.Second
 
 // publishFrozenAccounts passes the frozen accounts of the shards that b leads to the
 // gateways, until ctx ends.
-func (b *broker) publishFrozenAccounts(ctx context.Context) {
+func (b *Service) publishFrozenAccounts(ctx context.Context) {
 	type version struct{ servingChanges, revision uint64 }
-	publisher, published := tracker.NewFrozenPublisher(b.tracker), make([]version, len(b.shards))
+	publisher, published := tracker.NewFrozenPublisher(b.Tracker), make([]version, len(b.Shards))
 	for pacing.WaitForAlignedTime(ctx, frozenPollInterval) {
-		for _, s := range b.shards {
+		for _, s := range b.Shards {
 			previous, current := published[s.ID], version{s.GetServingChanges(), s.Ledger.FrozenRevision()}
 			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
 				// Another leader may have published since, so equal pages must be sent again too.
@@ -25,8 +25,8 @@ func (b *broker) publishFrozenAccounts(ctx context.Context) {
 			if current == previous || !s.IsServing() {
 				continue
 			}
-			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), b.clock.Now()); omittedCount > 0 {
-				b.logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
+			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), b.Clock.Now()); omittedCount > 0 {
+				b.Logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
 			}
 		}
 		publisher.SendPages()

@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -16,10 +16,10 @@ var gatewayMethods = map[string]bool{}
 
 // defineGatewayMethod is defineControlMethod for a method that gateways may call.
 func defineGatewayMethod[Argument, Result any](
-	name string, handle func(context.Context, *broker, Argument) (Result, *protocol.Error),
+	name string, handle func(context.Context, *Service, Argument) (Result, *protocol.Error),
 ) controlMethod[Argument, wire.ControlAnswer[Result]] {
 	gatewayMethods[controlPrefix+name] = true
-	return defineControlMethod(name, func(ctx context.Context, b *broker, argument Argument) (answer wire.ControlAnswer[Result]) {
+	return defineControlMethod(name, func(ctx context.Context, b *Service, argument Argument) (answer wire.ControlAnswer[Result]) {
 		answer.Result, answer.Failure = handle(ctx, b, argument)
 		return answer
 	})
@@ -31,7 +31,7 @@ const maxViewerStatements = 4
 
 var viewerStatementSlots = make(chan struct{}, maxViewerStatements)
 
-var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *broker, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
+var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *Service, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
 	if _, failure := wire.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
 		return nil, failure
 	}
@@ -45,7 +45,7 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(b.clock.Now(), query.DayCount)
+	statement := accountHistory.BuildStatement(b.Clock.Now(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"cmp"
@@ -25,8 +25,8 @@ const (
 )
 
 // maintainIndex keeps the reference index current until ctx ends, and then closes it.
-func (b *broker) maintainIndex(ctx context.Context) {
-	verifiedAt, lastErrors := time.Now(), make([]string, len(b.shards))
+func (b *Service) maintainIndex(ctx context.Context) {
+	verifiedAt, lastErrors := time.Now(), make([]string, len(b.Shards))
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
 		verifies := time.Since(verifiedAt) > spillVerifyInterval
 		if delay = indexInterval; verifies {
@@ -35,7 +35,7 @@ func (b *broker) maintainIndex(ctx context.Context) {
 		var updates errgroup.Group
 		var hasBacklog atomic.Bool
 		updates.SetLimit(concurrentIndexCount)
-		for _, s := range b.shards {
+		for _, s := range b.Shards {
 			updates.Go(func() error {
 				if verifies {
 					s.References.VerifyNextFile()
@@ -48,7 +48,7 @@ func (b *broker) maintainIndex(ctx context.Context) {
 					hasBacklog.Store(true)
 				} else if err != nil && err.Error() != lastErrors[s.ID] {
 					lastErrors[s.ID] = err.Error()
-					b.logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
+					b.Logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
 				}
 				return ctx.Err()
 			})
@@ -57,8 +57,8 @@ func (b *broker) maintainIndex(ctx context.Context) {
 			delay = 0
 		}
 	}
-	if err := b.shards[0].References.Index.Close(); err != nil {
-		b.logger.Warn("reference index cannot be closed", "error", err)
+	if err := b.Shards[0].References.Index.Close(); err != nil {
+		b.Logger.Warn("reference index cannot be closed", "error", err)
 	}
 }
 
@@ -67,8 +67,8 @@ type spillName struct {
 	Name  string
 }
 
-var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *broker, request spillName) []byte {
-	return encodeFileAnswer(b.shards[request.Shard].References.ReadNamedFile(request.Name))
+var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *Service, request spillName) []byte {
+	return encodeFileAnswer(b.Shards[request.Shard].References.ReadNamedFile(request.Name))
 })
 
 type recallQuery struct {
@@ -77,14 +77,14 @@ type recallQuery struct {
 }
 
 // recallMethod needs no leader, because the ledger checks which spills an answer covers.
-var recallMethod = defineControlMethod("Recall", func(_ context.Context, b *broker, query recallQuery) shardAnswer[[]*op.Recall] {
+var recallMethod = defineControlMethod("Recall", func(_ context.Context, b *Service, query recallQuery) shardAnswer[[]*op.Recall] {
 	return b.recallLocally(query)
 })
 
-func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Recall]) {
-	s := b.shards[query.Shard]
+func (b *Service) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Recall]) {
+	s := b.Shards[query.Shard]
 	if !s.IsServing() && s.Ledger.Position().EntryCount == 0 {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.id, s.ID)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.BrokerID, s.ID)
 		return answer
 	}
 	recalls := make([]op.Recall, len(query.Keys))
@@ -93,20 +93,20 @@ func (b *broker) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Reca
 		recalls[index].Key, answer.Result[index] = key, &recalls[index]
 	}
 	if err := s.References.Recall(answer.Result); err != nil {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.id, err)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.BrokerID, err)
 	}
 	return answer
 }
 
 // recallFromAnyReplica asks this broker, then the leader, and then the others.
-func (b *broker) recallFromAnyReplica(ctx context.Context, query recallQuery) ([]*op.Recall, *protocol.Error) {
+func (b *Service) recallFromAnyReplica(ctx context.Context, query recallQuery) ([]*op.Recall, *protocol.Error) {
 	local := b.recallLocally(query)
 	if local.Failure == nil {
 		return local.Result, nil
 	}
 	ids := []uint16{b.getLeader(query.Shard)}
 	for _, node := range b.listMembers() {
-		if node.ID != b.id && node.ID != ids[0] {
+		if node.ID != b.BrokerID && node.ID != ids[0] {
 			ids = append(ids, node.ID)
 		}
 	}
@@ -119,8 +119,8 @@ func (b *broker) recallFromAnyReplica(ctx context.Context, query recallQuery) ([
 }
 
 // RecallReferences implements adminserver.FeedBackend.
-func (b *broker) RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error {
-	queries, targets := make([]recallQuery, len(b.shards)), make([][]*op.Request, len(b.shards))
+func (b *Service) RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error {
+	queries, targets := make([]recallQuery, len(b.Shards)), make([][]*op.Request, len(b.Shards))
 	for _, routed := range requests {
 		if request, isRequest := routed.Message.(*op.Request); isRequest {
 			if key, found := op.FindReferenceKey(request.Operation); found {
@@ -129,7 +129,7 @@ func (b *broker) RecallReferences(ctx context.Context, requests []router.Request
 			}
 		}
 	}
-	failures := make([]*protocol.Error, len(b.shards))
+	failures := make([]*protocol.Error, len(b.Shards))
 	var lookups sync.WaitGroup
 	for shard, query := range queries {
 		if len(query.Keys) > 0 {

@@ -1,4 +1,4 @@
-package broker
+package control
 
 import (
 	"context"
@@ -29,7 +29,7 @@ const (
 // gatewayRegistry is what a broker exchanges with gateway hosts. It implements registry.Broker.
 type gatewayRegistry struct {
 	registry.Table
-	broker          *broker
+	broker          *Service
 	path, orderPath string
 	adminKeySet     *reload.Value[[]byte]
 
@@ -38,13 +38,13 @@ type gatewayRegistry struct {
 	order auth.RolloutOrder
 }
 
-func (g *gatewayRegistry) open(b *broker, dataDirectory string) (err error) {
+func (g *gatewayRegistry) open(b *Service, dataDirectory string) (err error) {
 	g.broker, g.path, g.orderPath = b, filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
 	if err := g.Load(g.path); err != nil {
-		b.logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
+		b.Logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
 	}
 	g.adminKeySet, err = reload.New(func() ([]byte, error) {
-		keySet, err := os.ReadFile(b.cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
+		keySet, err := os.ReadFile(b.Cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
 		if err == nil && !json.Valid(keySet) {
 			err = fmt.Errorf("%s is not valid JSON", keystore.AdminKeySetName)
 		}
@@ -67,7 +67,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 	if token == g.getOrder().Token {
 		return
 	}
-	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.broker.cluster.ID, token)
+	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.broker.Cluster.ID, token)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err == nil && order.IssuedAtMillis > g.order.IssuedAtMillis {
@@ -78,7 +78,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 // BuildNotice implements registry.Broker.
 func (g *gatewayRegistry) BuildNotice() registry.Notice {
 	notice := registry.Notice{Peers: g.ListPeers(), AdminKeySet: g.adminKeySet.Get(), Order: g.getOrder().Token}
-	if settings := g.broker.settings.GetActive(); settings != nil {
+	if settings := g.broker.Settings.GetActive(); settings != nil {
 		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.Stamp}
 	}
 	return notice
@@ -103,18 +103,18 @@ func (g *gatewayRegistry) run(ctx context.Context) {
 			}
 		}
 		if err != nil {
-			g.broker.logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
+			g.broker.Logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
 		}
 	}
 }
 
-var forgetHostMethod = defineControlMethod("ForgetGatewayHost", func(_ context.Context, b *broker, host registry.Host) struct{} {
+var forgetHostMethod = defineControlMethod("ForgetGatewayHost", func(_ context.Context, b *Service, host registry.Host) struct{} {
 	b.gateways.RecordStop(host)
 	return struct{}{}
 })
 
 // RemoveGatewayHost implements adminserver.Backend.
-func (b *broker) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
+func (b *Service) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
 	hosts := b.GetStatus(ctx).Gateways
 	index := slices.IndexFunc(hosts, func(host registry.Host) bool { return host.AdminAddress == adminAddress })
 	if index < 0 {

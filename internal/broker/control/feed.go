@@ -1,8 +1,7 @@
-package broker
+package control
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
@@ -17,12 +16,8 @@ import (
 // restart applies the unflushed entries again.
 const spoolFlushInterval = time.Second
 
-// flushSpools runs until ctx ends, and then closes the spools. It also maintains the history and the spills.
-func (b *broker) flushSpools(ctx context.Context) {
-	var maintenance sync.WaitGroup
-	defer maintenance.Wait()
-	maintenance.Go(func() { b.maintainHistory(ctx) })
-	maintenance.Go(func() { b.maintainIndex(ctx) })
+// flushSpools runs until ctx ends, and then closes the spools.
+func (b *Service) flushSpools(ctx context.Context) {
 	ticker := time.NewTicker(spoolFlushInterval)
 	defer ticker.Stop()
 	for write, stopped := (*feed.Spool).Flush, false; !stopped; {
@@ -31,65 +26,65 @@ func (b *broker) flushSpools(ctx context.Context) {
 			write, stopped = (*feed.Spool).Close, true
 		case <-ticker.C:
 		}
-		for _, s := range b.shards {
+		for _, s := range b.Shards {
 			if err := write(s.Spool); err != nil {
-				b.logger.Error("feed cannot be written", "shard", s.ID, "error", err)
+				b.Logger.Error("feed cannot be written", "shard", s.ID, "error", err)
 			}
 		}
 	}
 }
 
 // readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
-func (b *broker) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
+func (b *Service) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
 	done := make(chan error, 1)
-	b.node.Read(replica.GroupID(shard), func(err error) {
+	b.Node.Read(replica.GroupID(shard), func(err error) {
 		if err == nil {
-			read(b.shards[shard].Ledger)
+			read(b.Shards[shard].Ledger)
 		}
 		done <- err
 	})
 	if err := <-done; err != nil {
-		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", b.id, err)
+		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", b.BrokerID, err)
 	}
 	return nil
 }
 
 // ReadPosition implements adminserver.FeedBackend.
-func (b *broker) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
+func (b *Service) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
 	return position, failure
 }
 
 // TakeArchiveSnapshot implements adminserver.FeedBackend.
-func (b *broker) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
-	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.shards[shard].History.Snapshot() }); failure == nil {
+func (b *Service) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
+	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.Shards[shard].History.Snapshot() }); failure == nil {
 		snapshot.RemoveTexts()
 	}
 	return snapshot, failure
 }
 
 // TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
-func (b *broker) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
+func (b *Service) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
 	failure = b.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
 	return snapshot, failure
 }
 
 // ReadSpool implements adminserver.FeedBackend.
-func (b *broker) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
-	spool := b.shards[shard].Spool
+func (b *Service) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
+	spool := b.Shards[shard].Spool
 	if err := spool.Flush(); err != nil {
 		return nil, err
 	}
 	return spool.Read(after)
 }
 
-var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ context.Context, b *broker, _ struct{}) string {
-	self, _ := b.cluster.FindNode(b.network.Identity) // Run has found it
+var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ context.Context, b *Service, _ struct{}) string {
+	self, _ := b.Cluster.FindNode(b.Network.Identity) // Run has found it
 	return self.AdminAddress
 })
 
 // ListAdminAddresses implements adminserver.FeedBackend.
-func (b *broker) ListAdminAddresses(ctx context.Context) (addresses []string) {
+func (b *Service) ListAdminAddresses(ctx context.Context) (addresses []string) {
 	for _, answer := range getAdminAddressMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
 		if answer.err == nil {
 			addresses = append(addresses, answer.result)
