@@ -128,7 +128,7 @@ func (c *acceptedConn) Write(data []byte) (int, error) {
 }
 
 func (c *acceptedConn) evict() {
-	c.listener.metrics.refusedConnections.Inc()
+	c.listener.metrics.RefusedConnections.Inc()
 	c.listener.sources.recordEviction(c.source)
 	c.Close()
 }

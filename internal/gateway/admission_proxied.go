@@ -72,7 +72,7 @@ func (l *limitListener) admitProxied(c *acceptedConn, remainingDrawCount int) {
 	case remainingDrawCount > 1:
 		time.AfterFunc(proxiedDrawInterval, func() { l.admitProxied(c, remainingDrawCount-1) })
 	default:
-		l.metrics.refusedConnections.Inc()
+		l.metrics.RefusedConnections.Inc()
 		c.Conn.Close()
 		l.releaseSlot()
 	}

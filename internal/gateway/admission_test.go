@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -23,12 +24,12 @@ func (f *hubFixture) connectAudience(prefix string, accountCount, connectionCoun
 
 // runProbes has the responsive viewers answer each probe after replyDelay, during a flash crowd.
 // It returns the lowest and the last admitted share.
-func (f *hubFixture) runProbes(controller *shareController, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
-	minShare, share = 1, 1-controller.droppedShare
+func (f *hubFixture) runProbes(controller *admission.Controller, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
+	minShare, share = 1, 1-controller.DroppedShare
 	for range duration / sweepPeriod {
-		sample := loadSample{admittedCount: int(5000 * share)}
-		sample.path, sample.viewerCount = f.probeLatency(share < 1)
-		share = controller.update(sample)
+		sample := admission.Sample{AdmittedCount: int(5000 * share)}
+		sample.Path, sample.ViewerCount = f.probeLatency(share < 1)
+		share = controller.Update(sample)
 		minShare = min(minShare, share)
 		time.Sleep(replyDelay)
 		f.update(func() {
@@ -43,7 +44,7 @@ func (f *hubFixture) runProbes(controller *shareController, duration, replyDelay
 
 func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.connectAudience("viewer", 1000, 1), new(shareController)
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admission.Controller)
 		minShare, _ := f.runProbes(controller, time.Minute, lateProbeDelay, viewers)
 		testutil.RequireEqual(t, "share without congestion", minShare, 1)
 		if _, share := f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers); share > 0.02 {
@@ -58,7 +59,7 @@ func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		// These 3% of the accounts hold every connection that they may, and answer no probe.
 		f.connectAudience("silent", 30, f.settings.MaxAccountConnections)
-		minShare, _ := f.runProbes(new(shareController), time.Hour, 0, f.connectAudience("viewer", 970, 1))
+		minShare, _ := f.runProbes(new(admission.Controller), time.Hour, 0, f.connectAudience("viewer", 970, 1))
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
@@ -69,43 +70,17 @@ func TestProbesFindTheFewViewersThatRemain(t *testing.T) {
 		for _, v := range viewers[minProbedViewerCount:] {
 			v.disconnect()
 		}
-		minShare, _ := f.runProbes(new(shareController), 10*time.Minute, 0, viewers[:minProbedViewerCount])
+		minShare, _ := f.runProbes(new(admission.Controller), 10*time.Minute, 0, viewers[:minProbedViewerCount])
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
 
 func TestLastingLatenessBecomesNormal(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.connectAudience("distant", 200, 1), new(shareController)
+		viewers, controller := f.connectAudience("distant", 200, 1), new(admission.Controller)
 		_, share := f.runProbes(controller, 2*time.Hour, 2*lateProbeDelay, viewers)
 		testutil.RequireEqual(t, "share", share, 1)
 	})
-}
-
-func TestCongestionNeverThrottlesTheNormalJoinRate(t *testing.T) {
-	var controller shareController
-	for range 100 {
-		// A session of 40 minutes gives 7.5 joins a second.
-		testutil.RequireEqual(t, "share", controller.update(loadSample{path: pathCongested, viewerCount: 18_000, admittedCount: 8}), 1)
-	}
-}
-
-func TestAdmittedRateFollowsTheCPU(t *testing.T) {
-	const capacity, periodCount = 1000, 60
-	for _, offeredCount := range []int{capacity, 3 * capacity, 30 * capacity} {
-		var controller shareController
-		share, waitingCount, handshakeSum := 1.0, 0, 0
-		for range periodCount {
-			sample := loadSample{path: pathClear, admittedCount: int(share * float64(offeredCount))}
-			sample.handshakeCount = min(waitingCount+sample.admittedCount, capacity)
-			waitingCount = min(waitingCount+sample.admittedCount-sample.handshakeCount, capacity*int(maxLeaseWait/sweepPeriod))
-			sample.waitingCount, handshakeSum = waitingCount, handshakeSum+sample.handshakeCount
-			share = controller.update(sample)
-		}
-		if handshakeSum < capacity*periodCount*95/100 || waitingCount > 2*capacity || (share == 1) != (offeredCount == capacity) {
-			t.Errorf("with %d offered, %d handshakes ran, %d wait and the share is %v", offeredCount, handshakeSum, waitingCount, share)
-		}
-	}
 }
 
 func TestBacklogOfFewSourcesDoesNotCount(t *testing.T) {

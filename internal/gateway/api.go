@@ -87,7 +87,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 		return refusal
 	}
 	encoded := protocol.AppendMessage(nil, 0, message)
-	s.metrics.messages[message.Type()].Inc()
+	s.metrics.Messages[message.Type()].Inc()
 	s.hub.lock()
 	refusal = s.hub.chargeMessage(s.hub.accounts.findAccount(verified.account), encoded)
 	s.hub.unlock()
@@ -163,6 +163,6 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *Server) writeRefusal(writer http.ResponseWriter, refusal *protocol.Error) {
-	s.metrics.countRefusal(refusal.Reason)
+	s.metrics.CountRefusal(refusal.Reason)
 	httpjson.WriteResponse(writer, nil, refusal)
 }

@@ -127,7 +127,7 @@ func TestReportsCannotExceedTheElapsedTime(t *testing.T) {
 			honest.send(&protocol.Report{PeerKiB: 60 << 10, PlayMillis: 59_000, RebufferMillis: 1000, StartupMillis: 500})
 			time.Sleep(time.Minute)
 		}
-		testutil.RequireEqual(t, "honest play time", promtestutil.ToFloat64(f.metrics.playSeconds), 590)
+		testutil.RequireEqual(t, "honest play time", promtestutil.ToFloat64(f.metrics.PlaySeconds), 590)
 		for range 60 {
 			v := f.joinSwarm("mallory")
 			v.send(&protocol.Report{RebufferMillis: math.MaxUint32}, &protocol.Report{OriginKiB: math.MaxUint32})
@@ -135,7 +135,7 @@ func TestReportsCannotExceedTheElapsedTime(t *testing.T) {
 			f.advanceClock(time.Second)
 		}
 		const maxSeconds = 2 * 60 * reportingDeviceCount
-		seconds, size := promtestutil.ToFloat64(f.metrics.rebufferSeconds)-10, promtestutil.ToFloat64(f.metrics.originBytes)
+		seconds, size := promtestutil.ToFloat64(f.metrics.RebufferSeconds)-10, promtestutil.ToFloat64(f.metrics.OriginBytes)
 		if seconds > maxSeconds || size > maxSeconds*maxReportedKiBPerSecond<<10 {
 			t.Errorf("a minute of false reports added %v s and %v bytes, expected at most %d s of playback", seconds, size, maxSeconds)
 		}

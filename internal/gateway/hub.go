@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -26,7 +29,7 @@ const (
 type hubOptions struct {
 	settings   *config.GatewaySettings
 	shardCount uint16
-	metrics    *metrics
+	metrics    *telemetry.Metrics
 	// peerTicketKey signs each protocol.Ticket.
 	peerTicketKey ed25519.PrivateKey
 	// verifyLogin may block. The hub calls it without its mutex.
@@ -83,22 +86,21 @@ type hub struct {
 	freeBuffers [][]byte
 	sweepCount  int
 	// duePings holds, for each phase of the sweep, the viewers that may then need a Ping.
-	duePings [sweepsPerCycle][]*viewer
-	prober   latencyProber
+	duePings      [sweepsPerCycle][]*viewer
+	prober        latencyProber
+	closeCounters [closeCauseCount]prometheus.Counter
 	// scratch is reused between the items for trackers.
 	scratch []byte
 }
 
+// newHub returns a hub without viewers or trackers.
 func newHub(options hubOptions) *hub {
-	return &hub{
-		hubOptions:    options,
-		startTime:     time.Now(),
-		accounts:      newAccountTable(options.settings),
-		viewers:       viewerTable{route: drawRoute()},
-		instance:      rand.Uint64(),
-		releasedOpens: make(map[requestKey][]protocol.PeerID),
-		joins:         joinTable{byRequestID: make(map[uint32]*join)},
+	h := &hub{hubOptions: options, startTime: time.Now(), accounts: newAccountTable(options.settings), viewers: viewerTable{route: drawRoute()}, instance: rand.Uint64()}
+	h.releasedOpens, h.joins.byRequestID = make(map[requestKey][]protocol.PeerID), make(map[uint32]*join)
+	for cause, name := range closeCauseNames {
+		h.closeCounters[cause] = h.metrics.Closes.WithLabelValues(name)
 	}
+	return h
 }
 
 // lock takes the mutex and reads the clock.
@@ -143,7 +145,7 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 	if v.account != nil {
 		h.accounts.removeConnection(v.account)
 	}
-	h.metrics.closes[cause].Inc()
+	h.closeCounters[cause].Inc()
 	v.link.close(cause)
 }
 
@@ -171,7 +173,7 @@ func (h *hub) disconnectViewers() {
 
 // receiveFrame handles the messages of one frame from v. It does not retain frame.
 func (h *hub) receiveFrame(v *viewer, frame []byte) {
-	h.metrics.receivedFrames.Inc()
+	h.metrics.ReceivedFrames.Inc()
 	if v.account != nil {
 		// Before the login, input does not postpone the timeout.
 		v.lastReceivedAt, v.pinged, v.offeredAt, v.unansweredOfferCount = h.now, false, 0, 0
@@ -200,7 +202,7 @@ func (h *hub) handleMessages(v *viewer, input []byte) {
 }
 
 func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
-	h.metrics.messages[message.Type()].Inc()
+	h.metrics.Messages[message.Type()].Inc()
 	var refusal *protocol.Error
 	if v.account != nil {
 		refusal = h.chargeMessage(v.account, message)
@@ -269,7 +271,7 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 			}
 			v.pendingCount--
 			if reply.Message.Type() == protocol.TypeError && len(reply.Message.Body()) > 0 {
-				h.metrics.countRefusal(protocol.Code(reply.Message.Body()[0]))
+				h.metrics.CountRefusal(protocol.Code(reply.Message.Body()[0]))
 			}
 			h.commitOutput(v, append(h.beginOutput(v), reply.Message...))
 			// The process is awake anyway, and a complete frame gains nothing from the

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -79,7 +80,7 @@ func newHubFixture(t *testing.T) *hubFixture { return newFleetFixture(t).addGate
 func (fleet *fleetFixture) addGateway() *hubFixture {
 	f := &hubFixture{t: fleet.t, fleet: fleet}
 	f.hub = newHub(hubOptions{
-		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: newMetrics(prometheus.NewRegistry()),
+		settings: &config.NewCluster().Gateway, shardCount: 16, metrics: telemetry.NewMetrics(prometheus.NewRegistry()),
 		verifyLogin: verifyTestLogin, peerTicketKey: testutil.Must(derivePeerTicketKey([]byte("secret"))),
 		submitRequest: func(shard uint16, account payword.AccountID, message protocol.RawMessage, tag uint64) *protocol.Error {
 			f.submissions = append(f.submissions, submission{shard, account, bytes.Clone(message), tag})

@@ -74,7 +74,7 @@ func (h *hub) handleJoinCandidates(j *join, reply protocol.RawMessage) {
 		h.failJoin(j, refusal)
 		return
 	}
-	h.metrics.candidates.Add(float64(len(j.peers.Candidates)))
+	h.metrics.Candidates.Add(float64(len(j.peers.Candidates)))
 	h.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
 }
 
@@ -142,7 +142,7 @@ func (h *hub) failJoin(j *join, refusal *protocol.Error) {
 		time.AfterFunc(releaseRetryDelay, func() { h.update(func() { h.submitJoin(j, joinReleasing, nil) }) })
 		return
 	}
-	h.metrics.countRefusal(refusal.Reason)
+	h.metrics.CountRefusal(refusal.Reason)
 	h.answerJoin(j, refusal)
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 // A gateway detects congestion by WebSocket pings to random viewers. Unlike TCP's statistics,
@@ -31,19 +33,6 @@ const (
 	congestionMemory = 2 * time.Minute
 )
 
-// pathState is the verdict on a sample of probes.
-type pathState uint8
-
-const (
-	// pathUnknown means that the sample is not complete.
-	pathUnknown pathState = iota
-	pathClear
-	pathLoaded
-	pathCongested
-	// pathSaturated means that nearly every probe is late.
-	pathSaturated
-)
-
 // latencyProber is the state of the probes. The hub's mutex guards it.
 type latencyProber struct {
 	// round holds the viewers that were probed at sentAt and have not answered.
@@ -52,25 +41,25 @@ type latencyProber struct {
 	// probeCount and timelyCount describe the sample so far.
 	probeCount, timelyCount int
 	normalLateShare         float64
-	// isAlert is true from a late probe until the next verdict of pathClear.
+	// isAlert is true from a late probe until the next verdict of PathClear.
 	isAlert   bool
-	lastState pathState
+	lastState admission.PathState
 	// congestedUntil is congestionMemory after the last congested sample.
 	congestedUntil time.Duration
 }
 
 // probeLatency ends the last round of probes and starts the next. It is called once in
 // sweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
-func (h *hub) probeLatency(isThrottling bool) (state pathState, viewerCount int) {
+func (h *hub) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	h.update(func() {
 		p := &h.prober
 		if viewerCount = h.viewers.countViewers(); viewerCount < minProbedViewerCount {
-			state, *p = pathClear, latencyProber{normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
+			state, *p = admission.PathClear, latencyProber{normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
 			return
 		}
 		state = p.evaluateSample(h.now)
 		probeCount := 1
-		if p.lastState == pathSaturated {
+		if p.lastState == admission.PathSaturated {
 			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
 		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
@@ -80,20 +69,20 @@ func (h *hub) probeLatency(isThrottling bool) (state pathState, viewerCount int)
 	return state, viewerCount
 }
 
-func (p *latencyProber) evaluateSample(now time.Duration) pathState {
+func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	if p.isAlert = p.isAlert || p.timelyCount < p.probeCount; p.probeCount < minSampleSize {
-		return pathUnknown
+		return admission.PathUnknown
 	}
 	excess := 1 - float64(p.timelyCount)/float64(p.probeCount) - p.normalLateShare
-	state, weight := pathLoaded, float64(p.probeCount)/normalSampleSize
+	state, weight := admission.PathLoaded, float64(p.probeCount)/normalSampleSize
 	switch {
 	case excess >= congestedLateShare:
-		state, weight, p.congestedUntil = pathCongested, weight*congestedWeight, now+congestionMemory
+		state, weight, p.congestedUntil = admission.PathCongested, weight*congestedWeight, now+congestionMemory
 		if excess >= saturatedLateShare {
-			state = pathSaturated
+			state = admission.PathSaturated
 		}
 	case excess < clearLateShare:
-		state, p.isAlert = pathClear, false
+		state, p.isAlert = admission.PathClear, false
 	}
 	p.normalLateShare += excess * weight
 	p.probeCount, p.timelyCount, p.lastState = 0, 0, state

@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
 const (
@@ -46,7 +47,7 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 // start its handshake. See journal/viewer-budgets.md.
 type limitListener struct {
 	net.Listener
-	metrics        *metrics
+	metrics        *telemetry.Metrics
 	trustedProxies []netip.Prefix
 	limit          int64
 	openCount      atomic.Int64
@@ -68,7 +69,7 @@ type limitListener struct {
 }
 
 // newLimitListener returns a listener that calls serve concurrently for each connection.
-func newLimitListener(listener net.Listener, limit int, metrics *metrics, serve func(*acceptedConn)) *limitListener {
+func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metrics, serve func(*acceptedConn)) *limitListener {
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
 		Listener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
@@ -116,7 +117,7 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 // waiting connection of a busy source, or is reset so that its viewer tries again at once.
 func (l *limitListener) admitConnection(connection net.Conn) {
 	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() {
-		l.metrics.refusedConnections.Inc()
+		l.metrics.RefusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
 		_ = connection.(interface{ SetLinger(seconds int) error }).SetLinger(0)
 		connection.Close()

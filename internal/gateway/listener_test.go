@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
 func (p *leasePool) countConnections() int {
@@ -33,7 +34,7 @@ func (l *limitListener) countAnonymousState() int {
 
 func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		listener, served := newLimitListener(nil, 1, newMetrics(prometheus.NewRegistry()), nil), make(chan *acceptedConn, 8)
+		listener, served := newLimitListener(nil, 1, telemetry.NewMetrics(prometheus.NewRegistry()), nil), make(chan *acceptedConn, 8)
 		const minLeaseTime = maxLeaseWait * 3 / 4
 		pool, start := newLeasePool(1, minLeaseTime, func(c *acceptedConn) { served <- c }), time.Now()
 		var connections []*acceptedConn
@@ -67,7 +68,7 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 
 func TestEvictionMakesOnlyItsSourceBusyForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		listener := newLimitListener(nil, 1, newMetrics(prometheus.NewRegistry()), nil)
+		listener := newLimitListener(nil, 1, telemetry.NewMetrics(prometheus.NewRegistry()), nil)
 		stalled, other := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 		socket, _ := net.Pipe()
 		connection := newAcceptedConn(socket, listener, stalled)

@@ -52,7 +52,7 @@ func (h *hub) sendMessage(v *viewer, requestID uint32, message protocol.Message)
 }
 
 func (h *hub) sendRefusal(v *viewer, requestID uint32, refusal *protocol.Error) {
-	h.metrics.countRefusal(refusal.Reason)
+	h.metrics.CountRefusal(refusal.Reason)
 	h.sendMessage(v, requestID, refusal)
 }
 
@@ -66,7 +66,7 @@ func (h *hub) releaseOutput(v *viewer) {
 // sendFrame closes v if its link refuses frame.
 func (h *hub) sendFrame(v *viewer, frame []byte) {
 	v.lastSentAt = h.now
-	h.metrics.sentFrames.Inc()
+	h.metrics.SentFrames.Inc()
 	if !v.link.sendFrame(frame) {
 		h.removeViewer(v, causeWriteFailed)
 	}

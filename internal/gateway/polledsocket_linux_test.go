@@ -17,11 +17,12 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 func startLoopDriver(t *testing.T) driver {
-	h := newHub(hubOptions{settings: &config.NewCluster().Gateway, metrics: newMetrics(prometheus.NewRegistry())})
+	h := newHub(hubOptions{settings: &config.NewCluster().Gateway, metrics: telemetry.NewMetrics(prometheus.NewRegistry())})
 	loop, brokers := testutil.Must(newLoopDriver(h, time.Millisecond)), router.New(router.Options{Logger: slog.New(slog.DiscardHandler)})
 	h.scheduleFlush = loop.scheduleFlush
 	loop.start(brokers, func() bool { return true })

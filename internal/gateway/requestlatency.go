@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
 // timedRequestsPerSweep is the number of requests that a process aims to time in each
@@ -13,7 +15,7 @@ const timedRequestsPerSweep = 32
 
 var (
 	requestLatencyBounds = [...]float64{0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 1.5, 2.5, 5, 10}
-	requestLatencyDesc   = prometheus.NewDesc(metricPrefix+"request_latency_seconds",
+	requestLatencyDesc   = prometheus.NewDesc(telemetry.MetricPrefix+"request_latency_seconds",
 		"Time from the arrival of a request for a broker in the kernel until its reply is written, from a weighted sample.", nil, nil)
 )
 

@@ -29,8 +29,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -70,7 +72,7 @@ type Server struct {
 	logger     *slog.Logger
 	shardCount uint16
 	registry   *prometheus.Registry
-	metrics    *metrics
+	metrics    *telemetry.Metrics
 	hub        *hub
 	driver     driver
 	// legacyDriver serves the connections with TLS 1.2.
@@ -116,7 +118,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),
 		exchange: readiness.NewExchange(cluster, credentials.ticketSecret, formatHostID(listener)),
 	}
-	s.metrics = newMetrics(s.registry)
+	s.metrics = telemetry.NewMetrics(s.registry)
 	s.httpListener = newHandoffListener(listener.Addr())
 	s.hub = newHub(hubOptions{
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
@@ -138,8 +140,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		return nil, err
 	}
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
-	s.listener.admission.filterSYNs = func(share float64) error {
-		return filterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
+	s.listener.admission.applyShare = func(share float64) error {
+		return admission.FilterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
 	}
 	s.hub.readOccupancy = s.readOccupancy
 	// The copy keeps plain sockets.
@@ -172,7 +174,7 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 func (s *Server) addGauges() {
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	addHubGauge := func(name, help string, read func() int) {
-		s.metrics.addGauge(name, help, func() int {
+		s.metrics.AddGauge(name, help, func() int {
 			s.hub.lock()
 			defer s.hub.unlock()
 			return read()
@@ -183,16 +185,16 @@ func (s *Server) addGauges() {
 	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.rolloutPercent) })
 	s.registry.MustRegister(prometheus.CollectorFunc(s.hub.collectRequestLatency))
 	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers) })
-	s.metrics.addGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
-	s.metrics.addGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
-	s.metrics.addGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
-	s.metrics.addGauge("certificate_is_rsa", "1 if the public certificate has an RSA key, which makes handshakes costly.", func() int {
+	s.metrics.AddGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
+	s.metrics.AddGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
+	s.metrics.AddGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
+	s.metrics.AddGauge("certificate_is_rsa", "1 if the public certificate has an RSA key, which makes handshakes costly.", func() int {
 		if _, isRSA := s.credentials.certificate.Load().PrivateKey.(*rsa.PrivateKey); isRSA {
 			return 1
 		}
 		return 0
 	})
-	s.metrics.addGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
+	s.metrics.AddGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
 }
 
 func (s *Server) newAdminHandler() http.Handler {

@@ -92,7 +92,7 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 		f.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 		f.joinSwarm(0, "alice")
 		f.joinSwarm(1, "alice")
-		if count := promtestutil.ToFloat64(f.servers[1].metrics.resumedHandshakes); count != 1 {
+		if count := promtestutil.ToFloat64(f.servers[1].metrics.ResumedHandshakes); count != 1 {
 			t.Errorf("the second gateway resumed %v sessions, expected 1", count)
 		}
 	})
@@ -112,7 +112,7 @@ func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 			}
 			slow.sendSegment(slow.encryptRecords(encodeClientFrame(ws.OpBinary, true, frame)))
 			testutil.WaitUntil(t, testTimeout, "the gateway has read the frame", func() bool {
-				return promtestutil.ToFloat64(f.servers[0].metrics.messages[protocol.TypeWelcome]) == float64(requestCount)
+				return promtestutil.ToFloat64(f.servers[0].metrics.Messages[protocol.TypeWelcome]) == float64(requestCount)
 			})
 			f.servers[0].hub.update(func() { queuedBytes = max(stream.countQueuedBytes()-maxSignalBacklog, 0) })
 		}
@@ -137,7 +137,7 @@ func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
 		testutil.WaitUntil(t, testTimeout, "the gateway closes the connection", func() bool {
 			// The write fails once the gateway has closed the connection.
 			_ = c.connection.Write(t.Context(), websocket.MessageBinary, requests)
-			return promtestutil.ToFloat64(f.servers[0].metrics.closes[causeWriteFailed]) == 1
+			return promtestutil.ToFloat64(f.servers[0].metrics.Closes.WithLabelValues("write_failed")) == 1
 		})
 		testutil.WaitUntil(t, testTimeout, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
 	})

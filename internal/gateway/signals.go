@@ -116,7 +116,7 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 
 // sendSignal is sendMessage without its allocations.
 func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
-	h.metrics.signals[min(signal.Kind, protocol.SignalGone)].Inc()
+	h.metrics.Signals[min(signal.Kind, protocol.SignalGone)].Inc()
 	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypeSignal, 0))
 	signal.Transcode(&encoder)
 	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))

@@ -142,7 +142,7 @@ func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Err
 		return refusal
 	}
 	h.chargeReport(v.account, &report)
-	h.metrics.recordReport(&report)
+	h.metrics.RecordReport(&report)
 	h.deliveries.Add(v.account.id, v.membership.announce.Title, &report, h.wallTime)
 	if m := &v.membership; report.OriginKiB > 0 && m.tracker != nil {
 		m.originKiB, m.changed = m.originKiB+report.OriginKiB, true

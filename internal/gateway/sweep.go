@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -105,7 +106,7 @@ func (h *hub) mustUnlist(v *viewer) bool {
 
 // findHeartbeatInterval spares a congested network the Pings that its own losses would cause.
 func (h *hub) findHeartbeatInterval() time.Duration {
-	if h.prober.lastState >= pathCongested {
+	if h.prober.lastState >= admission.PathCongested {
 		return protocol.CongestedIdleTimeout / 2
 	}
 	return protocol.HeartbeatInterval
@@ -128,7 +129,7 @@ func (h *hub) checkHeartbeat(v *viewer) (delay time.Duration) {
 		return 0
 	}
 	// In a saturated network every viewer is silent, and keep-alives for all would prolong that.
-	if !v.behindProxy || h.prober.lastState == pathSaturated {
+	if !v.behindProxy || h.prober.lastState == admission.PathSaturated {
 		return delay
 	}
 	if keepAliveDelay := max(v.lastReceivedAt, v.lastSentAt, v.keptAliveAt) + keepAliveInterval - h.now; keepAliveDelay > tolerance {

@@ -224,7 +224,7 @@ func (h *hub) handleItem(link *trackerLink, peer protocol.PeerID, message protoc
 
 func (h *hub) deliverTrackerReply(v *viewer, message protocol.RawMessage) {
 	if message.Type() == protocol.TypePeers && len(message.Body()) > 0 {
-		h.metrics.candidates.Add(float64(message.Body()[0]))
+		h.metrics.Candidates.Add(float64(message.Body()[0]))
 	} else if message.Type() == protocol.TypeSeedRange {
 		message = filterSeedRange(v, message)
 	}

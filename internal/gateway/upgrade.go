@@ -158,9 +158,9 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 // input itself, so that the Hello does not wait for a tick.
 func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
 	if connection.DidResume() {
-		s.metrics.resumedHandshakes.Inc()
+		s.metrics.ResumedHandshakes.Inc()
 	} else if !connection.IsPlaintext() {
-		s.metrics.fullHandshakes.Inc()
+		s.metrics.FullHandshakes.Inc()
 	}
 	var err error
 	if len(start.frame)+len(start.input) == 0 {

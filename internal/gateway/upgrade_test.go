@@ -150,7 +150,7 @@ func TestFrameBeforeAResetIsHandled(t *testing.T) {
 		testutil.RequireNoError(t, c.socket.Conn.(*net.TCPConn).SetLinger(0))
 		c.socket.Close()
 		bob.expect(&protocol.Signal{})
-		testutil.RequireEqual(t, "redemptions", promtestutil.ToFloat64(f.servers[0].metrics.messages[protocol.TypeRedeem]), 1)
+		testutil.RequireEqual(t, "redemptions", promtestutil.ToFloat64(f.servers[0].metrics.Messages[protocol.TypeRedeem]), 1)
 	})
 }
 

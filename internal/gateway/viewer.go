@@ -171,3 +171,17 @@ func (t *viewerTable) countUploaders() (count int) {
 	}
 	return count
 }
+
+// closeCause is the reason why a WebSocket ended.
+type closeCause int
+
+const (
+	causeDisconnected closeCause = iota
+	causeRefused
+	causeIdle
+	causeWriteFailed
+	causeShutdown
+	closeCauseCount
+)
+
+var closeCauseNames = [closeCauseCount]string{"disconnected", "refused", "idle", "write_failed", "shutdown"}

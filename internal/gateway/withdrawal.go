@@ -148,7 +148,7 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 
 func (s *Server) addReadinessGauges() {
 	for _, cause := range []readiness.Cause{readiness.CauseLedger, readiness.CauseLoginKeys} {
-		s.metrics.addGauge("lacks_"+string(cause), "1 while the gateway turns viewers away for this cause.", func() int {
+		s.metrics.AddGauge("lacks_"+string(cause), "1 while the gateway turns viewers away for this cause.", func() int {
 			if verdict := s.verdict.Load(); verdict != nil && verdict.Cause == cause || cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() != nil {
 				return 1
 			}

@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"io"
@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/pires/go-proxyproto"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
@@ -49,7 +46,7 @@ func TestSYNFilterExemptsTrustedProxies(t *testing.T) {
 			t.Parallel()
 			listener := listenOnHost(t, testCase.host)
 			exempt := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("fc00::/7"), netip.MustParsePrefix(testCase.prefix)}
-			testutil.RequireNoError(t, filterSYNs(listener, 0, exempt))
+			testutil.RequireNoError(t, FilterSYNs(listener, 0, exempt))
 			testutil.RequireEqual(t, "accepted", isSYNAccepted(listener), testCase.isAccepted)
 		})
 	}
@@ -58,7 +55,7 @@ func TestSYNFilterExemptsTrustedProxies(t *testing.T) {
 func TestSYNFilterPassesItsShareAndAllOtherPackets(t *testing.T) {
 	t.Parallel()
 	listener := listenOnHost(t, "127.0.0.1")
-	testutil.RequireNoError(t, filterSYNs(listener, 0.25, nil))
+	testutil.RequireNoError(t, FilterSYNs(listener, 0.25, nil))
 	var acceptedCount atomic.Int32
 	var dials sync.WaitGroup
 	for range 400 {
@@ -79,46 +76,8 @@ func TestSYNFilterPassesItsShareAndAllOtherPackets(t *testing.T) {
 		testutil.RequireEqual(t, "result of the read", err, io.EOF)
 		socket.Close()
 	}
-	testutil.RequireNoError(t, filterSYNs(listener, 1, nil))
+	testutil.RequireNoError(t, FilterSYNs(listener, 1, nil))
 	for range 20 {
 		testutil.RequireEqual(t, "accepted without the filter", isSYNAccepted(listener), true)
-	}
-}
-
-func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
-	t.Parallel()
-	listener, served := listenOnHost(t, "127.0.0.1"), make(chan *acceptedConn, 1)
-	limited := newLimitListener(listener, 100, newMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
-	limited.trustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
-	limited.admission.filterSYNs = func(float64) error { return nil }
-	testutil.RequireNoError(t, limited.admission.setShare(0))
-	sendRequest := func(header string) {
-		socket := testutil.Must(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { socket.Close() })
-		testutil.Must(io.WriteString(socket, header+"HEAD /v1/directory HTTP/1.1\r\n\r\n"))
-		accepted := testutil.Must(listener.Accept())
-		waitForClientHello(accepted, true)
-		limited.admitConnection(accepted)
-	}
-	localHeader := testutil.Must((&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).Format())
-	for _, header := range []string{"", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
-		sendRequest(header)
-		testutil.RequireEqual(t, "admitted health checks", limited.admission.admittedCount.Swap(0), 1)
-		(<-served).Close()
-	}
-	sendRequest("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")
-	const clientHello = "\x16\x03\x01\x00\x04\x01\x00\x00\x00"
-	sendRequest(clientHello)
-	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
-
-	sendRequest(string(localHeader) + clientHello)
-	check := <-served
-	limited.recordHTTPRequest(check, []byte("HEAD /v1/directory HTTP/1.1\r\n\r\n"))
-	check.Close()
-	sendRequest(clientHello)
-	testutil.RequireEqual(t, "admitted health checks with TLS", limited.admission.admittedCount.Load(), 2)
-	testutil.RequireNoError(t, limited.admission.setShare(1))
-	for range 3 {
-		(<-served).Close()
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"encoding/binary"
@@ -33,9 +33,9 @@ var (
 	dropPacket   = unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
 )
 
-// filterSYNs makes the kernel pass a random share of the SYNs for listener, and all from the
+// FilterSYNs makes the kernel pass a random share of the SYNs for listener, and all from the
 // sources in exempt, which send the health checks. A share of 1 removes the filter.
-func filterSYNs(listener syscall.Conn, share float64, exempt []netip.Prefix) error {
+func FilterSYNs(listener syscall.Conn, share float64, exempt []netip.Prefix) error {
 	raw, err := listener.SyscallConn()
 	if err != nil {
 		return err

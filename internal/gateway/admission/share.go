@@ -1,0 +1,88 @@
+// Package admission admits the share of new connections that the network and the CPU can serve,
+// and drops the SYNs of the rest, which costs one packet and no system call. See
+// docs/overload.md and journal/overload.md.
+package admission
+
+import "math"
+
+const (
+	minAdmittedShare = 1.0 / 256
+	// Only saturation lowers the admitted rate below one connection a second for
+	// viewersPerGuaranteedJoin viewers, or minGuaranteedJoinRate. That is several times the
+	// normal rate, so late probes whose cause is elsewhere do not keep viewers out.
+	viewersPerGuaranteedJoin = 500
+	minGuaranteedJoinRate    = 4
+)
+
+// PathState is the verdict on a sample of probes.
+type PathState uint8
+
+const (
+	// PathUnknown means that the sample is not complete.
+	PathUnknown PathState = iota
+	PathClear
+	PathLoaded
+	PathCongested
+	// PathSaturated means that nearly every probe is late.
+	PathSaturated
+)
+
+// Sample describes one second.
+type Sample struct {
+	Path        PathState
+	ViewerCount int
+	// AdmittedCount connections were let in, HandshakeCount began their handshake, and
+	// WaitingCount still wait for theirs.
+	AdmittedCount, HandshakeCount, WaitingCount int
+}
+
+// Controller computes the admitted share. Its zero value admits everything.
+type Controller struct {
+	DroppedShare float64
+	// lastPath is the last verdict other than PathUnknown.
+	lastPath PathState
+}
+
+// findPathFactor returns the change of the share that the path to the viewers allows.
+func (c *Controller) findPathFactor(sample Sample) float64 {
+	guaranteedRate := max(sample.ViewerCount/viewersPerGuaranteedJoin, minGuaranteedJoinRate)
+	factor := 1.0
+	switch {
+	case sample.Path == PathClear:
+		factor = 1.25
+	case sample.Path >= PathCongested && (c.lastPath >= PathCongested || c.DroppedShare > 0):
+		// A single sample may be congested by chance, and so cannot start the throttling.
+		factor = 0.5
+	}
+	if sample.Path != PathUnknown {
+		c.lastPath = sample.Path
+	}
+	if c.lastPath == PathSaturated {
+		// Few of the SYNs that pass then become connections, so AdmittedCount understates their cost.
+		// Samples are half as frequent, so each counts twice.
+		return factor * factor
+	}
+	return max(factor, min(float64(guaranteedRate)/float64(sample.AdmittedCount+1), 2))
+}
+
+// findCPUFactor returns the change of the share that leaves one period of handshakes waiting.
+// The CPU then never idles, and no connection waits until it is evicted.
+func findCPUFactor(sample Sample) float64 {
+	if sample.WaitingCount == 0 {
+		return math.Inf(1)
+	}
+	targetCount := float64(sample.HandshakeCount) + float64(sample.HandshakeCount-sample.WaitingCount)/4
+	// The root damps the change, whose effect the kernel's backlog delays.
+	return math.Sqrt(max(targetCount/float64(sample.AdmittedCount+1), 0.4))
+}
+
+// Update returns the share for the next period.
+func (c *Controller) Update(sample Sample) float64 {
+	factor := c.findPathFactor(sample)
+	if c.DroppedShare > 0 || sample.WaitingCount > sample.HandshakeCount {
+		factor = min(factor, findCPUFactor(sample))
+	}
+	share := min(max((1-c.DroppedShare)*factor, minAdmittedShare), 1)
+	c.DroppedShare = 1 - share
+	return share
+}

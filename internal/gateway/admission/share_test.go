@@ -1,0 +1,33 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+)
+
+func TestCongestionNeverThrottlesTheNormalJoinRate(t *testing.T) {
+	var controller Controller
+	for range 100 {
+		// A session of 40 minutes gives 7.5 joins a second.
+		testutil.RequireEqual(t, "share", controller.Update(Sample{Path: PathCongested, ViewerCount: 18_000, AdmittedCount: 8}), 1)
+	}
+}
+
+func TestAdmittedRateFollowsTheCPU(t *testing.T) {
+	const capacity, periodCount, maxWaitPeriodCount = 1000, 60, 6
+	for _, offeredCount := range []int{capacity, 3 * capacity, 30 * capacity} {
+		var controller Controller
+		share, waitingCount, handshakeSum := 1.0, 0, 0
+		for range periodCount {
+			sample := Sample{Path: PathClear, AdmittedCount: int(share * float64(offeredCount))}
+			sample.HandshakeCount = min(waitingCount+sample.AdmittedCount, capacity)
+			waitingCount = min(waitingCount+sample.AdmittedCount-sample.HandshakeCount, capacity*maxWaitPeriodCount)
+			sample.WaitingCount, handshakeSum = waitingCount, handshakeSum+sample.HandshakeCount
+			share = controller.Update(sample)
+		}
+		if handshakeSum < capacity*periodCount*95/100 || waitingCount > 2*capacity || (share == 1) != (offeredCount == capacity) {
+			t.Errorf("with %d offered, %d handshakes ran, %d wait and the share is %v", offeredCount, handshakeSum, waitingCount, share)
+		}
+	}
+}

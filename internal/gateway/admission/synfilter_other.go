@@ -1,0 +1,11 @@
+//go:build !linux
+
+package admission
+
+import (
+	"net/netip"
+	"syscall"
+)
+
+// FilterSYNs has no effect, since only Linux filters the packets of a TCP socket.
+func FilterSYNs(syscall.Conn, float64, []netip.Prefix) error { return nil }

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/pires/go-proxyproto"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
+)
+
+func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
+	t.Parallel()
+	listener, served := listenOnLoopback(t), make(chan *acceptedConn, 1)
+	limited := newLimitListener(listener, 100, telemetry.NewMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
+	limited.trustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	limited.admission.applyShare = func(float64) error { return nil }
+	testutil.RequireNoError(t, limited.admission.setShare(0))
+	sendRequest := func(header string) {
+		socket := testutil.Must(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { socket.Close() })
+		testutil.Must(io.WriteString(socket, header+"HEAD /v1/directory HTTP/1.1\r\n\r\n"))
+		accepted := testutil.Must(listener.Accept())
+		waitForClientHello(accepted, true)
+		limited.admitConnection(accepted)
+	}
+	localHeader := testutil.Must((&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).Format())
+	for _, header := range []string{"", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
+		sendRequest(header)
+		testutil.RequireEqual(t, "admitted health checks", limited.admission.admittedCount.Swap(0), 1)
+		(<-served).Close()
+	}
+	sendRequest("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")
+	const clientHello = "\x16\x03\x01\x00\x04\x01\x00\x00\x00"
+	sendRequest(clientHello)
+	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
+
+	sendRequest(string(localHeader) + clientHello)
+	check := <-served
+	limited.recordHTTPRequest(check, []byte("HEAD /v1/directory HTTP/1.1\r\n\r\n"))
+	check.Close()
+	sendRequest(clientHello)
+	testutil.RequireEqual(t, "admitted health checks with TLS", limited.admission.admittedCount.Load(), 2)
+	testutil.RequireNoError(t, limited.admission.setShare(1))
+	for range 3 {
+		(<-served).Close()
+	}
+}
