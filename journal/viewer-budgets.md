@@ -9,7 +9,7 @@ link for 19 s. One false report added 50 days of rebuffering. Each was a place w
 ## Design
 
 **Input is charged before it is parsed,** at each layer: a read, its bytes, a TLS record, a WebSocket frame, a message, a refusal. All charges are in
-`internal/gateway/budget.go`, and a message of an unknown type pays like any other. The allowance follows from the configured request rates, 8 KiB for
+`internal/gateway/budget`, and a message of an unknown type pays like any other. The allowance follows from the configured request rates, 8 KiB for
 each, so there is no new setting to get wrong. By default that is 320 KiB a second, and a real viewer sends about 0.1.
 
 **Signals are bounded at the receiver,** since that is the only place that sees all senders: 16.5 KB from each account in 16 s, and 256 kbit/s in all.

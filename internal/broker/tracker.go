@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -16,8 +15,7 @@ import (
 const catchUpPollInterval = 20 * time.Millisecond
 
 func newTracker(cluster *config.Cluster) *tracker.Service {
-	offers := cluster.Gateway.Offers
-	return tracker.NewService(ratelimit.NewLimit(int64(offers.PerMinute), int64(offers.Burst)), cluster.Broker.BatchWindow)
+	return tracker.NewService(cluster.Gateway.Offers.BuildLimit(), cluster.Broker.BatchWindow)
 }
 
 // runTracker offers the tracker once the replicas have caught up. Until then they need the

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 )
 
 // MaxGatewayConnections is the limit on GatewaySettings.MaxConnections.
@@ -40,6 +42,11 @@ type GatewaySettings struct {
 type Rate struct {
 	PerMinute int `toml:"per_minute"`
 	Burst     int `toml:"burst"`
+}
+
+// BuildLimit returns the limit that enforces r.
+func (r Rate) BuildLimit() ratelimit.Limit {
+	return ratelimit.NewLimit(int64(r.PerMinute), int64(r.Burst))
 }
 
 func newGatewaySettings() GatewaySettings {

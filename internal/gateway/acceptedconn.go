@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
@@ -31,7 +32,7 @@ type acceptedConn struct {
 	isFromProxy, mayHaveProxyHeader bool
 	pool                            atomic.Pointer[leasePool]
 	lease                           lease
-	// remainingCost is the input that Read still allows, in the units of budget.go.
+	// remainingCost is the input that Read still allows, in the units of package budget.
 	remainingCost atomic.Int64
 	// unchargedCost is the input for which no budget has been charged.
 	unchargedCost atomic.Int64
@@ -40,7 +41,7 @@ type acceptedConn struct {
 	// isPassedThrough is true, until Close, if a trusted proxy has sent TLS without a PROXY header.
 	isPassedThrough atomic.Bool
 	// httpAccount counts c among its HTTP connections, or is nil. The hub's mutex guards it.
-	httpAccount *account
+	httpAccount *budget.Account
 	// holdsPermit is true only during the handshake, which one goroutine performs.
 	holdsPermit bool
 
@@ -117,8 +118,8 @@ func (c *acceptedConn) Read(buffer []byte) (int, error) {
 		return 0, errInputLimit
 	}
 	size, err := c.Conn.Read(buffer)
-	c.remainingCost.Add(-int64(size + readCost))
-	c.unchargedCost.Add(int64(size + readCost))
+	c.remainingCost.Add(-int64(size + budget.ReadCost))
+	c.unchargedCost.Add(int64(size + budget.ReadCost))
 	return size, err
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// connectAudience logs connectionCount connections in for each of accountCount accounts.
+// connectAudience logs ConnectionCount connections in for each of accountCount accounts.
 func (f *hubFixture) connectAudience(prefix string, accountCount, connectionCount int) (viewers []*fakeViewer) {
 	for index := range accountCount * connectionCount {
 		v := f.connect()

@@ -89,7 +89,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	encoded := protocol.AppendMessage(nil, 0, message)
 	s.metrics.Messages[message.Type()].Inc()
 	s.hub.lock()
-	refusal = s.hub.chargeMessage(s.hub.accounts.findAccount(verified.account), encoded)
+	refusal = s.hub.accounts.ChargeMessage(s.hub.accounts.FindAccount(verified.account), encoded)
 	s.hub.unlock()
 	if refusal != nil {
 		return refusal

@@ -9,6 +9,7 @@ import (
 	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -17,11 +18,11 @@ func TestEveryMessageTypeIsCharged(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		for messageType := range 256 {
 			v := f.joinSwarm(fmt.Sprint("viewer-", messageType))
-			before := v.viewer.account.buckets
+			before := v.viewer.account.Buckets
 			v.sendBytes(protocol.BeginMessage(nil, protocol.Type(messageType), 1))
-			after := v.viewer.account.buckets
-			isRequestCharged := after[ledgerResource] > before[ledgerResource] || after[swarmResource] > before[swarmResource]
-			if after[inputResource] <= before[inputResource] || isRequestCharged == (protocol.Type(messageType) == protocol.TypePong) {
+			after := v.viewer.account.Buckets
+			isRequestCharged := after[budget.LedgerResource] > before[budget.LedgerResource] || after[budget.SwarmResource] > before[budget.SwarmResource]
+			if after[budget.InputResource] <= before[budget.InputResource] || isRequestCharged == (protocol.Type(messageType) == protocol.TypePong) {
 				t.Errorf("type %d changed the buckets from %v to %v", messageType, before, after)
 			}
 		}
@@ -134,9 +135,9 @@ func TestReportsCannotExceedTheElapsedTime(t *testing.T) {
 			v.disconnect()
 			f.advanceClock(time.Second)
 		}
-		const maxSeconds = 2 * 60 * reportingDeviceCount
+		const maxSeconds = 2 * 60 * budget.ReportingDeviceCount
 		seconds, size := promtestutil.ToFloat64(f.metrics.RebufferSeconds)-10, promtestutil.ToFloat64(f.metrics.OriginBytes)
-		if seconds > maxSeconds || size > maxSeconds*maxReportedKiBPerSecond<<10 {
+		if seconds > maxSeconds || size > maxSeconds*budget.MaxReportedKiBPerSecond<<10 {
 			t.Errorf("a minute of false reports added %v s and %v bytes, expected at most %d s of playback", seconds, size, maxSeconds)
 		}
 	})

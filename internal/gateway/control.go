@@ -11,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -77,7 +78,7 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 		return refusal
 	}
 	s.hub.lock()
-	refusal = s.hub.charge(s.hub.accounts.findAccount(verified.account), ledgerResource, min(statementCost, s.hub.settings.LedgerRequests.Burst))
+	refusal = s.hub.accounts.Charge(s.hub.accounts.FindAccount(verified.account), budget.LedgerResource, min(statementCost, s.hub.settings.LedgerRequests.Burst))
 	s.hub.unlock()
 	if refusal != nil {
 		return refusal

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
@@ -71,7 +72,7 @@ func (c *goroutineStream) readInput() {
 		size, err := c.connection.Read(buffer)
 		open = err == nil
 		h.update(func() {
-			if h.chargeInput(&c.webSocket.viewer, parseCost+findSocket(c.connection).takeUnchargedCost()) {
+			if h.chargeInput(&c.webSocket.viewer, budget.ParseCost+findSocket(c.connection).takeUnchargedCost()) {
 				c.webSocket.receiveBytes(buffer[:size])
 			}
 			if !open {

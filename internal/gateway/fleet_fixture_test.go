@@ -49,7 +49,7 @@ func newFleetFixture(t *testing.T) *fleetFixture {
 }
 
 func (fleet *fleetFixture) startTracker(brokerID uint16) {
-	fleet.services[brokerID] = tracker.NewService(newLimit(config.NewCluster().Gateway.Offers), 0)
+	fleet.services[brokerID] = tracker.NewService(config.NewCluster().Gateway.Offers.BuildLimit(), 0)
 	for _, gateway := range fleet.gateways {
 		fleet.openChannel(gateway, brokerID)
 	}

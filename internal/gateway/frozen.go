@@ -22,7 +22,7 @@ func (h *hub) arePeersEnabled(id payword.AccountID) bool {
 }
 
 func (h *hub) isFrozen(id payword.AccountID) bool {
-	_, isFrozen := h.accounts.frozenPages[wire.FindFrozenPage(id, h.shardCount)].accounts[id]
+	_, isFrozen := h.frozenPages[wire.FindFrozenPage(id, h.shardCount)].accounts[id]
 	return isFrozen
 }
 
@@ -32,7 +32,7 @@ func (h *hub) handleFrozenPage(message protocol.RawMessage) error {
 	if err := codec.Decode(message.Body(), &received); err != nil {
 		return fmt.Errorf("page of frozen accounts: %w", err)
 	}
-	previous, page := h.accounts.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
+	previous, page := h.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
 	if page.readAtMillis < previous.readAtMillis {
 		return nil
 	}
@@ -42,14 +42,14 @@ func (h *hub) handleFrozenPage(message protocol.RawMessage) error {
 	affectsViewer := false
 	for _, id := range received.Accounts {
 		_, wasFrozen := previous.accounts[id]
-		affectsViewer = affectsViewer || !wasFrozen && h.accounts.accounts[id] != nil
+		affectsViewer = affectsViewer || !wasFrozen && h.accounts.HasAccount(id)
 		page.accounts[id] = struct{}{}
 		delete(previous.accounts, id)
 	}
 	for id := range previous.accounts {
-		affectsViewer = affectsViewer || h.accounts.accounts[id] != nil
+		affectsViewer = affectsViewer || h.accounts.HasAccount(id)
 	}
-	if h.accounts.frozenPages[received.Number] = page; affectsViewer && h.metadata != nil {
+	if h.frozenPages[received.Number] = page; affectsViewer && h.metadata != nil {
 		h.updateWelcomes(false)
 	}
 	return nil

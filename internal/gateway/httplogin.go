@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -37,10 +38,10 @@ func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.R
 	}
 	s.hub.lock()
 	defer s.hub.unlock()
-	entry := s.hub.accounts.findAccount(verified.account)
+	entry := s.hub.accounts.FindAccount(verified.account)
 	// The body is charged before it is read, which bounds the memory of slow requests.
 	// Its bytes return as the uncharged cost of the next request.
-	if refusal := s.hub.charge(entry, inputResource, max(requestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
+	if refusal := s.hub.accounts.Charge(entry, budget.InputResource, max(budget.RequestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
 		return login{}, refusal
 	}
 	s.hub.adoptHTTPConnection(entry, socket)
@@ -52,8 +53,8 @@ func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.R
 
 // adoptHTTPConnection makes socket one of the connections of entry. Beyond the account's
 // limit, socket keeps its lease, and so may be evicted.
-func (h *hub) adoptHTTPConnection(entry *account, socket *acceptedConn) {
-	if socket.loggedIn.Load() || entry.httpConnectionCount >= h.settings.MaxAccountConnections {
+func (h *hub) adoptHTTPConnection(entry *budget.Account, socket *acceptedConn) {
+	if socket.loggedIn.Load() || entry.HttpConnectionCount >= h.settings.MaxAccountConnections {
 		return
 	}
 	removeConnection := func() {
@@ -63,7 +64,7 @@ func (h *hub) adoptHTTPConnection(entry *account, socket *acceptedConn) {
 	}
 	if socket.setCloseHandler(removeConnection) {
 		socket.httpAccount = entry
-		entry.httpConnectionCount++
+		entry.HttpConnectionCount++
 		socket.endAnonymity()
 	}
 }
@@ -71,7 +72,7 @@ func (h *hub) adoptHTTPConnection(entry *account, socket *acceptedConn) {
 // leaveHTTPAccount undoes adoptHTTPConnection. The caller holds the hub's mutex.
 func (c *acceptedConn) leaveHTTPAccount() {
 	if c.httpAccount != nil {
-		c.httpAccount.httpConnectionCount--
+		c.httpAccount.HttpConnectionCount--
 		c.httpAccount = nil
 	}
 }
@@ -87,5 +88,5 @@ func (h *hub) chargeUpgrade(request *http.Request) *protocol.Error {
 	}
 	defer socket.leaveHTTPAccount()
 	socket.setCloseHandler(nil)
-	return h.charge(socket.httpAccount, inputResource, anonymousAllowance)
+	return h.accounts.Charge(socket.httpAccount, budget.InputResource, budget.AnonymousAllowance)
 }

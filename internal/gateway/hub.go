@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
@@ -67,7 +68,9 @@ type hub struct {
 	rolloutPercent uint8
 	requestTimer   requestTimer
 	viewers        viewerTable
-	accounts       *accountTable
+	accounts       *budget.Table
+	// frozenPages is keyed by wire.FrozenPage.Number.
+	frozenPages map[uint32]frozenPage
 	// trackers holds the available trackers. trackerEpoch increases when it changes.
 	trackers          []*trackerLink
 	trackerEpoch      uint32
@@ -95,7 +98,8 @@ type hub struct {
 
 // newHub returns a hub without viewers or trackers.
 func newHub(options hubOptions) *hub {
-	h := &hub{hubOptions: options, startTime: time.Now(), accounts: newAccountTable(options.settings), viewers: viewerTable{route: drawRoute()}, instance: rand.Uint64()}
+	h := &hub{hubOptions: options, startTime: time.Now(), accounts: budget.NewTable(options.settings), viewers: viewerTable{route: drawRoute()}, instance: rand.Uint64()}
+	h.frozenPages = make(map[uint32]frozenPage)
 	h.releasedOpens, h.joins.byRequestID = make(map[requestKey][]protocol.PeerID), make(map[uint32]*join)
 	for cause, name := range closeCauseNames {
 		h.closeCounters[cause] = h.metrics.Closes.WithLabelValues(name)
@@ -108,6 +112,7 @@ func (h *hub) lock() {
 	h.mutex.Lock()
 	h.wallTime = time.Now()
 	h.now = h.wallTime.Sub(h.startTime)
+	h.accounts.SetTime(h.now)
 }
 
 func (h *hub) unlock() { h.mutex.Unlock() }
@@ -143,7 +148,7 @@ func (h *hub) removeViewer(v *viewer, cause closeCause) {
 	h.leaveSwarm(v)
 	h.viewers.removeViewer(v)
 	if v.account != nil {
-		h.accounts.removeConnection(v.account)
+		h.accounts.RemoveConnection(v.account)
 	}
 	h.closeCounters[cause].Inc()
 	v.link.close(cause)
@@ -182,7 +187,7 @@ func (h *hub) receiveFrame(v *viewer, frame []byte) {
 }
 
 func (h *hub) handleMessages(v *viewer, input []byte) {
-	for len(input) > 0 && h.chargeInput(v, parseCost) {
+	for len(input) > 0 && h.chargeInput(v, budget.ParseCost) {
 		message, rest, refusal := protocol.SplitMessage(input)
 		switch {
 		case refusal != nil:
@@ -205,7 +210,7 @@ func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	h.metrics.Messages[message.Type()].Inc()
 	var refusal *protocol.Error
 	if v.account != nil {
-		refusal = h.chargeMessage(v.account, message)
+		refusal = h.accounts.ChargeMessage(v.account, message)
 	}
 	switch {
 	case refusal != nil:
@@ -216,7 +221,7 @@ func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	case message.Type() == protocol.TypePong:
 	case h.hasLoginExpired(v):
 		refusal = protocol.NewError(protocol.CodeLoginExpired)
-	case isLedgerRequest(message):
+	case budget.IsLedgerRequest(message):
 		refusal = h.forwardLedgerRequest(v, message)
 	default:
 		refusal = h.handleSwarmMessage(v, message)
@@ -230,7 +235,7 @@ func (h *hub) handleMessage(v *viewer, message protocol.RawMessage) {
 func (h *hub) refuseRequest(v *viewer, requestID uint32, refusal *protocol.Error) {
 	if v.account == nil {
 		h.rejectViewer(v, requestID, refusal)
-	} else if h.chargeInput(v, replyCost) {
+	} else if h.chargeInput(v, budget.ReplyCost) {
 		h.sendRefusal(v, requestID, refusal)
 	}
 }
@@ -239,9 +244,9 @@ func (h *hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *prot
 	if refusal := v.checkPendingCount(); refusal != nil {
 		return refusal
 	}
-	shard, refusal := wire.RouteRequest(message, v.account.id, h.shardCount)
+	shard, refusal := wire.RouteRequest(message, v.account.ID, h.shardCount)
 	if refusal == nil {
-		refusal = h.submitRequest(shard, v.account.id, message, uint64(v.peer))
+		refusal = h.submitRequest(shard, v.account.ID, message, uint64(v.peer))
 	}
 	if refusal == nil {
 		h.beginRequest(v)
@@ -282,4 +287,19 @@ func (h *hub) deliverReplies(replies []router.Reply) {
 		}
 		h.writeOutputs(due)
 	})
+}
+
+// chargeInput charges for work that v has caused, and reports whether v is still open.
+// Work that has been done cannot be refused, so an excess ends the connection.
+func (h *hub) chargeInput(v *viewer, cost int) bool {
+	var refusal *protocol.Error
+	if v.account != nil {
+		refusal = h.accounts.Charge(v.account, budget.InputResource, cost)
+	} else if v.anonymousCost += int32(cost); v.anonymousCost > budget.AnonymousAllowance {
+		refusal = protocol.Errorf(protocol.CodeTooLarge, "more than %d bytes of input precede the login", budget.AnonymousAllowance)
+	}
+	if refusal != nil && !v.closed {
+		h.rejectViewer(v, 0, refusal)
+	}
+	return !v.closed
 }

@@ -127,8 +127,8 @@ func TestLedgerRateLimitSurvivesReconnection(t *testing.T) {
 
 		v.disconnect()
 		f.advanceClock(time.Minute)
-		if count := len(f.accounts.accounts); count != 0 {
-			t.Errorf("%d accounts remain a minute after the last connection, expected none", count)
+		if f.accounts.HasAccount(deriveTestAccount("alice")) {
+			t.Error("the account has an entry a minute after its last connection, expected none")
 		}
 	})
 }

@@ -48,7 +48,7 @@ type joinTable struct {
 }
 
 func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
-	j := &join{state: joinSearching, account: v.account.id, peer: v.peer, requestID: message.RequestID()}
+	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID()}
 	if refusal := message.Decode(&j.request); refusal != nil {
 		return refusal
 	}

@@ -98,7 +98,7 @@ func (h *hub) sendProbes(probeCount int) {
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := h.viewers.slots[rand.N(len(h.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
-		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.connectionCount) != 0 {
+		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
 		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {

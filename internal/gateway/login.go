@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -125,8 +126,8 @@ func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 		if refusal := h.attachAccount(v, verified.account); refusal != nil {
 			return refusal
 		}
-	} else if v.account.id != verified.account {
-		return protocol.Errorf(protocol.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.account, v.account.id)
+	} else if v.account.ID != verified.account {
+		return protocol.Errorf(protocol.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.account, v.account.ID)
 	}
 	v.loginExpiresAt, v.expiryReported = verified.claims.ExpiresAt.Unix(), false
 	v.titleClaims = nil
@@ -146,14 +147,14 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 	if refusal := h.checkOccupancy(); refusal != nil {
 		return refusal
 	}
-	entry := h.accounts.findAccount(id)
-	if entry.connectionCount >= h.settings.MaxAccountConnections {
-		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.connectionCount)
+	entry := h.accounts.FindAccount(id)
+	if entry.ConnectionCount >= h.settings.MaxAccountConnections {
+		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.ConnectionCount)
 	}
-	if refusal := h.charge(entry, inputResource, requestAllowance+int(v.anonymousCost)); refusal != nil {
+	if refusal := h.accounts.Charge(entry, budget.InputResource, budget.RequestAllowance+int(v.anonymousCost)); refusal != nil {
 		return refusal
 	}
-	h.accounts.addConnection(entry)
+	h.accounts.AddConnection(entry)
 	v.link.endAnonymity()
 	v.account = entry
 	v.peersEnabled = h.arePeersEnabled(id)
@@ -163,7 +164,7 @@ func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
 func (h *hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
 
 func (h *hub) sendWelcome(v *viewer, requestID uint32) {
-	h.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.id, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
+	h.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
 }
 
 // applyMetadata installs new cluster settings and tells the viewers that they
@@ -185,7 +186,7 @@ func (h *hub) updateWelcomes(parametersChanged bool) {
 		if v == nil || v.account == nil {
 			continue
 		}
-		enabled := h.arePeersEnabled(v.account.id)
+		enabled := h.arePeersEnabled(v.account.ID)
 		if !enabled {
 			h.leaveSwarm(v)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -35,9 +36,9 @@ func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protoco
 		return protocol.Errorf(protocol.CodeNotFound, "the request names no peer for its %d chains", len(request.Open.Chains))
 	}
 	open := protocol.AppendMessage(nil, message.RequestID(), &request.Open)
-	refusal := h.chargeMessage(v.account, open)
+	refusal := h.accounts.ChargeMessage(v.account, open)
 	if refusal == nil {
-		refusal = h.charge(v.account, swarmResource, len(request.Peers))
+		refusal = h.accounts.Charge(v.account, budget.SwarmResource, len(request.Peers))
 	}
 	if refusal == nil {
 		refusal = h.forwardLedgerRequest(v, open)
@@ -105,7 +106,7 @@ func (h *hub) submitForAccount(account payword.AccountID, shard uint16, message 
 	if h.closed {
 		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is stopping")
 	}
-	if refusal := h.chargeMessage(h.accounts.findAccount(account), message); refusal != nil {
+	if refusal := h.accounts.ChargeMessage(h.accounts.FindAccount(account), message); refusal != nil {
 		return refusal
 	}
 	return h.submitRequest(shard, account, message, gatewayTag)

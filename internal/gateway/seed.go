@@ -30,7 +30,7 @@ func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *proto
 	}
 	trackers := slices.Clone(h.trackers)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
-	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.id})
+	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
 	return h.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 

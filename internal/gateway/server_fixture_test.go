@@ -185,7 +185,7 @@ func (f *serverFixture) findStream(index int, subject string) (found link) {
 	account := payword.DeriveAccountID(server.logins.accountKey, subject)
 	server.hub.update(func() {
 		for _, v := range server.hub.viewers.slots {
-			if v != nil && v.account != nil && v.account.id == account {
+			if v != nil && v.account != nil && v.account.ID == account {
 				found = v.link
 			}
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -25,9 +26,9 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 		return protocol.Errorf(protocol.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, protocol.SignalOffer, protocol.SignalGone-1)
 	}
 	receiver := signal.Peer
-	signal.Peer, signal.Account = v.peer, v.account.id
+	signal.Peer, signal.Account = v.peer, v.account.ID
 	// Choosing by account spreads the signals of a popular title over all brokers.
-	tracker := h.selectTracker(v.account.id[:])
+	tracker := h.selectTracker(v.account.ID[:])
 	admitted := tracker != nil && receiver != v.peer
 	var refusal *protocol.Error
 	var title [protocol.MaxTitleLength]byte
@@ -36,7 +37,7 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 	case signal.Kind == protocol.SignalOffer:
 		// An offer starts new work, so it is the first thing that congestion refuses.
 		if admitted = announce.Title != "" && !tracker.IsCongested(); admitted {
-			refusal = h.charge(v.account, offerResource, 1)
+			refusal = h.accounts.Charge(v.account, budget.OfferResource, 1)
 		}
 		relay.Title, relay.Premium = append(title[:0], announce.Title...), announce.Premium
 	case signal.Kind == protocol.SignalRelease:
@@ -107,7 +108,7 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 		}
 	case protocol.SignalRelease:
 		payee, _ := findReleasePayee(signal)
-		return payee == receiver.account.id && receiver.signals.admitSignal(signal, h.now)
+		return payee == receiver.account.ID && receiver.signals.admitSignal(signal, h.now)
 	default:
 		// Any other kind follows one signal of the receiver.
 	}

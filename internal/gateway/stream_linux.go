@@ -9,6 +9,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
@@ -53,7 +54,7 @@ func (s *loopStream) handleEvents(events uint32) {
 		// One read bounds the connection's share of a tick. This repeats the event for what remains.
 		s.failed = s.driver.poller.watchSocket(unix.EPOLL_CTL_MOD, s.fd, streamEvents) != nil
 	}
-	if s.driver.hub.chargeInput(v, readCost+size) {
+	if s.driver.hub.chargeInput(v, budget.ReadCost+size) {
 		s.receiveRecords(input[:offset+size])
 	}
 	if s.failed {
@@ -64,7 +65,7 @@ func (s *loopStream) handleEvents(events uint32) {
 // receiveRecords passes the complete records of input to the WebSocket, and keeps the rest.
 func (s *loopStream) receiveRecords(input []byte) {
 	s.partial = nil
-	for v := &s.webSocket.viewer; len(input) > 0 && s.driver.hub.chargeInput(v, parseCost); {
+	for v := &s.webSocket.viewer; len(input) > 0 && s.driver.hub.chargeInput(v, budget.ParseCost); {
 		data, size, err := s.session.OpenRecord(input)
 		if err != nil {
 			s.driver.hub.removeViewer(v, causeDisconnected)

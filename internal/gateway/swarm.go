@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -76,14 +77,14 @@ func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Erro
 }
 
 func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {
-	if entitlement.Account != v.account.id {
-		return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.id)
+	if entitlement.Account != v.account.ID {
+		return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.ID)
 	}
 	key := h.metadata.Parameters.FindPublicKey(entitlement.KeyID)
 	if key == nil {
 		return protocol.Errorf(protocol.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
 	}
-	if refusal := h.charge(v.account, swarmResource, signatureCost); refusal != nil {
+	if refusal := h.accounts.Charge(v.account, budget.SwarmResource, budget.SignatureCost); refusal != nil {
 		return refusal
 	}
 	if err := entitlement.Verify(key, h.wallTime); err != nil {
@@ -141,9 +142,9 @@ func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Err
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
 		return refusal
 	}
-	h.chargeReport(v.account, &report)
+	h.accounts.ChargeReport(v.account, &report)
 	h.metrics.RecordReport(&report)
-	h.deliveries.Add(v.account.id, v.membership.announce.Title, &report, h.wallTime)
+	h.deliveries.Add(v.account.ID, v.membership.announce.Title, &report, h.wallTime)
 	if m := &v.membership; report.OriginKiB > 0 && m.tracker != nil {
 		m.originKiB, m.changed = m.originKiB+report.OriginKiB, true
 	}

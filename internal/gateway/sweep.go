@@ -39,7 +39,7 @@ func (h *hub) sweepViewers() (viewerCount int) {
 		clear(h.duePings[phase])
 		h.duePings[phase] = h.duePings[phase][:0]
 		if phase == 0 {
-			h.accounts.removeIdleAccounts(h.now)
+			h.accounts.RemoveIdleAccounts()
 		}
 	})
 	return viewerCount

@@ -25,7 +25,7 @@ func TestTicketsShareASignatureWhileTheirViewersAwaitTheLedger(t *testing.T) {
 			v.expect(&issued)
 			v.expect(new(protocol.Balance))
 			testutil.RequireNoError(t, issued.Ticket.Verify(issued.Keys, time.Now()))
-			testutil.RequireEqual(t, "account", issued.Ticket.Account, v.viewer.account.id)
+			testutil.RequireEqual(t, "account", issued.Ticket.Account, v.viewer.account.ID)
 			testutil.RequireEqual(t, "frames with that of the login", v.frameCount, 2)
 			signatures[issued.Ticket.Signature] = true
 		}

@@ -128,7 +128,7 @@ func (h *hub) syncMember(v *viewer) {
 	if !m.changed || m.tracker == nil {
 		return
 	}
-	state := wire.Member{Account: v.account.id, Announce: m.announce, AgeMillis: uint32((h.now - m.announcedAt).Milliseconds()), OriginKiB: m.originKiB}
+	state := wire.Member{Account: v.account.ID, Announce: m.announce, AgeMillis: uint32((h.now - m.announcedAt).Milliseconds()), OriginKiB: m.originKiB}
 	if m.changed, m.originKiB, m.unlisted = false, 0, h.mustUnlist(v); m.unlisted {
 		state.Announce.SpareKbps = 0
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -38,7 +39,7 @@ type viewer struct {
 	link link
 	peer protocol.PeerID
 	// account is nil before the first login.
-	account *account
+	account *budget.Account
 	// output holds the messages of the next frame, or is nil.
 	output []byte
 

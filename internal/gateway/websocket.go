@@ -11,6 +11,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -83,7 +84,7 @@ func (w *webSocket) receiveBytes(data []byte) {
 	if buffered {
 		data = append(w.partial, data...)
 	}
-	for len(data) > 0 && w.hub.chargeInput(&w.viewer, parseCost) {
+	for len(data) > 0 && w.hub.chargeInput(&w.viewer, budget.ParseCost) {
 		size, refusal := w.consumeFrame(data)
 		if refusal != nil {
 			w.hub.rejectViewer(&w.viewer, 0, refusal)
@@ -146,7 +147,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 		w.closeStatus = findCloseReply(payload)
 		w.hub.removeViewer(&w.viewer, causeDisconnected)
 	case header.OpCode == ws.OpPing:
-		if w.hub.chargeInput(&w.viewer, replyCost) && !w.writeMessage(ws.OpPong, payload) {
+		if w.hub.chargeInput(&w.viewer, budget.ReplyCost) && !w.writeMessage(ws.OpPong, payload) {
 			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:
