@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/ed25519"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -70,14 +70,10 @@ type hub struct {
 	viewers        viewerTable
 	accounts       *budget.Table
 	// frozenPages is keyed by wire.FrozenPage.Number.
-	frozenPages map[uint32]frozenPage
-	// trackers holds the available trackers. trackerEpoch increases when it changes.
-	trackers          []*trackerLink
-	trackerEpoch      uint32
+	frozenPages       map[uint32]frozenPage
+	trackers          trackerclient.Client
 	lastTrackerChange trackerChange
-	// instance tells this process from another that has drawn the same route.
-	instance   uint64
-	deliveries delivery.Collector
+	deliveries        delivery.Collector
 	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
 	releasedOpens   map[requestKey][]protocol.PeerID
 	joins           joinTable
@@ -92,13 +88,13 @@ type hub struct {
 	duePings      [sweepsPerCycle][]*viewer
 	prober        latencyProber
 	closeCounters [closeCauseCount]prometheus.Counter
-	// scratch is reused between the items for trackers.
+	// scratch is reused between requests.
 	scratch []byte
 }
 
 // newHub returns a hub without viewers or trackers.
 func newHub(options hubOptions) *hub {
-	h := &hub{hubOptions: options, startTime: time.Now(), accounts: budget.NewTable(options.settings), viewers: viewerTable{route: drawRoute()}, instance: rand.Uint64()}
+	h := &hub{hubOptions: options, startTime: time.Now(), accounts: budget.NewTable(options.settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
 	h.frozenPages = make(map[uint32]frozenPage)
 	h.releasedOpens, h.joins.byRequestID = make(map[requestKey][]protocol.PeerID), make(map[uint32]*join)
 	for cause, name := range closeCauseNames {
@@ -201,7 +197,7 @@ func (h *hub) handleMessages(v *viewer, input []byte) {
 		}
 		input = rest
 	}
-	if v.membership.changed {
+	if v.membership.Changed {
 		h.syncMember(v)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -47,6 +48,12 @@ type joinTable struct {
 	lastRequestID uint32
 }
 
+// findJoin returns nil unless request is the search of a Join.
+func findJoin(request trackerclient.Request) *join {
+	j, _ := request.Context.(*join)
+	return j
+}
+
 func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
 	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID()}
 	if refusal := message.Decode(&j.request); refusal != nil {
@@ -63,7 +70,7 @@ func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error
 		// The viewer may have left its swarm since an earlier attempt, whose chains it still needs.
 		h.submitJoin(j, joinOpening, nil)
 	default:
-		h.sendSearch(v, trackerRequest{peer: v.peer, requestID: j.requestID, candidateCount: j.request.CandidateCount, join: j})
+		h.sendSearch(v, trackerclient.Request{Peer: v.peer, RequestID: j.requestID, CandidateCount: j.request.CandidateCount, IsUrgent: true, Context: j})
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func TestJoinSurvivesTheLossOfItsTracker(t *testing.T) {
 		ahead.Position, ahead.HeldBehind = 100, 200
 		other.joinSwarm("bob").send(ahead)
 		alice := f.joinSwarm("alice")
-		lost := alice.viewer.membership.tracker.Tracker.(*fakeChannel)
+		lost := alice.viewer.membership.Tracker.Tracker.(*fakeChannel)
 		lost.paused = true
 		alice.send(newJoin())
 
@@ -116,7 +116,7 @@ func TestJoinSurvivesTheLossOfItsTracker(t *testing.T) {
 func TestFirstSearchOfAMovedTitleEndsWithoutUploaders(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		alice := f.joinSwarm("alice")
-		f.fleet.stopTracker(alice.viewer.membership.tracker.BrokerID())
+		f.fleet.stopTracker(alice.viewer.membership.Tracker.BrokerID())
 		alice.send(newJoin())
 		for range earlyResyncDuration / resyncStepInterval {
 			testutil.RequireEqual(t, "submissions", len(f.submissions), 0)

@@ -134,7 +134,7 @@ func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 	if verified.claims.Titles != nil {
 		v.titleClaims = &auth.Claims{Titles: verified.claims.Titles}
 	}
-	if !v.allowsTitle(v.membership.announce.Title) {
+	if !v.allowsTitle(v.membership.Announce.Title) {
 		h.leaveSwarm(v)
 	}
 	return nil

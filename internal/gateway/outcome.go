@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -15,9 +14,8 @@ func (h *hub) handleOutcomes(v *viewer, message protocol.RawMessage) *protocol.E
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeOutcomes, decoder.Finish()); refusal != nil {
 		return refusal
 	}
-	if h.syncMember(v); v.membership.tracker != nil {
-		h.scratch = append(wire.BeginItem(h.scratch[:0], v.peer), message...)
-		v.membership.tracker.Send(h.scratch, false)
+	if h.syncMember(v); v.membership.Tracker != nil {
+		h.trackers.SendMessage(v.membership.Tracker, v.peer, message, false)
 	}
 	return nil
 }

@@ -67,9 +67,9 @@ func (h *hub) releaseCommitments(payer protocol.PeerID, payees []protocol.PeerID
 			continue
 		}
 		account := result.Commitment.Terms.Payer
-		if tracker := h.selectTracker(account[:]); tracker != nil {
+		if tracker := h.trackers.SelectTracker(account[:]); tracker != nil {
 			signal := protocol.Signal{Peer: payer, Account: account, Kind: protocol.SignalRelease, Payload: codec.Append(nil, &result.Commitment)}
-			h.sendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
+			h.trackers.SendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
 		}
 		h.scheduleCancellation(&result.Commitment)
 	}
@@ -78,7 +78,7 @@ func (h *hub) releaseCommitments(payer protocol.PeerID, payees []protocol.PeerID
 // cancelAfterLeaving schedules the cancellation of the chain that v releases, if v has left its swarm.
 func (h *hub) cancelAfterLeaving(v *viewer, release *protocol.Signal) {
 	var commitment payword.Commitment
-	if v.membership.announce.Title == "" && codec.Decode(release.Payload, &commitment) == nil {
+	if v.membership.Announce.Title == "" && codec.Decode(release.Payload, &commitment) == nil {
 		h.scheduleCancellation(&commitment)
 	}
 }

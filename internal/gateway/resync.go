@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -29,7 +30,6 @@ type trackerChange struct {
 
 // startResync moves the viewers whose title has another tracker after a change of that of brokerID.
 func (h *hub) startResync(brokerID uint16) {
-	h.trackerEpoch++
 	h.lastTrackerChange = trackerChange{brokerID, h.now + earlyResyncDuration}
 	var early, late []protocol.PeerID
 	earlyCounts := make(map[string]int)
@@ -37,8 +37,8 @@ func (h *hub) startResync(brokerID uint16) {
 		if v == nil {
 			continue
 		}
-		switch announce := &v.membership.announce; {
-		case announce.Title == "" || h.selectTitleTracker(announce.Title) == v.membership.tracker:
+		switch announce := &v.membership.Announce; {
+		case announce.Title == "" || h.trackers.SelectTitleTracker(announce.Title) == v.membership.Tracker:
 		case announce.SpareKbps > 0 && earlyCounts[announce.Title] < earlyUploaderCount:
 			earlyCounts[announce.Title]++
 			early = append(early, v.peer)
@@ -46,12 +46,12 @@ func (h *hub) startResync(brokerID uint16) {
 			late = append(late, v.peer)
 		}
 	}
-	h.resyncViewers(h.trackerEpoch, append(early, late...), max((len(early)+len(late))/resyncStepCount, minResyncStepSize))
+	h.resyncViewers(h.trackers.GetEpoch(), append(early, late...), max((len(early)+len(late))/resyncStepCount, minResyncStepSize))
 }
 
 // resyncViewers moves stepSize of peers and schedules the rest, unless a later resync has begun.
 func (h *hub) resyncViewers(epoch uint32, peers []protocol.PeerID, stepSize int) {
-	if epoch != h.trackerEpoch {
+	if epoch != h.trackers.GetEpoch() {
 		return
 	}
 	for _, peer := range peers[:min(stepSize, len(peers))] {
@@ -67,23 +67,23 @@ func (h *hub) resyncViewers(epoch uint32, peers []protocol.PeerID, stepSize int)
 // postponeFirstSearch reports whether reply gives a joiner no payee while its title is still
 // moving to tracker. It then repeats the search after the next step, whereas the viewer
 // would do so only seconds later.
-func (h *hub) postponeFirstSearch(v *viewer, tracker *trackerLink, search trackerRequest, reply protocol.RawMessage) bool {
+func (h *hub) postponeFirstSearch(v *viewer, tracker *trackerclient.Link, search trackerclient.Request, reply protocol.RawMessage) bool {
 	change := h.lastTrackerChange
-	if search.join == nil || h.now >= change.searchableAt {
+	if findJoin(search) == nil || h.now >= change.searchableAt {
 		return false
 	}
 	var peers protocol.Peers
 	if reply.Decode(&peers) != nil || slices.ContainsFunc(peers.Candidates, holdsNext) {
 		return false
 	}
-	if title := []byte(v.membership.announce.Title); computeTrackerScore(title, change.brokerID) < computeTrackerScore(title, tracker.BrokerID()) {
+	if title := []byte(v.membership.Announce.Title); trackerclient.ComputeScore(title, change.brokerID) < trackerclient.ComputeScore(title, tracker.BrokerID()) {
 		return false // The title has not moved.
 	}
 	// The search stays pending, which limits the timers of one viewer.
 	v.pendingCount++
 	time.AfterFunc(resyncStepInterval, func() {
 		h.update(func() {
-			if v := h.viewers.findViewer(search.peer); v != nil {
+			if v := h.viewers.findViewer(search.Peer); v != nil {
 				v.pendingCount--
 				h.sendSearch(v, search)
 			}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -16,7 +17,13 @@ const maxSeedTrackers = 3
 type seedSearch struct {
 	request protocol.RawMessage
 	// trackers have not been asked yet.
-	trackers []*trackerLink
+	trackers []*trackerclient.Link
+}
+
+// findSeedSearch returns nil unless request is a FindSeedRange.
+func findSeedSearch(request trackerclient.Request) *seedSearch {
+	search, _ := request.Context.(*seedSearch)
+	return search
 }
 
 // handleFindSeedRange asks the trackers, in random order, for a range to seed.
@@ -28,24 +35,20 @@ func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *proto
 	if !v.peersEnabled {
 		return protocol.NewError(protocol.CodeDisabled)
 	}
-	trackers := slices.Clone(h.trackers)
+	trackers := slices.Clone(h.trackers.Links)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
 	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
 	return h.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 
 func (h *hub) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
-	index := slices.IndexFunc(search.trackers, func(link *trackerLink) bool { return !link.removed })
+	index := slices.IndexFunc(search.trackers, func(link *trackerclient.Link) bool { return !link.Removed })
 	if index < 0 {
 		return newNoTrackerError()
 	}
 	tracker := search.trackers[index]
 	search.trackers = search.trackers[index+1:]
-	refusal := h.forwardTrackerRequest(v, tracker, search.request, false)
-	if refusal == nil {
-		tracker.requests[len(tracker.requests)-1].seed = search
-	}
-	return refusal
+	return h.forwardTrackerRequest(v, tracker, trackerclient.Request{Peer: v.peer, RequestID: search.request.RequestID(), Context: search}, search.request)
 }
 
 // continueSeedSearch asks another tracker if search is not nil and reply assigns no

@@ -184,7 +184,7 @@ func (s *Server) addGauges() {
 	addHubGauge("uploaders", "Viewers that a tracker can introduce.", s.hub.viewers.countUploaders)
 	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.rolloutPercent) })
 	s.registry.MustRegister(prometheus.CollectorFunc(s.hub.collectRequestLatency))
-	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers) })
+	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers.Links) })
 	s.metrics.AddGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
 	s.metrics.AddGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
 	s.metrics.AddGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)

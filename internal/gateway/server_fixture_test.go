@@ -85,7 +85,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		testutil.WaitUntil(t, testTimeout, "the gateway has a leader", func() bool {
 			server.hub.lock()
 			defer server.hub.unlock()
-			return server.router.CountServedShards() > 0 && len(server.hub.trackers) > 0
+			return server.router.CountServedShards() > 0 && len(server.hub.trackers.Links) > 0
 		})
 	}
 	f.tls = testutil.Must(f.cluster.LoadViewerTLS())

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -28,11 +29,11 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 	receiver := signal.Peer
 	signal.Peer, signal.Account = v.peer, v.account.ID
 	// Choosing by account spreads the signals of a popular title over all brokers.
-	tracker := h.selectTracker(v.account.ID[:])
+	tracker := h.trackers.SelectTracker(v.account.ID[:])
 	admitted := tracker != nil && receiver != v.peer
 	var refusal *protocol.Error
 	var title [protocol.MaxTitleLength]byte
-	switch announce := &v.membership.announce; {
+	switch announce := &v.membership.Announce; {
 	case !admitted:
 	case signal.Kind == protocol.SignalOffer:
 		// An offer starts new work, so it is the first thing that congestion refuses.
@@ -48,18 +49,13 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 		admitted = v.signals.takeOffer(receiver)
 	}
 	if admitted && refusal == nil {
-		if h.sendRelay(tracker, receiver, &relay); signal.Kind == protocol.SignalOffer {
+		if h.trackers.SendRelay(tracker, receiver, &relay); signal.Kind == protocol.SignalOffer {
 			v.unansweredOfferCount++
 		}
 	} else {
 		h.sendSignal(v, &wire.BuildGone(receiver).Signal)
 	}
 	return refusal
-}
-
-func (h *hub) sendRelay(tracker *trackerLink, receiver protocol.PeerID, relay *wire.Relay) {
-	h.scratch = wire.AppendRelay(wire.BeginItem(h.scratch[:0], receiver), relay)
-	tracker.Send(h.scratch, false)
 }
 
 // findReleasePayee reports whether signal carries a commitment of its sender, and to
@@ -71,14 +67,14 @@ func findReleasePayee(signal *protocol.Signal) (payee payword.AccountID, valid b
 }
 
 // deliverSignal handles a signal that tracker has passed on.
-func (h *hub) deliverSignal(tracker *trackerLink, receiver protocol.PeerID, relay *wire.Relay) {
+func (h *hub) deliverSignal(tracker *trackerclient.Link, receiver protocol.PeerID, relay *wire.Relay) {
 	if v := h.viewers.findViewer(receiver); v != nil && h.admitSignal(v, relay) {
 		if relay.Signal.Kind != protocol.SignalOffer && relay.Signal.Kind != protocol.SignalRelease {
 			h.holdForOtherAnswers(v)
 		}
 		h.sendSignal(v, &relay.Signal)
 	} else if relay.Signal.Kind != protocol.SignalGone {
-		h.sendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
+		h.trackers.SendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
 	}
 }
 
@@ -98,7 +94,7 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 	if receiver.account == nil || h.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.countQueuedBytes() > maxSignalBacklog {
 		return false
 	}
-	switch signal, announce := &relay.Signal, &receiver.membership.announce; signal.Kind {
+	switch signal, announce := &relay.Signal, &receiver.membership.Announce; signal.Kind {
 	case protocol.SignalOffer:
 		if announce.Title != string(relay.Title) || announce.Premium && !relay.Premium || !receiver.signals.admitSignal(signal, h.now) {
 			return false

@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -38,11 +39,11 @@ func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
 	// The decoder allocates no string for a title that is unchanged.
 	m := &v.membership
-	announce := protocol.Announce{Title: m.announce.Title}
+	announce := protocol.Announce{Title: m.Announce.Title}
 	decoder := codec.NewDecoder(message.Body())
 	announce.Transcode(&decoder)
 	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
-	if refusal == nil && announce.Title != m.announce.Title {
+	if refusal == nil && announce.Title != m.Announce.Title {
 		refusal = protocol.ValidateTitle(announce.Title)
 	}
 	if refusal == nil && announce.Title != "" {
@@ -53,10 +54,10 @@ func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.E
 		h.leaveSwarm(v)
 		return refusal
 	}
-	if announce.Title != m.announce.Title {
+	if announce.Title != m.Announce.Title {
 		h.leaveSwarm(v)
 	}
-	m.announce, m.announcedAt, m.changed = announce, h.now, true
+	m.Announce, m.AnnouncedAt, m.Changed = announce, h.now, true
 	return nil
 }
 
@@ -103,7 +104,7 @@ func (v *viewer) checkMembership() *protocol.Error {
 	switch {
 	case !v.peersEnabled:
 		return protocol.NewError(protocol.CodeDisabled)
-	case v.membership.announce.Title == "":
+	case v.membership.Announce.Title == "":
 		return protocol.Errorf(protocol.CodeInvalidArgument, "the request needs an accepted Announce with a title")
 	}
 	return nil
@@ -116,22 +117,21 @@ func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.
 	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
 		return refusal
 	}
-	h.sendSearch(v, trackerRequest{peer: v.peer, requestID: message.RequestID(), candidateCount: request.Count})
+	h.sendSearch(v, trackerclient.Request{Peer: v.peer, RequestID: message.RequestID(), CandidateCount: request.Count})
 	return nil
 }
 
 // sendSearch passes search to the tracker of v's title, or else refuses it.
-func (h *hub) sendSearch(v *viewer, search trackerRequest) {
+func (h *hub) sendSearch(v *viewer, search trackerclient.Request) {
 	h.syncMember(v)
-	tracker := v.membership.tracker
-	message := protocol.AppendMessage(nil, search.requestID, &protocol.FindPeers{Count: search.candidateCount})
-	switch refusal := h.forwardTrackerRequest(v, tracker, message, search.join != nil); {
+	tracker := v.membership.Tracker
+	message := protocol.AppendMessage(nil, search.RequestID, &protocol.FindPeers{Count: search.CandidateCount})
+	switch refusal := h.forwardTrackerRequest(v, tracker, search, message); {
 	case refusal == nil:
-		tracker.requests[len(tracker.requests)-1] = search
-	case search.join != nil:
-		h.failJoin(search.join, refusal)
+	case findJoin(search) != nil:
+		h.failJoin(findJoin(search), refusal)
 	default:
-		h.sendRefusal(v, search.requestID, refusal)
+		h.sendRefusal(v, search.RequestID, refusal)
 	}
 }
 
@@ -144,9 +144,9 @@ func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Err
 	}
 	h.accounts.ChargeReport(v.account, &report)
 	h.metrics.RecordReport(&report)
-	h.deliveries.Add(v.account.ID, v.membership.announce.Title, &report, h.wallTime)
-	if m := &v.membership; report.OriginKiB > 0 && m.tracker != nil {
-		m.originKiB, m.changed = m.originKiB+report.OriginKiB, true
+	h.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, h.wallTime)
+	if m := &v.membership; report.OriginKiB > 0 && m.Tracker != nil {
+		m.OriginKiB, m.Changed = m.OriginKiB+report.OriginKiB, true
 	}
 	return nil
 }

@@ -63,15 +63,15 @@ func (h *hub) checkViewer(v *viewer) {
 	}
 
 	expired := h.hasLoginExpired(v)
-	if m := &v.membership; m.unlisted != h.mustUnlist(v) {
-		m.changed = true
+	if m := &v.membership; m.Unlisted != h.mustUnlist(v) {
+		m.Changed = true
 		h.syncMember(v)
 	}
 	if expired && !v.expiryReported {
 		v.expiryReported = true
 		h.sendRefusal(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 	}
-	if v.membership.announce.Premium && h.hasEntitlementExpired(v) {
+	if v.membership.Announce.Premium && h.hasEntitlementExpired(v) {
 		h.leaveSwarm(v)
 		h.sendRefusal(v, 0, protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired"))
 	}

@@ -28,7 +28,7 @@ func (h *hub) handleIssueTicket(v *viewer, message protocol.RawMessage) *protoco
 		return refusal
 	}
 	ticket := protocol.Ticket{
-		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.announce.Title), Premium: v.membership.announce.Premium,
+		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
 		ExpiresAt: min(h.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {

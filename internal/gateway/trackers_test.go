@@ -36,7 +36,7 @@ func TestTitleChangeMovesOnlyTheMembership(t *testing.T) {
 			bob.send(announce)
 			bob.expectCandidateCount(1)
 			testutil.RequireEqual(t, "members", f.fleet.readGauge("viewers"), 2)
-			usedTrackers[alice.viewer.membership.tracker.BrokerID()] = true
+			usedTrackers[alice.viewer.membership.Tracker.BrokerID()] = true
 		}
 		testutil.RequireEqual(t, "trackers that had a title", len(usedTrackers), testTrackerCount)
 		alice.disconnect()
@@ -53,7 +53,7 @@ func TestGatewaysRepeatAnnouncementsWhenATrackerStopsOrReturns(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		joiner := f.fleet.addGateway().joinSwarm("alice")
-		brokerID := joiner.viewer.membership.tracker.BrokerID()
+		brokerID := joiner.viewer.membership.Tracker.BrokerID()
 		for _, change := range []func(uint16){f.fleet.stopTracker, f.fleet.startTracker} {
 			change(brokerID)
 			time.Sleep(resyncStepCount * resyncStepInterval)
@@ -64,7 +64,7 @@ func TestGatewaysRepeatAnnouncementsWhenATrackerStopsOrReturns(t *testing.T) {
 				t.Fatalf("candidates = %+v, expected one that has played for a minute", peers.Candidates)
 			}
 		}
-		testutil.RequireEqual(t, "tracker after the return", joiner.viewer.membership.tracker.BrokerID(), brokerID)
+		testutil.RequireEqual(t, "tracker after the return", joiner.viewer.membership.Tracker.BrokerID(), brokerID)
 	})
 }
 

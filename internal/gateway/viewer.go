@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -77,7 +78,7 @@ type viewer struct {
 	behindProxy  bool
 	peersEnabled bool
 
-	membership    membership
+	membership    trackerclient.Membership
 	signals       signalLog
 	deferredInput []byte
 	// earlyLogin is the result for the first Hello, if that is known in advance.
@@ -166,7 +167,7 @@ func (t *viewerTable) countViewers() int { return len(t.slots) - len(t.freeSlots
 // countUploaders returns the number of viewers that a tracker can introduce.
 func (t *viewerTable) countUploaders() (count int) {
 	for _, v := range t.slots {
-		if v != nil && v.membership.tracker != nil && v.membership.announce.SpareKbps > 0 && !v.membership.unlisted {
+		if v != nil && v.membership.Tracker != nil && v.membership.Announce.SpareKbps > 0 && !v.membership.Unlisted {
 			count++
 		}
 	}

@@ -1,0 +1,94 @@
+// Package trackerclient is a gateway's end of the tracker protocol. It selects the tracker of a
+// title, keeps memberships there, and matches replies to requests. It is not safe for concurrent use.
+package trackerclient
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Client holds the trackers that a gateway reaches.
+type Client struct {
+	// Links must not be modified by callers.
+	Links []*Link
+	// epoch increases when Links changes.
+	epoch uint32
+	// instance tells this process from another that has drawn the same route.
+	instance uint64
+	// scratch is reused between items.
+	scratch []byte
+}
+
+// New returns a client without trackers.
+func New() Client { return Client{instance: rand.Uint64()} }
+
+// GetEpoch returns a counter that increases when Links changes.
+func (c *Client) GetEpoch() uint32 { return c.epoch }
+
+// AddLink makes tracker available, and registers route with it.
+func (c *Client) AddLink(tracker router.Tracker, route wire.Route) {
+	c.epoch++
+	c.Links = append(c.Links, &Link{Tracker: tracker})
+	c.RegisterRoute(tracker, route)
+}
+
+// RegisterRoute asks tracker for the signals to the peer IDs of route.
+func (c *Client) RegisterRoute(tracker router.Tracker, route wire.Route) {
+	tracker.Send(protocol.AppendMessage(wire.BeginItem(nil, 0), 0, &wire.Register{Route: route, Instance: c.instance}), true)
+}
+
+// RemoveLink makes tracker unavailable. The caller must answer the requests of the returned link.
+func (c *Client) RemoveLink(tracker router.Tracker) *Link {
+	c.epoch++
+	link := c.FindLink(tracker)
+	link.Removed = true
+	c.Links = slices.DeleteFunc(c.Links, func(other *Link) bool { return other == link })
+	return link
+}
+
+// FindLink returns the link of tracker, which must be available.
+func (c *Client) FindLink(tracker router.Tracker) *Link {
+	return c.Links[slices.IndexFunc(c.Links, func(link *Link) bool { return link.Tracker == tracker })]
+}
+
+// ComputeScore must return the same value in every release.
+func ComputeScore(key []byte, brokerID uint16) uint64 {
+	return xxh3.HashSeed(key, uint64(brokerID))
+}
+
+// SelectTracker returns the tracker of key by rendezvous hashing, or nil if none is
+// available. Gateways that reach the same brokers agree, and the loss of a broker moves
+// only its own keys.
+func (c *Client) SelectTracker(key []byte) (selected *Link) {
+	var bestScore uint64
+	for _, candidate := range c.Links {
+		if score := ComputeScore(key, candidate.BrokerID()); selected == nil || score > bestScore {
+			selected, bestScore = candidate, score
+		}
+	}
+	return selected
+}
+
+// SelectTitleTracker is SelectTracker for a title.
+func (c *Client) SelectTitleTracker(title string) *Link {
+	c.scratch = append(c.scratch[:0], title...)
+	return c.SelectTracker(c.scratch)
+}
+
+// SendRelay passes a signal for receiver to tracker.
+func (c *Client) SendRelay(tracker *Link, receiver protocol.PeerID, relay *wire.Relay) {
+	c.scratch = wire.AppendRelay(wire.BeginItem(c.scratch[:0], receiver), relay)
+	tracker.Send(c.scratch, false)
+}
+
+// SendMessage passes a message of peer to tracker.
+func (c *Client) SendMessage(tracker *Link, peer protocol.PeerID, message protocol.RawMessage, isUrgent bool) {
+	c.scratch = append(wire.BeginItem(c.scratch[:0], peer), message...)
+	tracker.Send(c.scratch, isUrgent)
+}
