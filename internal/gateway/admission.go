@@ -56,7 +56,7 @@ func (s *Server) adjustAdmission() error {
 		AdmittedCount: int(a.admittedCount.Swap(0)), HandshakeCount: int(a.handshakeCount.Swap(0)),
 		WaitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
 	}
-	sample.Path, sample.ViewerCount = s.hub.probeLatency(a.getShare() < 1)
+	sample.Path, sample.ViewerCount = s.hub.prober.probeLatency(a.getShare() < 1)
 	if s.member != nil {
 		return s.adjustHostAdmission(sample)
 	}

@@ -28,13 +28,13 @@ func (f *hubFixture) runProbes(controller *admission.Controller, duration, reply
 	minShare, share = 1, 1-controller.DroppedShare
 	for range duration / sweepPeriod {
 		sample := admission.Sample{AdmittedCount: int(5000 * share)}
-		sample.Path, sample.ViewerCount = f.probeLatency(share < 1)
+		sample.Path, sample.ViewerCount = f.prober.probeLatency(share < 1)
 		share = controller.Update(sample)
 		minShare = min(minShare, share)
 		time.Sleep(replyDelay)
 		f.update(func() {
 			for _, v := range responsive {
-				f.receiveProbeReply(v.viewer)
+				f.prober.receiveProbeReply(v.viewer)
 			}
 		})
 		time.Sleep(sweepPeriod - replyDelay)
@@ -98,7 +98,7 @@ func TestCongestedGatewayKeepsSilentViewers(t *testing.T) {
 		viewers := f.connectAudience("viewer", 2*minProbedViewerCount, 1)
 		advanceSilence := func(duration time.Duration) {
 			for range duration / sweepPeriod {
-				f.probeLatency(false)
+				f.prober.probeLatency(false)
 				f.advanceClock(sweepPeriod)
 			}
 		}

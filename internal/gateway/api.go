@@ -129,7 +129,7 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 		return newNoMetadataError()
 	}
 	s.hub.lock()
-	peersEnabled := s.hub.arePeersEnabled(verified.account)
+	peersEnabled := s.hub.access.arePeersEnabled(verified.account)
 	s.hub.unlock()
 	httpjson.WriteResponse(writer, struct {
 		Account      payword.AccountID   `json:"account"`

@@ -60,7 +60,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 // titles. After a failure it uses a random order once, since the first may be cut off from the others.
 func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Delivery) *protocol.Error {
 	listOrder := rand.New(rand.NewPCG(0, 0)).Perm
-	if s.hub.deliveries.HasLastSendFailed() {
+	if s.hub.swarms.deliveries.HasLastSendFailed() {
 		listOrder = rand.Perm
 	}
 	_, failure := callBroker[struct{}](ctx, s, listOrder, wire.MethodReportDeliveries, deliveries)

@@ -16,8 +16,8 @@ const (
 // sendDirectory names other addresses of the cluster, if it has several. A viewer may know only
 // this gateway, and could not fetch the directory from it once it has failed. The addresses
 // are spread evenly over the list, in which neighbours often share a host.
-func (h *hub) sendDirectory(v *viewer) {
-	addresses := h.metadata.Directory.Gateways
+func (a *authenticator) sendDirectory(v *viewer) {
+	addresses := a.hub.metadata.Directory.Gateways
 	if len(addresses) < 2 {
 		return
 	}
@@ -25,13 +25,13 @@ func (h *hub) sendDirectory(v *viewer) {
 	for index := range sample {
 		sample[index] = addresses[(offset+index*len(addresses)/len(sample))%len(addresses)]
 	}
-	h.sendMessage(v, 0, &protocol.Directory{Version: protocol.Version, Gateways: sample})
+	a.hub.outbox.sendMessage(v, 0, &protocol.Directory{Version: protocol.Version, Gateways: sample})
 }
 
 // checkOccupancy sends new viewers to the cluster's other addresses, if it has any, while
 // this gateway can still tell them which those are.
-func (h *hub) checkOccupancy() *protocol.Error {
-	if len(h.metadata.Directory.Gateways) > 1 && h.getOccupancy() > maxLoginOccupancy {
+func (a *authenticator) checkOccupancy() *protocol.Error {
+	if len(a.hub.metadata.Directory.Gateways) > 1 && a.hub.getOccupancy() > maxLoginOccupancy {
 		return protocol.NewError(protocol.CodeGatewayFull)
 	}
 	return nil

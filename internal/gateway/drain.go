@@ -42,7 +42,7 @@ func (h *hub) drainRound(remainingRounds int) int {
 func (h *hub) shedViewers(remainingRounds int) {
 	for _, v := range h.viewers.slots {
 		if v != nil && (v.awaitsReplies() || h.now-v.lastReceivedAt < activeViewerTime) {
-			h.writeOutput(v)
+			h.outbox.writeOutput(v)
 			h.removeViewer(v, causeShutdown)
 		}
 	}
@@ -55,7 +55,7 @@ func (h *hub) disconnectIdleViewers(count int) {
 	slots := h.viewers.slots
 	for offset, start := 0, rand.N(len(slots)+1); offset < len(slots) && count > 0; offset++ {
 		if v := slots[(start+offset)%len(slots)]; v != nil && !v.awaitsReplies() {
-			h.writeOutput(v)
+			h.outbox.writeOutput(v)
 			h.removeViewer(v, causeShutdown)
 			count--
 		}

@@ -35,7 +35,7 @@ func (d *goroutineDriver) wrapListener(listener *net.TCPListener) (net.Listener,
 
 func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return socket }
 
-func (d *goroutineDriver) scheduleFlush() { d.hub.flushOutput() }
+func (d *goroutineDriver) scheduleFlush() { d.hub.outbox.flushOutput() }
 
 func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 	c := &goroutineStream{connection: connection}

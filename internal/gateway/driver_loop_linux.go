@@ -156,11 +156,11 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 		backlog := d.router.InspectBacklog()
 
 		d.hub.lock()
-		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
+		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.outbox.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
 		closed := d.hub.closed
 		state := pacing.PollState{HoldsRequests: backlog.Held, LongestWait: backlog.LongestWait}
 		d.blocked = idle && !closed
-		d.hub.flushOutput()
+		d.hub.outbox.flushOutput()
 		d.hub.unlock()
 
 		previous := poll

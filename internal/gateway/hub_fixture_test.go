@@ -86,7 +86,7 @@ func (fleet *fleetFixture) addGateway() *hubFixture {
 			f.submissions = append(f.submissions, submission{shard, account, bytes.Clone(message), tag})
 			return nil
 		},
-		scheduleFlush: func() { f.flushOutput() },
+		scheduleFlush: func() { f.outbox.flushOutput() },
 	})
 	f.applyMetadata(newTestMetadata(1, 100))
 	fleet.connectGateway(f)
@@ -103,7 +103,7 @@ func runHubTest(t *testing.T, test func(t *testing.T, f *hubFixture)) {
 func (f *hubFixture) advanceClock(duration time.Duration, responsive ...*fakeViewer) {
 	for range duration / sweepPeriod {
 		time.Sleep(sweepPeriod)
-		f.sweepViewers()
+		f.sweeper.sweepViewers()
 		f.fleet.deliverItems()
 		for _, v := range responsive {
 			v.send(&protocol.Pong{})

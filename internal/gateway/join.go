@@ -44,6 +44,9 @@ type join struct {
 // joinTable holds the joins that await the ledger, by the ID of that request. Those requests
 // have gatewayTag, so no viewer can choose a conflicting ID.
 type joinTable struct {
+	hub *hub
+	// scratch is reused between requests.
+	scratch       []byte
 	byRequestID   map[uint32]*join
 	lastRequestID uint32
 }
@@ -54,7 +57,7 @@ func findJoin(request trackerclient.Request) *join {
 	return j
 }
 
-func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (t *joinTable) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
 	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID()}
 	if refusal := message.Decode(&j.request); refusal != nil {
 		return refusal
@@ -62,27 +65,27 @@ func (h *hub) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error
 	if refusal := v.checkPendingCount(); refusal != nil {
 		return refusal
 	}
-	h.beginRequest(v)
+	t.hub.outbox.beginRequest(v)
 	switch {
 	case j.request.Release:
-		h.submitJoin(j, joinReleasing, nil)
+		t.submitJoin(j, joinReleasing, nil)
 	case v.checkMembership() != nil:
 		// The viewer may have left its swarm since an earlier attempt, whose chains it still needs.
-		h.submitJoin(j, joinOpening, nil)
+		t.submitJoin(j, joinOpening, nil)
 	default:
-		h.sendSearch(v, trackerclient.Request{Peer: v.peer, RequestID: j.requestID, CandidateCount: j.request.CandidateCount, IsUrgent: true, Context: j})
+		t.hub.searches.sendSearch(v, trackerclient.Request{Peer: v.peer, RequestID: j.requestID, CandidateCount: j.request.CandidateCount, IsUrgent: true, Context: j})
 	}
 	return nil
 }
 
 // handleJoinCandidates receives the tracker's reply in joinSearching.
-func (h *hub) handleJoinCandidates(j *join, reply protocol.RawMessage) {
+func (t *joinTable) handleJoinCandidates(j *join, reply protocol.RawMessage) {
 	if refusal := reply.Decode(&j.peers); refusal != nil {
-		h.failJoin(j, refusal)
+		t.failJoin(j, refusal)
 		return
 	}
-	h.metrics.Candidates.Add(float64(len(j.peers.Candidates)))
-	h.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
+	t.hub.metrics.Candidates.Add(float64(len(j.peers.Candidates)))
+	t.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
 }
 
 func holdsNext(candidate protocol.Candidate) bool { return candidate.HoldsNext }
@@ -107,57 +110,57 @@ func assignPayees(chains []protocol.ChainRequest, candidates []protocol.Candidat
 
 // submitJoin moves j to state and asks the ledger. Without payees, the request only obtains
 // the chains of an earlier attempt, or keeps a delayed one from opening any.
-func (h *hub) submitJoin(j *join, state joinState, payees []protocol.PeerID) {
+func (t *joinTable) submitJoin(j *join, state joinState, payees []protocol.PeerID) {
 	j.state = state
 	j.attemptCount++
-	h.joins.lastRequestID = max(h.joins.lastRequestID+1, 1)
+	t.lastRequestID = max(t.lastRequestID+1, 1)
 	open := &wire.OpenAssigned{Open: j.request.Open, Assignment: wire.Assignment{Payer: j.peer, Payees: payees}}
-	h.scratch = protocol.AppendMessage(h.scratch[:0], h.joins.lastRequestID, open)
-	if refusal := h.submitForAccount(j.account, j.account.Shard(h.shardCount), h.scratch); refusal != nil {
-		h.failJoin(j, refusal)
+	t.scratch = protocol.AppendMessage(t.scratch[:0], t.lastRequestID, open)
+	if refusal := t.hub.submitForAccount(j.account, j.account.Shard(t.hub.shardCount), t.scratch); refusal != nil {
+		t.failJoin(j, refusal)
 		return
 	}
-	h.joins.byRequestID[h.joins.lastRequestID] = j
+	t.byRequestID[t.lastRequestID] = j
 }
 
 // handleJoinOpened receives the ledger's reply to a request with gatewayTag, which may be that of a join.
-func (h *hub) handleJoinOpened(reply protocol.RawMessage) {
-	j := h.joins.byRequestID[reply.RequestID()]
+func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
+	j := t.byRequestID[reply.RequestID()]
 	if j == nil {
 		return
 	}
-	delete(h.joins.byRequestID, reply.RequestID())
-	if h.viewers.findViewer(j.peer) == nil {
+	delete(t.byRequestID, reply.RequestID())
+	if t.hub.viewers.findViewer(j.peer) == nil {
 		j.state = joinReleasing
 	}
 	var assigned wire.AssignedOpened
 	if refusal := reply.Decode(&assigned); refusal != nil {
-		h.failJoin(j, refusal)
+		t.failJoin(j, refusal)
 		return
 	}
 	// The viewer may be paying with chains that a later connection has opened.
 	isRecovered := assigned.Payer != j.peer
 	if j.state == joinReleasing && (j.request.Release || !isRecovered) {
-		h.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
+		t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
 	}
-	h.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})
+	t.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})
 }
 
 // failJoin ends j in any state, unless the gateway has to retry for a viewer that has left.
-func (h *hub) failJoin(j *join, refusal *protocol.Error) {
-	if j.state == joinReleasing && refusal.Reason.Retryable() && j.attemptCount < maxReleaseAttempts && !h.closed {
-		time.AfterFunc(releaseRetryDelay, func() { h.update(func() { h.submitJoin(j, joinReleasing, nil) }) })
+func (t *joinTable) failJoin(j *join, refusal *protocol.Error) {
+	if j.state == joinReleasing && refusal.Reason.Retryable() && j.attemptCount < maxReleaseAttempts && !t.hub.closed {
+		time.AfterFunc(releaseRetryDelay, func() { t.hub.update(func() { t.submitJoin(j, joinReleasing, nil) }) })
 		return
 	}
-	h.metrics.CountRefusal(refusal.Reason)
-	h.answerJoin(j, refusal)
+	t.hub.metrics.CountRefusal(refusal.Reason)
+	t.answerJoin(j, refusal)
 }
 
 // answerJoin sends the outcome of j, if its viewer is still connected.
-func (h *hub) answerJoin(j *join, reply protocol.Message) {
-	if v := h.viewers.findViewer(j.peer); v != nil {
+func (t *joinTable) answerJoin(j *join, reply protocol.Message) {
+	if v := t.hub.viewers.findViewer(j.peer); v != nil {
 		v.pendingCount--
-		h.sendMessage(v, j.requestID, reply)
-		h.writeCompleteOutput(v)
+		t.hub.outbox.sendMessage(v, j.requestID, reply)
+		t.hub.outbox.writeCompleteOutput(v)
 	}
 }

@@ -35,6 +35,7 @@ const (
 
 // latencyProber is the state of the probes. The hub's mutex guards it.
 type latencyProber struct {
+	hub *hub
 	// round holds the viewers that were probed at sentAt and have not answered.
 	round  map[*viewer]struct{}
 	sentAt time.Duration
@@ -50,21 +51,20 @@ type latencyProber struct {
 
 // probeLatency ends the last round of probes and starts the next. It is called once in
 // sweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
-func (h *hub) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
-	h.update(func() {
-		p := &h.prober
-		if viewerCount = h.viewers.countViewers(); viewerCount < minProbedViewerCount {
-			state, *p = admission.PathClear, latencyProber{normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
+func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
+	p.hub.update(func() {
+		if viewerCount = p.hub.viewers.countViewers(); viewerCount < minProbedViewerCount {
+			state, *p = admission.PathClear, latencyProber{hub: p.hub, normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
 			return
 		}
-		state = p.evaluateSample(h.now)
+		state = p.evaluateSample(p.hub.now)
 		probeCount := 1
 		if p.lastState == admission.PathSaturated {
 			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
 		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
 		}
-		h.sendProbes(probeCount)
+		p.sendProbes(probeCount)
 	})
 	return state, viewerCount
 }
@@ -89,27 +89,25 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	return state
 }
 
-func (h *hub) sendProbes(probeCount int) {
-	maxDrawsPerProbe := 32 * len(h.viewers.slots) / h.viewers.countViewers()
-	p := &h.prober
-	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), h.now
+func (p *latencyProber) sendProbes(probeCount int) {
+	maxDrawsPerProbe := 32 * len(p.hub.viewers.slots) / p.hub.viewers.countViewers()
+	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
 	// A probe for which no viewer is found counts as late.
 	p.probeCount += probeCount
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
-		v := h.viewers.slots[rand.N(len(h.viewers.slots))]
+		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
 		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
 		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
-			h.removeViewer(v, causeWriteFailed)
+			p.hub.removeViewer(v, causeWriteFailed)
 		}
 	}
 }
 
-func (h *hub) receiveProbeReply(v *viewer) {
-	p := &h.prober
-	if _, isInRound := p.round[v]; isInRound && h.now-p.sentAt <= lateProbeDelay {
+func (p *latencyProber) receiveProbeReply(v *viewer) {
+	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
 		p.timelyCount++
 	}
 	v.probed = false

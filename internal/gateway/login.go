@@ -1,16 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -45,9 +42,14 @@ func newNoMetadataError() *protocol.Error {
 	return &protocol.Error{Reason: protocol.CodeUnavailable, RetryAfterMillis: 1000, Message: "the gateway has not reached a broker since it started"}
 }
 
+// authenticator answers each Hello, and binds its connection to an account.
+type authenticator struct {
+	hub *hub
+}
+
 // handleHello starts the check of a login token, which may need to fetch keys
 // and therefore runs in its own goroutine.
-func (h *hub) handleHello(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (a *authenticator) handleHello(v *viewer, message protocol.RawMessage) *protocol.Error {
 	// Another version may have other fields, so the version is read first.
 	if body := message.Body(); len(body) >= 2 && binary.LittleEndian.Uint16(body) != protocol.Version {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "protocol version is %d, expected %d", binary.LittleEndian.Uint16(body), protocol.Version)
@@ -58,11 +60,11 @@ func (h *hub) handleHello(v *viewer, message protocol.RawMessage) *protocol.Erro
 	}
 	if result := v.earlyLogin; result != nil {
 		v.earlyLogin = nil
-		h.answerHello(v, message.RequestID(), result)
+		a.answerHello(v, message.RequestID(), result)
 		return nil
 	}
 	v.verifying = true
-	go h.completeHello(v, message.RequestID(), hello.LoginToken)
+	go a.completeHello(v, message.RequestID(), hello.LoginToken)
 	return nil
 }
 
@@ -92,38 +94,38 @@ func (h *hub) verifyFirstHello(frame []byte) *loginResult {
 
 // completeHello verifies token, answers the Hello, and then handles the messages
 // that followed it. It takes the mutex.
-func (h *hub) completeHello(v *viewer, requestID uint32, token string) {
-	result := h.verifyToken(token)
-	h.update(func() {
+func (a *authenticator) completeHello(v *viewer, requestID uint32, token string) {
+	result := a.hub.verifyToken(token)
+	a.hub.update(func() {
 		if v.closed {
 			return
 		}
-		h.answerHello(v, requestID, result)
+		a.answerHello(v, requestID, result)
 		input := v.deferredInput
 		v.verifying, v.deferredInput = false, nil
-		h.handleMessages(v, input)
-		h.writeCompleteOutput(v)
+		a.hub.handleMessages(v, input)
+		a.hub.outbox.writeCompleteOutput(v)
 	})
 }
 
-func (h *hub) answerHello(v *viewer, requestID uint32, result *loginResult) {
+func (a *authenticator) answerHello(v *viewer, requestID uint32, result *loginResult) {
 	refusal, isFirstLogin := result.refusal, v.account == nil
 	if refusal == nil {
-		refusal = h.applyLogin(v, result.login)
+		refusal = a.applyLogin(v, result.login)
 	}
 	if refusal == nil {
-		h.sendWelcome(v, requestID)
+		a.sendWelcome(v, requestID)
 		if isFirstLogin {
-			h.sendDirectory(v)
+			a.sendDirectory(v)
 		}
 	} else {
-		h.refuseRequest(v, requestID, refusal)
+		a.hub.refuseRequest(v, requestID, refusal)
 	}
 }
 
-func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
+func (a *authenticator) applyLogin(v *viewer, verified login) *protocol.Error {
 	if v.account == nil {
-		if refusal := h.attachAccount(v, verified.account); refusal != nil {
+		if refusal := a.attachAccount(v, verified.account); refusal != nil {
 			return refusal
 		}
 	} else if v.account.ID != verified.account {
@@ -135,66 +137,34 @@ func (h *hub) applyLogin(v *viewer, verified login) *protocol.Error {
 		v.titleClaims = &auth.Claims{Titles: verified.claims.Titles}
 	}
 	if !v.allowsTitle(v.membership.Announce.Title) {
-		h.leaveSwarm(v)
+		a.hub.swarms.leaveSwarm(v)
 	}
 	return nil
 }
 
-func (h *hub) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
-	if h.metadata == nil {
+func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
+	if a.hub.metadata == nil {
 		return newNoMetadataError()
 	}
-	if refusal := h.checkOccupancy(); refusal != nil {
+	if refusal := a.checkOccupancy(); refusal != nil {
 		return refusal
 	}
-	entry := h.accounts.FindAccount(id)
-	if entry.ConnectionCount >= h.settings.MaxAccountConnections {
+	entry := a.hub.accounts.FindAccount(id)
+	if entry.ConnectionCount >= a.hub.settings.MaxAccountConnections {
 		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.ConnectionCount)
 	}
-	if refusal := h.accounts.Charge(entry, budget.InputResource, budget.RequestAllowance+int(v.anonymousCost)); refusal != nil {
+	if refusal := a.hub.accounts.Charge(entry, budget.InputResource, budget.RequestAllowance+int(v.anonymousCost)); refusal != nil {
 		return refusal
 	}
-	h.accounts.AddConnection(entry)
+	a.hub.accounts.AddConnection(entry)
 	v.link.endAnonymity()
 	v.account = entry
-	v.peersEnabled = h.arePeersEnabled(id)
+	v.peersEnabled = a.hub.access.arePeersEnabled(id)
 	return nil
 }
 
 func (h *hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
 
-func (h *hub) sendWelcome(v *viewer, requestID uint32) {
-	h.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: h.metadata.Parameters})
-}
-
-// applyMetadata installs new cluster settings and tells the viewers that they
-// affect. It takes the mutex.
-func (h *hub) applyMetadata(metadata *wire.Metadata) {
-	h.update(func() {
-		parametersChanged := h.metadata == nil ||
-			!bytes.Equal(codec.Append(nil, &h.metadata.Parameters), codec.Append(nil, &metadata.Parameters))
-		h.metadata = metadata
-		h.updateRollout()
-		h.updateWelcomes(parametersChanged)
-	})
-}
-
-// updateWelcomes sends a Welcome to each viewer whose access to peers has changed, or to all
-// if parametersChanged.
-func (h *hub) updateWelcomes(parametersChanged bool) {
-	for _, v := range h.viewers.slots {
-		if v == nil || v.account == nil {
-			continue
-		}
-		enabled := h.arePeersEnabled(v.account.ID)
-		if !enabled {
-			h.leaveSwarm(v)
-		}
-		if parametersChanged || enabled != v.peersEnabled {
-			v.peersEnabled = enabled
-			h.sendWelcome(v, 0)
-			// Writing at once keeps a buffer from being held for every viewer.
-			h.writeOutput(v)
-		}
-	}
+func (a *authenticator) sendWelcome(v *viewer, requestID uint32) {
+	a.hub.outbox.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: a.hub.metadata.Parameters})
 }

@@ -26,8 +26,15 @@ type requestKey struct {
 	requestID uint32
 }
 
+// releaser returns the unused commitments of viewers that have left.
+type releaser struct {
+	hub *hub
+	// releasedOpens holds the payees of each protocol.ReleaseOpen that the brokers have not answered.
+	releasedOpens map[requestKey][]protocol.PeerID
+}
+
 // handleReleaseOpen repeats an Open, whose commitments releaseOpened then releases.
-func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (r *releaser) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.ReleaseOpen
 	if refusal := message.Decode(&request); refusal != nil {
 		return refusal
@@ -36,78 +43,67 @@ func (h *hub) handleReleaseOpen(v *viewer, message protocol.RawMessage) *protoco
 		return protocol.Errorf(protocol.CodeNotFound, "the request names no peer for its %d chains", len(request.Open.Chains))
 	}
 	open := protocol.AppendMessage(nil, message.RequestID(), &request.Open)
-	refusal := h.accounts.ChargeMessage(v.account, open)
+	refusal := r.hub.accounts.ChargeMessage(v.account, open)
 	if refusal == nil {
-		refusal = h.accounts.Charge(v.account, budget.SwarmResource, len(request.Peers))
+		refusal = r.hub.accounts.Charge(v.account, budget.SwarmResource, len(request.Peers))
 	}
 	if refusal == nil {
-		refusal = h.forwardLedgerRequest(v, open)
+		refusal = r.hub.forwardLedgerRequest(v, open)
 	}
 	if refusal == nil {
-		h.releasedOpens[requestKey{v.peer, message.RequestID()}] = request.Peers
+		r.releasedOpens[requestKey{v.peer, message.RequestID()}] = request.Peers
 	}
 	return refusal
 }
 
 // releaseOpened releases the commitments in reply, if it answers a protocol.ReleaseOpen of payer.
-func (h *hub) releaseOpened(payer protocol.PeerID, reply protocol.RawMessage) {
+func (r *releaser) releaseOpened(payer protocol.PeerID, reply protocol.RawMessage) {
 	key := requestKey{payer, reply.RequestID()}
-	payees, found := h.releasedOpens[key]
-	delete(h.releasedOpens, key)
+	payees, found := r.releasedOpens[key]
+	delete(r.releasedOpens, key)
 	var opened protocol.Opened
 	if found && reply.Decode(&opened) == nil {
-		h.releaseCommitments(payer, payees, opened.Results)
+		r.releaseCommitments(payer, payees, opened.Results)
 	}
 }
 
 // releaseCommitments sends the commitment of each result to the payee with the same index.
-func (h *hub) releaseCommitments(payer protocol.PeerID, payees []protocol.PeerID, results []protocol.OpenResult) {
+func (r *releaser) releaseCommitments(payer protocol.PeerID, payees []protocol.PeerID, results []protocol.OpenResult) {
 	for index, result := range results[:min(len(results), len(payees))] {
 		if result.Code != protocol.CodeOK {
 			continue
 		}
 		account := result.Commitment.Terms.Payer
-		if tracker := h.trackers.SelectTracker(account[:]); tracker != nil {
+		if tracker := r.hub.trackers.SelectTracker(account[:]); tracker != nil {
 			signal := protocol.Signal{Peer: payer, Account: account, Kind: protocol.SignalRelease, Payload: codec.Append(nil, &result.Commitment)}
-			h.trackers.SendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
+			r.hub.trackers.SendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
 		}
-		h.scheduleCancellation(&result.Commitment)
+		r.scheduleCancellation(&result.Commitment)
 	}
 }
 
 // cancelAfterLeaving schedules the cancellation of the chain that v releases, if v has left its swarm.
-func (h *hub) cancelAfterLeaving(v *viewer, release *protocol.Signal) {
+func (r *releaser) cancelAfterLeaving(v *viewer, release *protocol.Signal) {
 	var commitment payword.Commitment
 	if v.membership.Announce.Title == "" && codec.Decode(release.Payload, &commitment) == nil {
-		h.scheduleCancellation(&commitment)
+		r.scheduleCancellation(&commitment)
 	}
 }
 
 // scheduleCancellation arranges one attempt to finalize an unused chain as its payer. The
 // ledger refuses that unless the payee has given the chain up.
-func (h *hub) scheduleCancellation(commitment *payword.Commitment) {
+func (r *releaser) scheduleCancellation(commitment *payword.Commitment) {
 	terms := commitment.Terms
-	if terms.Chain.PayeeShard >= h.shardCount {
+	if terms.Chain.PayeeShard >= r.hub.shardCount {
 		return
 	}
 	redeem := protocol.AppendMessage(nil, 0, &protocol.Redeem{Shard: terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token, Final: true},
 	}})
 	time.AfterFunc(cancellationDelay, func() {
-		h.update(func() {
+		r.hub.update(func() {
 			// After a refusal, the escrow waits for the seal.
-			_ = h.submitForAccount(terms.Payer, terms.Chain.PayeeShard, redeem)
+			_ = r.hub.submitForAccount(terms.Payer, terms.Chain.PayeeShard, redeem)
 		})
 	})
-}
-
-// submitForAccount sends a ledger request with gatewayTag, and charges account for it.
-func (h *hub) submitForAccount(account payword.AccountID, shard uint16, message protocol.RawMessage) *protocol.Error {
-	if h.closed {
-		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is stopping")
-	}
-	if refusal := h.accounts.ChargeMessage(h.accounts.FindAccount(account), message); refusal != nil {
-		return refusal
-	}
-	return h.submitRequest(shard, account, message, gatewayTag)
 }

@@ -27,7 +27,7 @@ func findSeedSearch(request trackerclient.Request) *seedSearch {
 }
 
 // handleFindSeedRange asks the trackers, in random order, for a range to seed.
-func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (s *searcher) handleFindSeedRange(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var offer protocol.FindSeedRange
 	if refusal := message.Decode(&offer); refusal != nil {
 		return refusal
@@ -35,31 +35,31 @@ func (h *hub) handleFindSeedRange(v *viewer, message protocol.RawMessage) *proto
 	if !v.peersEnabled {
 		return protocol.NewError(protocol.CodeDisabled)
 	}
-	trackers := slices.Clone(h.trackers.Links)
+	trackers := slices.Clone(s.hub.trackers.Links)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
 	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
-	return h.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
+	return s.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 
-func (h *hub) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
+func (s *searcher) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
 	index := slices.IndexFunc(search.trackers, func(link *trackerclient.Link) bool { return !link.Removed })
 	if index < 0 {
 		return newNoTrackerError()
 	}
 	tracker := search.trackers[index]
 	search.trackers = search.trackers[index+1:]
-	return h.forwardTrackerRequest(v, tracker, trackerclient.Request{Peer: v.peer, RequestID: search.request.RequestID(), Context: search}, search.request)
+	return s.forwardTrackerRequest(v, tracker, trackerclient.Request{Peer: v.peer, RequestID: search.request.RequestID(), Context: search}, search.request)
 }
 
 // continueSeedSearch asks another tracker if search is not nil and reply assigns no
 // range, and reports whether it did.
-func (h *hub) continueSeedSearch(v *viewer, search *seedSearch, reply protocol.RawMessage) bool {
+func (s *searcher) continueSeedSearch(v *viewer, search *seedSearch, reply protocol.RawMessage) bool {
 	if search == nil {
 		return false
 	}
 	var assigned protocol.SeedRange
 	isAssigned := reply.Decode(&assigned) == nil && assigned.Title != ""
-	return !isAssigned && h.askNextSeedTracker(v, search) == nil
+	return !isAssigned && s.askNextSeedTracker(v, search) == nil
 }
 
 // filterSeedRange returns reply, or an empty range if the login of v does not list its title.

@@ -124,7 +124,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
 		verifyLogin: logins.verifyLogin, peerTicketKey: peerTicketKey,
 	})
-	s.hub.hostState = s.hostState.Read()
+	s.hub.access.hostState = s.hostState.Read()
 	s.legacyDriver = &goroutineDriver{hub: s.hub}
 	flushDelay, err := s.selectDriver(&cluster.Gateway)
 	if err != nil {
@@ -182,7 +182,7 @@ func (s *Server) addGauges() {
 	}
 	addHubGauge("viewers", "Open WebSockets.", s.hub.viewers.countViewers)
 	addHubGauge("uploaders", "Viewers that a tracker can introduce.", s.hub.viewers.countUploaders)
-	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.rolloutPercent) })
+	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.access.rolloutPercent) })
 	s.registry.MustRegister(prometheus.CollectorFunc(s.hub.collectRequestLatency))
 	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers.Links) })
 	s.metrics.AddGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
@@ -237,7 +237,7 @@ func (s *Server) serve(ctx context.Context) error {
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	group.Go(func() error {
-		s.hub.deliveries.Run(ctx, s.sendDeliveries)
+		s.hub.swarms.deliveries.Run(ctx, s.sendDeliveries)
 		return nil
 	})
 	var followers sync.WaitGroup
@@ -275,7 +275,7 @@ func (s *Server) runTimers(ctx context.Context) {
 			if err := s.adjustAdmission(); err != nil {
 				s.logger.Warn("cannot change the share of admitted connections", "error", err)
 			}
-			if err := packer.Review(s.hub.sweepViewers() >= minPackedViewerCount); err != nil {
+			if err := packer.Review(s.hub.sweeper.sweepViewers() >= minPackedViewerCount); err != nil {
 				s.logger.Debug("cannot change the CPU affinity", "error", err)
 			}
 		case <-keyTicker.C:

@@ -13,10 +13,15 @@ import (
 // It is far below maxQueuedBytes, so other viewers cannot get a slow one disconnected.
 const maxSignalBacklog = 2 * protocol.MaxFrameSize
 
+// signalRelay passes signals between viewers and trackers. Its state is the signalLog of each viewer.
+type signalRelay struct {
+	hub *hub
+}
+
 // handleSignal passes a signal, under the sender's authenticated identity, to a tracker,
 // which passes it to the receiver's gateway. If any of them refuses it, the sender
 // receives SignalGone, which does not reveal the cause.
-func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (r *signalRelay) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var relay wire.Relay
 	signal, decoder := &relay.Signal, codec.NewDecoder(message.Body())
 	signal.Transcode(&decoder)
@@ -29,7 +34,7 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 	receiver := signal.Peer
 	signal.Peer, signal.Account = v.peer, v.account.ID
 	// Choosing by account spreads the signals of a popular title over all brokers.
-	tracker := h.trackers.SelectTracker(v.account.ID[:])
+	tracker := r.hub.trackers.SelectTracker(v.account.ID[:])
 	admitted := tracker != nil && receiver != v.peer
 	var refusal *protocol.Error
 	var title [protocol.MaxTitleLength]byte
@@ -38,22 +43,22 @@ func (h *hub) handleSignal(v *viewer, message protocol.RawMessage) *protocol.Err
 	case signal.Kind == protocol.SignalOffer:
 		// An offer starts new work, so it is the first thing that congestion refuses.
 		if admitted = announce.Title != "" && !tracker.IsCongested(); admitted {
-			refusal = h.accounts.Charge(v.account, budget.OfferResource, 1)
+			refusal = r.hub.accounts.Charge(v.account, budget.OfferResource, 1)
 		}
 		relay.Title, relay.Premium = append(title[:0], announce.Title...), announce.Premium
 	case signal.Kind == protocol.SignalRelease:
 		if _, admitted = findReleasePayee(signal); admitted {
-			h.cancelAfterLeaving(v, signal)
+			r.hub.releases.cancelAfterLeaving(v, signal)
 		}
 	default:
 		admitted = v.signals.takeOffer(receiver)
 	}
 	if admitted && refusal == nil {
-		if h.trackers.SendRelay(tracker, receiver, &relay); signal.Kind == protocol.SignalOffer {
+		if r.hub.trackers.SendRelay(tracker, receiver, &relay); signal.Kind == protocol.SignalOffer {
 			v.unansweredOfferCount++
 		}
 	} else {
-		h.sendSignal(v, &wire.BuildGone(receiver).Signal)
+		r.sendSignal(v, &wire.BuildGone(receiver).Signal)
 	}
 	return refusal
 }
@@ -67,44 +72,44 @@ func findReleasePayee(signal *protocol.Signal) (payee payword.AccountID, valid b
 }
 
 // deliverSignal handles a signal that tracker has passed on.
-func (h *hub) deliverSignal(tracker *trackerclient.Link, receiver protocol.PeerID, relay *wire.Relay) {
-	if v := h.viewers.findViewer(receiver); v != nil && h.admitSignal(v, relay) {
+func (r *signalRelay) deliverSignal(tracker *trackerclient.Link, receiver protocol.PeerID, relay *wire.Relay) {
+	if v := r.hub.viewers.findViewer(receiver); v != nil && r.admitSignal(v, relay) {
 		if relay.Signal.Kind != protocol.SignalOffer && relay.Signal.Kind != protocol.SignalRelease {
-			h.holdForOtherAnswers(v)
+			r.holdForOtherAnswers(v)
 		}
-		h.sendSignal(v, &relay.Signal)
+		r.sendSignal(v, &relay.Signal)
 	} else if relay.Signal.Kind != protocol.SignalGone {
-		h.trackers.SendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
+		r.hub.trackers.SendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
 	}
 }
 
 // holdForOtherAnswers precedes an answer to v. The answers to the offers of one frame return
 // together, if they arrive within holdTime of the first.
-func (h *hub) holdForOtherAnswers(v *viewer) {
+func (r *signalRelay) holdForOtherAnswers(v *viewer) {
 	if v.unansweredOfferCount == 0 {
 		return
 	}
 	if v.unansweredOfferCount--; v.output == nil {
-		v.holdUntil = h.now + h.holdTime
+		v.holdUntil = r.hub.now + r.hub.holdTime
 	}
 }
 
 // admitSignal applies the rules and the budget of the receiver.
-func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
-	if receiver.account == nil || h.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.countQueuedBytes() > maxSignalBacklog {
+func (r *signalRelay) admitSignal(receiver *viewer, relay *wire.Relay) bool {
+	if receiver.account == nil || r.hub.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.countQueuedBytes() > maxSignalBacklog {
 		return false
 	}
 	switch signal, announce := &relay.Signal, &receiver.membership.Announce; signal.Kind {
 	case protocol.SignalOffer:
-		if announce.Title != string(relay.Title) || announce.Premium && !relay.Premium || !receiver.signals.admitSignal(signal, h.now) {
+		if announce.Title != string(relay.Title) || announce.Premium && !relay.Premium || !receiver.signals.admitSignal(signal, r.hub.now) {
 			return false
 		}
 		if receiver.offeredAt == 0 {
-			receiver.offeredAt = h.now
+			receiver.offeredAt = r.hub.now
 		}
 	case protocol.SignalRelease:
 		payee, _ := findReleasePayee(signal)
-		return payee == receiver.account.ID && receiver.signals.admitSignal(signal, h.now)
+		return payee == receiver.account.ID && receiver.signals.admitSignal(signal, r.hub.now)
 	default:
 		// Any other kind follows one signal of the receiver.
 	}
@@ -112,9 +117,9 @@ func (h *hub) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 }
 
 // sendSignal is sendMessage without its allocations.
-func (h *hub) sendSignal(v *viewer, signal *protocol.Signal) {
-	h.metrics.Signals[min(signal.Kind, protocol.SignalGone)].Inc()
-	encoder := codec.NewEncoder(protocol.BeginMessage(h.beginOutput(v), protocol.TypeSignal, 0))
+func (r *signalRelay) sendSignal(v *viewer, signal *protocol.Signal) {
+	r.hub.metrics.Signals[min(signal.Kind, protocol.SignalGone)].Inc()
+	encoder := codec.NewEncoder(protocol.BeginMessage(r.hub.outbox.beginOutput(v), protocol.TypeSignal, 0))
 	signal.Transcode(&encoder)
-	h.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
+	r.hub.outbox.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))
 }

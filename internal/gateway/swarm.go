@@ -1,42 +1,21 @@
 package gateway
 
 import (
-	"cmp"
-
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// handleSwarmMessage handles the types that do not go to the ledger.
-func (h *hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protocol.Error {
-	switch message.Type() {
-	case protocol.TypeSignal:
-		return h.handleSignal(v, message)
-	case protocol.TypeAnnounce:
-		return h.handleAnnounce(v, message)
-	case protocol.TypeFindPeers:
-		return h.handleFindPeers(v, message)
-	case protocol.TypeJoin:
-		return h.handleJoin(v, message)
-	case protocol.TypeIssueTicket:
-		return h.handleIssueTicket(v, message)
-	case protocol.TypeFindSeedRange:
-		return h.handleFindSeedRange(v, message)
-	case protocol.TypeReleaseOpen:
-		return h.handleReleaseOpen(v, message)
-	case protocol.TypeOutcomes:
-		return h.handleOutcomes(v, message)
-	case protocol.TypeReport:
-		return h.handleReport(v, message)
-	default:
-		return protocol.Errorf(protocol.CodeMalformed, "message type %d is not a request", message.Type())
-	}
+// swarmRegistrar checks what viewers announce and report, and keeps their trackers current.
+type swarmRegistrar struct {
+	hub        *hub
+	deliveries delivery.Collector
 }
 
-func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (r *swarmRegistrar) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
 	// The decoder allocates no string for a title that is unchanged.
 	m := &v.membership
 	announce := protocol.Announce{Title: m.Announce.Title}
@@ -47,22 +26,22 @@ func (h *hub) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.E
 		refusal = protocol.ValidateTitle(announce.Title)
 	}
 	if refusal == nil && announce.Title != "" {
-		refusal = h.checkAccess(v, &announce)
+		refusal = r.checkAccess(v, &announce)
 	}
 	if refusal != nil || announce.Title == "" {
 		// The viewer no longer plays what it last announced.
-		h.leaveSwarm(v)
+		r.leaveSwarm(v)
 		return refusal
 	}
 	if announce.Title != m.Announce.Title {
-		h.leaveSwarm(v)
+		r.leaveSwarm(v)
 	}
-	m.Announce, m.AnnouncedAt, m.Changed = announce, h.now, true
+	m.Announce, m.AnnouncedAt, m.Changed = announce, r.hub.now, true
 	return nil
 }
 
 // checkAccess reports why v may not join the swarm that it announces, if so.
-func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Error {
+func (r *swarmRegistrar) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Error {
 	switch {
 	case !v.peersEnabled:
 		return protocol.NewError(protocol.CodeDisabled)
@@ -70,25 +49,25 @@ func (h *hub) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Erro
 		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
 	case !announce.Premium:
 		return nil
-	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !h.hasEntitlementExpired(v):
+	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !r.hub.hasEntitlementExpired(v):
 		// The connection has already proved as much as this entitlement could.
 		return nil
 	}
-	return h.verifyEntitlement(v, announce.Entitlement)
+	return r.verifyEntitlement(v, announce.Entitlement)
 }
 
-func (h *hub) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {
+func (r *swarmRegistrar) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {
 	if entitlement.Account != v.account.ID {
 		return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.ID)
 	}
-	key := h.metadata.Parameters.FindPublicKey(entitlement.KeyID)
+	key := r.hub.metadata.Parameters.FindPublicKey(entitlement.KeyID)
 	if key == nil {
 		return protocol.Errorf(protocol.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
 	}
-	if refusal := h.accounts.Charge(v.account, budget.SwarmResource, budget.SignatureCost); refusal != nil {
+	if refusal := r.hub.accounts.Charge(v.account, budget.SwarmResource, budget.SignatureCost); refusal != nil {
 		return refusal
 	}
-	if err := entitlement.Verify(key, h.wallTime); err != nil {
+	if err := entitlement.Verify(key, r.hub.wallTime); err != nil {
 		return protocol.Errorf(protocol.CodeNotEntitled, "%v", err)
 	}
 	v.entitlementExpiresAt = entitlement.ExpiresAt
@@ -110,43 +89,37 @@ func (v *viewer) checkMembership() *protocol.Error {
 	return nil
 }
 
-func (h *hub) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.Error {
-	var request protocol.FindPeers
-	decoder := codec.NewDecoder(message.Body())
-	request.Transcode(&decoder)
-	if refusal := cmp.Or(protocol.ClassifyDecodeError(protocol.TypeFindPeers, decoder.Finish()), v.checkMembership()); refusal != nil {
-		return refusal
-	}
-	h.sendSearch(v, trackerclient.Request{Peer: v.peer, RequestID: message.RequestID(), CandidateCount: request.Count})
-	return nil
-}
-
-// sendSearch passes search to the tracker of v's title, or else refuses it.
-func (h *hub) sendSearch(v *viewer, search trackerclient.Request) {
-	h.syncMember(v)
-	tracker := v.membership.Tracker
-	message := protocol.AppendMessage(nil, search.RequestID, &protocol.FindPeers{Count: search.CandidateCount})
-	switch refusal := h.forwardTrackerRequest(v, tracker, search, message); {
-	case refusal == nil:
-	case findJoin(search) != nil:
-		h.failJoin(findJoin(search), refusal)
-	default:
-		h.sendRefusal(v, search.RequestID, refusal)
-	}
-}
-
-func (h *hub) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (r *swarmRegistrar) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var report protocol.Report
 	decoder := codec.NewDecoder(message.Body())
 	report.Transcode(&decoder)
 	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
 		return refusal
 	}
-	h.accounts.ChargeReport(v.account, &report)
-	h.metrics.RecordReport(&report)
-	h.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, h.wallTime)
+	r.hub.accounts.ChargeReport(v.account, &report)
+	r.hub.metrics.RecordReport(&report)
+	r.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, r.hub.wallTime)
 	if m := &v.membership; report.OriginKiB > 0 && m.Tracker != nil {
 		m.OriginKiB, m.Changed = m.OriginKiB+report.OriginKiB, true
 	}
 	return nil
+}
+
+// syncMember brings the tracker of v's title up to date.
+func (r *swarmRegistrar) syncMember(v *viewer) {
+	if m := &v.membership; r.hub.trackers.AssignTracker(m, v.peer) {
+		m.Unlisted = r.mustUnlist(v)
+		r.hub.trackers.SendMembership(m, v.peer, v.account.ID, r.hub.now)
+	}
+}
+
+// leaveSwarm has no effect outside a swarm.
+func (r *swarmRegistrar) leaveSwarm(v *viewer) {
+	r.hub.trackers.LeaveTracker(&v.membership, v.peer)
+	v.membership = trackerclient.Membership{}
+}
+
+// mustUnlist reports whether an introduction to v would be wasted.
+func (r *swarmRegistrar) mustUnlist(v *viewer) bool {
+	return r.hub.hasLoginExpired(v) || r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
 }

@@ -20,30 +20,36 @@ func derivePeerTicketKey(ticketSecret []byte) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed), nil
 }
 
+// ticketIssuer signs tickets, in batches where that delays none.
+type ticketIssuer struct {
+	hub             *hub
+	unsignedTickets []unsignedTicket
+}
+
 // handleIssueTicket signs what the gateway has checked of v. The ticket expires no later
 // than the login or the entitlement on which it rests.
-func (h *hub) handleIssueTicket(v *viewer, message protocol.RawMessage) *protocol.Error {
+func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.IssueTicket
 	if refusal := cmp.Or(message.Decode(&request), v.checkMembership()); refusal != nil {
 		return refusal
 	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
-		ExpiresAt: min(h.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
+		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
-		if h.hasEntitlementExpired(v) {
+		if t.hub.hasEntitlementExpired(v) {
 			return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired")
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
 	unsigned := unsignedTicket{v, message.RequestID(), ticket}
 	if !request.Batched {
-		h.sendTickets([]unsignedTicket{unsigned})
+		t.sendTickets([]unsignedTicket{unsigned})
 		return nil
 	}
-	if v.awaitsTicket, h.unsignedTickets = true, append(h.unsignedTickets, unsigned); len(h.unsignedTickets) == protocol.MaxTicketsPerSignature {
-		h.flushTickets()
+	if v.awaitsTicket, t.unsignedTickets = true, append(t.unsignedTickets, unsigned); len(t.unsignedTickets) == protocol.MaxTicketsPerSignature {
+		t.flushTickets()
 	}
 	return nil
 }
@@ -57,30 +63,30 @@ type unsignedTicket struct {
 }
 
 // flushDueTickets calls flushTickets if a ticket has no other reply to wait for.
-func (h *hub) flushDueTickets() {
-	if slices.ContainsFunc(h.unsignedTickets, func(unsigned unsignedTicket) bool { return !h.mustHoldOutput(unsigned.viewer) }) {
-		h.flushTickets()
+func (t *ticketIssuer) flushDueTickets() {
+	if slices.ContainsFunc(t.unsignedTickets, func(unsigned unsignedTicket) bool { return !t.hub.outbox.mustHoldOutput(unsigned.viewer) }) {
+		t.flushTickets()
 	}
 }
 
-func (h *hub) flushTickets() {
-	batch := h.unsignedTickets
-	h.unsignedTickets = batch[:0]
+func (t *ticketIssuer) flushTickets() {
+	batch := t.unsignedTickets
+	t.unsignedTickets = batch[:0]
 	for index := range batch {
 		batch[index].viewer.awaitsTicket = false
 	}
-	h.sendTickets(batch)
+	t.sendTickets(batch)
 	clear(batch)
 }
 
-func (h *hub) sendTickets(batch []unsignedTicket) {
+func (t *ticketIssuer) sendTickets(batch []unsignedTicket) {
 	tickets := make([]*protocol.Ticket, len(batch))
 	for index := range batch {
 		tickets[index] = &batch[index].ticket
 	}
-	protocol.SignTickets(h.peerTicketKey, tickets...)
-	keys := []protocol.TicketKey{protocol.TicketKey(h.peerTicketKey.Public().(ed25519.PublicKey))}
+	protocol.SignTickets(t.hub.peerTicketKey, tickets...)
+	keys := []protocol.TicketKey{protocol.TicketKey(t.hub.peerTicketKey.Public().(ed25519.PublicKey))}
 	for _, signed := range batch {
-		h.sendMessage(signed.viewer, signed.requestID, &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: h.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys})
+		t.hub.outbox.sendMessage(signed.viewer, signed.requestID, &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: t.hub.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys})
 	}
 }

@@ -21,7 +21,7 @@ type link interface {
 	sendFrame(frame []byte) bool
 	// sendKeepAlive is sendFrame for data that only proxies notice.
 	sendKeepAlive() bool
-	// sendProbe is sendFrame for a ping whose answer calls hub.receiveProbeReply.
+	// sendProbe is sendFrame for a ping whose answer calls hub.prober.receiveProbeReply.
 	sendProbe() bool
 	// countQueuedBytes returns the size of the data that the socket has not accepted.
 	countQueuedBytes() int
@@ -60,9 +60,9 @@ type viewer struct {
 	// unansweredOfferCount counts only the offers of the last received frame.
 	unansweredOfferCount uint8
 	closed               bool
-	// dirty is true while the viewer is in hub.dirtyViewers.
+	// dirty is true while the viewer is in hub.outbox.dirtyViewers.
 	dirty bool
-	// awaitsTicket is true while hub.unsignedTickets has a ticket of the viewer.
+	// awaitsTicket is true while hub.tickets.unsignedTickets has a ticket of the viewer.
 	awaitsTicket bool
 	// held is true if a flush has skipped output.
 	held bool

@@ -73,7 +73,7 @@ func (w *webSocket) receiveUpgrade(start upgrade) {
 	if w.response = start.response; len(start.frame) > 0 && w.hub.chargeInput(&w.viewer, len(start.frame)) {
 		w.viewer.earlyLogin = start.login
 		w.hub.receiveFrame(&w.viewer, start.frame)
-		w.hub.writeCompleteOutput(&w.viewer)
+		w.hub.outbox.writeCompleteOutput(&w.viewer)
 	}
 	w.receiveBytes(start.input)
 }
@@ -151,7 +151,7 @@ func (w *webSocket) handlePayload(header ws.Header, payload []byte) {
 			w.hub.removeViewer(&w.viewer, causeWriteFailed)
 		}
 	case header.OpCode == ws.OpPong:
-		w.hub.receiveProbeReply(&w.viewer)
+		w.hub.prober.receiveProbeReply(&w.viewer)
 	case !header.Fin:
 		w.fragments, w.fragmented = append(w.fragments, payload...), true
 	default:

@@ -132,7 +132,7 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 		state := s.hostState.Read()
 		var audience readiness.Audience
 		s.hub.update(func() {
-			s.hub.applyHostState(state)
+			s.hub.access.applyHostState(state)
 			audience.ViewerCount = s.hub.viewers.countViewers()
 		})
 		if !isInPool {
