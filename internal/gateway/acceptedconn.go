@@ -57,9 +57,9 @@ func newAcceptedConn(socket net.Conn, listener *limitListener, source netip.Addr
 	return c
 }
 
-// endAnonymity takes c out of its pool, because an account now answers for it or it
+// ReleaseLease takes c out of its pool, because an account now answers for it or it
 // has ended.
-func (c *acceptedConn) endAnonymity() {
+func (c *acceptedConn) ReleaseLease() {
 	if !c.loggedIn.Swap(true) {
 		c.pool.Load().release(c)
 		c.listener.sources.removeConnection(c.source)
@@ -142,7 +142,7 @@ func (c *acceptedConn) Close() error {
 
 	err := c.Conn.Close()
 	c.isPassedThrough.Store(false)
-	c.endAnonymity()
+	c.ReleaseLease()
 	if !c.slotReleased.Swap(true) {
 		c.listener.releaseSlot()
 	}

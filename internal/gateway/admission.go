@@ -49,14 +49,14 @@ func (a *admissionControl) setShare(share float64) error {
 	return a.applyShare(share)
 }
 
-// adjustAdmission is called once in sweepPeriod.
+// adjustAdmission is called once in SweepPeriod.
 func (s *Server) adjustAdmission() error {
 	l, a := s.listener, &s.listener.admission
 	sample := admission.Sample{
 		AdmittedCount: int(a.admittedCount.Swap(0)), HandshakeCount: int(a.handshakeCount.Swap(0)),
 		WaitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
 	}
-	sample.Path, sample.ViewerCount = s.hub.prober.probeLatency(a.getShare() < 1)
+	sample.Path, sample.ViewerCount = s.hub.ProbeLatency(a.getShare() < 1)
 	if s.member != nil {
 		return s.adjustHostAdmission(sample)
 	}

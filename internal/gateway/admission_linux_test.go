@@ -10,12 +10,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
 func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 	t.Parallel()
-	listener, served := listenOnLoopback(t), make(chan *acceptedConn, 1)
+	listener, served := gatewaytest.ListenOnLoopback(t), make(chan *acceptedConn, 1)
 	limited := newLimitListener(listener, 100, telemetry.NewMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
 	limited.trustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
 	limited.admission.applyShare = func(float64) error { return nil }

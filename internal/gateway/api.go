@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -88,15 +89,15 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	}
 	encoded := protocol.AppendMessage(nil, 0, message)
 	s.metrics.Messages[message.Type()].Inc()
-	s.hub.lock()
-	refusal = s.hub.accounts.ChargeMessage(s.hub.accounts.FindAccount(verified.account), encoded)
-	s.hub.unlock()
+	s.hub.Lock()
+	refusal = s.hub.Accounts.ChargeMessage(s.hub.Accounts.FindAccount(verified.Account), encoded)
+	s.hub.Unlock()
 	if refusal != nil {
 		return refusal
 	}
-	shard, refusal := wire.RouteRequest(encoded, verified.account, s.shardCount)
+	shard, refusal := wire.RouteRequest(encoded, verified.Account, s.shardCount)
 	if refusal == nil {
-		refusal = s.router.Call(request.Context(), shard, verified.account, message, reply)
+		refusal = s.router.Call(request.Context(), shard, verified.Account, message, reply)
 	}
 	if refusal == nil {
 		httpjson.WriteResponse(writer, reply, nil)
@@ -126,23 +127,23 @@ func (s *Server) serveAccount(writer http.ResponseWriter, request *http.Request)
 	}
 	metadata := s.router.Metadata()
 	if metadata == nil {
-		return newNoMetadataError()
+		return hub.NewNoMetadataError()
 	}
-	s.hub.lock()
-	peersEnabled := s.hub.access.arePeersEnabled(verified.account)
-	s.hub.unlock()
+	s.hub.Lock()
+	peersEnabled := s.hub.ArePeersEnabled(verified.Account)
+	s.hub.Unlock()
 	httpjson.WriteResponse(writer, struct {
 		Account      payword.AccountID   `json:"account"`
 		PeersEnabled bool                `json:"peers_enabled"`
 		Parameters   protocol.Parameters `json:"parameters"`
-	}{verified.account, peersEnabled, metadata.Parameters}, nil)
+	}{verified.Account, peersEnabled, metadata.Parameters}, nil)
 	return nil
 }
 
 func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	metadata := s.router.Metadata()
 	if metadata == nil {
-		return newNoMetadataError()
+		return hub.NewNoMetadataError()
 	}
 	// HEAD is the health check of load balancers. GET still names the other gateways.
 	if request.Method == http.MethodHead && !s.readOwnState().IsReady {

@@ -14,19 +14,20 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // callAPI sends a request of the form "METHOD PATH" to address.
 func (f *serverFixture) callAPI(address, route, token, body string) (status int, header http.Header, reply string) {
 	method, path, _ := strings.Cut(route, " ")
-	request := testutil.Must(http.NewRequestWithContext(f.t.Context(), method, "https://"+address+path, strings.NewReader(body)))
+	request := testutil.Must(http.NewRequestWithContext(f.T.Context(), method, "https://"+address+path, strings.NewReader(body)))
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := f.client.Do(request)
+	response, err := f.Client.Do(request)
 	if err != nil {
-		f.t.Fatalf("%s: %v", route, err)
+		f.T.Fatalf("%s: %v", route, err)
 	}
 	defer response.Body.Close()
 	return response.StatusCode, response.Header, string(testutil.Must(io.ReadAll(response.Body)))
@@ -34,7 +35,7 @@ func (f *serverFixture) callAPI(address, route, token, body string) (status int,
 
 func TestHTTPAPI(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		token, account := f.issueToken("alice", time.Hour), f.joinSwarm(0, "alice").welcome.Account
+		token, account := f.IssueToken("alice", time.Hour), f.JoinSwarm(0, "alice").Welcome.Account
 		for _, testCase := range []struct {
 			route, token, body string
 			expectedStatus     int
@@ -52,13 +53,13 @@ func TestHTTPAPI(t *testing.T) {
 			{"POST /v1/open", token, `{} {}`, 400, `"malformed"`},
 			{"GET /v1/balance", "", "", 401, `"unauthenticated"`},
 			{"GET /v1/balance", token[:len(token)-4], "", 401, `"unauthenticated"`},
-			{"GET /v1/balance", f.issueToken("alice", -time.Minute), "", 401, `"login_expired"`},
+			{"GET /v1/balance", f.IssueToken("alice", -time.Minute), "", 401, `"login_expired"`},
 			{"GET /v1/open", token, "", 400, "needs method POST"},
 			{"OPTIONS /v1/open", "", "", 204, ""},
 			{"GET /v1/connect", "", "", 400, "WebSocket upgrade"},
 			{"GET /metrics", token, "", 404, `"not_found"`},
 		} {
-			status, _, reply := f.callAPI(f.cluster.Gateways[0].Address, testCase.route, testCase.token, testCase.body)
+			status, _, reply := f.callAPI(f.Cluster.Gateways[0].Address, testCase.route, testCase.token, testCase.body)
 			if status != testCase.expectedStatus || !strings.Contains(reply, testCase.expectedText) {
 				t.Errorf("%s with body %.40q = %d %s, expected %d with %s",
 					testCase.route, testCase.body, status, reply, testCase.expectedStatus, testCase.expectedText)
@@ -69,10 +70,10 @@ func TestHTTPAPI(t *testing.T) {
 
 func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.LedgerRequests = config.Rate{PerMinute: 1, Burst: 1} })
-	c := f.joinSwarm(0, "alice")
-	c.send(&protocol.GetBalance{})
-	c.expect(&protocol.Balance{})
-	status, header, reply := f.callAPI(f.cluster.Gateways[0].Address, "GET /v1/balance", f.issueToken("alice", time.Hour), "")
+	c := f.JoinSwarm(0, "alice")
+	c.Send(&protocol.GetBalance{})
+	c.Expect(&protocol.Balance{})
+	status, header, reply := f.callAPI(f.Cluster.Gateways[0].Address, "GET /v1/balance", f.IssueToken("alice", time.Hour), "")
 	if status != http.StatusTooManyRequests || header.Get("Retry-After") == "" {
 		t.Errorf("reply = %d %s with Retry-After %q, expected 429 with a delay", status, reply, header.Get("Retry-After"))
 	}
@@ -81,10 +82,10 @@ func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 func TestDirectoryIsServedInBothFormats(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		var fromJSON, fromBinary protocol.Directory
-		_, header, text := f.callAPI(f.cluster.Gateways[0].Address, "GET "+protocol.DirectoryPath, "", "")
-		_, _, data := f.callAPI(f.cluster.Gateways[0].Address, "GET "+protocol.BinaryDirectoryPath, "", "")
+		_, header, text := f.callAPI(f.Cluster.Gateways[0].Address, "GET "+protocol.DirectoryPath, "", "")
+		_, _, data := f.callAPI(f.Cluster.Gateways[0].Address, "GET "+protocol.BinaryDirectoryPath, "", "")
 		jsonErr, binaryErr := json.Unmarshal([]byte(text), &fromJSON), codec.Decode([]byte(data), &fromBinary)
-		expected := newTestMetadata(1, 100).Directory.Gateways
+		expected := gatewaytest.NewMetadata(1, 100).Directory.Gateways
 		if jsonErr != nil || binaryErr != nil || !reflect.DeepEqual(fromJSON.Gateways, expected) || !reflect.DeepEqual(fromBinary.Gateways, expected) {
 			t.Errorf("directories = %v (%v) and %v (%v), expected gateways %v", fromJSON, jsonErr, fromBinary, binaryErr, expected)
 		}
@@ -96,29 +97,29 @@ func TestDirectoryIsServedInBothFormats(t *testing.T) {
 
 func TestOnlyAnAuthenticatedHTTPConnectionStaysOpen(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		listener, address := f.servers[0].listener, f.cluster.Gateways[0].Address
+		listener, address := f.servers[0].listener, f.Cluster.Gateways[0].Address
 		for _, route := range []string{"GET /v1/directory", "GET /v1/balance", "GET /missing"} {
 			f.callAPI(address, route, "forged", "")
 			testutil.WaitUntil(t, httpIdleTimeout/2, route+" has ended its connection", func() bool { return listener.openCount.Load() == 0 })
 		}
-		c, token := f.dialRawClient(), f.issueToken("alice", time.Hour)
-		c.sendSegment(c.encryptRecords([]byte("GET /v1/account HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer " + token + "\r\n\r\n")))
-		c.expectStatus(http.StatusOK)
+		c, token := f.DialRawClient(), f.IssueToken("alice", time.Hour)
+		c.SendSegment(c.EncryptRecords([]byte("GET /v1/account HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer " + token + "\r\n\r\n")))
+		c.ExpectStatus(http.StatusOK)
 		testutil.RequireEqual(t, "anonymous state", listener.countAnonymousState(), 0)
-		c.logIn(token)
+		c.LogIn(token)
 		testutil.RequireEqual(t, "connections after an upgrade of the same one", listener.openCount.Load(), 1)
 	})
 }
 
 func TestGatewayWithoutLoginKeysIsNotReady(t *testing.T) {
 	f := startClusterFixture(t, func(cluster *config.Cluster) {
-		unused := listenOnLoopback(t)
+		unused := gatewaytest.ListenOnLoopback(t)
 		unused.Close()
 		cluster.Login.JWKS = "https://" + unused.Addr().String() + "/keys"
 	})
-	node := f.cluster.Gateways[0]
+	node := f.Cluster.Gateways[0]
 	for address, route := range map[string]string{node.AdminAddress: "GET /readyz", node.Address: "GET /v1/balance"} {
-		if status, _, reply := f.callAPI(address, route, f.issueToken("alice", time.Hour), ""); status != http.StatusServiceUnavailable {
+		if status, _, reply := f.callAPI(address, route, f.IssueToken("alice", time.Hour), ""); status != http.StatusServiceUnavailable {
 			t.Errorf("%s = %d %s, expected 503", route, status, reply)
 		}
 	}
@@ -126,16 +127,16 @@ func TestGatewayWithoutLoginKeysIsNotReady(t *testing.T) {
 
 func TestAdminAddressServesHealthAndMetrics(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		c := f.joinSwarm(0, "alice")
-		c.send(&protocol.Report{PeerKiB: 2}, &protocol.GetBalance{})
-		c.expect(&protocol.Balance{})
+		c := f.JoinSwarm(0, "alice")
+		c.Send(&protocol.Report{PeerKiB: 2}, &protocol.GetBalance{})
+		c.Expect(&protocol.Balance{})
 		for _, testCase := range [][2]string{
 			{"/healthz", "ok"},
 			{"/readyz", "16 of 16 shards"},
 			{"/metrics", "chunkpay_gateway_viewers 1\n"},
 			{"/metrics", `chunkpay_gateway_reported_bytes_total{source="peer"} 2048`},
 		} {
-			status, _, reply := f.callAPI(f.cluster.Gateways[0].AdminAddress, "GET "+testCase[0], "", "")
+			status, _, reply := f.callAPI(f.Cluster.Gateways[0].AdminAddress, "GET "+testCase[0], "", "")
 			if status != http.StatusOK || !strings.Contains(reply, testCase[1]) {
 				t.Errorf("%s = %d %.200q, expected 200 with %q", testCase[0], status, reply, testCase[1])
 			}
@@ -148,7 +149,7 @@ func FuzzDecodeRequestBody(f *testing.F) {
 	f.Add(`{"sequence":1,"chains":[{"length":9}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		for _, message := range []protocol.Message{&protocol.Redeem{}, &protocol.Open{}, &protocol.Spend{}} {
-			if decodeRequestBody(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), message) == nil && len(buildFrame(message)) > protocol.MaxFrameSize {
+			if decodeRequestBody(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), message) == nil && len(gatewaytest.BuildFrame(message)) > protocol.MaxFrameSize {
 				t.Errorf("accepted a %T that exceeds a frame", message)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -38,7 +39,7 @@ type controlClient struct {
 func callBroker[Result any](ctx context.Context, s *Server, listOrder func(brokerCount int) []int, method string, argument any) (result Result, _ *protocol.Error) {
 	metadata := s.router.Metadata()
 	if metadata == nil {
-		return result, newNoMetadataError()
+		return result, hub.NewNoMetadataError()
 	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
@@ -60,7 +61,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 // titles. After a failure it uses a random order once, since the first may be cut off from the others.
 func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Delivery) *protocol.Error {
 	listOrder := rand.New(rand.NewPCG(0, 0)).Perm
-	if s.hub.swarms.deliveries.HasLastSendFailed() {
+	if s.hub.GetDeliveries().HasLastSendFailed() {
 		listOrder = rand.Perm
 	}
 	_, failure := callBroker[struct{}](ctx, s, listOrder, wire.MethodReportDeliveries, deliveries)
@@ -77,14 +78,14 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 	if refusal != nil {
 		return refusal
 	}
-	s.hub.lock()
-	refusal = s.hub.accounts.Charge(s.hub.accounts.FindAccount(verified.account), budget.LedgerResource, min(statementCost, s.hub.settings.LedgerRequests.Burst))
-	s.hub.unlock()
+	s.hub.Lock()
+	refusal = s.hub.Accounts.Charge(s.hub.Accounts.FindAccount(verified.Account), budget.LedgerResource, min(statementCost, s.hub.Settings.LedgerRequests.Burst))
+	s.hub.Unlock()
 	if refusal != nil {
 		return refusal
 	}
 	statement, refusal := retry.DoRequest(request.Context(), statementRetries, func() (json.RawMessage, *protocol.Error) {
-		return callBroker[json.RawMessage](request.Context(), s, rand.Perm, wire.MethodReadStatement, wire.StatementQuery{Account: verified.account, DayCount: dayCount})
+		return callBroker[json.RawMessage](request.Context(), s, rand.Perm, wire.MethodReadStatement, wire.StatementQuery{Account: verified.Account, DayCount: dayCount})
 	})
 	if refusal == nil {
 		httpjson.WriteResponse(writer, statement, nil)

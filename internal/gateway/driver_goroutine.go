@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
@@ -22,8 +23,8 @@ const (
 // goroutineDriver is the portable I/O layer. Each connection has a goroutine
 // that reads, and a second one for as long as it has data to write.
 type goroutineDriver struct {
-	hub        *hub
-	scratch    webSocketScratch
+	hub        *hub.Hub
+	scratch    hub.WebSocketScratch
 	goroutines sync.WaitGroup
 }
 
@@ -35,15 +36,14 @@ func (d *goroutineDriver) wrapListener(listener *net.TCPListener) (net.Listener,
 
 func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return socket }
 
-func (d *goroutineDriver) scheduleFlush() { d.hub.outbox.flushOutput() }
+func (d *goroutineDriver) scheduleFlush() { d.hub.FlushOutput() }
 
-func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start upgrade) {
-	c := &goroutineStream{connection: connection}
-	d.hub.update(func() {
-		c.webSocket.attach(d.hub, &d.scratch, c)
-		c.webSocket.viewer.behindProxy = findSocket(connection).isFromProxy
-		c.webSocket.receiveUpgrade(start)
-		if !c.webSocket.viewer.closed {
+func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
+	c := &goroutineStream{hub: d.hub, connection: connection}
+	d.hub.Update(func() {
+		c.webSocket.Attach(d.hub, &d.scratch, c, findSocket(connection).isFromProxy)
+		c.webSocket.ReceiveUpgrade(start)
+		if !c.webSocket.IsClosed() {
 			d.goroutines.Go(c.readInput)
 		}
 	})
@@ -53,8 +53,9 @@ func (d *goroutineDriver) stop() { d.goroutines.Wait() }
 
 // goroutineStream is a stream over a blocking connection.
 type goroutineStream struct {
+	hub        *hub.Hub
 	connection *tlsrecord.Conn
-	webSocket  webSocket
+	webSocket  hub.WebSocket
 
 	mutex sync.Mutex
 	queue []byte
@@ -66,26 +67,25 @@ type goroutineStream struct {
 }
 
 func (c *goroutineStream) readInput() {
-	h := c.webSocket.hub
 	buffer := make([]byte, readBufferSize)
 	for open := true; open; {
 		size, err := c.connection.Read(buffer)
 		open = err == nil
-		h.update(func() {
-			if h.chargeInput(&c.webSocket.viewer, budget.ParseCost+findSocket(c.connection).takeUnchargedCost()) {
-				c.webSocket.receiveBytes(buffer[:size])
+		c.hub.Update(func() {
+			if c.webSocket.ChargeInput(budget.ParseCost + findSocket(c.connection).takeUnchargedCost()) {
+				c.webSocket.ReceiveBytes(buffer[:size])
 			}
 			if !open {
-				h.removeViewer(&c.webSocket.viewer, causeDisconnected)
+				c.webSocket.Disconnect(hub.CauseDisconnected)
 			}
 		})
 	}
 }
 
-func (c *goroutineStream) write(data []byte) bool {
+func (c *goroutineStream) Send(data []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed || c.queuedBytes+len(data) > maxQueuedBytes {
+	if c.closed || c.queuedBytes+len(data) > hub.MaxQueuedBytes {
 		return false
 	}
 	c.queue = append(c.queue, data...)
@@ -94,20 +94,20 @@ func (c *goroutineStream) write(data []byte) bool {
 	return true
 }
 
-func (c *goroutineStream) readInputAge() time.Duration { return 0 }
+func (c *goroutineStream) ReadInputAge() time.Duration { return 0 }
 
-func (c *goroutineStream) countQueuedBytes() int {
+func (c *goroutineStream) CountQueuedBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.queuedBytes
 }
 
-func (c *goroutineStream) prefetchWrite() {}
+func (c *goroutineStream) PrefetchWrite() {}
 
-func (c *goroutineStream) endAnonymity() { findSocket(c.connection).endAnonymity() }
+func (c *goroutineStream) ReleaseLease() { findSocket(c.connection).ReleaseLease() }
 
-func (c *goroutineStream) close(lastData []byte) {
-	c.write(lastData)
+func (c *goroutineStream) Close(lastData []byte) {
+	c.Send(lastData)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closed = true

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -48,7 +49,7 @@ const (
 // it waits for an event and reacts at once. See journal/gateway-io.md and
 // journal/gateway-cache-misses.md.
 type loopDriver struct {
-	hub     *hub
+	hub     *hub.Hub
 	tick    time.Duration
 	router  *router.Router
 	poller  *poller
@@ -67,14 +68,14 @@ type loopDriver struct {
 	streams []*loopStream
 	// blocked is true while the loop needs an event to run again.
 	blocked bool
-	scratch webSocketScratch
+	scratch hub.WebSocketScratch
 	// input fits a partial record and a read.
 	input [tlsrecord.MaxRecordSize + maxReadSize]byte
 	// records is reused between writes.
 	records []byte
 }
 
-func newLoopDriver(h *hub, tick time.Duration) (driver, error) {
+func newLoopDriver(h *hub.Hub, tick time.Duration) (driver, error) {
 	d := &loopDriver{hub: h, tick: tick, stopped: make(chan struct{})}
 	var err error
 	if d.poller, err = newPoller(); err != nil {
@@ -103,7 +104,7 @@ func (d *loopDriver) scheduleFlush() {
 	}
 }
 
-func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
+func (d *loopDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
 	socket := findSocket(connection)
 	s := &loopStream{driver: d, listener: socket.listener, anonymousSocket: socket}
 	var err error
@@ -125,20 +126,19 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start upgrade) {
 		return
 	}
 	data, records := connection.Detach(&s.session)
-	d.hub.update(func() {
+	d.hub.Update(func() {
 		if s.fd >= len(d.streams) {
 			d.streams = append(d.streams, make([]*loopStream, s.fd+1-len(d.streams))...)
 		}
 		d.streams[s.fd] = s
-		s.webSocket.attach(d.hub, &d.scratch, s)
-		removeViewer := func() { d.hub.removeViewer(&s.webSocket.viewer, causeDisconnected) }
-		if !socket.setCloseHandler(func() { d.hub.update(removeViewer) }) ||
-			!s.webSocket.viewer.closed && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {
+		s.webSocket.Attach(d.hub, &d.scratch, s, socket.isFromProxy)
+		removeViewer := func() { s.webSocket.Disconnect(hub.CauseDisconnected) }
+		if !socket.setCloseHandler(func() { d.hub.Update(removeViewer) }) ||
+			!s.webSocket.IsClosed() && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {
 			removeViewer()
 		}
-		s.webSocket.viewer.behindProxy = socket.isFromProxy
-		s.webSocket.receiveUpgrade(start)
-		s.webSocket.receiveBytes(data)
+		s.webSocket.ReceiveUpgrade(start)
+		s.webSocket.ReceiveBytes(data)
 		s.receiveRecords(records)
 	})
 }
@@ -151,17 +151,17 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 		// The router's goroutines first read the replies, since a tracker's can lead to an
 		// Open that must not miss this window. They then write the requests.
 		yieldToGoroutines()
-		d.router.FlushWith(router.FlushOptions{EndsWindow: endsWindow, AwaitsSearch: hasHandshakes || d.hub.awaitsFirstSearch()})
+		d.router.FlushWith(router.FlushOptions{EndsWindow: endsWindow, AwaitsSearch: hasHandshakes || d.hub.AwaitsFirstSearch()})
 		yieldToGoroutines()
 		backlog := d.router.InspectBacklog()
 
-		d.hub.lock()
-		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && len(d.hub.outbox.dirtyViewers) == 0 && d.hub.viewers.countViewers() <= maxIdleViewerCount
-		closed := d.hub.closed
+		d.hub.Lock()
+		idle := len(events)+len(d.deferredEvents) == 0 && !backlog.Unanswered && !d.hub.HasOutput() && d.hub.CountViewers() <= maxIdleViewerCount
+		closed := d.hub.IsClosed()
 		state := pacing.PollState{HoldsRequests: backlog.Held, LongestWait: backlog.LongestWait}
 		d.blocked = idle && !closed
-		d.hub.outbox.flushOutput()
-		d.hub.unlock()
+		d.hub.FlushOutput()
+		d.hub.Unlock()
 
 		previous := poll
 		switch poll, endsWindow = pacing.PollAll, false; {
@@ -234,8 +234,8 @@ func (d *loopDriver) waitForEvents(buffer []unix.EpollEvent) []unix.EpollEvent {
 
 // handleEvents reports whether a handshake has received input. It takes the hub's mutex.
 func (d *loopDriver) handleEvents(events []unix.EpollEvent) (hasHandshakes bool) {
-	d.hub.lock()
-	defer d.hub.unlock()
+	d.hub.Lock()
+	defer d.hub.Unlock()
 	d.blocked = false
 	for index, event := range events {
 		// A connection is used every few seconds, so none of its memory is cached. These

@@ -36,7 +36,7 @@ func (s *Server) reviewElection() {
 	}
 }
 
-// readOccupancy returns the share of the host's connections that is in use. That of one
+// ReadOccupancy returns the share of the host's connections that is in use. That of one
 // process says nothing, since each fills up before the next.
 func (s *Server) readOccupancy() float64 {
 	_, hostOccupancy := s.readHostConnections()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -22,27 +23,27 @@ func addSocketToContext(ctx context.Context, connection net.Conn) context.Contex
 func closeAfterResponse(writer http.ResponseWriter) { writer.Header().Set("Connection", "close") }
 
 // authenticateRequest verifies the token of request, and charges its account for the input.
-func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.Request) (login, *protocol.Error) {
+func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.Request) (hub.Login, *protocol.Error) {
 	token, refusal := httpjson.ReadBearerToken(request)
 	if refusal != nil {
-		return login{}, refusal
+		return hub.Login{}, refusal
 	}
-	verified, refusal := s.hub.verifyLogin(token)
+	verified, refusal := s.hub.VerifyLogin(token)
 	if refusal != nil {
-		return login{}, refusal
+		return hub.Login{}, refusal
 	}
 	socket := request.Context().Value(socketKey{}).(*acceptedConn)
 	bodySize := maxBodySize
 	if request.ContentLength >= 0 {
 		bodySize = int(min(request.ContentLength, maxBodySize))
 	}
-	s.hub.lock()
-	defer s.hub.unlock()
-	entry := s.hub.accounts.FindAccount(verified.account)
+	s.hub.Lock()
+	defer s.hub.Unlock()
+	entry := s.hub.Accounts.FindAccount(verified.Account)
 	// The body is charged before it is read, which bounds the memory of slow requests.
 	// Its bytes return as the uncharged cost of the next request.
-	if refusal := s.hub.accounts.Charge(entry, budget.InputResource, max(budget.RequestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
-		return login{}, refusal
+	if refusal := s.hub.Accounts.Charge(entry, budget.InputResource, max(budget.RequestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
+		return hub.Login{}, refusal
 	}
 	s.hub.adoptHTTPConnection(entry, socket)
 	if !s.draining.Load() {
@@ -53,19 +54,19 @@ func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.R
 
 // adoptHTTPConnection makes socket one of the connections of entry. Beyond the account's
 // limit, socket keeps its lease, and so may be evicted.
-func (h *hub) adoptHTTPConnection(entry *budget.Account, socket *acceptedConn) {
-	if socket.loggedIn.Load() || entry.HttpConnectionCount >= h.settings.MaxAccountConnections {
+func (h *hub.Hub) adoptHTTPConnection(entry *budget.Account, socket *acceptedConn) {
+	if socket.loggedIn.Load() || entry.HttpConnectionCount >= h.Settings.MaxAccountConnections {
 		return
 	}
 	removeConnection := func() {
-		h.lock()
-		defer h.unlock()
+		h.Lock()
+		defer h.Unlock()
 		socket.leaveHTTPAccount()
 	}
 	if socket.setCloseHandler(removeConnection) {
 		socket.httpAccount = entry
 		entry.HttpConnectionCount++
-		socket.endAnonymity()
+		socket.ReleaseLease()
 	}
 }
 
@@ -79,14 +80,14 @@ func (c *acceptedConn) leaveHTTPAccount() {
 
 // chargeUpgrade prepares an HTTP connection for its upgrade. One that an account has
 // adopted has no lease, so that account pays for the input before the Hello.
-func (h *hub) chargeUpgrade(request *http.Request) *protocol.Error {
+func (h *hub.Hub) chargeUpgrade(request *http.Request) *protocol.Error {
 	socket := request.Context().Value(socketKey{}).(*acceptedConn)
-	h.lock()
-	defer h.unlock()
+	h.Lock()
+	defer h.Unlock()
 	if socket.httpAccount == nil {
 		return nil
 	}
 	defer socket.leaveHTTPAccount()
 	socket.setCloseHandler(nil)
-	return h.accounts.Charge(socket.httpAccount, budget.InputResource, budget.AnonymousAllowance)
+	return h.Accounts.Charge(socket.httpAccount, budget.InputResource, budget.AnonymousAllowance)
 }

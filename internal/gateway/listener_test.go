@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
@@ -45,12 +46,12 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 			synctest.Wait()
 		}
 		testutil.RequireEqual(t, "first holder", <-served, connections[0])
-		connections[0].endAnonymity()
+		connections[0].ReleaseLease()
 		testutil.RequireEqual(t, "holder of a short queue", <-served, connections[1])
 		connections = connections[1:]
 		time.Sleep(maxFIFOWait)
 		start = time.Now()
-		connections[0].endAnonymity()
+		connections[0].ReleaseLease()
 		testutil.RequireEqual(t, "holder after a login", <-served, connections[4])
 		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)
 		testutil.RequireEqual(t, "holder after an eviction", <-served, connections[3])
@@ -88,21 +89,21 @@ type stallConnection func(f *serverFixture) io.Reader
 
 var stalledClients = map[string]stallConnection{
 	"half a ClientHello": func(f *serverFixture) io.Reader {
-		socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
-		f.t.Cleanup(func() { socket.Close() })
+		socket := testutil.Must(net.Dial("tcp", f.Cluster.Gateways[0].Address))
+		f.T.Cleanup(func() { socket.Close() })
 		testutil.Must(socket.Write([]byte("\x16\x03\x01\x10\x00\x01\x00\x0f\xfc")))
 		return socket
 	},
-	"no request": func(f *serverFixture) io.Reader { return f.dialRawClient().reader },
+	"no request": func(f *serverFixture) io.Reader { return f.DialRawClient().Reader },
 	"half a request": func(f *serverFixture) io.Reader {
-		c := f.dialRawClient()
-		c.sendSegment(c.encryptRecords([]byte("GET /v1/directory HTTP/1.1\r\n")))
-		return c.reader
+		c := f.DialRawClient()
+		c.SendSegment(c.EncryptRecords([]byte("GET /v1/directory HTTP/1.1\r\n")))
+		return c.Reader
 	},
 	"half a Hello": func(f *serverFixture) io.Reader {
-		c := f.dialRawClient()
-		c.sendSegment(c.encryptRecords([]byte(testUpgradeRequest), encodeClientFrame(ws.OpBinary, false, []byte{2})))
-		return c.reader
+		c := f.DialRawClient()
+		c.SendSegment(c.EncryptRecords([]byte(gatewaytest.UpgradeRequest), gatewaytest.EncodeClientFrame(ws.OpBinary, false, []byte{2})))
+		return c.Reader
 	},
 }
 
@@ -119,14 +120,14 @@ func TestConnectionWithoutALoginYieldsItsLeaseAtAnyStage(t *testing.T) {
 			listener.sources.periodStart = time.Time{} // Forget the previous eviction.
 			listener.sources.mutex.Unlock()
 			stalled := stall(f)
-			testutil.WaitUntil(t, testTimeout, name+" has the lease", func() bool { return listener.quietPool.countConnections() == 1 })
+			testutil.WaitUntil(t, gatewaytest.Timeout, name+" has the lease", func() bool { return listener.quietPool.countConnections() == 1 })
 			setMinLeaseTime(100 * time.Millisecond)
-			viewer := f.joinSwarm(0, "alice")
+			viewer := f.JoinSwarm(0, "alice")
 			testutil.WaitUntil(t, time.Second, name+" is evicted", func() bool { return listener.openCount.Load() == 1 })
 			// The gateway has closed the connection, with or without a reset.
 			_, _ = io.Copy(io.Discard, stalled)
-			_ = viewer.connection.CloseNow()
-			testutil.WaitUntil(t, testTimeout, "nothing remains", func() bool { return listener.openCount.Load() == 0 && listener.countAnonymousState() == 0 })
+			_ = viewer.Connection.CloseNow()
+			testutil.WaitUntil(t, gatewaytest.Timeout, "nothing remains", func() bool { return listener.openCount.Load() == 0 && listener.countAnonymousState() == 0 })
 		}
 	})
 }
@@ -140,13 +141,13 @@ func TestIncompleteClientHellosOfABusySourceTakeNoHandshakeLease(t *testing.T) {
 	for range 3 * maxQuietSourceCount {
 		stalledClients["half a ClientHello"](f)
 	}
-	testutil.WaitUntil(t, testTimeout, "all are accepted", func() bool { return listener.helloPool.countConnections() == 2*maxQuietSourceCount })
+	testutil.WaitUntil(t, gatewaytest.Timeout, "all are accepted", func() bool { return listener.helloPool.countConnections() == 2*maxQuietSourceCount })
 	testutil.RequireEqual(t, "connections in busyPool", listener.busyPool.countConnections(), 0)
 
 	// A ClientHello in two parts proceeds when the second arrives.
-	socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+	socket := testutil.Must(net.Dial("tcp", f.Cluster.Gateways[0].Address))
 	defer socket.Close()
-	settings := f.tls.Clone()
+	settings := f.Tls.Clone()
 	settings.ServerName = "localhost"
 	testutil.RequireNoError(t, tls.Client(splittingConn{socket}, settings).Handshake())
 }
@@ -162,9 +163,19 @@ func (c splittingConn) Write(data []byte) (int, error) {
 
 func TestOversizedClientHelloIsRefusedBeforeItEnds(t *testing.T) {
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
-	socket := testutil.Must(net.Dial("tcp", f.cluster.Gateways[0].Address))
+	socket := testutil.Must(net.Dial("tcp", f.Cluster.Gateways[0].Address))
 	defer socket.Close()
 	testutil.Must(socket.Write([]byte("\x16\x03\x01\x40\x00\x01\x00\xff\x00")))
 	testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(maxLeaseWait)))
 	testutil.Must(io.ReadAll(socket))
+}
+
+func TestBacklogOfFewSourcesDoesNotCount(t *testing.T) {
+	for sourceCount, expectedCount := range map[int]int{minBacklogSourceCount - 1: 0, minBacklogSourceCount: 1000} {
+		var pool leasePool
+		for index := range 1000 {
+			pool.waiting = append(pool.waiting, &acceptedConn{source: netip.AddrFrom4([4]byte{192, 0, 2, byte(index % sourceCount)})})
+		}
+		testutil.RequireEqual(t, "waiter count", pool.countWaiters(minBacklogSourceCount), expectedCount)
+	}
 }

@@ -17,23 +17,25 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 func startLoopDriver(t *testing.T) driver {
-	h := newHub(hubOptions{settings: &config.NewCluster().Gateway, metrics: telemetry.NewMetrics(prometheus.NewRegistry())})
+	h := hub.New(hub.Options{Settings: &config.NewCluster().Gateway, Metrics: telemetry.NewMetrics(prometheus.NewRegistry())})
 	loop, brokers := testutil.Must(newLoopDriver(h, time.Millisecond)), router.New(router.Options{Logger: slog.New(slog.DiscardHandler)})
-	h.scheduleFlush = loop.scheduleFlush
+	h.ScheduleFlush = loop.scheduleFlush
 	loop.start(brokers, func() bool { return true })
-	t.Cleanup(func() { h.update(h.close); loop.stop(); brokers.Close() })
+	t.Cleanup(func() { h.Update(h.Close); loop.stop(); brokers.Close() })
 	return loop
 }
 
 func TestPolledSocketKeepsTheContractOfNetConn(t *testing.T) {
 	t.Parallel()
 	loop := startLoopDriver(t)
-	listener := testutil.Must(loop.wrapListener(listenOnLoopback(t)))
+	listener := testutil.Must(loop.wrapListener(gatewaytest.ListenOnLoopback(t)))
 	defer listener.Close()
 	nettest.TestConn(t, func() (first, second net.Conn, stop func(), err error) {
 		first = loop.wrapBrokerSocket(testutil.Must(net.Dial("tcp", listener.Addr().String()))).(*polledSocket)
@@ -44,7 +46,7 @@ func TestPolledSocketKeepsTheContractOfNetConn(t *testing.T) {
 
 func TestAcceptedSocketMovesToTheRuntimeAfterAWait(t *testing.T) {
 	t.Parallel()
-	listener := testutil.Must(startLoopDriver(t).wrapListener(listenOnLoopback(t)))
+	listener := testutil.Must(startLoopDriver(t).wrapListener(gatewaytest.ListenOnLoopback(t)))
 	client := testutil.Must(net.Dial("tcp", listener.Addr().String()))
 	defer client.Close()
 	polled, buffer := testutil.Must(listener.Accept()).(*polledSocket), make([]byte, 1)
@@ -63,7 +65,7 @@ func TestAcceptedSocketMovesToTheRuntimeAfterAWait(t *testing.T) {
 	testutil.RequireEqual(t, "result of closing the old value", polled.Close(), net.ErrClosed)
 	testutil.RequireEqual(t, "input", string(buffer[:testutil.Must(moved.Read(buffer))]), "a")
 	// A leaked duplicate would keep the connection open.
-	testutil.RequireNoError(t, errors.Join(moved.Close(), client.SetDeadline(time.Now().Add(testTimeout))))
+	testutil.RequireNoError(t, errors.Join(moved.Close(), client.SetDeadline(time.Now().Add(gatewaytest.Timeout))))
 	testutil.RequireEqual(t, "output", string(testutil.Must(io.ReadAll(client))), "")
 }
 

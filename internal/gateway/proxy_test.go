@@ -8,16 +8,15 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/coder/websocket"
-	"github.com/gobwas/ws"
 	"github.com/pires/go-proxyproto"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -33,21 +32,21 @@ func (r *removeTLS) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func TestViewersConnectWithTLS12AndThroughATerminatingProxy(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		f.tls.MinVersion, f.tls.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-		var viewers []*testClient
-		for _, transport := range []http.RoundTripper{f.client.Transport, new(removeTLS)} {
-			f.client = &http.Client{Transport: transport}
-			viewer := f.joinSwarm(0, "alice")
+		f.Tls.MinVersion, f.Tls.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		var viewers []*gatewaytest.Client
+		for _, transport := range []http.RoundTripper{f.Client.Transport, new(removeTLS)} {
+			f.Client = &http.Client{Transport: transport}
+			viewer := f.JoinSwarm(0, "alice")
 			// This frame spans two TLS records.
 			redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
-			viewer.send(redeem, redeem)
-			viewer.expect(new(protocol.Redeemed))
-			viewer.expect(new(protocol.Redeemed))
+			viewer.Send(redeem, redeem)
+			viewer.Expect(new(protocol.Redeemed))
+			viewer.Expect(new(protocol.Redeemed))
 			viewers = append(viewers, viewer)
 		}
 		f.stopGateways()
 		for _, viewer := range viewers {
-			_, err := viewer.readMessage()
+			_, err := viewer.ReadMessage()
 			testutil.RequireEqual(t, "status after a stop", websocket.CloseStatus(err), websocket.StatusGoingAway)
 		}
 	})
@@ -55,58 +54,11 @@ func TestViewersConnectWithTLS12AndThroughATerminatingProxy(t *testing.T) {
 
 func TestOnlyATrustedProxyMayOmitTLS(t *testing.T) {
 	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.TrustedProxies = settings.TrustedProxies[1:] })
-	f.joinSwarm(0, "alice")
-	f.client = &http.Client{Transport: new(removeTLS)}
-	if _, err := f.dialGateway(0); err == nil {
+	f.JoinSwarm(0, "alice")
+	f.Client = &http.Client{Transport: new(removeTLS)}
+	if _, err := f.DialGateway(0); err == nil {
 		t.Error("the gateway accepted a WebSocket without TLS from an untrusted address")
 	}
-}
-
-func TestCloseStatusNamesTheCause(t *testing.T) {
-	encodeClose := func(body string) []byte { return encodeClientFrame(ws.OpClose, true, []byte(body)) }
-	for name, testCase := range map[string]struct {
-		input    []byte
-		expected ws.StatusCode
-	}{
-		"unmasked frame":      {ws.MustCompileFrame(ws.NewBinaryFrame(nil)), ws.StatusProtocolError},
-		"text":                {encodeClientFrame(ws.OpText, true, nil), ws.StatusUnsupportedData},
-		"oversized frame":     {encodeClientFrame(ws.OpBinary, true, make([]byte, protocol.MaxFrameSize+1)), ws.StatusMessageTooBig},
-		"truncated message":   {encodeClientFrame(ws.OpBinary, true, []byte{1}), ws.StatusPolicyViolation},
-		"close with 1001":     {encodeClose("\x03\xe9bye"), ws.StatusGoingAway},
-		"close with 1005":     {encodeClose("\x03\xed"), ws.StatusProtocolError},
-		"close with 1 byte":   {encodeClose("\x03"), ws.StatusProtocolError},
-		"close without UTF-8": {encodeClose("\x03\xe8\xff"), ws.StatusInvalidFramePayloadData},
-	} {
-		runHubTest(t, func(t *testing.T, f *hubFixture) {
-			output := feedWebSocket(f, testCase.input, 1000)
-			operation, payload := output.readFrame(t)
-			for operation != ws.OpClose {
-				operation, payload = output.readFrame(t)
-			}
-			if status, _ := ws.ParseCloseFrameData(payload); status != testCase.expected {
-				t.Errorf("%s: status = %d, expected %d", name, status, testCase.expected)
-			}
-		})
-	}
-}
-
-func TestDrainIsGradualAndWaitsForReplies(t *testing.T) {
-	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		waiting := f.joinSwarm("waiting")
-		waiting.send(&protocol.GetBalance{})
-		for index := range minDrainCount + 10 {
-			f.joinSwarm("viewer-" + strconv.Itoa(index))
-		}
-		drainRound := func() (remainingCount int) {
-			f.update(func() { remainingCount = f.drainRound(2) })
-			return remainingCount
-		}
-		testutil.RequireEqual(t, "viewers after one round", drainRound(), 11)
-		testutil.RequireEqual(t, "viewers after two rounds", drainRound(), 1)
-		f.answerSubmissions(&protocol.Balance{})
-		waiting.expect(new(protocol.Balance))
-		testutil.RequireEqual(t, "viewers after the reply", drainRound(), 0)
-	})
 }
 
 func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
@@ -119,7 +71,7 @@ func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 		header := testutil.Must(proxyproto.HeaderProxyFromAddrs(version, net.TCPAddrFromAddrPort(netip.AddrPortFrom(viewer, 1)), listener.Addr()).Format())
 		// A header that is complete before the accept decides the source. A late one is still removed.
 		for _, earlySize := range []int{len(header), 0} {
-			accepting := listenOnLoopback(t)
+			accepting := gatewaytest.ListenOnLoopback(t)
 			proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
 			testutil.Must(proxy.Write(header[:earlySize]))
 			listener.admitConnection(testutil.Must(accepting.AcceptTCP()))
@@ -133,7 +85,7 @@ func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 				t.Errorf("version %d with %d early bytes: response is %q, expected status 200", version, earlySize, response)
 			}
 			proxy.Close()
-			testutil.WaitUntil(t, testTimeout, "the connection has ended", func() bool { return listener.countAnonymousState() == 0 })
+			testutil.WaitUntil(t, gatewaytest.Timeout, "the connection has ended", func() bool { return listener.countAnonymousState() == 0 })
 		}
 	}
 }
@@ -145,7 +97,7 @@ func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
 	listener := f.servers[0].listener
 	isBelieved := func(source, input string) bool {
-		accepting := listenOnLoopback(t)
+		accepting := gatewaytest.ListenOnLoopback(t)
 		proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
 		defer proxy.Close()
 		testutil.Must(io.WriteString(proxy, strings.Replace(input, "SOURCE", source, 1)))
@@ -159,7 +111,7 @@ func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
 	testutil.RequireEqual(t, "a proxy's header is believed", isBelieved("203.0.113.1", header), true)
 	testutil.RequireEqual(t, "a proxy's X-Forwarded-For is believed", isBelieved("203.0.113.2", request), true)
-	f.joinSwarm(0, "alice")
+	f.JoinSwarm(0, "alice")
 	testutil.RequireEqual(t, "a viewer's header is believed", isBelieved("203.0.113.3", header), false)
 	testutil.RequireEqual(t, "a viewer's X-Forwarded-For is believed", isBelieved("203.0.113.4", request), false)
 }

@@ -2,8 +2,8 @@
 // forwards their requests to the ledger and the trackers in batches. It holds no swarm, no
 // money and no key of the ledger, so any viewer can use any gateway, and losing one loses nothing.
 //
-// The package has three layers. A driver moves bytes between sockets and webSocket
-// values; webSocket converts them to and from frames; and the hub holds all message
+// The package has three layers. A driver moves bytes between sockets and WebSocket
+// values; WebSocket converts them to and from frames; and the hub holds all message
 // logic, with no I/O. The HTTP API shares the hub's checks.
 package gateway
 
@@ -31,6 +31,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
@@ -56,12 +57,12 @@ type driver interface {
 	// expectsJoiners returns false, the driver may read only for a pacing.SlowLane.
 	start(brokers *router.Router, expectsJoiners func() bool)
 	// attach takes over a connection whose upgrade has been accepted.
-	attach(connection *tlsrecord.Conn, start upgrade)
+	attach(connection *tlsrecord.Conn, start hub.Upgrade)
 	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
 	wrapListener(listener *net.TCPListener) (net.Listener, error)
 	// wrapBrokerSocket implements [mtls.Network.WrapSocket].
 	wrapBrokerSocket(socket net.Conn) net.Conn
-	// scheduleFlush implements hubOptions.scheduleFlush.
+	// ScheduleFlush implements Options.ScheduleFlush.
 	scheduleFlush()
 	// stop returns once the driver has ended. The hub is closed first.
 	stop()
@@ -73,7 +74,7 @@ type Server struct {
 	shardCount uint16
 	registry   *prometheus.Registry
 	metrics    *telemetry.Metrics
-	hub        *hub
+	hub        *hub.Hub
 	driver     driver
 	// legacyDriver serves the connections with TLS 1.2.
 	legacyDriver *goroutineDriver
@@ -109,7 +110,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err := errors.Join(networkErr, credentialsErr, loginErr, limitErr); err != nil {
 		return nil, err
 	}
-	peerTicketKey, err := derivePeerTicketKey(credentials.ticketSecret)
+	peerTicketKey, err := hub.DerivePeerTicketKey(credentials.ticketSecret)
 	if err != nil {
 		return nil, err
 	}
@@ -120,11 +121,11 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.httpListener = newHandoffListener(listener.Addr())
-	s.hub = newHub(hubOptions{
-		settings: &cluster.Gateway, shardCount: cluster.ShardCount, metrics: s.metrics,
-		verifyLogin: logins.verifyLogin, peerTicketKey: peerTicketKey,
+	s.hub = hub.New(hub.Options{
+		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey,
 	})
-	s.hub.access.hostState = s.hostState.Read()
+	s.hub.ApplyHostState(s.hostState.Read())
 	s.legacyDriver = &goroutineDriver{hub: s.hub}
 	flushDelay, err := s.selectDriver(&cluster.Gateway)
 	if err != nil {
@@ -143,15 +144,15 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	s.listener.admission.applyShare = func(share float64) error {
 		return admission.FilterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
 	}
-	s.hub.readOccupancy = s.readOccupancy
+	s.hub.ReadOccupancy = s.readOccupancy
 	// The copy keeps plain sockets.
 	s.control = controlClient{cluster, new(*network)}
-	s.hub.scheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
+	s.hub.ScheduleFlush, network.WrapSocket = s.driver.scheduleFlush, s.driver.wrapBrokerSocket
 	s.router = router.Connect(cluster, network, router.Options{
-		Deliver: s.hub.deliverReplies, OnMetadata: s.hub.applyMetadata, Trackers: s.hub,
+		Deliver: s.hub.DeliverReplies, OnMetadata: s.hub.ApplyMetadata, Trackers: s.hub,
 		FlushDelay: flushDelay, UsesSlowLane: flushDelay == 0, SlowLanePhase: int(identity.ID) + s.getProcessIndex(), ShedLoad: true, Logger: logger,
 	})
-	s.hub.submitRequest = s.router.Submit
+	s.hub.SubmitRequest = s.router.Submit
 	s.addGauges()
 	s.addReadinessGauges()
 	mtls.RegisterRenewalGauges(s.registry, cluster.KeyFiles(), keystore.AuthorityName, keystore.PublicName, identity.String())
@@ -163,7 +164,7 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 	if settings.Tick > 0 {
 		loop, err := newLoopDriver(s.hub, settings.Tick)
 		if !errors.Is(err, errors.ErrUnsupported) {
-			s.driver, s.hub.holdTime = loop, settings.ReplyHold
+			s.driver, s.hub.HoldTime = loop, settings.ReplyHold
 			return 0, err
 		}
 	}
@@ -173,18 +174,7 @@ func (s *Server) selectDriver(settings *config.GatewaySettings) (time.Duration, 
 
 func (s *Server) addGauges() {
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	addHubGauge := func(name, help string, read func() int) {
-		s.metrics.AddGauge(name, help, func() int {
-			s.hub.lock()
-			defer s.hub.unlock()
-			return read()
-		})
-	}
-	addHubGauge("viewers", "Open WebSockets.", s.hub.viewers.countViewers)
-	addHubGauge("uploaders", "Viewers that a tracker can introduce.", s.hub.viewers.countUploaders)
-	addHubGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(s.hub.access.rolloutPercent) })
-	s.registry.MustRegister(prometheus.CollectorFunc(s.hub.collectRequestLatency))
-	addHubGauge("trackers", "Brokers whose tracker the gateway reaches.", func() int { return len(s.hub.trackers.Links) })
+	s.hub.RegisterGauges(s.registry)
 	s.metrics.AddGauge("connections", "Open connections of all kinds.", func() int { return int(s.listener.openCount.Load()) })
 	s.metrics.AddGauge("connection_limit", "Connections at which the gateway is full.", func() int { return int(s.listener.limit) })
 	s.metrics.AddGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
@@ -237,7 +227,7 @@ func (s *Server) serve(ctx context.Context) error {
 	group.Go(func() error { return public.Serve(s.httpListener) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	group.Go(func() error {
-		s.hub.swarms.deliveries.Run(ctx, s.sendDeliveries)
+		s.hub.GetDeliveries().Run(ctx, s.sendDeliveries)
 		return nil
 	})
 	var followers sync.WaitGroup
@@ -249,11 +239,11 @@ func (s *Server) serve(ctx context.Context) error {
 
 	s.draining.Store(true)
 	drainer.Drain(s.listener, shutdownTimeout)
-	s.hub.drainViewers()
+	s.hub.DrainViewers()
 	admin.Close()
 	// Closing the router first gives every forwarded request an explicit answer.
 	s.router.Close()
-	s.hub.update(s.hub.close)
+	s.hub.Update(s.hub.Close)
 	s.driver.stop()
 	s.legacyDriver.stop()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
@@ -263,7 +253,7 @@ func (s *Server) serve(ctx context.Context) error {
 }
 
 func (s *Server) runTimers(ctx context.Context) {
-	sweepTicker, keyTicker := time.NewTicker(sweepPeriod), time.NewTicker(time.Minute)
+	sweepTicker, keyTicker := time.NewTicker(hub.SweepPeriod), time.NewTicker(time.Minute)
 	var packer affinity.Packer
 	defer sweepTicker.Stop()
 	defer keyTicker.Stop()
@@ -275,7 +265,7 @@ func (s *Server) runTimers(ctx context.Context) {
 			if err := s.adjustAdmission(); err != nil {
 				s.logger.Warn("cannot change the share of admitted connections", "error", err)
 			}
-			if err := packer.Review(s.hub.sweeper.sweepViewers() >= minPackedViewerCount); err != nil {
+			if err := packer.Review(s.hub.SweepViewers() >= minPackedViewerCount); err != nil {
 				s.logger.Debug("cannot change the CPU affinity", "error", err)
 			}
 		case <-keyTicker.C:

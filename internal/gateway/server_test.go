@@ -15,6 +15,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -35,20 +37,20 @@ func runServerTest(t *testing.T, test func(t *testing.T, f *serverFixture)) {
 
 func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		alice, bob := f.joinSwarm(0, "alice"), f.joinSwarm(1, "bob")
+		alice, bob := f.JoinSwarm(0, "alice"), f.JoinSwarm(1, "bob")
 		payload := make([]byte, protocol.MaxSignalSize)
 		rand.Read(payload)
-		alice.send(&protocol.Signal{Peer: alice.findPeer(), Kind: protocol.SignalOffer, Payload: payload})
+		alice.Send(&protocol.Signal{Peer: alice.FindPeer(), Kind: protocol.SignalOffer, Payload: payload})
 		var offer protocol.Signal
-		if bob.expect(&offer); offer.Account != alice.welcome.Account || !bytes.Equal(offer.Payload, payload) {
-			t.Errorf("offer has account %v and %d bytes, expected %v and the payload sent", offer.Account, len(offer.Payload), alice.welcome.Account)
+		if bob.Expect(&offer); offer.Account != alice.Welcome.Account || !bytes.Equal(offer.Payload, payload) {
+			t.Errorf("offer has account %v and %d bytes, expected %v and the payload sent", offer.Account, len(offer.Payload), alice.Welcome.Account)
 		}
 		// This frame spans two TLS records.
 		redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
-		bob.send(redeem, redeem)
+		bob.Send(redeem, redeem)
 		for range 2 {
 			var redeemed protocol.Redeemed
-			if bob.expect(&redeemed); len(redeemed.Results) != protocol.MaxRedemptionsPerRedeem || redeemed.Balance.Cash != 5 {
+			if bob.Expect(&redeemed); len(redeemed.Results) != protocol.MaxRedemptionsPerRedeem || redeemed.Balance.Cash != 5 {
 				t.Errorf("reply has %d results from shard %d, expected 64 from shard 5", len(redeemed.Results), redeemed.Balance.Cash)
 			}
 		}
@@ -57,13 +59,13 @@ func TestSignallingAndLedgerRequestsOverSockets(t *testing.T) {
 
 func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		c := testutil.Must(f.dialGateway(0))
-		c.send(newHello(f.issueToken("alice", -time.Minute)))
+		c := testutil.Must(f.DialGateway(0))
+		c.Send(gatewaytest.NewHello(f.IssueToken("alice", -time.Minute)))
 		var refusal protocol.Error
-		if c.expect(&refusal); refusal.Reason != protocol.CodeLoginExpired {
+		if c.Expect(&refusal); refusal.Reason != protocol.CodeLoginExpired {
 			t.Errorf("refusal = %v, expected login_expired", &refusal)
 		}
-		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusPolicyViolation {
+		if _, err := c.ReadMessage(); websocket.CloseStatus(err) != websocket.StatusPolicyViolation {
 			t.Errorf("read after the refusal returned %v, expected a close frame", err)
 		}
 	})
@@ -71,27 +73,27 @@ func TestRefusalArrivesBeforeTheConnectionCloses(t *testing.T) {
 
 func TestFullGatewayRefusesBeforeTheHandshake(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		var clients []*testClient
-		for range f.cluster.Gateway.MaxConnections {
-			clients = append(clients, f.joinSwarm(0, "alice"))
+		var clients []*gatewaytest.Client
+		for range f.Cluster.Gateway.MaxConnections {
+			clients = append(clients, f.JoinSwarm(0, "alice"))
 		}
-		if connection, err := tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls); err == nil {
+		if connection, err := tls.Dial("tcp", f.Cluster.Gateways[0].Address, f.Tls); err == nil {
 			connection.Close()
 			t.Fatal("a full gateway completed a TLS handshake")
 		}
 		for _, c := range clients {
-			_ = c.connection.CloseNow()
+			_ = c.Connection.CloseNow()
 		}
-		testutil.WaitUntil(t, testTimeout, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
-		f.joinSwarm(0, "alice")
+		testutil.WaitUntil(t, gatewaytest.Timeout, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+		f.JoinSwarm(0, "alice")
 	})
 }
 
 func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		f.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-		f.joinSwarm(0, "alice")
-		f.joinSwarm(1, "alice")
+		f.Tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		f.JoinSwarm(0, "alice")
+		f.JoinSwarm(1, "alice")
 		if count := promtestutil.ToFloat64(f.servers[1].metrics.ResumedHandshakes); count != 1 {
 			t.Errorf("the second gateway resumed %v sessions, expected 1", count)
 		}
@@ -100,8 +102,7 @@ func TestTLSSessionResumesOnAnotherGateway(t *testing.T) {
 
 func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		slow := f.logInRawClient()
-		stream := f.findStream(0, "alice")
+		slow := f.LogInRawClient()
 		// Each of these requests is refused, with its own request ID.
 		requestCount := uint32(0)
 		for queuedBytes := 0; queuedBytes == 0; {
@@ -110,16 +111,16 @@ func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 				requestCount++
 				frame = protocol.BeginMessage(frame, protocol.TypeWelcome, requestCount)
 			}
-			slow.sendSegment(slow.encryptRecords(encodeClientFrame(ws.OpBinary, true, frame)))
-			testutil.WaitUntil(t, testTimeout, "the gateway has read the frame", func() bool {
+			slow.SendSegment(slow.EncryptRecords(gatewaytest.EncodeClientFrame(ws.OpBinary, true, frame)))
+			testutil.WaitUntil(t, gatewaytest.Timeout, "the gateway has read the frame", func() bool {
 				return promtestutil.ToFloat64(f.servers[0].metrics.Messages[protocol.TypeWelcome]) == float64(requestCount)
 			})
-			f.servers[0].hub.update(func() { queuedBytes = max(stream.countQueuedBytes()-maxSignalBacklog, 0) })
+			f.servers[0].hub.Update(func() { queuedBytes = max(f.servers[0].hub.CountQueuedBytes()-hub.MaxSignalBacklog, 0) })
 		}
 		// The login of another viewer shows that the backlog blocks nobody.
-		f.joinSwarm(0, "bob")
+		f.JoinSwarm(0, "bob")
 		for requestID := uint32(1); requestID <= requestCount; {
-			for _, message := range slow.readFrame() {
+			for _, message := range slow.ReadFrame() {
 				testutil.RequireEqual(t, "request ID", message.RequestID(), requestID)
 				requestID++
 			}
@@ -130,24 +131,24 @@ func TestSlowReaderReceivesEveryReplyInOrder(t *testing.T) {
 func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		for range 7 {
-			f.joinSwarm(0, "uploader")
+			f.JoinSwarm(0, "uploader")
 		}
-		c := f.joinSwarm(0, "alice")
-		requests := buildFrame(slices.Repeat([]protocol.Message{&protocol.FindPeers{Count: 7}}, 1000)...)
-		testutil.WaitUntil(t, testTimeout, "the gateway closes the connection", func() bool {
+		c := f.JoinSwarm(0, "alice")
+		requests := gatewaytest.BuildFrame(slices.Repeat([]protocol.Message{&protocol.FindPeers{Count: 7}}, 1000)...)
+		testutil.WaitUntil(t, gatewaytest.Timeout, "the gateway closes the connection", func() bool {
 			// The write fails once the gateway has closed the connection.
-			_ = c.connection.Write(t.Context(), websocket.MessageBinary, requests)
+			_ = c.Connection.Write(t.Context(), websocket.MessageBinary, requests)
 			return promtestutil.ToFloat64(f.servers[0].metrics.Closes.WithLabelValues("write_failed")) == 1
 		})
-		testutil.WaitUntil(t, testTimeout, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
+		testutil.WaitUntil(t, gatewaytest.Timeout, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
 	})
 }
 
 func TestShutdownClosesWebSockets(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		c := f.joinSwarm(0, "alice")
+		c := f.JoinSwarm(0, "alice")
 		f.stopGateways()
-		if _, err := c.readMessage(); websocket.CloseStatus(err) != websocket.StatusGoingAway {
+		if _, err := c.ReadMessage(); websocket.CloseStatus(err) != websocket.StatusGoingAway {
 			t.Errorf("read after the shutdown returned %v, expected a close frame", err)
 		}
 	})
@@ -157,12 +158,12 @@ func TestRefreshInstallsOnlyACompleteCertificate(t *testing.T) {
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
 	// The node's own key pair stands in for a renewed one.
 	for _, step := range []struct{ extension, expectedName string }{{".crt", "chunkpay gateway"}, {".key", "gateway-1"}} {
-		renewed := testutil.Must(os.ReadFile(f.cluster.ResolvePath("keys/gateway-1" + step.extension)))
-		if err := os.WriteFile(f.cluster.ResolvePath("keys/public"+step.extension), renewed, 0o600); err != nil {
+		renewed := testutil.Must(os.ReadFile(f.Cluster.ResolvePath("keys/gateway-1" + step.extension)))
+		if err := os.WriteFile(f.Cluster.ResolvePath("keys/public"+step.extension), renewed, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		err := f.servers[0].credentials.refresh()
-		connection := testutil.Must(tls.Dial("tcp", f.cluster.Gateways[0].Address, f.tls))
+		connection := testutil.Must(tls.Dial("tcp", f.Cluster.Gateways[0].Address, f.Tls))
 		connection.Close()
 		if name := connection.ConnectionState().PeerCertificates[0].Subject.CommonName; name != step.expectedName {
 			t.Errorf("after replacing public%s (%v), the certificate is %q, expected %q", step.extension, err, name, step.expectedName)

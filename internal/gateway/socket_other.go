@@ -7,10 +7,12 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 )
 
 // newLoopDriver fails, because the event loop needs epoll.
-func newLoopDriver(*hub, time.Duration) (driver, error) { return nil, errors.ErrUnsupported }
+func newLoopDriver(*hub.Hub, time.Duration) (driver, error) { return nil, errors.ErrUnsupported }
 
 func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 )
 
@@ -29,7 +29,7 @@ type loopStream struct {
 	// or a record has been dropped.
 	failed    bool
 	session   tlsrecord.Session
-	webSocket webSocket
+	webSocket hub.WebSocket
 	// listener holds a slot for the stream until it is closed.
 	listener *limitListener
 	// anonymousSocket holds the stream's lease until the login, and is then nil.
@@ -37,11 +37,10 @@ type loopStream struct {
 }
 
 func (s *loopStream) handleEvents(events uint32) {
-	v := &s.webSocket.viewer
 	if events&unix.EPOLLOUT != 0 && s.queue != nil && !s.writeQueue() {
-		s.driver.hub.removeViewer(v, causeWriteFailed)
+		s.webSocket.Disconnect(hub.CauseWriteFailed)
 	}
-	if events&^unix.EPOLLOUT == 0 || v.closed {
+	if events&^unix.EPOLLOUT == 0 || s.webSocket.IsClosed() {
 		return
 	}
 	input := s.driver.input[:]
@@ -54,31 +53,31 @@ func (s *loopStream) handleEvents(events uint32) {
 		// One read bounds the connection's share of a tick. This repeats the event for what remains.
 		s.failed = s.driver.poller.watchSocket(unix.EPOLL_CTL_MOD, s.fd, streamEvents) != nil
 	}
-	if s.driver.hub.chargeInput(v, budget.ReadCost+size) {
+	if s.webSocket.ChargeInput(budget.ReadCost + size) {
 		s.receiveRecords(input[:offset+size])
 	}
 	if s.failed {
-		s.driver.hub.removeViewer(v, causeDisconnected)
+		s.webSocket.Disconnect(hub.CauseDisconnected)
 	}
 }
 
 // receiveRecords passes the complete records of input to the WebSocket, and keeps the rest.
 func (s *loopStream) receiveRecords(input []byte) {
 	s.partial = nil
-	for v := &s.webSocket.viewer; len(input) > 0 && s.driver.hub.chargeInput(v, budget.ParseCost); {
+	for len(input) > 0 && s.webSocket.ChargeInput(budget.ParseCost) {
 		data, size, err := s.session.OpenRecord(input)
 		if err != nil {
-			s.driver.hub.removeViewer(v, causeDisconnected)
+			s.webSocket.Disconnect(hub.CauseDisconnected)
 		} else if size == 0 {
 			s.partial = bytes.Clone(input)
 			return
 		}
-		s.webSocket.receiveBytes(data)
+		s.webSocket.ReceiveBytes(data)
 		input = input[size:]
 	}
 }
 
-func (s *loopStream) write(data []byte) bool {
+func (s *loopStream) Send(data []byte) bool {
 	if !s.failed {
 		s.driver.records = s.session.AppendRecords(s.driver.records[:0], data)
 		s.failed = !s.sendRecords(s.driver.records)
@@ -99,7 +98,7 @@ func (s *loopStream) sendRecords(records []byte) bool {
 			return errno == unix.EPIPE || errno == unix.ECONNRESET
 		}
 	}
-	if len(s.queue)+len(records) > maxQueuedBytes {
+	if len(s.queue)+len(records) > hub.MaxQueuedBytes {
 		return false
 	}
 	s.queue = append(s.queue, records...)
@@ -118,21 +117,21 @@ func (s *loopStream) writeQueue() bool {
 // prefetchRead requests the memory, outside s, that handleEvents will read.
 func (s *loopStream) prefetchRead() {
 	s.session.PrefetchReadKey()
-	prefetch.Value(s.webSocket.viewer.account)
+	s.webSocket.PrefetchAccount()
 }
 
-func (s *loopStream) prefetchWrite() { s.session.PrefetchWriteKey() }
+func (s *loopStream) PrefetchWrite() { s.session.PrefetchWriteKey() }
 
-func (s *loopStream) endAnonymity() {
+func (s *loopStream) ReleaseLease() {
 	if s.anonymousSocket != nil {
-		s.anonymousSocket.endAnonymity()
+		s.anonymousSocket.ReleaseLease()
 		s.anonymousSocket = nil
 	}
 }
 
-func (s *loopStream) countQueuedBytes() int { return len(s.queue) }
+func (s *loopStream) CountQueuedBytes() int { return len(s.queue) }
 
-func (s *loopStream) readInputAge() time.Duration {
+func (s *loopStream) ReadInputAge() time.Duration {
 	var info unix.TCPInfo
 	size := uint32(unsafe.Sizeof(info))
 	// After a failure, the age is 0. The call never blocks, and so bypasses the scheduler.
@@ -140,14 +139,14 @@ func (s *loopStream) readInputAge() time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// close drops the queue. The kernel still delivers what it has accepted.
-func (s *loopStream) close(lastData []byte) {
+// Close drops the queue. The kernel still delivers what it has accepted.
+func (s *loopStream) Close(lastData []byte) {
 	if !s.failed && s.queue == nil {
 		records := s.session.AppendClosure(s.session.AppendRecords(s.driver.records[:0], lastData))
 		// With MSG_MORE, the records and the FIN share a packet.
 		_, _ = rawsocket.Send(s.fd, records, unix.MSG_MORE)
 	}
-	if s.webSocket.viewer.pinged {
+	if s.webSocket.IsPinged() {
 		// The viewer may be gone, and the kernel would retransmit to it for minutes after the close.
 		_ = rawsocket.SetUserTimeout(s.fd, 0)
 	}
@@ -155,6 +154,6 @@ func (s *loopStream) close(lastData []byte) {
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.
 	_ = closeSocket(s.fd)
-	s.endAnonymity()
+	s.ReleaseLease()
 	s.listener.releaseSlot()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,26 +21,14 @@ var (
 
 const subprotocolHeader = "Sec-WebSocket-Protocol"
 
-// upgrade is what the start of a WebSocket leaves for the I/O layer.
-type upgrade struct {
-	// frame is the first frame, if the request carried it.
-	frame []byte
-	// response is the HTTP response, if it waits to share a write with the replies to frame.
-	response []byte
-	// input has been read after the request.
-	input []byte
-	// login is the result for the Hello with which frame begins, or nil.
-	login *loginResult
-}
-
-// readSubprotocols sets frame from the values of subprotocolHeader, and reports
+// readSubprotocols sets start.Frame from the values of subprotocolHeader, and reports
 // whether they offer protocol.Subprotocol.
-func (u *upgrade) readSubprotocols(values []string) (selected bool, refusal *protocol.Error) {
+func readSubprotocols(start *hub.Upgrade, values []string) (selected bool, refusal *protocol.Error) {
 	for name := range strings.SplitSeq(strings.Join(values, ","), ",") {
 		if name = strings.TrimSpace(name); name == protocol.Subprotocol {
 			selected = true
-		} else if u.frame == nil && refusal == nil {
-			u.frame, refusal = protocol.DecodeUpgradeFrame(name)
+		} else if start.Frame == nil && refusal == nil {
+			start.Frame, refusal = protocol.DecodeUpgradeFrame(name)
 		}
 	}
 	return selected, refusal
@@ -73,7 +62,7 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 	}
 	header := input[:min(bytes.Index(input, endOfHeader)+len(endOfHeader), len(input))]
 	start, accepted := acceptUpgrade(header)
-	if !accepted || len(start.frame) == 0 {
+	if !accepted || len(start.Frame) == 0 {
 		findSocket(connection).stopPolling()
 	}
 	if !accepted {
@@ -83,18 +72,18 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 	}
 	// This cannot fail for bytes that Peek has returned. A frame that follows them stays in connection.
 	_, _ = connection.Read(header)
-	if len(start.frame) == 0 {
-		if _, err := connection.Write(start.response); err != nil {
+	if len(start.Frame) == 0 {
+		if _, err := connection.Write(start.Response); err != nil {
 			connection.Conn.Close()
 			return
 		}
-		start.response = nil
+		start.Response = nil
 	}
 	s.attachConnection(connection, start)
 }
 
 // acceptUpgrade reports whether header is a complete and valid upgrade request.
-func acceptUpgrade(header []byte) (start upgrade, accepted bool) {
+func acceptUpgrade(header []byte) (start hub.Upgrade, accepted bool) {
 	if !bytes.HasPrefix(header, upgradeRequestLine) {
 		return start, false
 	}
@@ -106,7 +95,7 @@ func acceptUpgrade(header []byte) (start upgrade, accepted bool) {
 			return "", true
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-			switch selected, refusal := start.readSubprotocols(subprotocols); {
+			switch selected, refusal := readSubprotocols(&start, subprotocols); {
 			case refusal != nil:
 				return nil, refusal
 			case selected:
@@ -118,7 +107,7 @@ func acceptUpgrade(header []byte) (start upgrade, accepted bool) {
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(header), &response})
-	start.response = response.Bytes()
+	start.Response = response.Bytes()
 	return start, err == nil
 }
 
@@ -128,8 +117,8 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 	if request.Header.Get("Upgrade") == "" {
 		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
-	var start upgrade
-	_, refusal := start.readSubprotocols(request.Header.Values(subprotocolHeader))
+	var start hub.Upgrade
+	_, refusal := readSubprotocols(&start, request.Header.Values(subprotocolHeader))
 	if refusal == nil {
 		refusal = s.hub.chargeUpgrade(request)
 	}
@@ -145,7 +134,7 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 	}
 	if err == nil {
 		// Peek cannot fail for bytes that are buffered.
-		start.input, _ = buffers.Peek(buffers.Reader.Buffered())
+		start.Input, _ = buffers.Peek(buffers.Reader.Buffered())
 		s.attachConnection(connection.(*tlsrecord.Conn), start)
 	} else if connection != nil {
 		// Upgrade has already answered.
@@ -156,21 +145,21 @@ func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request)
 
 // attachConnection passes an upgraded connection to the I/O layer. It waits for the first
 // input itself, so that the Hello does not wait for a tick.
-func (s *Server) attachConnection(connection *tlsrecord.Conn, start upgrade) {
+func (s *Server) attachConnection(connection *tlsrecord.Conn, start hub.Upgrade) {
 	if connection.DidResume() {
 		s.metrics.ResumedHandshakes.Inc()
 	} else if !connection.IsPlaintext() {
 		s.metrics.FullHandshakes.Inc()
 	}
 	var err error
-	if len(start.frame)+len(start.input) == 0 {
+	if len(start.Frame)+len(start.Input) == 0 {
 		_, err = connection.Peek()
 	}
 	if err != nil || connection.SetDeadline(time.Time{}) != nil {
 		connection.Conn.Close()
 		return
 	}
-	start.login = s.hub.verifyFirstHello(start.frame)
+	start.Login = s.hub.VerifyFirstHello(start.Frame)
 	if connection.CanDetach() {
 		s.driver.attach(connection, start)
 	} else {

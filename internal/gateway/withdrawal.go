@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -29,7 +30,7 @@ func (s *Server) checkReadiness() (string, error) {
 	case verdict != nil && verdict.Cause == readiness.CauseLedger:
 		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more", shards, verdict.Witness)
 	case s.router.Metadata() == nil:
-		return "", errors.New(newNoMetadataError().Message)
+		return "", errors.New(hub.NewNoMetadataError().Message)
 	case verdict != nil:
 		return "", cmp.Or(s.logins.CheckLoaded(), fmt.Errorf("the login keys cannot be fetched, and %s has newer ones", verdict.Witness))
 	}
@@ -90,7 +91,7 @@ func (s *Server) fetchHostState(ctx context.Context, address string) (readiness.
 // to the next address of a DNS name, and a proxy without health checks to its next server.
 func (s *Server) followVerdicts(ctx context.Context) {
 	judge := readiness.Judge{ReadOwnState: s.readOwnState, ListAddresses: s.listOtherAddresses, FetchState: s.fetchHostState}
-	const drainRoundCount = int(MaxDrainTime / acceptors.ReviewInterval)
+	const drainRoundCount = int(hub.MaxDrainTime / acceptors.ReviewInterval)
 	// A predecessor of this process may have ended while the host was withdrawn.
 	s.setListening(true)
 	for remainingRounds := drainRoundCount; pacing.WaitForAlignedTime(ctx, acceptors.ReviewInterval); {
@@ -110,7 +111,7 @@ func (s *Server) followVerdicts(ctx context.Context) {
 		}
 		s.setListening(s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
 		if verdict.Cause == readiness.CauseLedger {
-			s.hub.update(func() { s.hub.shedViewers(remainingRounds) })
+			s.hub.Update(func() { s.hub.ShedViewers(remainingRounds) })
 			remainingRounds = max(remainingRounds-1, 1)
 		}
 	}
@@ -131,9 +132,9 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 	for pacing.WaitForAlignedTime(ctx, readiness.RebalanceInterval) {
 		state := s.hostState.Read()
 		var audience readiness.Audience
-		s.hub.update(func() {
-			s.hub.access.applyHostState(state)
-			audience.ViewerCount = s.hub.viewers.countViewers()
+		s.hub.Update(func() {
+			s.hub.ApplyHostState(state)
+			audience.ViewerCount = s.hub.CountViewers()
 		})
 		if !isInPool {
 			continue
@@ -141,7 +142,7 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 		audience.HostViewerCount, audience.HostOccupancy = s.readHostConnections()
 		// In congestion, a viewer that has left might not get back in.
 		if count := rebalancer.CountMoves(ctx, state.Notice.Peers, audience, int(s.shardCount)); count > 0 && s.listener.admission.getShare() == 1 {
-			s.hub.update(func() { s.hub.disconnectIdleViewers(count) })
+			s.hub.Update(func() { s.hub.DisconnectIdleViewers(count) })
 		}
 	}
 }

@@ -127,7 +127,7 @@ var (
 		{File: "rpc/router/router.go", Original: "message.CheckRequest(); refusal != nil", Replacement: "message.CheckRequest(); false"},
 	}
 	unvalidatedText = []planted.Bug{
-		{File: "gateway/swarm.go", Original: "protocol.ValidateTitle(announce.Title)", Replacement: "nil"},
+		{File: "gateway/hub/swarm.go", Original: "protocol.ValidateTitle(announce.Title)", Replacement: "nil"},
 		{File: "broker/control/savings.go", Original: "validateDeliveries(deliveries);", Replacement: "validateDeliveries(nil);"},
 	}
 	missingAuthorization = []planted.Bug{

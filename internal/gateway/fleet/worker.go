@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
-	"github.com/novellastream/chunkpay/internal/gateway"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
@@ -30,7 +30,7 @@ const (
 	// startTimeout is the time in which a new process must have answered.
 	startTimeout = time.Minute
 	// stopTimeout is the time after which a draining process is killed.
-	stopTimeout = gateway.MaxDrainTime + 8*time.Second
+	stopTimeout = hub.MaxDrainTime + 8*time.Second
 	// restartDelay limits the restarts of a process that keeps failing.
 	restartDelay = time.Second
 )

@@ -1,0 +1,119 @@
+package hub
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
+	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// connectAudience logs ConnectionCount connections in for each of accountCount accounts.
+func (f *hubFixture) connectAudience(prefix string, accountCount, connectionCount int) (viewers []*fakeViewer) {
+	for index := range accountCount * connectionCount {
+		v := f.connect()
+		v.send(gatewaytest.NewHello(fmt.Sprint(prefix, index%accountCount)))
+		v.expect(&protocol.Welcome{})
+		viewers = append(viewers, v)
+	}
+	return viewers
+}
+
+// runProbes has the responsive viewers answer each probe after replyDelay, during a flash crowd.
+// It returns the lowest and the last admitted share.
+func (f *hubFixture) runProbes(controller *admission.Controller, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
+	minShare, share = 1, 1-controller.DroppedShare
+	for range duration / SweepPeriod {
+		sample := admission.Sample{AdmittedCount: int(5000 * share)}
+		sample.Path, sample.ViewerCount = f.prober.probeLatency(share < 1)
+		share = controller.Update(sample)
+		minShare = min(minShare, share)
+		time.Sleep(replyDelay)
+		f.Update(func() {
+			for _, v := range responsive {
+				f.prober.receiveProbeReply(v.viewer)
+			}
+		})
+		time.Sleep(SweepPeriod - replyDelay)
+	}
+	return minShare, share
+}
+
+func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admission.Controller)
+		minShare, _ := f.runProbes(controller, time.Minute, lateProbeDelay, viewers)
+		testutil.RequireEqual(t, "share without congestion", minShare, 1)
+		if _, share := f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers); share > 0.02 {
+			t.Errorf("the share is %v after 20 s of congestion, expected at most 0.02", share)
+		}
+		_, share := f.runProbes(controller, time.Minute, 0, viewers)
+		testutil.RequireEqual(t, "share after the congestion", share, 1)
+	})
+}
+
+func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		// These 3% of the accounts hold every connection that they may, and answer no probe.
+		f.connectAudience("silent", 30, f.Settings.MaxAccountConnections)
+		minShare, _ := f.runProbes(new(admission.Controller), time.Hour, 0, f.connectAudience("viewer", 970, 1))
+		testutil.RequireEqual(t, "lowest share", minShare, 1)
+	})
+}
+
+func TestProbesFindTheFewViewersThatRemain(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers := f.connectAudience("viewer", 10_000, 1)
+		for _, v := range viewers[minProbedViewerCount:] {
+			v.disconnect()
+		}
+		minShare, _ := f.runProbes(new(admission.Controller), 10*time.Minute, 0, viewers[:minProbedViewerCount])
+		testutil.RequireEqual(t, "lowest share", minShare, 1)
+	})
+}
+
+func TestLastingLatenessBecomesNormal(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		viewers, controller := f.connectAudience("distant", 200, 1), new(admission.Controller)
+		_, share := f.runProbes(controller, 2*time.Hour, 2*lateProbeDelay, viewers)
+		testutil.RequireEqual(t, "share", share, 1)
+	})
+}
+
+func TestCongestedGatewayKeepsSilentViewers(t *testing.T) {
+	runHubTest(t, func(_ *testing.T, f *hubFixture) {
+		viewers := f.connectAudience("viewer", 2*minProbedViewerCount, 1)
+		advanceSilence := func(duration time.Duration) {
+			for range duration / SweepPeriod {
+				f.prober.probeLatency(false)
+				f.advanceClock(SweepPeriod)
+			}
+		}
+		advanceSilence(4 * time.Minute)
+		viewers[0].send(&protocol.Pong{})
+		advanceSilence(4 * time.Minute)
+		viewers[1].expectClosed(false)
+
+		f.ReadOccupancy = func() float64 { return 0.95 }
+		advanceSilence(sweepsPerCycle * SweepPeriod)
+		viewers[0].expectClosed(false)
+		viewers[1].expectClosed(true)
+	})
+}
+
+func TestGatewayOfSeveralNamesTheOthers(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		f.metadata.Directory.Gateways = []string{"a:1", "b:1", "c:1", "d:1", "e:1"}
+		v, directory := f.connectAudience("viewer", 1, 1)[0], new(protocol.Directory)
+		v.expect(directory)
+		testutil.RequireEqual(t, "address count", len(directory.Gateways), maxSentAddresses)
+
+		f.ReadOccupancy = func() float64 { return 0.99 }
+		v = f.connect()
+		v.send(gatewaytest.NewHello("late"))
+		v.expectRefusal(protocol.CodeGatewayFull)
+	})
+}

@@ -1,0 +1,120 @@
+package hub
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
+)
+
+// A gateway detects congestion by WebSocket pings to random viewers. Unlike TCP's statistics,
+// they cover the whole path, through any proxy and through the gateway's own event loop. A
+// browser answers them without running the page. Every account is equally likely to be
+// probed, so a set of viewers has only the weight of its share of the audience.
+const (
+	// lateProbeDelay exceeds a long round trip plus the longest tick of the event loop.
+	lateProbeDelay = 350 * time.Millisecond
+	// minProbedViewerCount is the audience below which a few viewers would be a large share.
+	minProbedViewerCount = 64
+	// minSampleSize is the number of probes that a verdict needs.
+	minSampleSize = 16
+	// In a second with a reason to measure, one viewer in viewersPerProbe is probed, within
+	// these limits. That adds about 3% to their packets. Any other second has one probe.
+	viewersPerProbe              = 500
+	minProbeCount, maxProbeCount = minSampleSize / 2, 2 * minSampleSize
+	// congestedLateShare and clearLateShare are excesses over the normal share of late probes.
+	congestedLateShare, clearLateShare = 0.3, 0.1
+	// saturatedLateShare is more than a fault of some viewers' networks explains.
+	saturatedLateShare = 0.7
+	// The normal share is a moving average of about normalSampleSize probes. Those of a congested
+	// sample count congestedWeight times as much, so that a lasting change is normal in the end.
+	normalSampleSize, congestedWeight = 500, 0.02
+	// congestionMemory is the longest delay between two retransmissions of a viewer's TCP.
+	congestionMemory = 2 * time.Minute
+)
+
+// latencyProber is the state of the probes. The hub's mutex guards it.
+type latencyProber struct {
+	hub *Hub
+	// round holds the viewers that were probed at sentAt and have not answered.
+	round  map[*viewer]struct{}
+	sentAt time.Duration
+	// probeCount and timelyCount describe the sample so far.
+	probeCount, timelyCount int
+	normalLateShare         float64
+	// isAlert is true from a late probe until the next verdict of PathClear.
+	isAlert   bool
+	lastState admission.PathState
+	// congestedUntil is congestionMemory after the last congested sample.
+	congestedUntil time.Duration
+}
+
+// probeLatency ends the last round of probes and starts the next. It is called once in
+// SweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
+func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
+	p.hub.Update(func() {
+		if viewerCount = p.hub.viewers.countViewers(); viewerCount < minProbedViewerCount {
+			state, *p = admission.PathClear, latencyProber{hub: p.hub, normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
+			return
+		}
+		state = p.evaluateSample(p.hub.now)
+		probeCount := 1
+		if p.lastState == admission.PathSaturated {
+			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
+		} else if p.isAlert || isThrottling {
+			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
+		}
+		p.sendProbes(probeCount)
+	})
+	return state, viewerCount
+}
+
+func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
+	if p.isAlert = p.isAlert || p.timelyCount < p.probeCount; p.probeCount < minSampleSize {
+		return admission.PathUnknown
+	}
+	excess := 1 - float64(p.timelyCount)/float64(p.probeCount) - p.normalLateShare
+	state, weight := admission.PathLoaded, float64(p.probeCount)/normalSampleSize
+	switch {
+	case excess >= congestedLateShare:
+		state, weight, p.congestedUntil = admission.PathCongested, weight*congestedWeight, now+congestionMemory
+		if excess >= saturatedLateShare {
+			state = admission.PathSaturated
+		}
+	case excess < clearLateShare:
+		state, p.isAlert = admission.PathClear, false
+	}
+	p.normalLateShare += excess * weight
+	p.probeCount, p.timelyCount, p.lastState = 0, 0, state
+	return state
+}
+
+func (p *latencyProber) sendProbes(probeCount int) {
+	maxDrawsPerProbe := 32 * len(p.hub.viewers.slots) / p.hub.viewers.countViewers()
+	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
+	// A probe for which no viewer is found counts as late.
+	p.probeCount += probeCount
+	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
+		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
+		// An unanswered ping shows past loss, for which TCP may back off long after its end.
+		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
+			continue
+		}
+		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
+			p.hub.removeViewer(v, CauseWriteFailed)
+		}
+	}
+}
+
+func (p *latencyProber) receiveProbeReply(v *viewer) {
+	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
+		p.timelyCount++
+	}
+	v.probed = false
+	delete(p.round, v)
+}
+
+// ProbeLatency must be called once in SweepPeriod, with isThrottling if the caller needs a prompt result. It takes the mutex.
+func (h *Hub) ProbeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
+	return h.prober.probeLatency(isThrottling)
+}

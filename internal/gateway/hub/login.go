@@ -1,0 +1,148 @@
+package hub
+
+import (
+	"encoding/binary"
+
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Login is a verified login token.
+type Login struct {
+	Account payword.AccountID
+	Claims  *auth.Claims
+}
+
+// NewNoMetadataError returns the refusal of a gateway that has no settings yet.
+func NewNoMetadataError() *protocol.Error {
+	return &protocol.Error{Reason: protocol.CodeUnavailable, RetryAfterMillis: 1000, Message: "the gateway has not reached a broker since it started"}
+}
+
+// authenticator answers each Hello, and binds its connection to an account.
+type authenticator struct {
+	hub *Hub
+}
+
+// handleHello starts the check of a login token, which may need to fetch keys
+// and therefore runs in its own goroutine.
+func (a *authenticator) handleHello(v *viewer, message protocol.RawMessage) *protocol.Error {
+	// Another version may have other fields, so the version is read first.
+	if body := message.Body(); len(body) >= 2 && binary.LittleEndian.Uint16(body) != protocol.Version {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "protocol version is %d, expected %d", binary.LittleEndian.Uint16(body), protocol.Version)
+	}
+	var hello protocol.Hello
+	if refusal := message.Decode(&hello); refusal != nil {
+		return refusal
+	}
+	if result := v.earlyLogin; result != nil {
+		v.earlyLogin = nil
+		a.answerHello(v, message.RequestID(), result)
+		return nil
+	}
+	v.verifying = true
+	go a.completeHello(v, message.RequestID(), hello.LoginToken)
+	return nil
+}
+
+// LoginResult is the outcome of Options.VerifyLogin.
+type LoginResult struct {
+	login   Login
+	refusal *protocol.Error
+}
+
+func (h *Hub) verifyToken(token string) *LoginResult {
+	verified, refusal := h.VerifyLogin(token)
+	return &LoginResult{verified, refusal}
+}
+
+// VerifyFirstHello returns nil unless frame begins with a Hello. It lets the goroutine of
+// a handshake do the work of completeHello. The caller does not hold the mutex.
+func (h *Hub) VerifyFirstHello(frame []byte) *LoginResult {
+	var hello protocol.Hello
+	if len(frame) == 0 {
+		return nil
+	}
+	if message, _, refusal := protocol.SplitMessage(frame); refusal != nil || message.Decode(&hello) != nil {
+		return nil
+	}
+	return h.verifyToken(hello.LoginToken)
+}
+
+// completeHello verifies token, answers the Hello, and then handles the messages
+// that followed it. It takes the mutex.
+func (a *authenticator) completeHello(v *viewer, requestID uint32, token string) {
+	result := a.hub.verifyToken(token)
+	a.hub.Update(func() {
+		if v.closed {
+			return
+		}
+		a.answerHello(v, requestID, result)
+		input := v.deferredInput
+		v.verifying, v.deferredInput = false, nil
+		a.hub.handleMessages(v, input)
+		a.hub.outbox.writeCompleteOutput(v)
+	})
+}
+
+func (a *authenticator) answerHello(v *viewer, requestID uint32, result *LoginResult) {
+	refusal, isFirstLogin := result.refusal, v.account == nil
+	if refusal == nil {
+		refusal = a.applyLogin(v, result.login)
+	}
+	if refusal == nil {
+		a.sendWelcome(v, requestID)
+		if isFirstLogin {
+			a.sendDirectory(v)
+		}
+	} else {
+		a.hub.refuseRequest(v, requestID, refusal)
+	}
+}
+
+func (a *authenticator) applyLogin(v *viewer, verified Login) *protocol.Error {
+	if v.account == nil {
+		if refusal := a.attachAccount(v, verified.Account); refusal != nil {
+			return refusal
+		}
+	} else if v.account.ID != verified.Account {
+		return protocol.Errorf(protocol.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.Account, v.account.ID)
+	}
+	v.loginExpiresAt, v.expiryReported = verified.Claims.ExpiresAt.Unix(), false
+	v.titleClaims = nil
+	if verified.Claims.Titles != nil {
+		v.titleClaims = &auth.Claims{Titles: verified.Claims.Titles}
+	}
+	if !v.allowsTitle(v.membership.Announce.Title) {
+		a.hub.swarms.leaveSwarm(v)
+	}
+	return nil
+}
+
+func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
+	if a.hub.metadata == nil {
+		return NewNoMetadataError()
+	}
+	if refusal := a.checkOccupancy(); refusal != nil {
+		return refusal
+	}
+	entry := a.hub.Accounts.FindAccount(id)
+	if entry.ConnectionCount >= a.hub.Settings.MaxAccountConnections {
+		return protocol.Errorf(protocol.CodeRateLimited, "the account has %d connections to this gateway, the maximum", entry.ConnectionCount)
+	}
+	if refusal := a.hub.Accounts.Charge(entry, budget.InputResource, budget.RequestAllowance+int(v.anonymousCost)); refusal != nil {
+		return refusal
+	}
+	a.hub.Accounts.AddConnection(entry)
+	v.link.ReleaseLease()
+	v.account = entry
+	v.peersEnabled = a.hub.access.arePeersEnabled(id)
+	return nil
+}
+
+func (h *Hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
+
+func (a *authenticator) sendWelcome(v *viewer, requestID uint32) {
+	a.hub.outbox.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: a.hub.metadata.Parameters})
+}

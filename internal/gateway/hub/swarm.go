@@ -1,0 +1,128 @@
+package hub
+
+import (
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// swarmRegistrar checks what viewers announce and report, and keeps their trackers current.
+type swarmRegistrar struct {
+	hub        *Hub
+	deliveries delivery.Collector
+}
+
+func (r *swarmRegistrar) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
+	// The decoder allocates no string for a title that is unchanged.
+	m := &v.membership
+	announce := protocol.Announce{Title: m.Announce.Title}
+	decoder := codec.NewDecoder(message.Body())
+	announce.Transcode(&decoder)
+	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
+	if refusal == nil && announce.Title != m.Announce.Title {
+		refusal = protocol.ValidateTitle(announce.Title)
+	}
+	if refusal == nil && announce.Title != "" {
+		refusal = r.checkAccess(v, &announce)
+	}
+	if refusal != nil || announce.Title == "" {
+		// The viewer no longer plays what it last announced.
+		r.leaveSwarm(v)
+		return refusal
+	}
+	if announce.Title != m.Announce.Title {
+		r.leaveSwarm(v)
+	}
+	m.Announce, m.AnnouncedAt, m.Changed = announce, r.hub.now, true
+	return nil
+}
+
+// checkAccess reports why v may not join the swarm that it announces, if so.
+func (r *swarmRegistrar) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Error {
+	switch {
+	case !v.peersEnabled:
+		return protocol.NewError(protocol.CodeDisabled)
+	case !v.allowsTitle(announce.Title):
+		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
+	case !announce.Premium:
+		return nil
+	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !r.hub.hasEntitlementExpired(v):
+		// The connection has already proved as much as this entitlement could.
+		return nil
+	}
+	return r.verifyEntitlement(v, announce.Entitlement)
+}
+
+func (r *swarmRegistrar) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {
+	if entitlement.Account != v.account.ID {
+		return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement is for account %v, expected %v", entitlement.Account, v.account.ID)
+	}
+	key := r.hub.metadata.Parameters.FindPublicKey(entitlement.KeyID)
+	if key == nil {
+		return protocol.Errorf(protocol.CodeUnknownKey, "the entitlement has key ID %d, which the gateway does not know", entitlement.KeyID)
+	}
+	if refusal := r.hub.Accounts.Charge(v.account, budget.SwarmResource, budget.SignatureCost); refusal != nil {
+		return refusal
+	}
+	if err := entitlement.Verify(key, r.hub.wallTime); err != nil {
+		return protocol.Errorf(protocol.CodeNotEntitled, "%v", err)
+	}
+	v.entitlementExpiresAt = entitlement.ExpiresAt
+	return nil
+}
+
+func (h *Hub) hasEntitlementExpired(v *viewer) bool {
+	return h.wallTime.Unix() >= v.entitlementExpiresAt
+}
+
+// checkMembership refuses a request that needs a swarm, unless v is in one.
+func (v *viewer) checkMembership() *protocol.Error {
+	switch {
+	case !v.peersEnabled:
+		return protocol.NewError(protocol.CodeDisabled)
+	case v.membership.Announce.Title == "":
+		return protocol.Errorf(protocol.CodeInvalidArgument, "the request needs an accepted Announce with a title")
+	}
+	return nil
+}
+
+func (r *swarmRegistrar) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var report protocol.Report
+	decoder := codec.NewDecoder(message.Body())
+	report.Transcode(&decoder)
+	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
+		return refusal
+	}
+	r.hub.Accounts.ChargeReport(v.account, &report)
+	r.hub.Metrics.RecordReport(&report)
+	r.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, r.hub.wallTime)
+	if m := &v.membership; report.OriginKiB > 0 && m.Tracker != nil {
+		m.OriginKiB, m.Changed = m.OriginKiB+report.OriginKiB, true
+	}
+	return nil
+}
+
+// syncMember brings the tracker of v's title up to date.
+func (r *swarmRegistrar) syncMember(v *viewer) {
+	if m := &v.membership; r.hub.trackers.AssignTracker(m, v.peer) {
+		m.Unlisted = r.mustUnlist(v)
+		r.hub.trackers.SendMembership(m, v.peer, v.account.ID, r.hub.now)
+	}
+}
+
+// leaveSwarm has no effect outside a swarm.
+func (r *swarmRegistrar) leaveSwarm(v *viewer) {
+	r.hub.trackers.LeaveTracker(&v.membership, v.peer)
+	v.membership = trackerclient.Membership{}
+}
+
+// mustUnlist reports whether an introduction to v would be wasted.
+func (r *swarmRegistrar) mustUnlist(v *viewer) bool {
+	return r.hub.hasLoginExpired(v) || r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
+}
+
+// GetDeliveries returns the sums of the viewers' reports. It needs no mutex.
+func (h *Hub) GetDeliveries() *delivery.Collector { return &h.swarms.deliveries }

@@ -1,0 +1,92 @@
+package hub
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// DerivePeerTicketKey returns the key with which all gateways sign a protocol.Ticket.
+// It can create no credit.
+func DerivePeerTicketKey(ticketSecret []byte) (ed25519.PrivateKey, error) {
+	seed, err := hkdf.Key(sha256.New, ticketSecret, nil, "chunkpay peer ticket key 1", ed25519.SeedSize)
+	if err != nil {
+		return nil, err
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// ticketIssuer signs tickets, in batches where that delays none.
+type ticketIssuer struct {
+	hub             *Hub
+	unsignedTickets []unsignedTicket
+}
+
+// handleIssueTicket signs what the gateway has checked of v. The ticket expires no later
+// than the login or the entitlement on which it rests.
+func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage) *protocol.Error {
+	var request protocol.IssueTicket
+	if refusal := cmp.Or(message.Decode(&request), v.checkMembership()); refusal != nil {
+		return refusal
+	}
+	ticket := protocol.Ticket{
+		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
+		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
+	}
+	if ticket.Premium {
+		if t.hub.hasEntitlementExpired(v) {
+			return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired")
+		}
+		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
+	}
+	unsigned := unsignedTicket{v, message.RequestID(), ticket}
+	if !request.Batched {
+		t.sendTickets([]unsignedTicket{unsigned})
+		return nil
+	}
+	if v.awaitsTicket, t.unsignedTickets = true, append(t.unsignedTickets, unsigned); len(t.unsignedTickets) == protocol.MaxTicketsPerSignature {
+		t.flushTickets()
+	}
+	return nil
+}
+
+// unsignedTicket waits for others to share its signature, but only until its viewer gets other
+// output, or would have had this reply. It therefore delays nothing.
+type unsignedTicket struct {
+	viewer    *viewer
+	requestID uint32
+	ticket    protocol.Ticket
+}
+
+// flushDueTickets calls flushTickets if a ticket has no other reply to wait for.
+func (t *ticketIssuer) flushDueTickets() {
+	if slices.ContainsFunc(t.unsignedTickets, func(unsigned unsignedTicket) bool { return !t.hub.outbox.mustHoldOutput(unsigned.viewer) }) {
+		t.flushTickets()
+	}
+}
+
+func (t *ticketIssuer) flushTickets() {
+	batch := t.unsignedTickets
+	t.unsignedTickets = batch[:0]
+	for index := range batch {
+		batch[index].viewer.awaitsTicket = false
+	}
+	t.sendTickets(batch)
+	clear(batch)
+}
+
+func (t *ticketIssuer) sendTickets(batch []unsignedTicket) {
+	tickets := make([]*protocol.Ticket, len(batch))
+	for index := range batch {
+		tickets[index] = &batch[index].ticket
+	}
+	protocol.SignTickets(t.hub.PeerTicketKey, tickets...)
+	keys := []protocol.TicketKey{protocol.TicketKey(t.hub.PeerTicketKey.Public().(ed25519.PublicKey))}
+	for _, signed := range batch {
+		t.hub.outbox.sendMessage(signed.viewer, signed.requestID, &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: t.hub.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys})
+	}
+}
