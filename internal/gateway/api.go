@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -13,9 +14,6 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-// maxBodySize limits the JSON body of a request. It fits the largest Redeem.
-const maxBodySize = 128 << 10
 
 // newPublicHandler returns the handler of the address that viewers reach.
 func (s *Server) newPublicHandler() http.Handler {
@@ -41,7 +39,7 @@ func (s *Server) newPublicHandler() http.Handler {
 			}
 		})
 	}
-	addRoute(http.MethodGet, protocol.ConnectPath, s.serveConnect)
+	addRoute(http.MethodGet, protocol.ConnectPath, s.connections.ServeConnect)
 	addRoute(http.MethodGet, protocol.DirectoryPath, s.serveDirectory)
 	addRoute(http.MethodGet, readiness.StatePath, s.serveHostState)
 	addRoute(http.MethodPost, registry.OrderPath, func(writer http.ResponseWriter, request *http.Request) *protocol.Error {
@@ -109,7 +107,7 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 // and checks it against the limits of the binary encoding.
 func decodeRequestBody(request *http.Request, message protocol.Message) *protocol.Error {
 	if request.ContentLength != 0 {
-		if refusal := httpjson.ReadBody(request, maxBodySize, message); refusal != nil {
+		if refusal := httpjson.ReadBody(request, conn.MaxBodySize, message); refusal != nil {
 			return refusal
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -47,7 +48,7 @@ func TestHTTPAPI(t *testing.T) {
 			{"POST /v1/spend", token, `{"purpose":"bill","amount":5}`, 409, `"insufficient_funds"`},
 			{"POST /v1/redeem", token, `{"redemptions":[{"terms":{"chain":{"payee_shard":16}}}]}`, 400, `"invalid_argument"`},
 			{"POST /v1/redeem", token, `{"redemptions":[{}` + strings.Repeat(",{}", 1000) + "]}", 413, "maximum 64"},
-			{"POST /v1/open", token, strings.Repeat(" ", maxBodySize+1), 413, `"too_large"`},
+			{"POST /v1/open", token, strings.Repeat(" ", conn.MaxBodySize+1), 413, `"too_large"`},
 			{"POST /v1/open", token, `{"chain":[]}`, 400, `unknown field \"chain\"`},
 			{"POST /v1/open", token, `{"sequence":1`, 400, `"malformed"`},
 			{"POST /v1/open", token, `{} {}`, 400, `"malformed"`},
@@ -97,17 +98,17 @@ func TestDirectoryIsServedInBothFormats(t *testing.T) {
 
 func TestOnlyAnAuthenticatedHTTPConnectionStaysOpen(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		listener, address := f.servers[0].listener, f.Cluster.Gateways[0].Address
+		connections, address := f.servers[0].connections, f.Cluster.Gateways[0].Address
 		for _, route := range []string{"GET /v1/directory", "GET /v1/balance", "GET /missing"} {
 			f.callAPI(address, route, "forged", "")
-			testutil.WaitUntil(t, httpIdleTimeout/2, route+" has ended its connection", func() bool { return listener.openCount.Load() == 0 })
+			testutil.WaitUntil(t, httpIdleTimeout/2, route+" has ended its connection", func() bool { return connections.CountConnections() == 0 })
 		}
 		c, token := f.DialRawClient(), f.IssueToken("alice", time.Hour)
 		c.SendSegment(c.EncryptRecords([]byte("GET /v1/account HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer " + token + "\r\n\r\n")))
 		c.ExpectStatus(http.StatusOK)
-		testutil.RequireEqual(t, "anonymous state", listener.countAnonymousState(), 0)
+		testutil.RequireEqual(t, "a connection has no login", connections.HasHandshakes(), false)
 		c.LogIn(token)
-		testutil.RequireEqual(t, "connections after an upgrade of the same one", listener.openCount.Load(), 1)
+		testutil.RequireEqual(t, "connections after an upgrade of the same one", connections.CountConnections(), 1)
 	})
 }
 

@@ -12,23 +12,11 @@ import (
 type Options struct {
 	Cluster  *config.Cluster
 	Identity config.Identity
-	// Listener is the result of Listen or, if the host has several processes, of acceptors.Join.
+	// Listener is the result of conn.Listen or, if the host has several processes, of acceptors.Join.
 	Listener net.Listener
 	// AdminListener receives the requests for metrics and health. It includes any TLS.
 	AdminListener net.Listener
 	Logger        *slog.Logger
-}
-
-// Listen binds the public address of a host.
-func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
-	// Heartbeats detect unreachable viewers, so TCP keep-alive would only add packets.
-	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListener}
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener.(*net.TCPListener), nil
 }
 
 // Run serves as one gateway process until ctx ends, and then drains it.

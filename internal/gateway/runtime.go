@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/hugepages"
 	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // lowers GOMAXPROCS unless that variable is set. It may restart the program; see
 // [timerslack.Raise], journal/gateway-io.md and journal/gateway-cache-misses.md.
 func TuneRuntime(settings *config.GatewaySettings) error {
-	limit, err := FindConnectionLimit(settings)
+	limit, err := conn.FindConnectionLimit(settings)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -42,7 +43,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 	for _, node := range f.Cluster.Gateways {
 		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
 		adminListener := tls.NewListener(f.Listeners[node.AdminAddress], testutil.Must(mtls.LoadNetwork(f.Cluster, identity)).AdminServerTLS())
-		testutil.RequireNoError(t, configureListener("tcp", node.Address, testutil.Must(f.Listeners[node.Address].SyscallConn())))
+		testutil.RequireNoError(t, conn.ConfigureListener("tcp", node.Address, testutil.Must(f.Listeners[node.Address].SyscallConn())))
 		server := testutil.Must(newServer(ctx, f.Cluster, identity, f.Listeners[node.Address], adminListener, slog.New(slog.DiscardHandler)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/tls"
-	"os"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -84,7 +84,7 @@ func TestFullGatewayRefusesBeforeTheHandshake(t *testing.T) {
 		for _, c := range clients {
 			_ = c.Connection.CloseNow()
 		}
-		testutil.WaitUntil(t, gatewaytest.Timeout, "all connection slots are free", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+		testutil.WaitUntil(t, gatewaytest.Timeout, "all connection slots are free", func() bool { return f.servers[0].connections.CountConnections() == 0 })
 		f.JoinSwarm(0, "alice")
 	})
 }
@@ -140,7 +140,7 @@ func TestViewerThatNeverReadsIsDisconnected(t *testing.T) {
 			_ = c.Connection.Write(t.Context(), websocket.MessageBinary, requests)
 			return promtestutil.ToFloat64(f.servers[0].metrics.Closes.WithLabelValues("write_failed")) == 1
 		})
-		testutil.WaitUntil(t, gatewaytest.Timeout, "its slot is free", func() bool { return f.servers[0].listener.openCount.Load() == 7 })
+		testutil.WaitUntil(t, gatewaytest.Timeout, "its slot is free", func() bool { return f.servers[0].connections.CountConnections() == 7 })
 	})
 }
 
@@ -154,37 +154,42 @@ func TestShutdownClosesWebSockets(t *testing.T) {
 	})
 }
 
-func TestRefreshInstallsOnlyACompleteCertificate(t *testing.T) {
-	f := startServerFixture(t, func(*config.GatewaySettings) {})
-	// The node's own key pair stands in for a renewed one.
-	for _, step := range []struct{ extension, expectedName string }{{".crt", "chunkpay gateway"}, {".key", "gateway-1"}} {
-		renewed := testutil.Must(os.ReadFile(f.Cluster.ResolvePath("keys/gateway-1" + step.extension)))
-		if err := os.WriteFile(f.Cluster.ResolvePath("keys/public"+step.extension), renewed, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		err := f.servers[0].credentials.refresh()
-		connection := testutil.Must(tls.Dial("tcp", f.Cluster.Gateways[0].Address, f.Tls))
-		connection.Close()
-		if name := connection.ConnectionState().PeerCertificates[0].Subject.CommonName; name != step.expectedName {
-			t.Errorf("after replacing public%s (%v), the certificate is %q, expected %q", step.extension, err, name, step.expectedName)
-		}
-	}
+// removeTLS sends each request as a proxy that has terminated TLS does.
+type removeTLS struct{ http.Transport }
+
+func (r *removeTLS) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.URL.Scheme = "http"
+	return r.Transport.RoundTrip(request)
 }
 
-func TestComputeConnectionLimit(t *testing.T) {
-	for _, testCase := range [][3]int{{100_000, 20_000, 19_744}, {500, 20_000, 500}, {100_000, 256, 128}} {
-		if limit := computeConnectionLimit(testCase[0], testCase[1]); limit != testCase[2] {
-			t.Errorf("computeConnectionLimit(%d, %d) = %d, expected %d", testCase[0], testCase[1], limit, testCase[2])
+func TestViewersConnectWithTLS12AndThroughATerminatingProxy(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		f.Tls.MinVersion, f.Tls.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		var viewers []*gatewaytest.Client
+		for _, transport := range []http.RoundTripper{f.Client.Transport, new(removeTLS)} {
+			f.Client = &http.Client{Transport: transport}
+			viewer := f.JoinSwarm(0, "alice")
+			// This frame spans two TLS records.
+			redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
+			viewer.Send(redeem, redeem)
+			viewer.Expect(new(protocol.Redeemed))
+			viewer.Expect(new(protocol.Redeemed))
+			viewers = append(viewers, viewer)
 		}
-	}
+		f.stopGateways()
+		for _, viewer := range viewers {
+			_, err := viewer.ReadMessage()
+			testutil.RequireEqual(t, "status after a stop", websocket.CloseStatus(err), websocket.StatusGoingAway)
+		}
+	})
 }
 
-func TestTicketKeysOverlapBetweenPeriodsAndThenExpire(t *testing.T) {
-	secret, start := []byte("secret"), time.Unix(1_800_000_000, 0)
-	key := deriveTicketKeys(secret, start)[0]
-	for offset, expected := range map[time.Duration]bool{-12 * time.Hour: true, 24 * time.Hour: true, 36 * time.Hour: false} {
-		if slices.Contains(deriveTicketKeys(secret, start.Add(offset)), key) != expected {
-			t.Errorf("after %v, accepted = %t, expected %t", offset, !expected, expected)
-		}
+func TestOnlyATrustedProxyMayOmitTLS(t *testing.T) {
+	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.TrustedProxies = settings.TrustedProxies[1:] })
+	f.JoinSwarm(0, "alice")
+	f.Client = &http.Client{Transport: new(removeTLS)}
+	if _, err := f.DialGateway(0); err == nil {
+		t.Error("the gateway accepted a WebSocket without TLS from an untrusted address")
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -37,7 +36,7 @@ func TestUpgradeRequestMayCarryTheFirstFrame(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		sendRequest := func(recordSize int, subprotocols ...string) *gatewaytest.RawClient {
 			c := f.DialRawClient()
-			request := strings.TrimSuffix(gatewaytest.UpgradeRequest, "\r\n") + subprotocolHeader + ": " + strings.Join(subprotocols, ", ") + "\r\n\r\n"
+			request := strings.TrimSuffix(gatewaytest.UpgradeRequest, "\r\n") + "Sec-WebSocket-Protocol: " + strings.Join(subprotocols, ", ") + "\r\n\r\n"
 			c.SendSegment(c.EncryptRecords(slices.Collect(slices.Chunk([]byte(request), recordSize))...))
 			return c
 		}
@@ -45,7 +44,7 @@ func TestUpgradeRequestMayCarryTheFirstFrame(t *testing.T) {
 		// A request in several records goes through net/http.
 		for _, recordSize := range []int{16 << 10, 100} {
 			c := sendRequest(recordSize, protocol.EncodeUpgradeFrame(frame)...)
-			testutil.RequireEqual(t, "subprotocol", c.ExpectStatus(http.StatusSwitchingProtocols).Get(subprotocolHeader), protocol.Subprotocol)
+			testutil.RequireEqual(t, "subprotocol", c.ExpectStatus(http.StatusSwitchingProtocols).Get("Sec-WebSocket-Protocol"), protocol.Subprotocol)
 			c.ExpectTypes(protocol.TypeWelcome, protocol.TypeTicketIssued, protocol.TypePeers)
 
 			c = sendRequest(recordSize, protocol.EncodeUpgradeFrame(gatewaytest.BuildFrame(gatewaytest.NewHello("forged")))...)
@@ -83,7 +82,7 @@ func TestAllInputIsReadWithoutFurtherPackets(t *testing.T) {
 
 		c.SendSegment(c.EncryptRecords(gatewaytest.EncodeClientFrame(ws.OpBinary, true, gatewaytest.BuildFrame(&protocol.Pong{}))))
 		c.Socket.Close()
-		testutil.WaitUntil(f.T, gatewaytest.Timeout, "the gateway sees the end that follows a frame", func() bool { return f.servers[0].listener.openCount.Load() == 0 })
+		testutil.WaitUntil(f.T, gatewaytest.Timeout, "the gateway sees the end that follows a frame", func() bool { return f.servers[0].connections.CountConnections() == 0 })
 	})
 }
 
@@ -101,24 +100,6 @@ func TestPartialRecordSurvivesTheReadsOfOtherConnections(t *testing.T) {
 		forged := c.EncryptRecords(request)
 		forged[len(forged)-1] ^= 1
 		c.SendSegment(forged)
-		testutil.WaitUntil(f.T, gatewaytest.Timeout, "the forged record ends the connection", func() bool { return f.servers[0].listener.openCount.Load() == 1 })
-	})
-}
-
-func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
-	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		plain := testutil.Must(net.Dial("tcp", f.Cluster.Gateways[0].Address))
-		defer plain.Close()
-		testutil.Must(plain.Write([]byte("\x16\x03\x01\x00\x04\x02\x00\x00\x00")))
-		// The gateway closes the connection, with or without a reset.
-		_, _ = io.Copy(io.Discard, plain)
-
-		c := f.DialRawClient()
-		c.SendSegment(c.EncryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
-		c.ExpectStatus(http.StatusBadRequest)
-		listener := f.servers[0].listener
-		testutil.WaitUntil(t, gatewaytest.Timeout, "all slots are free", func() bool {
-			return listener.openCount.Load() == 0 && len(listener.handshakePermits)+listener.countAnonymousState() == 0
-		})
+		testutil.WaitUntil(f.T, gatewaytest.Timeout, "the forged record ends the connection", func() bool { return f.servers[0].connections.CountConnections() == 1 })
 	})
 }

@@ -37,9 +37,14 @@ func (s *Server) checkReadiness() (string, error) {
 	return "ok: " + shards + " have a leader", s.logins.CheckLoaded()
 }
 
+func (s *Server) isReady() bool {
+	_, err := s.checkReadiness()
+	return err == nil
+}
+
 func (s *Server) readOwnState() readiness.OwnState {
 	keys, servedCount, hasKeys := s.logins.DescribeKeys(), s.router.CountServedShards(), s.logins.CheckLoaded() == nil
-	_, occupancy := s.readHostConnections()
+	_, occupancy := s.connections.ReadHostConnections()
 	return readiness.OwnState{
 		State: readiness.State{
 			IsReady:          hasKeys && !s.draining.Load() && s.verdict.Load() == nil && s.router.Metadata() != nil,
@@ -47,14 +52,6 @@ func (s *Server) readOwnState() readiness.OwnState {
 		},
 		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
 	}
-}
-
-func (s *Server) readHostConnections() (count int, occupancy float64) {
-	if s.member == nil {
-		return int(s.listener.openCount.Load()), s.listener.readOccupancy()
-	}
-	host := s.member.GetHostLoad()
-	return host.ConnectionCount, float64(host.ConnectionCount) / float64(max(host.ConnectionCount+host.FreeConnectionCount, 1))
 }
 
 // formatHostID returns the same text in all processes that share listener.
@@ -107,7 +104,7 @@ func (s *Server) followVerdicts(ctx context.Context) {
 			s.logger.Warn("the gateway leaves its viewers to other hosts", "lacks", verdict.Cause, "witness", verdict.Witness)
 		}
 		if s.member != nil {
-			s.reviewElection()
+			s.connections.ReviewElection()
 		}
 		s.setListening(s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
 		if verdict.Cause == readiness.CauseLedger {
@@ -139,9 +136,9 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 		if !isInPool {
 			continue
 		}
-		audience.HostViewerCount, audience.HostOccupancy = s.readHostConnections()
+		audience.HostViewerCount, audience.HostOccupancy = s.connections.ReadHostConnections()
 		// In congestion, a viewer that has left might not get back in.
-		if count := rebalancer.CountMoves(ctx, state.Notice.Peers, audience, int(s.shardCount)); count > 0 && s.listener.admission.getShare() == 1 {
+		if count := rebalancer.CountMoves(ctx, state.Notice.Peers, audience, int(s.shardCount)); count > 0 && !s.connections.IsThrottling() {
 			s.hub.Update(func() { s.hub.DisconnectIdleViewers(count) })
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -68,7 +69,7 @@ func (o *Options) resolveDefaults() error {
 		return fmt.Errorf("the process count is %d, expected 1 to %d", o.ProcessCount, acceptors.MaxProcessCount)
 	}
 	if o.ProcessCount == 0 && o.Identity == config.PoolIdentity && runtime.GOOS == "linux" {
-		connectionLimit, err := gateway.FindConnectionLimit(&o.Cluster.Gateway)
+		connectionLimit, err := conn.FindConnectionLimit(&o.Cluster.Gateway)
 		o.ProcessCount = computeProcessCount(runtime.GOMAXPROCS(0), max(connectionLimit, 1))
 		return err
 	}
@@ -92,7 +93,7 @@ func RunHost(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	listener, err := gateway.Listen(ctx, options.Listen)
+	listener, err := conn.Listen(ctx, options.Listen)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"context"
@@ -15,7 +15,7 @@ const minLoadedHostConnections = 2000
 // runElection takes part in the election of the host's acceptors until ctx ends.
 func (s *Server) runElection(ctx context.Context) {
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; delay = pacing.FindAlignedDelay(time.Now(), acceptors.ReviewInterval) {
-		s.reviewElection()
+		s.ReviewElection()
 		// A process with few viewers would otherwise cause rounds between the windows.
 		if s.member.GetHostLoad().ConnectionCount >= minLoadedHostConnections {
 			s.router.AssumeLoad()
@@ -23,12 +23,13 @@ func (s *Server) runElection(ctx context.Context) {
 	}
 }
 
-func (s *Server) reviewElection() {
+// ReviewElection publishes the load of this process, and starts or stops its accepting. The listener must be an *acceptors.Member.
+func (s *Server) ReviewElection() {
 	load := acceptors.Load{
 		ConnectionCount: int(s.listener.openCount.Load()), PendingLoginCount: s.listener.sources.countConnections(),
 		DroppedShare: 1 - s.listener.admission.getShare(),
 	}
-	if _, err := s.checkReadiness(); err == nil {
+	if s.isReady() {
 		load.ConnectionLimit = int(s.listener.limit)
 	}
 	if err := s.member.Review(load); err != nil {
@@ -39,7 +40,7 @@ func (s *Server) reviewElection() {
 // ReadOccupancy returns the share of the host's connections that is in use. That of one
 // process says nothing, since each fills up before the next.
 func (s *Server) readOccupancy() float64 {
-	_, hostOccupancy := s.readHostConnections()
+	_, hostOccupancy := s.ReadHostConnections()
 	// A process that is not ready offers no free connection, but is not full.
 	return min(hostOccupancy, s.listener.readOccupancy())
 }
@@ -49,10 +50,19 @@ func (s *Server) expectsJoiners() bool {
 	return s.member == nil || s.member.IsAccepting() || s.listener.sources.hasConnections()
 }
 
-// getProcessIndex returns 0 on a host with one process.
-func (s *Server) getProcessIndex() int {
+// GetProcessIndex returns 0 on a host with one process.
+func (s *Server) GetProcessIndex() int {
 	if s.member == nil {
 		return 0
 	}
 	return s.member.GetIndex()
+}
+
+// ReadHostConnections returns the open connections of all processes of the host, and their share of the limit.
+func (s *Server) ReadHostConnections() (count int, occupancy float64) {
+	if s.member == nil {
+		return int(s.listener.openCount.Load()), s.listener.readOccupancy()
+	}
+	host := s.member.GetHostLoad()
+	return host.ConnectionCount, float64(host.ConnectionCount) / float64(max(host.ConnectionCount+host.FreeConnectionCount, 1))
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net/http"
 
+	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
@@ -29,4 +31,27 @@ func (l *loginVerifier) verifyLogin(token string) (hub.Login, *protocol.Error) {
 		return hub.Login{}, refusal
 	}
 	return hub.Login{Account: payword.DeriveAccountID(l.accountKey, claims.Subject), Claims: claims}, nil
+}
+
+// closeAfterResponse ends the connection unless authenticateRequest charges the request
+// to an account. Other requests thus pass through the listener's pools one at a time.
+func closeAfterResponse(writer http.ResponseWriter) { writer.Header().Set("Connection", "close") }
+
+// authenticateRequest verifies the token of request, and charges its account for the input.
+func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.Request) (hub.Login, *protocol.Error) {
+	token, refusal := httpjson.ReadBearerToken(request)
+	if refusal != nil {
+		return hub.Login{}, refusal
+	}
+	verified, refusal := s.hub.VerifyLogin(token)
+	if refusal != nil {
+		return hub.Login{}, refusal
+	}
+	if refusal := s.connections.ChargeHTTPRequest(request, verified.Account); refusal != nil {
+		return hub.Login{}, refusal
+	}
+	if !s.draining.Load() {
+		writer.Header().Del("Connection")
+	}
+	return verified, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"io"
@@ -24,7 +24,7 @@ func (l *limitListener) isTrustedProxy(address net.Addr) bool {
 	return slices.ContainsFunc(l.trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(source) })
 }
 
-var peekBuffers = sync.Pool{New: func() any { return new([maxHeaderSize]byte) }}
+var peekBuffers = sync.Pool{New: func() any { return new([MaxHeaderSize]byte) }}
 
 // readProxyHeader removes a PROXY header from the start of the input, if there is one, and
 // returns the viewer's address that the proxy names, or nil. With block, it waits until the
@@ -33,7 +33,7 @@ func (c *acceptedConn) readProxyHeader(block bool) (viewer net.Addr) {
 	if !c.mayHaveProxyHeader {
 		return nil
 	}
-	buffer := peekBuffers.Get().(*[maxHeaderSize]byte)
+	buffer := peekBuffers.Get().(*[MaxHeaderSize]byte)
 	defer peekBuffers.Put(buffer)
 	var header proxyheader.Header
 	var status proxyheader.Status

@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"errors"
@@ -59,9 +59,9 @@ func waitForClientHello(socket net.Conn, block bool) bool {
 	})
 }
 
-// configureListener delays accept until the ClientHello has arrived, which saves
+// ConfigureListener delays accept until the ClientHello has arrived, which saves
 // one wake-up per connection, and lets connections outlast congestion.
-func configureListener(_, _ string, raw syscall.RawConn) (err error) {
+func ConfigureListener(_, _ string, raw syscall.RawConn) (err error) {
 	const deferSeconds = 1
 	controlErr := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferSeconds)

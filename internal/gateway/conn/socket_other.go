@@ -1,6 +1,6 @@
 //go:build !linux
 
-package gateway
+package conn
 
 import (
 	"errors"
@@ -14,7 +14,8 @@ import (
 // newLoopDriver fails, because the event loop needs epoll.
 func newLoopDriver(*hub.Hub, time.Duration) (driver, error) { return nil, errors.ErrUnsupported }
 
-func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
+// ConfigureListener has no effect, since its socket options need Linux.
+func ConfigureListener(_, _ string, _ syscall.RawConn) error { return nil }
 
 // waitForClientHello leaves the wait to the handshake.
 func waitForClientHello(net.Conn, bool) bool { return true }

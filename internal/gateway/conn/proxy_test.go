@@ -1,72 +1,28 @@
-package gateway
+package conn
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
 	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/coder/websocket"
 	"github.com/pires/go-proxyproto"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-// removeTLS sends each request as a proxy that has terminated TLS does.
-type removeTLS struct{ http.Transport }
-
-func (r *removeTLS) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.URL.Scheme = "http"
-	return r.Transport.RoundTrip(request)
-}
-
-func TestViewersConnectWithTLS12AndThroughATerminatingProxy(t *testing.T) {
-	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		f.Tls.MinVersion, f.Tls.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-		var viewers []*gatewaytest.Client
-		for _, transport := range []http.RoundTripper{f.Client.Transport, new(removeTLS)} {
-			f.Client = &http.Client{Transport: transport}
-			viewer := f.JoinSwarm(0, "alice")
-			// This frame spans two TLS records.
-			redeem := &protocol.Redeem{Shard: 5, Redemptions: make([]payword.Redemption, protocol.MaxRedemptionsPerRedeem)}
-			viewer.Send(redeem, redeem)
-			viewer.Expect(new(protocol.Redeemed))
-			viewer.Expect(new(protocol.Redeemed))
-			viewers = append(viewers, viewer)
-		}
-		f.stopGateways()
-		for _, viewer := range viewers {
-			_, err := viewer.ReadMessage()
-			testutil.RequireEqual(t, "status after a stop", websocket.CloseStatus(err), websocket.StatusGoingAway)
-		}
-	})
-}
-
-func TestOnlyATrustedProxyMayOmitTLS(t *testing.T) {
-	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.TrustedProxies = settings.TrustedProxies[1:] })
-	f.JoinSwarm(0, "alice")
-	f.Client = &http.Client{Transport: new(removeTLS)}
-	if _, err := f.DialGateway(0); err == nil {
-		t.Error("the gateway accepted a WebSocket without TLS from an untrusted address")
-	}
-}
 
 func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reads PROXY headers")
 	}
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
-	listener, viewer := f.servers[0].listener, netip.MustParseAddr("203.0.113.7")
+	listener, viewer := f.server.listener, netip.MustParseAddr("203.0.113.7")
 	for _, version := range []byte{1, 2} {
 		header := testutil.Must(proxyproto.HeaderProxyFromAddrs(version, net.TCPAddrFromAddrPort(netip.AddrPortFrom(viewer, 1)), listener.Addr()).Format())
 		// A header that is complete before the accept decides the source. A late one is still removed.
@@ -95,7 +51,7 @@ func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
 		t.Skip("only Linux reads PROXY headers")
 	}
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
-	listener := f.servers[0].listener
+	listener := f.server.listener
 	isBelieved := func(source, input string) bool {
 		accepting := gatewaytest.ListenOnLoopback(t)
 		proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
@@ -122,7 +78,7 @@ func TestUnusualProxyHeadersDoNotStall(t *testing.T) {
 	}
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
 	for _, header := range []string{"PROXY TCP6 2001:db8::1 127.0.0.1 1 2\r\n", string(proxyproto.SIGV2) + "\x21\x00\x00\x00"} {
-		proxy := testutil.Must(net.Dial("tcp", f.servers[0].listener.Addr().String()))
+		proxy := testutil.Must(net.Dial("tcp", f.server.listener.Addr().String()))
 		testutil.Must(io.WriteString(proxy, header+"HEAD "+protocol.DirectoryPath+" HTTP/1.0\r\n\r\n"))
 		if response, err := io.ReadAll(proxy); !strings.HasPrefix(string(response), "HTTP/1.0 200") {
 			t.Errorf("after %q, the response is %q (%v), expected status 200", header, response, err)

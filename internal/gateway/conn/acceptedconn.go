@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ const (
 	// maxAnonymousCost limits the input of a handshake and of the request that follows it.
 	maxAnonymousCost = 64 << 10
 	// maxUnchargedCost limits the input between two charges to an account.
-	maxUnchargedCost = 4 * maxBodySize
+	maxUnchargedCost = 4 * MaxBodySize
 )
 
 var errInputLimit = errors.New("the connection has exceeded its limit on input")

@@ -1,9 +1,10 @@
-package gateway
+package conn
 
 import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"runtime"
 	"testing"
@@ -109,7 +110,7 @@ var stalledClients = map[string]stallConnection{
 
 func TestConnectionWithoutALoginYieldsItsLeaseAtAnyStage(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
-		listener := f.servers[0].listener
+		listener := f.server.listener
 		setMinLeaseTime := func(duration time.Duration) {
 			listener.quietPool.mutex.Lock()
 			defer listener.quietPool.mutex.Unlock()
@@ -137,7 +138,7 @@ func TestIncompleteClientHellosOfABusySourceTakeNoHandshakeLease(t *testing.T) {
 		t.Skip("only Linux waits for a ClientHello without reading it")
 	}
 	f := startServerFixture(t, func(*config.GatewaySettings) {})
-	listener := f.servers[0].listener
+	listener := f.server.listener
 	for range 3 * maxQuietSourceCount {
 		stalledClients["half a ClientHello"](f)
 	}
@@ -178,4 +179,40 @@ func TestBacklogOfFewSourcesDoesNotCount(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "waiter count", pool.countWaiters(minBacklogSourceCount), expectedCount)
 	}
+}
+
+func TestComputeConnectionLimit(t *testing.T) {
+	for _, testCase := range [][3]int{{100_000, 20_000, 19_744}, {500, 20_000, 500}, {100_000, 256, 128}} {
+		if limit := computeConnectionLimit(testCase[0], testCase[1]); limit != testCase[2] {
+			t.Errorf("computeConnectionLimit(%d, %d) = %d, expected %d", testCase[0], testCase[1], limit, testCase[2])
+		}
+	}
+}
+
+func TestInvalidHandshakesReleaseTheirSlots(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		plain := testutil.Must(net.Dial("tcp", f.Cluster.Gateways[0].Address))
+		defer plain.Close()
+		testutil.Must(plain.Write([]byte("\x16\x03\x01\x00\x04\x02\x00\x00\x00")))
+		// The gateway closes the connection, with or without a reset.
+		_, _ = io.Copy(io.Discard, plain)
+
+		c := f.DialRawClient()
+		c.SendSegment(c.EncryptRecords([]byte("GET /v1/connect HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n\r\n")))
+		c.ExpectStatus(http.StatusBadRequest)
+		listener := f.server.listener
+		testutil.WaitUntil(t, gatewaytest.Timeout, "all slots are free", func() bool {
+			return listener.openCount.Load() == 0 && len(listener.handshakePermits)+listener.countAnonymousState() == 0
+		})
+	})
+}
+
+func TestChargedHTTPConnectionHoldsNoLease(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		c := f.DialRawClient()
+		c.SendSegment(c.EncryptRecords([]byte("GET " + chargedPath + " HTTP/1.1\r\nHost: gateway\r\n\r\n")))
+		c.ExpectStatus(http.StatusOK)
+		testutil.RequireEqual(t, "anonymous state", f.server.listener.countAnonymousState(), 0)
+		testutil.RequireEqual(t, "open connections", f.server.CountConnections(), 1)
+	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"bytes"
@@ -111,16 +111,16 @@ func acceptUpgrade(header []byte) (start hub.Upgrade, accepted bool) {
 	return start, err == nil
 }
 
-// serveConnect upgrades a connection that net/http has taken, because its request
+// ServeConnect upgrades a connection that net/http has taken, because its request
 // was not the first or did not arrive in one piece, or refuses it.
-func (s *Server) serveConnect(writer http.ResponseWriter, request *http.Request) *protocol.Error {
+func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request) *protocol.Error {
 	if request.Header.Get("Upgrade") == "" {
 		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
 	var start hub.Upgrade
 	_, refusal := readSubprotocols(&start, request.Header.Values(subprotocolHeader))
 	if refusal == nil {
-		refusal = s.hub.chargeUpgrade(request)
+		refusal = s.chargeUpgrade(request)
 	}
 	if refusal != nil {
 		return refusal

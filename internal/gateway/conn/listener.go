@@ -1,6 +1,7 @@
-package gateway
+package conn
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -178,3 +179,15 @@ func (l *limitListener) acquirePermit() {
 }
 
 func (l *limitListener) releasePermit() { <-l.handshakePermits }
+
+// Listen binds the public address of a host.
+func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
+	// Heartbeats detect unreachable viewers, so TCP keep-alive would only add packets.
+	listenConfig := net.ListenConfig{KeepAlive: -1, Control: ConfigureListener}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}

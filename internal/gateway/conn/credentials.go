@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"crypto/hmac"
@@ -24,11 +24,7 @@ type credentials struct {
 	certificate  atomic.Pointer[tls.Certificate]
 }
 
-func loadCredentials(cluster *config.Cluster) (*credentials, error) {
-	ticketSecret, err := cluster.LoadTicketKey()
-	if err != nil {
-		return nil, err
-	}
+func loadCredentials(cluster *config.Cluster, ticketSecret []byte) (*credentials, error) {
 	c := &credentials{cluster: cluster, ticketSecret: ticketSecret}
 	c.tls = &tls.Config{
 		// Old TVs, and nginx by default, offer only TLS 1.2. The list applies only to them.

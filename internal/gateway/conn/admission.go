@@ -1,4 +1,4 @@
-package gateway
+package conn
 
 import (
 	"math"
@@ -20,7 +20,7 @@ const (
 
 // admissionControl applies the share of a Controller. Its zero value admits everything.
 type admissionControl struct {
-	// Only adjustAdmission uses applyShare and controller.
+	// Only AdjustAdmission uses applyShare and controller.
 	applyShare func(share float64) error
 	controller admission.Controller
 
@@ -49,8 +49,8 @@ func (a *admissionControl) setShare(share float64) error {
 	return a.applyShare(share)
 }
 
-// adjustAdmission is called once in SweepPeriod.
-func (s *Server) adjustAdmission() error {
+// AdjustAdmission is called once in SweepPeriod.
+func (s *Server) AdjustAdmission() error {
 	l, a := s.listener, &s.listener.admission
 	sample := admission.Sample{
 		AdmittedCount: int(a.admittedCount.Swap(0)), HandshakeCount: int(a.handshakeCount.Swap(0)),
@@ -74,7 +74,7 @@ func (s *Server) adjustHostAdmission(sample admission.Sample) error {
 		a.controller.DroppedShare = host.DroppedShare
 	}
 	a.droppedShareBits.Store(math.Float64bits(a.controller.DroppedShare))
-	s.reviewElection()
+	s.ReviewElection()
 	// An unchanged share is attached again, since a process that has ended may have left another.
 	share := 1 - s.member.GetHostLoad().DroppedShare
 	return s.member.ConfigureSocket(func(socket syscall.Conn) error { return admission.FilterSYNs(socket, share, s.listener.trustedProxies) })
