@@ -85,6 +85,7 @@ func (s *source) judgeEndLocked(cause error, now time.Time) {
 	switch {
 	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
 		s.reportOutcomeLocked(protocol.PairFailed)
+		s.peer.planner.ResetSearch()
 		// Those whom it has introduced are likely to be its accomplices.
 		for _, other := range s.peer.sources {
 			if other.sponsor == s.account && !other.isProven() {
