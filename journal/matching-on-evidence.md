@@ -101,7 +101,23 @@ Service CPU time rose by 1.7, 1.8, 1.8, 1.8, 2.3 and 2.5%, mostly in the brokers
 | `realistic.json`, 180 s | 53.7%, 54.2% | 50.8%, 51.4% | 50.6%, 51.1% |
 | `thin-upload.json` | 48.2%, 48.1% | 48.4%, 48.2% | 47.8%, 47.6% |
 
+After searches had moved into the periodic frame, `finale.json` was run again at scale 0.001, against a build with every part of the rule disabled:
+
+| Seed | Peer share without and with the rule | Seconds 30 to 90 | Offload | Seeded |
+| --- | --- | --- | --- | --- |
+| 1 | 93.61%, 93.58% | 92.8%, 92.6% | 92.98%, 92.73% | 3,968 and 4,641 MiB |
+| 31 | 93.57%, 93.39% | 92.6%, 92.5% | 93.65%, 92.61% | 2,449 and 4,442 MiB |
+
+The second offload misses the aim of at most 1 point by 0.04. The likely cause is that honest spare capacity is credited only in part, so more is seeded, although the seeded bytes
+also vary by that much between runs. Applying the limit to each bucket instead of each account would credit it in full, and let one account offset demand everywhere.
+
+Letting a viewer search at once after a failure raised the share from 90.6% to 91.1% with 20% of liars, and from 91.4% to 91.9% with new accounts. The threat model's runs precede
+that change, except the second with an honest minute.
+
 Viewers of 0.3.0, which report nothing, had a share of 94.4% on the new service. An audience that reports nothing had 88.7% among 5% of liars, who got 13% of its first chains.
+
+The liars' private transport bit had become that of TLS in the runs at scale 0.0005, so they found their rings only by the network label. With a bit of their own, 20% of liars
+got 7.0% of first chains instead of 2.5%, and new accounts 6.6% instead of 1.8%. The threat model's runs have it.
 
 ## What remains
 
