@@ -24,6 +24,7 @@ gateway controls to where it is stored, forwarded or printed. The method was rea
 | `FindSeedRange` | Capacity is clamped | Three trackers; lowers demand up to a limit for each account | Up to 12,288 ranges are read for one swarm message: bounded, but the costliest. Not measured |
 | `IssueTicket`: key, batch flag | Fixed size; 8 in a batch | The ticket; its hash in the proofs of others | Leaves and nodes have different domains |
 | `Report` | Scaled to the time that has passed | Unlabelled counters; `savings` | **The quota of titles was for each gateway process** ([invented titles](invented-titles.md)) |
+| WebSocket pong, or its absence | Each account is equally likely to be probed | The admitted share of new connections | Silent viewers weigh as their share of the accounts |
 | HTTP bodies | 128 KiB, then the binary limits | As the binary messages | **A list of `{}` allocated 25,000 redemptions for 75 KB before its limit applied** |
 | HTTP path, method, query | `days` is a bounded integer | The JSON of the sender's own refusal, 512 bytes | Not logged |
 | PROXY header, forwarding header | Only from trusted proxies; 1 KiB | The count of a source's connections without a login | Grants no identity |
@@ -51,8 +52,10 @@ A gateway can act as any viewer, as the threat model says.
 | `ReportDeliveries` | 1 MB, titles, encoded size; its own connection | Log, history, archive, `savings` | It can falsify all reported bytes. **Huge ones overflowed the printed peer share** |
 | `ReadStatement` | Days; 4 at once | | |
 | Other method names | Refused | Log | **Up to 1 MB was logged for each call** |
-| Heartbeats: name, zone, addresses, start time | See the result | Registry, `status`, the status page, Prometheus targets, other hosts | **Unchecked text reached the terminal and the URLs of probes** |
+| Heartbeats: name, zone, addresses, start time | Printable, 253 bytes, host and port syntax | Registry and its file, `status`, the status page, Prometheus targets, other hosts | **Unchecked text reached the terminal and the URLs of probes** |
 | `/readyz` text, metrics | 200 characters | `status`, the status page, which escapes HTML | **The text reached the terminal with its control characters** |
+| Host state, read by other gateways | A shared secret; 1 KiB | Withdrawal and rebalancing | A gateway that keeps claiming to be new and empty makes the others move 0.3% of their viewers a second. That is not fixed |
+| Receipt of an order | 64 KiB; at most 48 hours ahead | The time of the next order; errors are quoted | |
 | Rollout order, in a heartbeat or from anyone over HTTP | Admin signature with its own audience; 1 KiB | A file on each host | It only lowers the rollout, and a replay loses to a later setting |
 
 ## Faults
@@ -66,7 +69,8 @@ The last three came from using the commands on a cluster through an upgrade from
 | Quote without a period | `TestBillingRefusesStaleAndMistypedRequests` |
 | Quota of titles | `TestQuotaOfTitlesHoldsAcrossGateways` |
 | JSON list | `TestListOfEmptyElementsIsRefusedBeforeItIsAllocated` |
-| Peer share, method name | None; each is one expression |
+| Heartbeats | `TestHeartbeatsAreValidated` |
+| Peer share, method name, `/readyz` text | None; each is one expression |
 | A chargeback took the allowance of a [later top-up](chargebacks-and-corrections.md#later-top-ups) | `TestChargebackAndLaterTopUpCommute`. The model test then caught a fault of the fix, which dropped a pending amount |
 | `reconcile` passed although the archive lacked history | `TestGapEventListsTheTimesWithoutHistory`, `TestMissingHistoryFailsUnlessItPrecedesSince` |
 | `reconcile` let one row explain two deposits | `TestRowOfAFileExplainsOneDeposit` |

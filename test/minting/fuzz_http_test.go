@@ -13,6 +13,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/readiness"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -61,27 +63,44 @@ func (f *fuzzer) sendHTTPRequests() {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(f.Config.LoadViewerTLS()), ExpectContinueTimeout: testTimeout}}
 	defer client.CloseIdleConnections()
 	loginToken, adminToken := f.issueLoginToken("viewer", auth.RoleBilling, auth.RoleOperator), f.issueAdminToken(auth.RoleBilling)
-	var started protocol.SessionStarted
-	reply, _ := f.callHTTP(client, http.MethodPost, "/v1/session", loginToken, nil)
-	testutil.RequireNoError(f.t, json.Unmarshal(reply, &started))
-	spend := &protocol.Spend{Session: started.Session, Purpose: protocol.PurposeQuality, Amount: 5}
-	purchase := &protocol.Purchase{Session: started.Session, Purpose: protocol.PurposeBill, Amount: 5, BillPeriod: 1}
+	spend := &protocol.Spend{Purpose: protocol.PurposeQuality, Amount: 5}
+	purchase := &protocol.Purchase{Purpose: protocol.PurposeBill, Amount: 5, BillPeriod: 1}
 	open := f.buildOpen(protocol.MaxChainsPerOpen)
-	open.Session = started.Session
+	startSession := func() {
+		var started protocol.SessionStarted
+		reply, _ := f.callHTTP(client, http.MethodPost, "/v1/session", loginToken, nil)
+		testutil.RequireNoError(f.t, json.Unmarshal(reply, &started))
+		open.Session, spend.Session, purchase.Session = started.Session, started.Session, started.Session
+	}
 	// A path without a body takes GET.
 	bodies := map[string]any{
 		"/v1/account": nil, "/v1/balance": nil, "/v1/entitlement": nil, "/v1/statement": nil, protocol.DirectoryPath: nil, protocol.ConnectPath: nil,
 		"/v1/session": struct{}{}, "/v1/open": &open, "/v1/redeem": f.buildRedeem(), "/v1/spend": spend, "/v1/purchase": purchase,
-		"/v1/rollout-order": map[string]string{"order": adminToken},
-		"/v1/deposits":      json.RawMessage(`{"items":[{"account":"viewer","amount":5,"class":"cash","reference":"forged"}]}`),
+		registry.OrderPath: registry.OrderRequest{Order: adminToken}, readiness.StatePath: nil,
+		"/v1/deposits": json.RawMessage(`{"items":[{"account":"viewer","amount":5,"class":"cash","reference":"forged"}]}`),
 	}
 	paths, successCounts := slices.Sorted(maps.Keys(bodies)), map[string]int{}
-	for round := range uint32(*roundCountFlag) {
-		open.Sequence, spend.Sequence, purchase.Sequence = round+1, round+1, round+1
-		path, method, token := selectElement(f, paths...), http.MethodPost, loginToken
+	findMethod := func(path string) string {
 		if bodies[path] == nil {
-			method = http.MethodGet
+			return http.MethodGet
 		}
+		return http.MethodPost
+	}
+	// Each valid request is sent once, so that the expected successes do not depend on chance.
+	for _, path := range paths {
+		startSession()
+		if _, succeeded := f.callHTTP(client, findMethod(path), path, loginToken, testutil.Must(json.Marshal(bodies[path]))); succeeded {
+			successCounts[path]++
+		}
+	}
+	for round := range uint32(*roundCountFlag) {
+		if round%16 == 0 {
+			// After a mutated sequence, a session refuses all lower ones.
+			startSession()
+		}
+		open.Sequence, spend.Sequence, purchase.Sequence = round+1, round+1, round+1
+		path := selectElement(f, paths...)
+		method, token := findMethod(path), loginToken
 		switch f.random.IntN(16) {
 		case 0:
 			method = selectElement(f, http.MethodGet, http.MethodPost, http.MethodDelete)
@@ -95,6 +114,7 @@ func (f *fuzzer) sendHTTPRequests() {
 			}
 		}
 	}
+	f.t.Logf("the counts of HTTP successes are %v", successCounts)
 	// The account has no funds, and its login is no admin token.
 	expected := []string{"/v1/account", "/v1/balance", protocol.DirectoryPath, "/v1/entitlement", "/v1/open", "/v1/redeem", "/v1/session", "/v1/statement"}
 	if !slices.Equal(slices.Sorted(maps.Keys(successCounts)), expected) {

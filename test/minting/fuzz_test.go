@@ -242,6 +242,7 @@ func TestArbitraryInputCausesNoAdminOperation(t *testing.T) {
 	f := &fuzzer{random: rand.New(rand.NewPCG(*seedFlag, 0)), fixture: startFixture(t, cluster.Options{Executable: *executableFlag, Configure: func(settings *config.Cluster) {
 		unlimited := config.Rate{PerMinute: 10_000_000, Burst: 100_000}
 		settings.Gateway.LedgerRequests, settings.Gateway.SwarmMessages = unlimited, unlimited
+		settings.Broker.AccountFailureRate = 250_000
 		settings.Broker.AccountRequestRate, settings.Broker.BatchWindow = 250_000, time.Millisecond
 	}})}
 	account := f.deriveAccountID("viewer")
