@@ -67,8 +67,8 @@ type Server struct {
 	hostState    *hoststate.Store
 	exchange     *readiness.Exchange
 	socketSwitch acceptors.Switch
-	// verdict is nil unless the gateway has withdrawn.
-	verdict atomic.Pointer[readiness.Verdict]
+	// withdrawal is nil unless the gateway has withdrawn.
+	withdrawal atomic.Pointer[readiness.Withdrawal]
 }
 
 // newServer loads the keys and connects to the brokers. The caller must call serve.
@@ -165,7 +165,7 @@ func (s *Server) serve(ctx context.Context) error {
 		return nil
 	})
 	var followers sync.WaitGroup
-	followers.Go(func() { s.followVerdicts(ctx) })
+	followers.Go(func() { s.followReadiness(ctx) })
 	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)
 	followers.Wait()

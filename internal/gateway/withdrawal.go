@@ -24,15 +24,15 @@ import (
 // of the whole ledger, a load balancer must not take every gateway out of service.
 func (s *Server) checkReadiness() (string, error) {
 	shards := fmt.Sprintf("%d of %d shards", s.router.CountServedShards(), s.shardCount)
-	switch verdict := s.verdict.Load(); {
+	switch withdrawal := s.withdrawal.Load(); {
 	case s.draining.Load():
 		return "", errors.New("the gateway is draining")
-	case verdict != nil && verdict.Cause == readiness.CauseLedger:
-		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more", shards, verdict.Witness)
+	case withdrawal != nil && withdrawal.Cause == readiness.CauseLedger:
+		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more", shards, withdrawal.AlternateHost)
 	case s.router.Metadata() == nil:
 		return "", errors.New(hub.NewNoMetadataError().Message)
-	case verdict != nil:
-		return "", cmp.Or(s.logins.CheckLoaded(), fmt.Errorf("the login keys cannot be fetched, and %s has newer ones", verdict.Witness))
+	case withdrawal != nil:
+		return "", cmp.Or(s.logins.CheckLoaded(), fmt.Errorf("the login keys cannot be fetched, and %s has newer ones", withdrawal.AlternateHost))
 	}
 	return "ok: " + shards + " have a leader", s.logins.CheckLoaded()
 }
@@ -47,7 +47,7 @@ func (s *Server) readOwnState() readiness.OwnState {
 	_, occupancy := s.connections.ReadHostConnections()
 	return readiness.OwnState{
 		State: readiness.State{
-			IsReady:          hasKeys && !s.draining.Load() && s.verdict.Load() == nil && s.router.Metadata() != nil,
+			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.router.Metadata() != nil,
 			ServedShardCount: servedCount, Occupancy: occupancy, KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
 		},
 		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
@@ -82,32 +82,32 @@ func (s *Server) fetchHostState(ctx context.Context, address string) (readiness.
 	return s.exchange.FetchState(ctx, address, isPeer)
 }
 
-// followVerdicts withdraws the gateway while another host serves better, until ctx ends.
+// followReadiness withdraws the gateway while another host serves better, until ctx ends.
 //
 // A withdrawn host refuses TCP connections. Unlike an HTTP status, that also sends a browser
 // to the next address of a DNS name, and a proxy without health checks to its next server.
-func (s *Server) followVerdicts(ctx context.Context) {
-	judge := readiness.Judge{ReadOwnState: s.readOwnState, ListAddresses: s.listOtherAddresses, FetchState: s.fetchHostState}
+func (s *Server) followReadiness(ctx context.Context) {
+	evaluator := readiness.Evaluator{ReadOwnState: s.readOwnState, ListAddresses: s.listOtherAddresses, FetchState: s.fetchHostState}
 	const drainRoundCount = int(hub.MaxDrainTime / acceptors.ReviewInterval)
 	// A predecessor of this process may have ended while the host was withdrawn.
 	s.setListening(true)
 	for remainingRounds := drainRoundCount; pacing.WaitForAlignedTime(ctx, acceptors.ReviewInterval); {
-		verdict := judge.Review(ctx)
-		if verdict.Cause == readiness.NoCause {
-			if remainingRounds = drainRoundCount; s.verdict.Load() != nil && ctx.Err() == nil && s.setListening(true) {
-				s.verdict.Store(nil)
+		withdrawal := evaluator.Review(ctx)
+		if withdrawal.Cause == readiness.NoCause {
+			if remainingRounds = drainRoundCount; s.withdrawal.Load() != nil && ctx.Err() == nil && s.setListening(true) {
+				s.withdrawal.Store(nil)
 				s.logger.Info("the gateway accepts viewers again")
 			}
 			continue
 		}
-		if previous := s.verdict.Swap(new(verdict)); previous == nil || previous.Cause != verdict.Cause {
-			s.logger.Warn("the gateway leaves its viewers to other hosts", "lacks", verdict.Cause, "witness", verdict.Witness)
+		if previous := s.withdrawal.Swap(new(withdrawal)); previous == nil || previous.Cause != withdrawal.Cause {
+			s.logger.Warn("the gateway leaves its viewers to other hosts", "lacks", withdrawal.Cause, "alternate_host", withdrawal.AlternateHost)
 		}
 		if s.member != nil {
 			s.connections.ReviewElection()
 		}
 		s.setListening(s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
-		if verdict.Cause == readiness.CauseLedger {
+		if withdrawal.Cause == readiness.CauseLedger {
 			s.hub.Update(func() { s.hub.ShedViewers(remainingRounds) })
 			remainingRounds = max(remainingRounds-1, 1)
 		}
@@ -147,7 +147,7 @@ func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 func (s *Server) addReadinessGauges() {
 	for _, cause := range []readiness.Cause{readiness.CauseLedger, readiness.CauseLoginKeys} {
 		s.metrics.AddGauge("lacks_"+string(cause), "1 while the gateway turns viewers away for this cause.", func() int {
-			if verdict := s.verdict.Load(); verdict != nil && verdict.Cause == cause || cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() != nil {
+			if withdrawal := s.withdrawal.Load(); withdrawal != nil && withdrawal.Cause == cause || cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() != nil {
 				return 1
 			}
 			return 0

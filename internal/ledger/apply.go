@@ -32,7 +32,7 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 		s.results = &s.discardedResults
 	}
 	s.results.reset()
-	s.operator, s.recall, s.writeID = "", nil, op.WriteID{}
+	s.operator, s.lookup, s.writeID = "", nil, op.WriteID{}
 	s.prefetchCounterparts(len(s.entry.operations))
 	texts, operationIndex := s.entry.texts, uint32(0)
 	for window := -prefetchLevelCount; window*prefetchWindow < len(s.entry.operations); window++ {

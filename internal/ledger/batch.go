@@ -105,8 +105,8 @@ func (b *Batch) AppendRequest(request *op.Request) {
 		b.write.WriteID = request.WriteID
 		b.Append(&b.write)
 	}
-	if request.Recall != nil && request.Recall.SpillCount > 0 {
-		b.Append(request.Recall)
+	if request.SpillLookup != nil && request.SpillLookup.SpillCount > 0 {
+		b.Append(request.SpillLookup)
 	}
 	operation, text := request.Operation, entryText{operationIndex: uint32(b.operationCount), text: request.Note}
 	if named, hasName := operation.(*op.SetBillAmount); hasName {

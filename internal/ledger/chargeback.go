@@ -121,7 +121,7 @@ func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount
 			deducted := min(overlap, lot.taken-later.deducted)
 			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
 			amount, unmatched = amount-deducted, unmatched-overlap
-			s.bookLot(row, lotRow, 0, overlap-deducted, false)
+			s.recordLotDebit(row, lotRow, 0, overlap-deducted, false)
 		}
 	}
 	return amount

@@ -257,14 +257,14 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 		}
 		*account.available.Of(class) -= amount
 		funds.addDeposits(class, -amount)
-		s.bookLot(row, lotRow, amount, shortfall, number == newNumber)
+		s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber)
 	}
 	s.unlinkEmptyLots(account, funds)
 }
 
-// bookLot records that amount was taken from a lot, and that shortfall never will be.
+// recordLotDebit records that amount was taken from a lot, and that shortfall never will be.
 // A chargeback takes its shortfall from other credit instead.
-func (s *Shard) bookLot(account *accountRow, row *keyedRow[lot], amount, shortfall int64, isNew bool) {
+func (s *Shard) recordLotDebit(account *accountRow, row *keyedRow[lot], amount, shortfall int64, isNew bool) {
 	lot := &row.value
 	lot.remaining, lot.taken = lot.remaining-amount-shortfall, lot.taken+amount
 	event := Event{Account: account.key, Class: lot.class, Amount: amount, Reference: row.key, Operator: s.operators[lot.operatorIndex]}

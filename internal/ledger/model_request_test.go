@@ -10,14 +10,14 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// applyRequest sends request as a broker does: with its recall, and in the form for the shard's version.
+// applyRequest sends request as a broker does: with its lookup, and in the form for the shard's version.
 func (s *simulation) applyRequest(request op.Request) Result {
 	routingKey := *request.Operation.RoutingKey()
 	shard := s.shards[s.findShard(routingKey)]
 	if key, hasKey := op.FindReferenceKey(request.Operation); hasKey {
 		row := s.spilledRows[key]
 		if s.spilledRows[key] = row; len(shard.spills) > 0 {
-			request.Recall = &op.Recall{Key: key, SpillCount: uint32(len(shard.spills)), Checksum: shard.spills[len(shard.spills)-1].Checksum, Row: row}
+			request.SpillLookup = &op.SpillLookup{Key: key, SpillCount: uint32(len(shard.spills)), Checksum: shard.spills[len(shard.spills)-1].Checksum, Row: row}
 		}
 	}
 	result := s.applyBatch(shard.id, func(b *Batch) {

@@ -47,8 +47,8 @@ type scratch struct {
 	operator string
 	writeID  op.WriteID
 	text     []byte
-	// recall is the last one of the entry.
-	recall                        *op.Recall
+	// lookup is the last one of the entry.
+	lookup                        *op.SpillLookup
 	message                       settlementMessage
 	discardedResults              Results
 	event                         Event

@@ -18,7 +18,7 @@ import (
 // leave memory. When the current tables are full, they become immutable files, the
 // spills, of which the state keeps only the checksums. A broker looks a reference up
 // in those files before it sends the operation, and the answer enters the log as an
-// op.Recall. The previous tables stay in memory until the next spill, so an answer
+// op.SpillLookup. The previous tables stay in memory until the next spill, so an answer
 // remains valid while one spill happens. See journal/reference-spills.md.
 
 // SpillRowCount is the size at which the current tables spill. It decides the
@@ -58,10 +58,10 @@ func (s *spillState) transcodeSpills(c *codec.Codec) {
 	c.Uint32(&s.evictedSpillCount)
 }
 
-func init() { registerHandler((*Shard).acceptRecall) }
+func init() { registerHandler((*Shard).acceptSpillLookup) }
 
-func (s *Shard) acceptRecall(recall *op.Recall, _ *Result) protocol.Code {
-	s.recall = recall
+func (s *Shard) acceptSpillLookup(lookup *op.SpillLookup, _ *Result) protocol.Code {
+	s.lookup = lookup
 	return protocol.CodeOK
 }
 
@@ -71,18 +71,18 @@ func (t *referenceTable[Value]) findRow(s *Shard, key op.ReferenceKey) (value Va
 	if value, found = t.findInMemory(key.Reference); found || s.evictedSpillCount == 0 {
 		return value, found, protocol.CodeOK
 	}
-	recall := s.recall
-	if recall == nil || recall.Key != key || recall.SpillCount < s.evictedSpillCount ||
-		int(recall.SpillCount) > len(s.spills) || recall.Checksum != s.spills[recall.SpillCount-1].Checksum {
+	lookup := s.lookup
+	if lookup == nil || lookup.Key != key || lookup.SpillCount < s.evictedSpillCount ||
+		int(lookup.SpillCount) > len(s.spills) || lookup.Checksum != s.spills[lookup.SpillCount-1].Checksum {
 		return value, false, protocol.CodeUnavailable
 	}
-	if len(recall.Row) == 0 {
+	if len(lookup.Row) == 0 {
 		return value, false, protocol.CodeOK
 	}
-	if len(recall.Row) != int(unsafe.Sizeof(value)) {
+	if len(lookup.Row) != int(unsafe.Sizeof(value)) {
 		return value, false, protocol.CodeUnavailable
 	}
-	return decodeRow[Value](recall.Row), true, protocol.CodeOK
+	return decodeRow[Value](lookup.Row), true, protocol.CodeOK
 }
 
 func decodeRow[Value any](data []byte) Value {
@@ -172,7 +172,7 @@ func VerifySpill(spills []Spill, index int, file []byte) error {
 	return nil
 }
 
-// ListSpilledRows yields the keys and the values for op.Recall.Row of a verified file.
+// ListSpilledRows yields the keys and the values for op.SpillLookup.Row of a verified file.
 func ListSpilledRows(file []byte) iter.Seq2[op.ReferenceKey, []byte] {
 	return func(yield func(op.ReferenceKey, []byte) bool) {
 		table, size := op.ReferenceTable(file[0]), unsafe.Sizeof(keyedRow[depositRecord]{})

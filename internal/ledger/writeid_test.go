@@ -23,7 +23,7 @@ func TestWriteIDSurvivesOneRotationAndASnapshot(t *testing.T) {
 				b.AppendRequest(buildRequest())
 			}
 		})
-		// No spill evicts the first reference, so that it needs no recall.
+		// No spill evicts the first reference, so that it needs no lookup.
 		f.shards[0].deposits.setRow(&f.shards[0].versions, first.WriteID.Group, depositRecord{requested: 1, class: payword.Cash})
 		restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
 	}

@@ -126,8 +126,8 @@ func (n *Node) dialPeer(peer NodeID, snapshot bool, timeout time.Duration) (*con
 		return nil, err
 	}
 	conn := n.wrapConn(dialed, timeout)
-	greeting := hello{version: protocolVersion, clusterID: n.config.Layout.ClusterID, from: n.config.ID, to: peer, snapshot: snapshot}
-	if err := writeFrame(conn, codec.Append(startFrame(nil), &greeting)); err != nil {
+	handshake := hello{version: protocolVersion, clusterID: n.config.Layout.ClusterID, from: n.config.ID, to: peer, snapshot: snapshot}
+	if err := writeFrame(conn, codec.Append(startFrame(nil), &handshake)); err != nil {
 		conn.close()
 		return nil, err
 	}
@@ -143,19 +143,19 @@ func (n *Node) ServeConn(accepted net.Conn) {
 		return
 	}
 	defer n.goroutines.Done()
-	var greeting hello
-	err := readValue(conn, &greeting, maxHelloSize)
+	var handshake hello
+	err := readValue(conn, &handshake, maxHelloSize)
 	switch {
 	case err != nil:
-	case greeting.clusterID != n.config.Layout.ClusterID || greeting.to != n.config.ID || greeting.from == 0 || greeting.from == n.config.ID:
+	case handshake.clusterID != n.config.Layout.ClusterID || handshake.to != n.config.ID || handshake.from == 0 || handshake.from == n.config.ID:
 		err = fmt.Errorf("node %d of cluster %x dialed node %d, but this is node %d of cluster %x",
-			greeting.from, greeting.clusterID, greeting.to, n.config.ID, n.config.Layout.ClusterID)
-	case greeting.snapshot:
+			handshake.from, handshake.clusterID, handshake.to, n.config.ID, n.config.Layout.ClusterID)
+	case handshake.snapshot:
 		err = n.receiveSnapshot(conn)
 	default:
-		err = n.receiveMessages(conn, greeting.from)
+		err = n.receiveMessages(conn, handshake.from)
 	}
 	if err != nil && n.lifetime.Err() == nil {
-		n.config.Logger.Info("replication connection ended", "peer", greeting.from, "error", err)
+		n.config.Logger.Info("replication connection ended", "peer", handshake.from, "error", err)
 	}
 }

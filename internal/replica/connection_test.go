@@ -22,9 +22,9 @@ func FuzzReadHello(f *testing.F) {
 	f.Add(encodeFrames(codec.Append(nil, &hello{version: protocolVersion, clusterID: 7, from: 1, to: 2})))
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var greeting hello
-		if readValue(bytes.NewReader(input), &greeting, maxHelloSize) == nil && !bytes.HasPrefix(input, encodeFrames(codec.Append(nil, &greeting))) {
-			t.Errorf("input %x decodes as %+v, which has another encoding", input, greeting)
+		var handshake hello
+		if readValue(bytes.NewReader(input), &handshake, maxHelloSize) == nil && !bytes.HasPrefix(input, encodeFrames(codec.Append(nil, &handshake))) {
+			t.Errorf("input %x decodes as %+v, which has another encoding", input, handshake)
 		}
 	})
 }

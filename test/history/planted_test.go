@@ -93,14 +93,14 @@ var plantedBugs = []struct {
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "spilled reference is forgotten", File: "ledger/spill.go",
-		Original: "if len(recall.Row) == 0 {", Replacement: "if true {",
+		Original: "if len(lookup.Row) == 0 {", Replacement: "if true {",
 	}, []string{"spill"}},
 	{planted.Bug{
 		Name: "windows come from the configuration file", File: "broker/settings/windows.go",
 		Original: "return settings.policy", Replacement: "return (&storedSettings{Settings: admin.Settings{Windows: s.readFileWindows()}}).buildPolicy()",
 	}, []string{"windows"}},
 	{planted.Bug{
-		Name: "statement omits the closed files", File: "storage/history/keeper.go",
+		Name: "statement omits the closed files", File: "storage/history/durablerecorder.go",
 		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
 	}, []string{"spill"}},
 }

@@ -186,7 +186,7 @@ func (f *fuzzer) sendPacketsAsGateway() {
 	network := f.loadNetwork(gatewayIdentity)
 	for round := range *roundCountFlag / 2 {
 		stream := testutil.Must(network.DialBroker(f.ctx, selectElement(f, f.Config.Brokers...), wire.BatchProtocol))
-		packets := wire.AppendPacket(nil, wire.PacketHello, append(wire.EncodeBatchHello(f.Config.ShardCount), byte(f.random.Uint32())|wire.HelloWantsTracker))
+		packets := wire.AppendPacket(nil, wire.PacketHello, append(wire.EncodeBatchHello(f.Config.ShardCount), byte(f.random.Uint32())|wire.HelloRequestsTracker))
 		for _, kind := range []wire.PacketKind{wire.PacketTracker, wire.PacketUrgentTracker, wire.PacketKind(round)} {
 			item := protocol.AppendMessage(wire.BeginItem(nil, protocol.PeerID(f.random.IntN(4))), 1, f.generateMessage(protocol.MaxBodySize))
 			packets = wire.AppendPacket(packets, kind, item)

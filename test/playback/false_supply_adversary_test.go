@@ -34,7 +34,7 @@ func TestFalseSupply(t *testing.T) {
 // startLiars starts unfunded liars that have one connection each and report nothing, so
 // that the tracker cannot tell them from new honest uploaders.
 func (f *fixture) startLiars(t *testing.T, count int, strategy liar.Strategy) *liar.Population {
-	strategy.JudgeCandidate = func(liar.State, protocol.Candidate, liar.Relation) protocol.PairResult { return 0 }
+	strategy.SelectPairResult = func(liar.State, protocol.Candidate, liar.Relation) protocol.PairResult { return 0 }
 	transport, viewerTLS := startTransport(t), testutil.Must(f.Config.LoadViewerTLS())
 	liars := liar.Start(t.Context(), liar.Options{
 		Count: count, RingSize: 5, ConnectionCount: 1, Strategy: strategy, Logger: slog.New(slog.DiscardHandler),

@@ -106,7 +106,7 @@ func (f *FeedClient) ReadOpenItems(ctx context.Context, shard uint16) ([]byte, e
 	return f.readResource(ctx, shard, "history")
 }
 
-// ReadRecentItems returns the leader's result of history.Keeper.ReadItemsAfter. It does not wait for an election.
+// ReadRecentItems returns the leader's result of history.DurableRecorder.ReadItemsAfter. It does not wait for an election.
 func (f *FeedClient) ReadRecentItems(ctx context.Context, shard uint16, after ledger.Position) (data []byte, err error) {
 	err = f.requestResource(ctx, shard, "items?after="+admin.FormatPosition(after), feedReadTimeout, func(body io.Reader, _ *ledger.Position) (err error) {
 		data, err = io.ReadAll(io.LimitReader(body, maxFeedResponseSize))

@@ -26,10 +26,10 @@ type FeedBackend interface {
 	// ReadHistoryFile returns the history file with name, or the items of the open
 	// segment if name is empty. Only the leader answers protocol.CodeNotFound.
 	ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error)
-	// ReadRecentItems is history.Keeper.ReadItemsAfter.
+	// ReadRecentItems is history.DurableRecorder.ReadItemsAfter.
 	ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error)
-	// RecallReferences sets op.Request.Recall in those of requests that need it.
-	RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error
+	// LookUpReferences sets op.Request.SpillLookup in those of requests that need it.
+	LookUpReferences(ctx context.Context, requests []router.Request) *protocol.Error
 	// ListAdminAddresses returns those of the reachable brokers.
 	ListAdminAddresses(ctx context.Context) []string
 	// ReadUsage is a linearizable read, on whichever broker leads shard.

@@ -32,7 +32,7 @@ func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) 
 		positions[index] = index
 	}
 	return retryUntilFinal(ctx, func() (_ []protocol.RawMessage, failure *protocol.Error) {
-		if failure := s.options.Backend.RecallReferences(ctx, requests); failure != nil {
+		if failure := s.options.Backend.LookUpReferences(ctx, requests); failure != nil {
 			return nil, failure
 		}
 		var retries []router.Request

@@ -111,8 +111,8 @@ func parseClass(text string) (class payword.Class, err error) {
 	return class, err
 }
 
-// resemblesDeposit tells a deposit, even an invalid one, from a title.
-func (l *layout) resemblesDeposit(fields []string) bool {
+// hasDepositFields tells a deposit, even an invalid one, from a title.
+func (l *layout) hasDepositFields(fields []string) bool {
 	hasClass := slices.ContainsFunc(fields, func(field string) bool {
 		_, err := parseClass(field)
 		return err == nil

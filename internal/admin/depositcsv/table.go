@@ -103,7 +103,7 @@ func startTable(input *bufio.Reader, titleLines []string, delimiter rune, option
 	if t.layout, err = parseHeader(header, delimiter, options); err != nil {
 		return nil, fmt.Errorf("line %d: %w", headerLine, err)
 	}
-	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.resemblesDeposit(splitLine(line, delimiter)) }); index >= 0 {
+	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.hasDepositFields(splitLine(line, delimiter)) }); index >= 0 {
 		return nil, fmt.Errorf("line %d holds a deposit, but the header is below it, on line %d; move the header to the top", index+1, headerLine)
 	}
 	return t, nil

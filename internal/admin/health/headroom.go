@@ -80,7 +80,7 @@ func (r *Report) checkHeadroom(role config.Role, headroom Headroom, advice strin
 	if afterLoss != nil {
 		state += fmt.Sprintf("; without %s, %s", afterLoss.Location, afterLoss.format())
 	}
-	// judgeGateways reports connections.
+	// evaluateGateways reports connections.
 	if tightest.Ratio > maxUtilization && tightest.Resource != "connections" {
 		level = Warning
 		r.addAdvisory(fmt.Sprintf("Nearly full: %s on %s.", tightest.format(), tightest.Location), "", advice)

@@ -73,7 +73,7 @@ func TestJudgementOfAServingCluster(t *testing.T) {
 		report, audit := &Report{Level: OK, Time: time.Now()}, &auditOutcome{result: new(admin.Audit)}
 		audit.result.Balanced = true
 		change(report, o, audit)
-		if report.judgeCluster(o, audit); !strings.HasPrefix(string(report.Level)+": "+report.Summary(), expected) {
+		if report.evaluateCluster(o, audit); !strings.HasPrefix(string(report.Level)+": "+report.Summary(), expected) {
 			t.Errorf("the report is %s: %s, expected %s", report.Level, report.Summary(), expected)
 		}
 	}
@@ -99,7 +99,7 @@ func TestLossOfAZoneIsProjectedFromTheTightestResource(t *testing.T) {
 func TestMissingBrokersAreNoReasonToAddOne(t *testing.T) {
 	for _, isServing := range []bool{false, true} {
 		report := &Report{Rates: Rates{LedgerLatencyP99Seconds: new(1.0), overloadsPerSecond: 100}}
-		report.judgeCluster(&observation{status: &admin.Status{Serving: isServing, Brokers: []admin.BrokerStatus{{ID: 1}}}}, nil)
+		report.evaluateCluster(&observation{status: &admin.Status{Serving: isServing, Brokers: []admin.BrokerStatus{{ID: 1}}}}, nil)
 		if text := fmt.Sprint(report.Problems); strings.Contains(text, "add broker") || strings.Contains(text, "add a broker") {
 			t.Errorf("with a broker down, the problems are %s", text)
 		}

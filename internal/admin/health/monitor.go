@@ -80,14 +80,14 @@ func (m *Monitor) RunAudit(ctx context.Context) error {
 	return err
 }
 
-// Observe asks every node and judges the answers. Rates need a previous call. It
+// Observe asks every node and evaluates the answers. Rates need a previous call. It
 // fails only if the cluster directory cannot be read.
 func (m *Monitor) Observe(ctx context.Context) (*Report, error) {
 	current, err := m.collectObservation(ctx, m.hosts)
 	if err != nil {
 		return nil, err
 	}
-	return m.judgeObservation(current), nil
+	return m.evaluateObservation(current), nil
 }
 
 // Check returns a report with an audit, and with rates if any viewer is connected. Rates
@@ -118,7 +118,7 @@ func (m *Monitor) Check(ctx context.Context) (*Report, error) {
 	if observer.Wait(); secondErr != nil {
 		return nil, secondErr
 	}
-	return m.judgeObservation(second), nil
+	return m.evaluateObservation(second), nil
 }
 
 func (m *Monitor) collectObservation(ctx context.Context, knownHosts []registry.Host) (*observation, error) {
@@ -129,7 +129,7 @@ func (m *Monitor) collectObservation(ctx context.Context, knownHosts []registry.
 	return observeCluster(ctx, cluster, client, knownHosts)
 }
 
-func (m *Monitor) judgeObservation(current *observation) *Report {
+func (m *Monitor) evaluateObservation(current *observation) *Report {
 	// Round(0) selects the wall clock, which unlike the monotonic one counts a suspension.
 	startTime := current.startTime.Round(0)
 	if m.previous == nil || startTime.Sub(m.previousTime) > maxRateInterval {
@@ -137,7 +137,7 @@ func (m *Monitor) judgeObservation(current *observation) *Report {
 	}
 	report := &Report{ClusterID: current.clusterID, Time: current.startTime, Level: OK, Problems: []Problem{}, Rates: m.computeRates(current, startTime)}
 	m.hosts, m.previous, m.previousTime = current.hosts, current, startTime
-	report.judgeCluster(current, m.audit.Load())
+	report.evaluateCluster(current, m.audit.Load())
 	return report
 }
 

@@ -1,4 +1,4 @@
-// Package health observes every role of a cluster and judges what is wrong, for
+// Package health observes every role of a cluster and evaluates what is wrong, for
 // `chunkpay status` and its page. It reads nothing about any one account.
 package health
 

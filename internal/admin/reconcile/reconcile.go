@@ -25,7 +25,7 @@ type Cause string
 const (
 	// DiffersFromFile is a deposit whose reference has another account, class or amount in the files.
 	DiffersFromFile Cause = "differs_from_file"
-	// Repeated is a deposit of the files that has had an earlier event. A forged op.Recall can cause that.
+	// Repeated is a deposit of the files that has had an earlier event. A forged op.SpillLookup can cause that.
 	Repeated Cause = "repeated"
 	// NoOperator is an operation that names no admin token.
 	NoOperator Cause = "no_operator"

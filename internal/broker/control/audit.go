@@ -29,12 +29,12 @@ type auditRound struct {
 
 // RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
-func (b *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
-	first, failure := b.readCounterpartReports(ctx)
+func (c *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
+	first, failure := c.readCounterpartReports(ctx)
 	if failure != nil {
 		return nil, failure
 	}
-	second, failure := b.runAuditRound(ctx)
+	second, failure := c.runAuditRound(ctx)
 	if failure != nil {
 		return nil, failure
 	}
@@ -45,32 +45,32 @@ func (b *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) 
 }
 
 // readCounterpartReports is the first round, which needs neither hashes nor accounts.
-func (b *Service) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
-	reports, failures := make([]ledger.Report, len(b.Shards)), make([]*protocol.Error, len(b.Shards))
+func (c *Service) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
+	reports, failures := make([]ledger.Report, len(c.Shards)), make([]*protocol.Error, len(c.Shards))
 	var reads sync.WaitGroup
-	for _, s := range b.Shards {
-		reads.Go(func() { reports[s.ID], failures[s.ID] = queryLeader(ctx, b, s.ID, reportCounterpartsMethod, s.ID) })
+	for _, s := range c.Shards {
+		reads.Go(func() { reports[s.ID], failures[s.ID] = queryLeader(ctx, c, s.ID, reportCounterpartsMethod, s.ID) })
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
 }
 
-var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, b *Service, shard uint16) shardAnswer[ledger.Report] {
-	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
+var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, c *Service, shard uint16) shardAnswer[ledger.Report] {
+	return readSnapshot(c, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
 		return snapshot.ReportCounterparts(), nil
 	})
 })
 
 // commitCheckpointsMethod commits a checkpoint entry on each shard that the broker
 // serves. It returns the log index of the entry, or 0, for each shard.
-var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ context.Context, b *Service, _ struct{}) []uint64 {
-	indexes := make([]uint64, len(b.Shards))
+var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ context.Context, c *Service, _ struct{}) []uint64 {
+	indexes := make([]uint64, len(c.Shards))
 	var proposals sync.WaitGroup
-	for _, s := range b.Shards {
+	for _, s := range c.Shards {
 		if s.IsServing() {
 			proposals.Add(1)
-			b.Node.Propose(replica.GroupID(s.ID), replica.Proposal{
-				Data: shardstate.BuildCheckpointEntry(b.Clock.Now()), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
+			c.Node.Propose(replica.GroupID(s.ID), replica.Proposal{
+				Data: shardstate.BuildCheckpointEntry(c.Clock.Now()), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
 			})
 		}
 	}
@@ -79,24 +79,24 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 })
 
 // readCheckpointsMethod returns, for each shard, the checkpoint at indexes[shard], or nil.
-var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, b *Service, indexes []uint64) []*shardstate.Checkpoint {
-	checkpoints := make([]*shardstate.Checkpoint, len(b.Shards))
+var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx context.Context, c *Service, indexes []uint64) []*shardstate.Checkpoint {
+	checkpoints := make([]*shardstate.Checkpoint, len(c.Shards))
 	applyDeadline := time.Now().Add(checkpointApplyTimeout)
-	for _, group := range b.Node.Status().Groups {
+	for _, group := range c.Node.Status().Groups {
 		if group.Role == roleAbsent || int(group.Group) >= len(indexes) {
 			continue
 		}
-		if checkpoint, exists := b.Shards[group.Group].Checkpoints.WaitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
+		if checkpoint, exists := c.Shards[group.Group].Checkpoints.WaitForCheckpoint(ctx, indexes[group.Group], applyDeadline); exists {
 			checkpoints[group.Group] = &checkpoint
 		}
 	}
 	return checkpoints
 })
 
-func (b *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
-	indexes := make([]uint64, len(b.Shards))
+func (c *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
+	indexes := make([]uint64, len(c.Shards))
 	var reachable []config.Node
-	for _, answer := range commitCheckpointsMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
+	for _, answer := range commitCheckpointsMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
 		if answer.err == nil && len(answer.result) == len(indexes) {
 			reachable = append(reachable, answer.node)
 			for shard, index := range answer.result {
@@ -109,7 +109,7 @@ func (b *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Err
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d has no serving leader", shard)
 		}
 	}
-	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, b, reachable, indexes), len(indexes))
+	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, c, reachable, indexes), len(indexes))
 }
 
 func compareCheckpoints(answers []controlAnswer[[]*shardstate.Checkpoint], shardCount int) (*auditRound, *protocol.Error) {

@@ -10,9 +10,9 @@ import (
 )
 
 // readSnapshot answers from a current snapshot of shard, off the apply goroutine. The broker must lead shard.
-func readSnapshot[Result any](b *Service, shard uint16, read func(*ledger.Snapshot) (Result, *protocol.Error)) (answer shardAnswer[Result]) {
+func readSnapshot[Result any](c *Service, shard uint16, read func(*ledger.Snapshot) (Result, *protocol.Error)) (answer shardAnswer[Result]) {
 	var snapshot *ledger.Snapshot
-	if snapshot, answer.Failure = b.TakeSnapshot(shard); answer.Failure == nil {
+	if snapshot, answer.Failure = c.TakeSnapshot(shard); answer.Failure == nil {
 		defer snapshot.Release()
 		answer.Result, answer.Failure = read(snapshot)
 	}
@@ -20,23 +20,23 @@ func readSnapshot[Result any](b *Service, shard uint16, read func(*ledger.Snapsh
 }
 
 // ReadClosedPeriods implements adminserver.BillingBackend.
-func (b *Service) ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *protocol.Error) {
-	return queryLeader(ctx, b, shard, readClosedPeriodsMethod, shard)
+func (c *Service) ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger.ClosedPeriod, *protocol.Error) {
+	return queryLeader(ctx, c, shard, readClosedPeriodsMethod, shard)
 }
 
-var readClosedPeriodsMethod = defineControlMethod("ReadClosedPeriods", func(_ context.Context, b *Service, shard uint16) shardAnswer[[]ledger.ClosedPeriod] {
-	return readSnapshot(b, shard, func(snapshot *ledger.Snapshot) ([]ledger.ClosedPeriod, *protocol.Error) {
+var readClosedPeriodsMethod = defineControlMethod("ReadClosedPeriods", func(_ context.Context, c *Service, shard uint16) shardAnswer[[]ledger.ClosedPeriod] {
+	return readSnapshot(c, shard, func(snapshot *ledger.Snapshot) ([]ledger.ClosedPeriod, *protocol.Error) {
 		return snapshot.ClosedPeriods(), nil
 	})
 })
 
 // ReadBillCredits implements adminserver.BillingBackend.
-func (b *Service) ReadBillCredits(ctx context.Context, query admin.BillCreditQuery) (*admin.BillCreditPage, *protocol.Error) {
-	return queryLeader(ctx, b, query.Shard, readBillCreditsMethod, query)
+func (c *Service) ReadBillCredits(ctx context.Context, query admin.BillCreditQuery) (*admin.BillCreditPage, *protocol.Error) {
+	return queryLeader(ctx, c, query.Shard, readBillCreditsMethod, query)
 }
 
-var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ context.Context, b *Service, query admin.BillCreditQuery) shardAnswer[*admin.BillCreditPage] {
-	return readSnapshot(b, query.Shard, func(snapshot *ledger.Snapshot) (*admin.BillCreditPage, *protocol.Error) {
+var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ context.Context, c *Service, query admin.BillCreditQuery) shardAnswer[*admin.BillCreditPage] {
+	return readSnapshot(c, query.Shard, func(snapshot *ledger.Snapshot) (*admin.BillCreditPage, *protocol.Error) {
 		credits, nextOffset, err := snapshot.ListBillCredits(query.Period, query.Offset, admin.MaxBillCreditsPerPage)
 		if err != nil {
 			return nil, protocol.Errorf(protocol.CodeConflict, "%v", err)
@@ -46,12 +46,12 @@ var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ contex
 })
 
 // ReadEscrow implements adminserver.BillingBackend.
-func (b *Service) ReadEscrow(ctx context.Context, account payword.AccountID) (*admin.Escrow, *protocol.Error) {
-	return queryLeader(ctx, b, account.Shard(b.Cluster.ShardCount), readEscrowMethod, account)
+func (c *Service) ReadEscrow(ctx context.Context, account payword.AccountID) (*admin.Escrow, *protocol.Error) {
+	return queryLeader(ctx, c, account.Shard(c.Cluster.ShardCount), readEscrowMethod, account)
 }
 
-var readEscrowMethod = defineControlMethod("ReadEscrow", func(_ context.Context, b *Service, account payword.AccountID) shardAnswer[*admin.Escrow] {
-	return readSnapshot(b, account.Shard(b.Cluster.ShardCount), func(snapshot *ledger.Snapshot) (*admin.Escrow, *protocol.Error) {
+var readEscrowMethod = defineControlMethod("ReadEscrow", func(_ context.Context, c *Service, account payword.AccountID) shardAnswer[*admin.Escrow] {
+	return readSnapshot(c, account.Shard(c.Cluster.ShardCount), func(snapshot *ledger.Snapshot) (*admin.Escrow, *protocol.Error) {
 		balance, chains := snapshot.ReadEscrow(account)
 		return &admin.Escrow{ID: account, Balance: balance, Chains: chains}, nil
 	})

@@ -28,23 +28,23 @@ const (
 type controlMethod[Argument, Result any] struct{ name string }
 
 // controlHandlers maps the name of each method to its untyped handler.
-var controlHandlers = map[string]func(ctx context.Context, b *Service, argument json.RawMessage) (any, error){}
+var controlHandlers = map[string]func(ctx context.Context, c *Service, argument json.RawMessage) (any, error){}
 
 // defineControlMethod registers a method, and returns it for callers. handle
 // runs on the called broker, with a context that ends when that broker stops.
 func defineControlMethod[Argument, Result any](name string, handle func(context.Context, *Service, Argument) Result) controlMethod[Argument, Result] {
-	controlHandlers[controlPrefix+name] = func(ctx context.Context, b *Service, encoded json.RawMessage) (any, error) {
+	controlHandlers[controlPrefix+name] = func(ctx context.Context, c *Service, encoded json.RawMessage) (any, error) {
 		var argument Argument
 		if err := json.Unmarshal(encoded, &argument); err != nil {
 			return nil, err
 		}
-		return handle(ctx, b, argument), nil
+		return handle(ctx, c, argument), nil
 	}
 	return controlMethod[Argument, Result]{name: name}
 }
 
 // ServeCall answers one call of wire.ControlProtocol. Unless isBroker, it permits only the gatewayMethods.
-func (b *Service) ServeCall(ctx context.Context, stream net.Conn, isBroker bool) {
+func (c *Service) ServeCall(ctx context.Context, stream net.Conn, isBroker bool) {
 	_ = stream.SetDeadline(time.Now().Add(controlTimeout))
 	var input io.Reader = stream
 	if !isBroker {
@@ -60,13 +60,13 @@ func (b *Service) ServeCall(ctx context.Context, stream net.Conn, isBroker bool)
 		return
 	}
 	if !isBroker && !gatewayMethods[request.ServiceMethod] {
-		b.Logger.Warn("call refused: a gateway may not use the method", "method", fmt.Sprintf("%.64s", request.ServiceMethod))
+		c.Logger.Warn("call refused: a gateway may not use the method", "method", fmt.Sprintf("%.64s", request.ServiceMethod))
 		return
 	}
 	var result any
-	err := fmt.Errorf("broker %d has no method %s", b.BrokerID, request.ServiceMethod)
+	err := fmt.Errorf("broker %d has no method %s", c.BrokerID, request.ServiceMethod)
 	if handle, exists := controlHandlers[request.ServiceMethod]; exists {
-		result, err = handle(ctx, b, argument)
+		result, err = handle(ctx, c, argument)
 	}
 	response := rpc.Response{Seq: request.Seq}
 	if err != nil {
@@ -83,13 +83,13 @@ type controlAnswer[Result any] struct {
 }
 
 // callEach calls m on nodes, concurrently.
-func (m controlMethod[Argument, Result]) callEach(ctx context.Context, b *Service, nodes []config.Node, argument Argument) []controlAnswer[Result] {
+func (m controlMethod[Argument, Result]) callEach(ctx context.Context, c *Service, nodes []config.Node, argument Argument) []controlAnswer[Result] {
 	answers := make([]controlAnswer[Result], len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
 			answers[index].node = node
-			answers[index].result, answers[index].err = m.callNode(ctx, b, node, argument)
+			answers[index].result, answers[index].err = m.callNode(ctx, c, node, argument)
 		})
 	}
 	calls.Wait()
@@ -97,10 +97,10 @@ func (m controlMethod[Argument, Result]) callEach(ctx context.Context, b *Servic
 }
 
 // callBroker calls m on the broker with id. A failure to reach it has failureCode.
-func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, b *Service, id uint16, argument Argument, failureCode protocol.Code) (result Result, _ *protocol.Error) {
-	for _, node := range b.Settings.ListBrokers() {
+func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, c *Service, id uint16, argument Argument, failureCode protocol.Code) (result Result, _ *protocol.Error) {
+	for _, node := range c.Settings.ListBrokers() {
 		if node.ID == id {
-			result, err := m.callNode(ctx, b, node, argument)
+			result, err := m.callNode(ctx, c, node, argument)
 			if err != nil {
 				return result, protocol.Errorf(failureCode, "%s on broker %d: %v", m.name, id, err)
 			}
@@ -110,10 +110,10 @@ func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, b *Serv
 	return result, protocol.Errorf(protocol.CodeUnavailable, "%s: the shard has no known leader", m.name)
 }
 
-func (m controlMethod[Argument, Result]) callNode(ctx context.Context, b *Service, node config.Node, argument Argument) (result Result, err error) {
+func (m controlMethod[Argument, Result]) callNode(ctx context.Context, c *Service, node config.Node, argument Argument) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	err = b.Network.CallBroker(ctx, node, m.name, argument, &result)
+	err = c.Network.CallBroker(ctx, node, m.name, argument, &result)
 	return result, err
 }
 
@@ -125,9 +125,9 @@ type shardAnswer[Result any] struct {
 
 // queryLeader calls method, which changes nothing, on the leader of shard.
 func queryLeader[Argument, Result any](
-	ctx context.Context, b *Service, shard uint16, method controlMethod[Argument, shardAnswer[Result]], argument Argument,
+	ctx context.Context, c *Service, shard uint16, method controlMethod[Argument, shardAnswer[Result]], argument Argument,
 ) (Result, *protocol.Error) {
-	answer, failure := method.callBroker(ctx, b, b.getLeader(shard), argument, protocol.CodeUnavailable)
+	answer, failure := method.callBroker(ctx, c, c.getLeader(shard), argument, protocol.CodeUnavailable)
 	if failure != nil {
 		return answer.Result, failure
 	}
@@ -135,6 +135,6 @@ func queryLeader[Argument, Result any](
 }
 
 // getLeader returns the ID of the broker that serves shard, or 0.
-func (b *Service) getLeader(shard uint16) uint16 {
-	return uint16(b.Node.Leader(replica.GroupID(shard)))
+func (c *Service) getLeader(shard uint16) uint16 {
+	return uint16(c.Node.Leader(replica.GroupID(shard)))
 }

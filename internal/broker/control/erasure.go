@@ -54,8 +54,8 @@ func (e *erasureProgress) load(dataDirectory string, shardCount int) {
 	e.reported = slices.Clone(e.purged)
 }
 
-func (b *Service) countAppliedErasures() (counts []uint64) {
-	for _, s := range b.Shards {
+func (c *Service) countAppliedErasures() (counts []uint64) {
+	for _, s := range c.Shards {
 		counts = append(counts, s.Ledger.Status().ErasureCount)
 	}
 	return counts
@@ -63,14 +63,14 @@ func (b *Service) countAppliedErasures() (counts []uint64) {
 
 // countKnownErasures includes the shards that the broker does not host, because
 // its log may still hold their entries.
-func (b *Service) countKnownErasures() []uint64 {
-	counts := b.countAppliedErasures()
-	b.erasures.mutex.Lock()
-	purged, reported := b.erasures.purged, slices.Clone(b.erasures.reported)
-	b.erasures.mutex.Unlock()
-	for _, s := range b.Shards {
+func (c *Service) countKnownErasures() []uint64 {
+	counts := c.countAppliedErasures()
+	c.erasures.mutex.Lock()
+	purged, reported := c.erasures.purged, slices.Clone(c.erasures.reported)
+	c.erasures.mutex.Unlock()
+	for _, s := range c.Shards {
 		if s.Ledger.Position().EntryCount == 0 {
-			if counts[s.ID] = purged[s.ID]; reported[s.ID] > purged[s.ID] && !b.hostsReplica(s.ID) {
+			if counts[s.ID] = purged[s.ID]; reported[s.ID] > purged[s.ID] && !c.hostsReplica(s.ID) {
 				counts[s.ID] = reported[s.ID]
 			}
 		}
@@ -80,10 +80,10 @@ func (b *Service) countKnownErasures() []uint64 {
 
 // countPurgedErasures returns, by shard, the erasures that all files of the broker reflect.
 // No erasure reaches the files of a shard that has moved away, so its count is 0 until they are deleted.
-func (b *Service) countPurgedErasures() []uint64 {
-	counts := slices.Clone(b.erasures.getPurged())
-	for _, s := range b.Shards {
-		if b.hasUnhostedFiles(s) {
+func (c *Service) countPurgedErasures() []uint64 {
+	counts := slices.Clone(c.erasures.getPurged())
+	for _, s := range c.Shards {
+		if c.hasUnhostedFiles(s) {
 			counts[s.ID] = 0
 		}
 	}
@@ -91,12 +91,12 @@ func (b *Service) countPurgedErasures() []uint64 {
 }
 
 // followErasures removes erased names and notes from the broker's files until ctx ends.
-func (b *Service) followErasures(ctx context.Context) {
+func (c *Service) followErasures(ctx context.Context) {
 	for delay := purgeInterval; sleep.For(ctx, delay) == nil; {
 		start := time.Now()
-		if counts := b.countKnownErasures(); !slices.Equal(counts, b.erasures.getPurged()) {
-			if err := b.purgeFiles(ctx, counts); err != nil && ctx.Err() == nil {
-				b.Logger.Error("an erased name may still be in this broker's files", "error", err)
+		if counts := c.countKnownErasures(); !slices.Equal(counts, c.erasures.getPurged()) {
+			if err := c.purgeFiles(ctx, counts); err != nil && ctx.Err() == nil {
+				c.Logger.Error("an erased name may still be in this broker's files", "error", err)
 			}
 		}
 		// A stream of erasures takes snapshots at most half of the time.
@@ -104,12 +104,12 @@ func (b *Service) followErasures(ctx context.Context) {
 	}
 }
 
-func (b *Service) purgeFiles(ctx context.Context, counts []uint64) error {
+func (c *Service) purgeFiles(ctx context.Context, counts []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
 	defer cancel()
-	err := b.Node.Purge(ctx)
-	for _, s := range b.Shards {
-		if plainNamesEnd := s.Ledger.Status().PlainNamesEnd; !b.hostsReplica(s.ID) {
+	err := c.Node.Purge(ctx)
+	for _, s := range c.Shards {
+		if plainNamesEnd := s.Ledger.Status().PlainNamesEnd; !c.hostsReplica(s.ID) {
 			err = errors.Join(err, s.Spool.DeleteThrough(math.MaxUint64))
 		} else if plainNamesEnd > 0 {
 			err = errors.Join(err, s.Spool.DeleteThrough(plainNamesEnd))
@@ -120,12 +120,12 @@ func (b *Service) purgeFiles(ctx context.Context, counts []uint64) error {
 		return err
 	}
 	data, _ := json.Marshal(counts) // Numbers cannot fail to encode.
-	if err := durable.WriteFile(filepath.Join(b.DataDirectory, purgedName), data); err != nil {
+	if err := durable.WriteFile(filepath.Join(c.DataDirectory, purgedName), data); err != nil {
 		return err
 	}
-	b.erasures.mutex.Lock()
-	defer b.erasures.mutex.Unlock()
-	b.erasures.purged = counts
+	c.erasures.mutex.Lock()
+	defer c.erasures.mutex.Unlock()
+	c.erasures.purged = counts
 	return nil
 }
 

@@ -17,7 +17,7 @@ import (
 const spoolFlushInterval = time.Second
 
 // flushSpools runs until ctx ends, and then closes the spools.
-func (b *Service) flushSpools(ctx context.Context) {
+func (c *Service) flushSpools(ctx context.Context) {
 	ticker := time.NewTicker(spoolFlushInterval)
 	defer ticker.Stop()
 	for write, stopped := (*feed.Spool).Flush, false; !stopped; {
@@ -26,66 +26,66 @@ func (b *Service) flushSpools(ctx context.Context) {
 			write, stopped = (*feed.Spool).Close, true
 		case <-ticker.C:
 		}
-		for _, s := range b.Shards {
+		for _, s := range c.Shards {
 			if err := write(s.Spool); err != nil {
-				b.Logger.Error("feed cannot be written", "shard", s.ID, "error", err)
+				c.Logger.Error("feed cannot be written", "shard", s.ID, "error", err)
 			}
 		}
 	}
 }
 
 // readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
-func (b *Service) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
+func (c *Service) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
 	done := make(chan error, 1)
-	b.Node.Read(replica.GroupID(shard), func(err error) {
+	c.Node.Read(replica.GroupID(shard), func(err error) {
 		if err == nil {
-			read(b.Shards[shard].Ledger)
+			read(c.Shards[shard].Ledger)
 		}
 		done <- err
 	})
 	if err := <-done; err != nil {
-		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", b.BrokerID, err)
+		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", c.BrokerID, err)
 	}
 	return nil
 }
 
 // ReadPosition implements adminserver.FeedBackend.
-func (b *Service) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
-	failure = b.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
+func (c *Service) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
+	failure = c.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
 	return position, failure
 }
 
 // TakeArchiveSnapshot implements adminserver.FeedBackend.
-func (b *Service) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
-	if failure = b.readLinearizably(shard, func(*ledger.Shard) { snapshot = b.Shards[shard].History.Snapshot() }); failure == nil {
+func (c *Service) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
+	if failure = c.readLinearizably(shard, func(*ledger.Shard) { snapshot = c.Shards[shard].History.Snapshot() }); failure == nil {
 		snapshot.RemoveTexts()
 	}
 	return snapshot, failure
 }
 
 // TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
-func (b *Service) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
-	failure = b.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
+func (c *Service) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
+	failure = c.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
 	return snapshot, failure
 }
 
 // ReadSpool implements adminserver.FeedBackend.
-func (b *Service) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
-	spool := b.Shards[shard].Spool
+func (c *Service) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
+	spool := c.Shards[shard].Spool
 	if err := spool.Flush(); err != nil {
 		return nil, err
 	}
 	return spool.Read(after)
 }
 
-var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ context.Context, b *Service, _ struct{}) string {
-	self, _ := b.Cluster.FindNode(b.Network.Identity) // Run has found it
+var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ context.Context, c *Service, _ struct{}) string {
+	self, _ := c.Cluster.FindNode(c.Network.Identity) // Run has found it
 	return self.AdminAddress
 })
 
 // ListAdminAddresses implements adminserver.FeedBackend.
-func (b *Service) ListAdminAddresses(ctx context.Context) (addresses []string) {
-	for _, answer := range getAdminAddressMethod.callEach(ctx, b, b.listMembers(), struct{}{}) {
+func (c *Service) ListAdminAddresses(ctx context.Context) (addresses []string) {
+	for _, answer := range getAdminAddressMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
 		if answer.err == nil {
 			addresses = append(addresses, answer.result)
 		}

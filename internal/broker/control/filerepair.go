@@ -24,21 +24,21 @@ const (
 )
 
 // maintainHistory writes, erases, verifies and repairs the shards' files until ctx ends.
-func (b *Service) maintainHistory(ctx context.Context) {
-	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(b.Shards))
+func (c *Service) maintainHistory(ctx context.Context) {
+	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(c.Shards))
 	for sleep.For(ctx, historyInterval) == nil {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
-		for _, s := range b.Shards {
+		for _, s := range c.Shards {
 			if verifies {
 				s.History.VerifyNextFile()
 			}
-			err := errors.Join(s.History.ApplyErasures(), b.deleteUnhostedFiles(ctx, s))
+			err := errors.Join(s.History.ApplyErasures(), c.deleteUnhostedFiles(ctx, s))
 			if s.UpdateMissingFiles(nil); retriesLost || s.Missing.CountFiles(shardstate.FetchLost, "") < len(s.Missing.GetResults()) {
-				err = errors.Join(err, b.fetchMissingFiles(ctx, s))
+				err = errors.Join(err, c.fetchMissingFiles(ctx, s))
 			}
 			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.ID] {
 				lastErrors[s.ID] = err.Error()
-				b.Logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
+				c.Logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
 			}
 		}
 		if verifies {
@@ -50,11 +50,11 @@ func (b *Service) maintainHistory(ctx context.Context) {
 	}
 }
 
-func (b *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
-	fetcher := &fileFetcher{broker: b, leader: b.getLeader(s.ID), sources: b.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
+func (c *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
+	fetcher := &fileFetcher{service: c, leader: c.getLeader(s.ID), sources: c.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
 	// Until the settings are read, the address of a member may be unknown.
-	for _, member := range b.Node.Status().Members {
-		if id := uint16(member.ID); id != b.BrokerID && fetcher.findSource(id) < 0 {
+	for _, member := range c.Node.Status().Members {
+		if id := uint16(member.ID); id != c.BrokerID && fetcher.findSource(id) < 0 {
 			fetcher.unreachableIDs = append(fetcher.unreachableIDs, id)
 		}
 	}
@@ -74,7 +74,7 @@ func (b *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) er
 
 // fileFetcher is the state of one round of fetches for one shard.
 type fileFetcher struct {
-	broker *Service
+service *Service
 	// leader is the ID of the broker that serves the shard, or 0.
 	leader  uint16
 	sources []config.Node
@@ -94,7 +94,7 @@ func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, m
 		if slices.Contains(f.unreachableIDs, node.ID) {
 			continue
 		}
-		if data, err := method.callNode(ctx, f.broker, node, argument); err != nil || data == nil {
+		if data, err := method.callNode(ctx, f.service, node, argument); err != nil || data == nil {
 			f.unreachableIDs = append(f.unreachableIDs, node.ID)
 		} else if len(data) > 0 {
 			return data, nil
@@ -125,14 +125,14 @@ func encodeFileAnswer(file []byte, err error) []byte {
 }
 
 // hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
-func (b *Service) hasUnhostedFiles(s *shardstate.Shard) bool {
-	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !b.hostsReplica(s.ID)
+func (c *Service) hasUnhostedFiles(s *shardstate.Shard) bool {
+	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !c.hostsReplica(s.ID)
 }
 
 // deleteUnhostedFiles deletes the files of a shard that has moved away, once a full
 // set of voters needs none of them.
-func (b *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
-	if !b.hasUnhostedFiles(s) {
+func (c *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
+	if !c.hasUnhostedFiles(s) {
 		return nil
 	}
 	hasIntactCopy := func(name string) bool {
@@ -140,12 +140,12 @@ func (b *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) 
 		return file != nil || s.History.Store.HasIntactFile(name)
 	}
 	completeCount := 0
-	for _, answer := range listMissingFilesMethod.callEach(ctx, b, b.listOtherMembers(), s.ID) {
+	for _, answer := range listMissingFilesMethod.callEach(ctx, c, c.listOtherMembers(), s.ID) {
 		if answer.err == nil && answer.result.Failure == nil && !slices.ContainsFunc(answer.result.Result, hasIntactCopy) {
 			completeCount++
 		}
 	}
-	if completeCount < b.Cluster.ReplicaCount || !b.hasUnhostedFiles(s) {
+	if completeCount < c.Cluster.ReplicaCount || !c.hasUnhostedFiles(s) {
 		return nil
 	}
 	return errors.Join(s.References.DeleteFiles(), s.History.DeleteFiles())

@@ -10,13 +10,13 @@ import (
 
 const frozenPollInterval = 2 * time.Second
 
-// publishFrozenAccounts passes the frozen accounts of the shards that b leads to the
+// publishFrozenAccounts passes the frozen accounts of the shards that the broker leads to the
 // gateways, until ctx ends.
-func (b *Service) publishFrozenAccounts(ctx context.Context) {
+func (c *Service) publishFrozenAccounts(ctx context.Context) {
 	type version struct{ servingChanges, revision uint64 }
-	publisher, published := tracker.NewFrozenPublisher(b.Tracker), make([]version, len(b.Shards))
+	publisher, published := tracker.NewFrozenPublisher(c.Tracker), make([]version, len(c.Shards))
 	for pacing.WaitForAlignedTime(ctx, frozenPollInterval) {
-		for _, s := range b.Shards {
+		for _, s := range c.Shards {
 			previous, current := published[s.ID], version{s.GetServingChanges(), s.Ledger.FrozenRevision()}
 			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
 				// Another leader may have published since, so equal pages must be sent again too.
@@ -25,8 +25,8 @@ func (b *Service) publishFrozenAccounts(ctx context.Context) {
 			if current == previous || !s.IsServing() {
 				continue
 			}
-			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), b.Clock.Now()); omittedCount > 0 {
-				b.Logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
+			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), c.Clock.Now()); omittedCount > 0 {
+				c.Logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
 			}
 		}
 		publisher.SendPages()

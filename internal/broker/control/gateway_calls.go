@@ -19,8 +19,8 @@ func defineGatewayMethod[Argument, Result any](
 	name string, handle func(context.Context, *Service, Argument) (Result, *protocol.Error),
 ) controlMethod[Argument, wire.ControlAnswer[Result]] {
 	gatewayMethods[controlPrefix+name] = true
-	return defineControlMethod(name, func(ctx context.Context, b *Service, argument Argument) (answer wire.ControlAnswer[Result]) {
-		answer.Result, answer.Failure = handle(ctx, b, argument)
+	return defineControlMethod(name, func(ctx context.Context, c *Service, argument Argument) (answer wire.ControlAnswer[Result]) {
+		answer.Result, answer.Failure = handle(ctx, c, argument)
 		return answer
 	})
 }
@@ -31,7 +31,7 @@ const maxViewerStatements = 4
 
 var viewerStatementSlots = make(chan struct{}, maxViewerStatements)
 
-var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, b *Service, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
+var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, c *Service, query wire.StatementQuery) (*history.Statement, *protocol.Error) {
 	if _, failure := wire.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
 		return nil, failure
 	}
@@ -41,11 +41,11 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	case <-time.After(mtls.ControlDialTimeout):
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
-	accountHistory, failure := b.ReadAccountHistory(ctx, query.Account)
+	accountHistory, failure := c.ReadAccountHistory(ctx, query.Account)
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(b.Clock.Now(), query.DayCount)
+	statement := accountHistory.BuildStatement(c.Clock.Now(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

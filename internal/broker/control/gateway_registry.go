@@ -29,7 +29,7 @@ const (
 // gatewayRegistry is what a broker exchanges with gateway hosts. It implements registry.Broker.
 type gatewayRegistry struct {
 	registry.Table
-	broker          *Service
+service *Service
 	path, orderPath string
 	adminKeySet     *reload.Value[[]byte]
 
@@ -38,13 +38,13 @@ type gatewayRegistry struct {
 	order auth.RolloutOrder
 }
 
-func (g *gatewayRegistry) open(b *Service, dataDirectory string) (err error) {
-	g.broker, g.path, g.orderPath = b, filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
+func (g *gatewayRegistry) open(c *Service, dataDirectory string) (err error) {
+	g.service, g.path, g.orderPath = c, filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
 	if err := g.Load(g.path); err != nil {
-		b.Logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
+		c.Logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
 	}
 	g.adminKeySet, err = reload.New(func() ([]byte, error) {
-		keySet, err := os.ReadFile(b.Cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
+		keySet, err := os.ReadFile(c.Cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
 		if err == nil && !json.Valid(keySet) {
 			err = fmt.Errorf("%s is not valid JSON", keystore.AdminKeySetName)
 		}
@@ -67,7 +67,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 	if token == g.getOrder().Token {
 		return
 	}
-	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.broker.Cluster.ID, token)
+	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.service.Cluster.ID, token)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err == nil && order.IssuedAtMillis > g.order.IssuedAtMillis {
@@ -78,7 +78,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 // BuildNotice implements registry.Broker.
 func (g *gatewayRegistry) BuildNotice() registry.Notice {
 	notice := registry.Notice{Peers: g.ListPeers(), AdminKeySet: g.adminKeySet.Get(), Order: g.getOrder().Token}
-	if settings := g.broker.Settings.GetActive(); settings != nil {
+	if settings := g.service.Settings.GetActive(); settings != nil {
 		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.Stamp}
 	}
 	return notice
@@ -103,24 +103,24 @@ func (g *gatewayRegistry) run(ctx context.Context) {
 			}
 		}
 		if err != nil {
-			g.broker.Logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
+			g.service.Logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
 		}
 	}
 }
 
-var forgetHostMethod = defineControlMethod("ForgetGatewayHost", func(_ context.Context, b *Service, host registry.Host) struct{} {
-	b.gateways.RecordStop(host)
+var removeGatewayHostMethod = defineControlMethod("ForgetGatewayHost", func(_ context.Context, c *Service, host registry.Host) struct{} {
+	c.gateways.RecordStop(host)
 	return struct{}{}
 })
 
 // RemoveGatewayHost implements adminserver.Backend.
-func (b *Service) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
-	hosts := b.GetStatus(ctx).Gateways
+func (c *Service) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
+	hosts := c.GetStatus(ctx).Gateways
 	index := slices.IndexFunc(hosts, func(host registry.Host) bool { return host.AdminAddress == adminAddress })
 	if index < 0 {
 		return protocol.Errorf(protocol.CodeNotFound, "no gateway host has the admin address %q", adminAddress)
 	}
-	for _, answer := range forgetHostMethod.callEach(ctx, b, b.listMembers(), hosts[index]) {
+	for _, answer := range removeGatewayHostMethod.callEach(ctx, c, c.listMembers(), hosts[index]) {
 		// The latest record of any broker counts.
 		if answer.err == nil {
 			return nil

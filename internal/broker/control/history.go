@@ -19,15 +19,15 @@ const (
 	lossTimeout      = 3 * time.Second
 )
 
-func (b *Service) hostsReplica(shard uint16) bool {
-	return slices.ContainsFunc(b.Node.Status().Groups, func(group replica.GroupStatus) bool {
+func (c *Service) hostsReplica(shard uint16) bool {
+	return slices.ContainsFunc(c.Node.Status().Groups, func(group replica.GroupStatus) bool {
 		return uint16(group.Group) == shard && group.Role != roleAbsent
 	})
 }
 
 // confirmLeadership fails unless the broker leads shard and has applied all that was committed.
-func (b *Service) confirmLeadership(shard uint16) *protocol.Error {
-	return b.readLinearizably(shard, func(*ledger.Shard) {})
+func (c *Service) confirmLeadership(shard uint16) *protocol.Error {
+	return c.readLinearizably(shard, func(*ledger.Shard) {})
 }
 
 type shardSegment struct {
@@ -36,32 +36,32 @@ type shardSegment struct {
 }
 
 // readHistorySegmentMethod answers as encodeFileAnswer does, whether or not the broker still hosts the shard.
-var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, b *Service, request shardSegment) []byte {
-	return encodeFileAnswer(b.Shards[request.Shard].History.ReadFile(request.Segment))
+var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, c *Service, request shardSegment) []byte {
+	return encodeFileAnswer(c.Shards[request.Shard].History.ReadFile(request.Segment))
 })
 
 // ReadRecentItems implements adminserver.FeedBackend.
-func (b *Service) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
-	return b.Shards[shard].History.ReadItemsAfter(after)
+func (c *Service) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
+	return c.Shards[shard].History.ReadItemsAfter(after)
 }
 
 // ReadHistoryFile implements adminserver.FeedBackend.
-func (b *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
-	if file, err := b.Shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
+func (c *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
+	if file, err := c.Shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
 		return file, nil
 	}
-	keeper := b.Shards[shard].History
-	notLeading := b.confirmLeadership(shard)
+	recorder := c.Shards[shard].History
+	notLeading := c.confirmLeadership(shard)
 	if name == "" && notLeading == nil {
-		return history.EncodeFile(keeper.ListOpenItems()), nil
+		return history.EncodeFile(recorder.ListOpenItems()), nil
 	}
-	for _, segment := range keeper.GetCatalog().Closed {
+	for _, segment := range recorder.GetCatalog().Closed {
 		if segment.FormatName() == name {
-			data, err := keeper.ReadFile(segment)
-			if err != nil && b.Shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
+			data, err := recorder.ReadFile(segment)
+			if err != nil && c.Shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
 				break
 			} else if err != nil {
-				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", b.BrokerID, err)
+				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", c.BrokerID, err)
 			}
 			return data, nil
 		}
@@ -73,30 +73,30 @@ func (b *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.
 }
 
 // ReadAccountHistory implements adminserver.FeedBackend.
-func (b *Service) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
-	return queryLeader(ctx, b, account.Shard(b.Cluster.ShardCount), readAccountHistoryMethod, account)
+func (c *Service) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
+	return queryLeader(ctx, c, account.Shard(c.Cluster.ShardCount), readAccountHistoryMethod, account)
 }
 
-var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, b *Service, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
-	shard := account.Shard(b.Cluster.ShardCount)
-	if answer.Failure = b.confirmLeadership(shard); answer.Failure == nil {
-		answer.Result = b.Shards[shard].History.ReadAccount(account)
-		answer.Failure = b.Shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
+var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, c *Service, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
+	shard := account.Shard(c.Cluster.ShardCount)
+	if answer.Failure = c.confirmLeadership(shard); answer.Failure == nil {
+		answer.Result = c.Shards[shard].History.ReadAccount(account)
+		answer.Failure = c.Shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
 	}
 	return answer
 })
 
-var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, b *Service, shard uint16) []ledger.Loss {
-	return append([]ledger.Loss{}, b.Shards[shard].History.GetCatalog().Losses...)
+var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, c *Service, shard uint16) []ledger.Loss {
+	return append([]ledger.Loss{}, c.Shards[shard].History.GetCatalog().Losses...)
 })
 
 // waitForLoss returns the time of the last entry before start on the broker id, or
 // the zero time if that broker does not apply start within lossTimeout.
-func (b *Service) waitForLoss(ctx context.Context, id uint16, start generationStart) time.Time {
+func (c *Service) waitForLoss(ctx context.Context, id uint16, start generationStart) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
 	defer cancel()
 	for {
-		losses, _ := listLossesMethod.callBroker(ctx, b, id, start.Shard, protocol.CodeUnavailable) // repeated below
+		losses, _ := listLossesMethod.callBroker(ctx, c, id, start.Shard, protocol.CodeUnavailable) // repeated below
 		if index := slices.IndexFunc(losses, func(loss ledger.Loss) bool { return loss.Generation == start.Generation }); index >= 0 {
 			return losses[index].LostAfter
 		}

@@ -28,102 +28,102 @@ type memberState struct {
 	ErasureCounts []uint64
 }
 
-var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, b *Service, _ struct{}) memberState {
-	return memberState{Time: b.Clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: b.countAppliedErasures()}
+var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, c *Service, _ struct{}) memberState {
+	return memberState{Time: c.Clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: c.countAppliedErasures()}
 })
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
-func (b *Service) followMembers(ctx context.Context) {
+func (c *Service) followMembers(ctx context.Context) {
 	var polledAt time.Time
 	for running := true; running; running = pacing.WaitForAlignedTime(ctx, settlement.Interval) {
-		if !b.hasConverged() || time.Since(polledAt) > memberPollInterval {
+		if !c.hasConverged() || time.Since(polledAt) > memberPollInterval {
 			polledAt = time.Now()
-			b.pollMembers(ctx)
+			c.pollMembers(ctx)
 		}
 	}
 }
 
 // hasConverged reports whether a poll can bring nothing but a more recent time.
-func (b *Service) hasConverged() bool {
-	_, isAgreed := b.Clock.Read()
-	return isAgreed && b.supportsLatestVersion.Load()
+func (c *Service) hasConverged() bool {
+	_, isAgreed := c.Clock.Read()
+	return isAgreed && c.supportsLatestVersion.Load()
 }
 
 // GetSupportedVersion returns the highest ledger version that every member is known to support.
-func (b *Service) GetSupportedVersion() uint16 {
-	if b.supportsLatestVersion.Load() {
+func (c *Service) GetSupportedVersion() uint16 {
+	if c.supportsLatestVersion.Load() {
 		return op.LatestVersion
 	}
 	return op.Version2
 }
 
-func (b *Service) pollMembers(ctx context.Context) {
+func (c *Service) pollMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, memberPollTimeout)
 	defer cancel()
-	status, start := b.Node.Status(), b.Clock.ReadLocal().Round(0)
+	status, start := c.Node.Status(), c.Clock.ReadLocal().Round(0)
 	var offsets []time.Duration
-	versions, minClockCount := map[uint16]uint16{b.BrokerID: op.LatestVersion}, min(2, b.Cluster.ReplicaCount)
-	for _, answer := range getMemberStateMethod.callEach(ctx, b, b.listOtherMembers(), struct{}{}) {
+	versions, minClockCount := map[uint16]uint16{c.BrokerID: op.LatestVersion}, min(2, c.Cluster.ReplicaCount)
+	for _, answer := range getMemberStateMethod.callEach(ctx, c, c.listOtherMembers(), struct{}{}) {
 		if answer.err == nil {
-			b.erasures.recordReport(answer.result.ErasureCounts)
+			c.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
 			versions[answer.node.ID] = answer.result.LatestVersion
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
-	if _, isAgreed := b.Clock.Read(); !isAgreed && b.isOnlyVoter(&status) {
+	if _, isAgreed := c.Clock.Read(); !isAgreed && c.isOnlyVoter(&status) {
 		minClockCount = 1
 	}
 	// Offsets from a time before a pause or a jump of the local clock would be wrong.
-	if elapsed := b.Clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*memberPollTimeout {
-		b.recordClockOffsets(offsets, minClockCount)
+	if elapsed := c.Clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*memberPollTimeout {
+		c.recordClockOffsets(offsets, minClockCount)
 	}
-	b.recordMemberVersions(status.Members, versions)
+	c.recordMemberVersions(status.Members, versions)
 }
 
 // recordMemberVersions takes the latest version of each broker that answered, by ID. A local
 // shard at some version also proves that every member supports it.
-func (b *Service) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
+func (c *Service) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
 	var supported uint16
 	for index, member := range members {
 		if version := versions[uint16(member.ID)]; index == 0 || version < supported {
 			supported = version
 		}
 	}
-	for _, shard := range b.Shards {
+	for _, shard := range c.Shards {
 		supported = max(supported, shard.Ledger.Version())
 	}
 	if supported >= op.LatestVersion {
-		b.supportsLatestVersion.Store(true)
+		c.supportsLatestVersion.Store(true)
 	}
 }
 
-func (b *Service) isOnlyVoter(status *replica.Status) bool {
+func (c *Service) isOnlyVoter(status *replica.Status) bool {
 	for _, group := range status.Groups {
-		if group.Serving && len(group.Voters) == 1 && uint16(group.Voters[0]) == b.BrokerID {
+		if group.Serving && len(group.Voters) == 1 && uint16(group.Voters[0]) == c.BrokerID {
 			return true
 		}
 	}
 	return false
 }
 
-func (b *Service) recordClockOffsets(offsets []time.Duration, minCount int) {
-	offset, isAgreed := b.Clock.RecordOffsets(offsets, minCount)
+func (c *Service) recordClockOffsets(offsets []time.Duration, minCount int) {
+	offset, isAgreed := c.Clock.RecordOffsets(offsets, minCount)
 	if isAgreed {
-		b.clockOffset.Set(offset.Seconds())
+		c.clockOffset.Set(offset.Seconds())
 	}
 	if offset != 0 {
-		b.Logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
+		c.Logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
 	}
 }
 
 // finishUpgrade learns the members' versions, and returns an error until the stored settings have windows.
-func (b *Service) finishUpgrade(ctx context.Context) error {
-	if !b.hasConverged() {
-		b.pollMembers(ctx)
+func (c *Service) finishUpgrade(ctx context.Context) error {
+	if !c.hasConverged() {
+		c.pollMembers(ctx)
 	}
-	if !b.Settings.GetActive().HasWindows {
-		if b.Settings.Refresh(ctx); !b.Settings.GetActive().HasWindows {
+	if !c.Settings.GetActive().HasWindows {
+		if c.Settings.Refresh(ctx); !c.Settings.GetActive().HasWindows {
 			return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
 		}
 	}
@@ -131,25 +131,25 @@ func (b *Service) finishUpgrade(ctx context.Context) error {
 }
 
 // ReadClock implements adminserver.Backend.
-func (b *Service) ReadClock() time.Time { return b.Clock.Now() }
+func (c *Service) ReadClock() time.Time { return c.Clock.Now() }
 
 // WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
 // would otherwise omit the write ID.
-func (b *Service) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); !b.supportsLatestVersion.Load() && b.Settings.GetActive() == nil; {
+func (c *Service) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); !c.supportsLatestVersion.Load() && c.Settings.GetActive() == nil; {
 		if time.Now().After(deadline) || sleep.For(ctx, settings.RetryInterval) != nil {
 			return
 		}
 	}
-	if !b.supportsLatestVersion.Load() {
-		b.recordMemberVersions(nil, nil) // The local shards may have loaded since the last poll.
+	if !c.supportsLatestVersion.Load() {
+		c.recordMemberVersions(nil, nil) // The local shards may have loaded since the last poll.
 	}
 }
 
 // BuildRequest implements adminserver.Backend. Until every member is known to support
 // op.Version3, it omits the write ID.
-func (b *Service) BuildRequest(shard uint16, request *op.Request) router.Request {
-	if b.GetSupportedVersion() < op.Version3 {
+func (c *Service) BuildRequest(shard uint16, request *op.Request) router.Request {
+	if c.GetSupportedVersion() < op.Version3 {
 		request.WriteID = op.WriteID{}
 	}
 	return router.Request{Shard: shard, Message: request}

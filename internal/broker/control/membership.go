@@ -19,8 +19,8 @@ import (
 
 // SetBroker implements adminserver.Backend. The address enters the settings first, so
 // that every service can reach the broker before it hosts a replica.
-func (b *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
-	current, failure := b.GetSettings(ctx)
+func (c *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
+	current, failure := c.GetSettings(ctx)
 	if failure != nil {
 		return failure
 	}
@@ -31,31 +31,31 @@ func (b *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerC
 	}
 	if change.Address != "" && (current.Revision == 0 || !slices.Contains(current.Brokers, address)) {
 		current.Brokers = append(others, address)
-		if _, failure := b.ReplaceSettings(ctx, *current); failure != nil {
+		if _, failure := c.ReplaceSettings(ctx, *current); failure != nil {
 			return failure
 		}
 	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	return changeOnBroker(ctx, b, b.getLeader(settings.ShardID), setMemberMethod, member)
+	return changeOnBroker(ctx, c, c.getLeader(settings.ShardID), setMemberMethod, member)
 }
 
 // RemoveBroker implements adminserver.Backend.
-func (b *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
-	if findMember(b.Node.Status().Members, id) != nil {
-		if failure := b.waitUntilFilesAreFetched(ctx, id); failure != nil {
+func (c *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
+	if findMember(c.Node.Status().Members, id) != nil {
+		if failure := c.waitUntilFilesAreFetched(ctx, id); failure != nil {
 			return failure
 		}
-		if failure := changeOnBroker(ctx, b, b.getLeader(settings.ShardID), removeMemberMethod, replica.NodeID(id)); failure != nil {
+		if failure := changeOnBroker(ctx, c, c.getLeader(settings.ShardID), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}
 	}
-	current, failure := b.GetSettings(ctx)
+	current, failure := c.GetSettings(ctx)
 	if failure != nil {
 		return failure
 	}
 	if others := removeBrokerAddress(current.Brokers, id); len(others) < len(current.Brokers) {
 		current.Brokers = others
-		_, failure = b.ReplaceSettings(ctx, *current)
+		_, failure = c.ReplaceSettings(ctx, *current)
 	}
 	return failure
 }
@@ -65,8 +65,8 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 }
 
 // OverrideShard implements adminserver.Backend.
-func (b *Service) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
-	answers := b.describeBrokers(ctx)
+func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
+	answers := c.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
 	if status.Serving {
 		return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
@@ -89,10 +89,10 @@ func (b *Service) OverrideShard(ctx context.Context, override admin.Override) (*
 		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
 	}
 	start := generationStart{Shard: override.Shard, Generation: newest + 1}
-	if failure := changeOnBroker(ctx, b, override.Broker, overrideMethod, start); failure != nil {
+	if failure := changeOnBroker(ctx, c, override.Broker, overrideMethod, start); failure != nil {
 		return nil, failure
 	}
-	return &admin.OverrideResult{Generation: start.Generation, LostAfter: b.waitForLoss(ctx, override.Broker, start)}, nil
+	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, nil
 }
 
 // generationStart is the argument of overrideMethod.
@@ -100,26 +100,26 @@ type generationStart struct{ Shard, Generation uint16 }
 
 var (
 	// setMemberMethod and removeMemberMethod must be called on the leader of shard 0.
-	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, b *Service, member replica.Member) error {
-		return b.Node.SetMember(ctx, member)
+	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, c *Service, member replica.Member) error {
+		return c.Node.SetMember(ctx, member)
 	})
-	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, b *Service, id replica.NodeID) error {
-		return b.Node.RemoveMember(ctx, id)
+	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, c *Service, id replica.NodeID) error {
+		return c.Node.RemoveMember(ctx, id)
 	})
 	// overrideMethod makes the broker the only voter of a shard, in a new generation.
-	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, b *Service, start generationStart) error {
-		batch := ledger.NewBatch(b.Cluster.ShardCount)
+	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, c *Service, start generationStart) error {
+		batch := ledger.NewBatch(c.Cluster.ShardCount)
 		batch.Append(&op.StartGeneration{Generation: start.Generation})
-		return b.Node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(b.Clock.Now(), ledger.DefaultTariff()))
+		return c.Node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(c.Clock.Now(), ledger.DefaultTariff()))
 	})
 )
 
 // defineChangeMethod defines a method that changes the cluster. Its result has protocol.CodeOK on success.
 func defineChangeMethod[Argument any](name string, change func(context.Context, *Service, Argument) error) controlMethod[Argument, protocol.Error] {
-	return defineControlMethod(name, func(ctx context.Context, b *Service, argument Argument) protocol.Error {
+	return defineControlMethod(name, func(ctx context.Context, c *Service, argument Argument) protocol.Error {
 		ctx, cancel := context.WithTimeout(ctx, controlTimeout/2)
 		defer cancel()
-		err := change(ctx, b, argument)
+		err := change(ctx, c, argument)
 		code := shardstate.ClassifyReplicaError(err)
 		if code == protocol.CodeUnknown && ctx.Err() == nil && !errors.Is(err, replica.ErrUnknownOutcome) {
 			code = protocol.CodeConflict
@@ -128,8 +128,8 @@ func defineChangeMethod[Argument any](name string, change func(context.Context, 
 	})
 }
 
-func changeOnBroker[Argument any](ctx context.Context, b *Service, id uint16, method controlMethod[Argument, protocol.Error], argument Argument) *protocol.Error {
-	outcome, failure := method.callBroker(ctx, b, id, argument, protocol.CodeUnknown)
+func changeOnBroker[Argument any](ctx context.Context, c *Service, id uint16, method controlMethod[Argument, protocol.Error], argument Argument) *protocol.Error {
+	outcome, failure := method.callBroker(ctx, c, id, argument, protocol.CodeUnknown)
 	if failure == nil && outcome.Reason != protocol.CodeOK {
 		return &outcome
 	}
@@ -137,15 +137,15 @@ func changeOnBroker[Argument any](ctx context.Context, b *Service, id uint16, me
 }
 
 // listMembers returns the brokers that are members, as far as this broker knows.
-func (b *Service) listMembers() []config.Node {
-	members := b.Node.Status().Members
-	return slices.DeleteFunc(b.Settings.ListBrokers(), func(node config.Node) bool {
-		return len(members) > 0 && node.ID != b.BrokerID && findMember(members, node.ID) == nil
+func (c *Service) listMembers() []config.Node {
+	members := c.Node.Status().Members
+	return slices.DeleteFunc(c.Settings.ListBrokers(), func(node config.Node) bool {
+		return len(members) > 0 && node.ID != c.BrokerID && findMember(members, node.ID) == nil
 	})
 }
 
-func (b *Service) listOtherMembers() []config.Node {
-	return slices.DeleteFunc(b.listMembers(), func(node config.Node) bool { return node.ID == b.BrokerID })
+func (c *Service) listOtherMembers() []config.Node {
+	return slices.DeleteFunc(c.listMembers(), func(node config.Node) bool { return node.ID == c.BrokerID })
 }
 
 func findMember(members []replica.Member, id uint16) *replica.Member {

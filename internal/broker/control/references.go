@@ -25,8 +25,8 @@ const (
 )
 
 // maintainIndex keeps the reference index current until ctx ends, and then closes it.
-func (b *Service) maintainIndex(ctx context.Context) {
-	verifiedAt, lastErrors := time.Now(), make([]string, len(b.Shards))
+func (c *Service) maintainIndex(ctx context.Context) {
+	verifiedAt, lastErrors := time.Now(), make([]string, len(c.Shards))
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
 		verifies := time.Since(verifiedAt) > spillVerifyInterval
 		if delay = indexInterval; verifies {
@@ -35,7 +35,7 @@ func (b *Service) maintainIndex(ctx context.Context) {
 		var updates errgroup.Group
 		var hasBacklog atomic.Bool
 		updates.SetLimit(concurrentIndexCount)
-		for _, s := range b.Shards {
+		for _, s := range c.Shards {
 			updates.Go(func() error {
 				if verifies {
 					s.References.VerifyNextFile()
@@ -48,7 +48,7 @@ func (b *Service) maintainIndex(ctx context.Context) {
 					hasBacklog.Store(true)
 				} else if err != nil && err.Error() != lastErrors[s.ID] {
 					lastErrors[s.ID] = err.Error()
-					b.Logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
+					c.Logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
 				}
 				return ctx.Err()
 			})
@@ -57,8 +57,8 @@ func (b *Service) maintainIndex(ctx context.Context) {
 			delay = 0
 		}
 	}
-	if err := b.Shards[0].References.Index.Close(); err != nil {
-		b.Logger.Warn("reference index cannot be closed", "error", err)
+	if err := c.Shards[0].References.Index.Close(); err != nil {
+		c.Logger.Warn("reference index cannot be closed", "error", err)
 	}
 }
 
@@ -67,77 +67,77 @@ type spillName struct {
 	Name  string
 }
 
-var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, b *Service, request spillName) []byte {
-	return encodeFileAnswer(b.Shards[request.Shard].References.ReadNamedFile(request.Name))
+var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, c *Service, request spillName) []byte {
+	return encodeFileAnswer(c.Shards[request.Shard].References.ReadNamedFile(request.Name))
 })
 
-type recallQuery struct {
+type lookupQuery struct {
 	Shard uint16
 	Keys  []op.ReferenceKey
 }
 
-// recallMethod needs no leader, because the ledger checks which spills an answer covers.
-var recallMethod = defineControlMethod("Recall", func(_ context.Context, b *Service, query recallQuery) shardAnswer[[]*op.Recall] {
-	return b.recallLocally(query)
+// lookUpMethod needs no leader, because the ledger checks which spills an answer covers.
+var lookUpMethod = defineControlMethod("Recall", func(_ context.Context, c *Service, query lookupQuery) shardAnswer[[]*op.SpillLookup] {
+	return c.lookUpLocally(query)
 })
 
-func (b *Service) recallLocally(query recallQuery) (answer shardAnswer[[]*op.Recall]) {
-	s := b.Shards[query.Shard]
+func (c *Service) lookUpLocally(query lookupQuery) (answer shardAnswer[[]*op.SpillLookup]) {
+	s := c.Shards[query.Shard]
 	if !s.IsServing() && s.Ledger.Position().EntryCount == 0 {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", b.BrokerID, s.ID)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", c.BrokerID, s.ID)
 		return answer
 	}
-	recalls := make([]op.Recall, len(query.Keys))
-	answer.Result = make([]*op.Recall, len(recalls))
+	lookups := make([]op.SpillLookup, len(query.Keys))
+	answer.Result = make([]*op.SpillLookup, len(lookups))
 	for index, key := range query.Keys {
-		recalls[index].Key, answer.Result[index] = key, &recalls[index]
+		lookups[index].Key, answer.Result[index] = key, &lookups[index]
 	}
-	if err := s.References.Recall(answer.Result); err != nil {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", b.BrokerID, err)
+	if err := s.References.LookUp(answer.Result); err != nil {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", c.BrokerID, err)
 	}
 	return answer
 }
 
-// recallFromAnyReplica asks this broker, then the leader, and then the others.
-func (b *Service) recallFromAnyReplica(ctx context.Context, query recallQuery) ([]*op.Recall, *protocol.Error) {
-	local := b.recallLocally(query)
+// lookUpOnAnyReplica asks this broker, then the leader, and then the others.
+func (c *Service) lookUpOnAnyReplica(ctx context.Context, query lookupQuery) ([]*op.SpillLookup, *protocol.Error) {
+	local := c.lookUpLocally(query)
 	if local.Failure == nil {
 		return local.Result, nil
 	}
-	ids := []uint16{b.getLeader(query.Shard)}
-	for _, node := range b.listMembers() {
-		if node.ID != b.BrokerID && node.ID != ids[0] {
+	ids := []uint16{c.getLeader(query.Shard)}
+	for _, node := range c.listMembers() {
+		if node.ID != c.BrokerID && node.ID != ids[0] {
 			ids = append(ids, node.ID)
 		}
 	}
 	for _, id := range ids {
-		if answer, failure := recallMethod.callBroker(ctx, b, id, query, protocol.CodeUnavailable); failure == nil && answer.Failure == nil {
+		if answer, failure := lookUpMethod.callBroker(ctx, c, id, query, protocol.CodeUnavailable); failure == nil && answer.Failure == nil {
 			return answer.Result, nil
 		}
 	}
 	return nil, local.Failure
 }
 
-// RecallReferences implements adminserver.FeedBackend.
-func (b *Service) RecallReferences(ctx context.Context, requests []router.Request) *protocol.Error {
-	queries, targets := make([]recallQuery, len(b.Shards)), make([][]*op.Request, len(b.Shards))
+// LookUpReferences implements adminserver.FeedBackend.
+func (c *Service) LookUpReferences(ctx context.Context, requests []router.Request) *protocol.Error {
+	queries, targets := make([]lookupQuery, len(c.Shards)), make([][]*op.Request, len(c.Shards))
 	for _, routed := range requests {
 		if request, isRequest := routed.Message.(*op.Request); isRequest {
 			if key, found := op.FindReferenceKey(request.Operation); found {
-				queries[routed.Shard] = recallQuery{routed.Shard, append(queries[routed.Shard].Keys, key)}
+				queries[routed.Shard] = lookupQuery{routed.Shard, append(queries[routed.Shard].Keys, key)}
 				targets[routed.Shard] = append(targets[routed.Shard], request)
 			}
 		}
 	}
-	failures := make([]*protocol.Error, len(b.Shards))
+	failures := make([]*protocol.Error, len(c.Shards))
 	var lookups sync.WaitGroup
 	for shard, query := range queries {
 		if len(query.Keys) > 0 {
 			lookups.Go(func() {
-				var recalls []*op.Recall
-				recalls, failures[shard] = b.recallFromAnyReplica(ctx, query)
-				for index, recall := range recalls {
-					targets[shard][index].Recall = recall
+				var lookups []*op.SpillLookup
+				lookups, failures[shard] = c.lookUpOnAnyReplica(ctx, query)
+				for index, lookup := range lookups {
+					targets[shard][index].SpillLookup = lookup
 				}
 			})
 		}

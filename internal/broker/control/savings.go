@@ -17,13 +17,13 @@ const deliveryShard = 0
 // titleFilter sees all reports, because gateways send them to the first broker that they reach.
 var titleFilter delivery.TitleFilter
 
-var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, b *Service, deliveries []delivery.Delivery) (struct{}, *protocol.Error) {
+var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Context, c *Service, deliveries []delivery.Delivery) (struct{}, *protocol.Error) {
 	if failure := validateDeliveries(deliveries); failure != nil {
 		return struct{}{}, failure
 	}
-	titleFilter.ClearExcessTitles(deliveries, b.Clock.Now())
+	titleFilter.ClearExcessTitles(deliveries, c.Clock.Now())
 	request := &op.Request{Operation: delivery.BuildOperation(deliveries)}
-	return struct{}{}, b.ReportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
+	return struct{}{}, c.ReportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
 
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
@@ -46,14 +46,14 @@ type usageQuery struct {
 }
 
 // ReadUsage implements adminserver.FeedBackend.
-func (b *Service) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
-	return queryLeader(ctx, b, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
+func (c *Service) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
+	return queryLeader(ctx, c, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
 }
 
-var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, b *Service, query usageQuery) (answer shardAnswer[*history.Usage]) {
-	if answer.Failure = b.confirmLeadership(query.Shard); answer.Failure == nil {
-		answer.Result = b.Shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
-		answer.Failure = b.Shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
+var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, c *Service, query usageQuery) (answer shardAnswer[*history.Usage]) {
+	if answer.Failure = c.confirmLeadership(query.Shard); answer.Failure == nil {
+		answer.Result = c.Shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
+		answer.Failure = c.Shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
 	}
 	return answer
 })

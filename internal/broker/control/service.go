@@ -51,29 +51,29 @@ type Service struct {
 
 // NewService loads the state of the control plane from options.DataDirectory.
 func NewService(options Options) (*Service, error) {
-	b := &Service{
+	c := &Service{
 		Options:     options,
 		clockOffset: prometheus.NewGauge(prometheus.GaugeOpts{Name: "clock_offset_seconds", Help: "Time of the majority of brokers less the local time, or 0 if they agree."}),
 	}
-	b.erasures.load(b.DataDirectory, len(b.Shards))
-	return b, b.gateways.open(b, b.DataDirectory)
+	c.erasures.load(c.DataDirectory, len(c.Shards))
+	return c, c.gateways.open(c, c.DataDirectory)
 }
 
 // Run performs the background work until ctx ends.
-func (b *Service) Run(ctx context.Context) {
+func (c *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){b.gateways.run, b.followMembers, b.followErasures, b.publishFrozenAccounts, b.flushSpools, b.maintainHistory, b.maintainIndex} {
+	for _, run := range []func(context.Context){c.gateways.run, c.followMembers, c.followErasures, c.publishFrozenAccounts, c.flushSpools, c.maintainHistory, c.maintainIndex} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	goroutines.Wait()
 }
 
 // ServeHeartbeats serves registry.Protocol to the gateway with gatewayID.
-func (b *Service) ServeHeartbeats(ctx context.Context, stream net.Conn, gatewayID uint16) {
-	b.gateways.ServeHeartbeats(ctx, stream, gatewayID, &b.gateways)
+func (c *Service) ServeHeartbeats(ctx context.Context, stream net.Conn, gatewayID uint16) {
+	c.gateways.ServeHeartbeats(ctx, stream, gatewayID, &c.gateways)
 }
 
 // Collectors returns the metrics of the clock and the files. Their names have no prefix.
-func (b *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{b.clockOffset, b.newHistoryGauge()}
+func (c *Service) Collectors() []prometheus.Collector {
+	return []prometheus.Collector{c.clockOffset, c.newHistoryGauge()}
 }

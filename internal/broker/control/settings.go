@@ -9,29 +9,29 @@ import (
 )
 
 // GetSettings implements adminserver.Backend.
-func (b *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
-	current, failure := b.Settings.Read(ctx)
+func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
+	current, failure := c.Settings.Read(ctx)
 	if failure != nil {
 		return nil, failure
 	}
 	settings := current.Settings
-	settings.RolloutLimit = b.gateways.findRolloutLimit(&settings)
+	settings.RolloutLimit = c.gateways.findRolloutLimit(&settings)
 	return &settings, nil
 }
 
 // ReplaceSettings implements adminserver.Backend.
-func (b *Service) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
+func (c *Service) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
 	next.RolloutLimit = nil
-	stored, failure := b.Settings.Replace(ctx, next, b.gateways.getOrder, b.checkKeyChange)
+	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkKeyChange)
 	if stored != nil {
-		stored.RolloutLimit = b.gateways.findRolloutLimit(stored)
+		stored.RolloutLimit = c.gateways.findRolloutLimit(stored)
 	}
 	return stored, failure
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
 // viewers have not been told about.
-func (b *Service) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+func (c *Service) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
 	if !containsKeyID(current.PublicKeys, next.KeyID) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
 	}
@@ -39,7 +39,7 @@ func (b *Service) checkKeyChange(ctx context.Context, current, next *admin.Setti
 		if containsKey(current.PublicKeys, key) {
 			continue
 		}
-		for _, answer := range b.describeBrokers(ctx) {
+		for _, answer := range c.describeBrokers(ctx) {
 			if answer.err != nil {
 				return protocol.Errorf(protocol.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
 			}

@@ -23,11 +23,11 @@ const fetchingPrefix = "fetching files from other brokers"
 
 // describeReplicas is the node's status, in which a replica also waits for the files
 // that its state lists, unless they are lost.
-func (b *Service) describeReplicas() replica.Status {
-	status := b.Node.Status()
+func (c *Service) describeReplicas() replica.Status {
+	status := c.Node.Status()
 	for index := range status.Groups {
 		group := &status.Groups[index]
-		missing := &b.Shards[group.Group].Missing
+		missing := &c.Shards[group.Group].Missing
 		pendingCount, unreachableCount := missing.CountFiles(shardstate.FetchPending, ""), missing.CountFiles(shardstate.FetchUnreachable, "")
 		if pendingCount+unreachableCount == 0 || group.Role == roleAbsent || group.WaitReason != "" && group.Role != roleLearner {
 			continue
@@ -40,9 +40,9 @@ func (b *Service) describeReplicas() replica.Status {
 }
 
 // countLostFiles returns the counts of the shards that have lost any file.
-func (b *Service) countLostFiles() map[uint16]admin.LostFiles {
+func (c *Service) countLostFiles() map[uint16]admin.LostFiles {
 	counts := map[uint16]admin.LostFiles{}
-	for _, s := range b.Shards {
+	for _, s := range c.Shards {
 		if count := s.Missing.CountFiles(shardstate.FetchLost, ""); count > 0 {
 			referenceCount := s.Missing.CountFiles(shardstate.FetchLost, references.FileSuffix)
 			counts[s.ID] = admin.LostFiles{HistoryCount: count - referenceCount, ReferenceCount: referenceCount}
@@ -52,26 +52,26 @@ func (b *Service) countLostFiles() map[uint16]admin.LostFiles {
 }
 
 // listMissingFilesMethod returns the names of the files that a voter of the shard lacks.
-var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, b *Service, shard uint16) (answer shardAnswer[[]string]) {
-	if !slices.ContainsFunc(b.Node.Status().Groups, func(group replica.GroupStatus) bool {
+var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, c *Service, shard uint16) (answer shardAnswer[[]string]) {
+	if !slices.ContainsFunc(c.Node.Status().Groups, func(group replica.GroupStatus) bool {
 		return uint16(group.Group) == shard && group.Role != roleAbsent && group.WaitReason == ""
 	}) {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d is not a current voter of shard %d", b.BrokerID, shard)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d is not a current voter of shard %d", c.BrokerID, shard)
 		return answer
 	}
-	b.Shards[shard].UpdateMissingFiles(nil)
-	answer.Result = slices.Collect(maps.Keys(b.Shards[shard].Missing.GetResults()))
+	c.Shards[shard].UpdateMissingFiles(nil)
+	answer.Result = slices.Collect(maps.Keys(c.Shards[shard].Missing.GetResults()))
 	return answer
 })
 
 // waitUntilFilesAreFetched delays the removal of the broker id while it is up, since it may have the only copies.
-func (b *Service) waitUntilFilesAreFetched(ctx context.Context, id uint16) *protocol.Error {
+func (c *Service) waitUntilFilesAreFetched(ctx context.Context, id uint16) *protocol.Error {
 	isFetching := func(answer controlAnswer[description]) bool {
 		return slices.ContainsFunc(answer.result.Replicas.Groups, func(group replica.GroupStatus) bool { return strings.HasPrefix(group.WaitReason, fetchingPrefix) })
 	}
 	isUp := func(answer controlAnswer[description]) bool { return answer.node.ID == id && answer.err == nil }
 	for deadline := time.Now().Add(controlTimeout / 2); ; {
-		if answers := b.describeBrokers(ctx); !slices.ContainsFunc(answers, isFetching) || !slices.ContainsFunc(answers, isUp) {
+		if answers := c.describeBrokers(ctx); !slices.ContainsFunc(answers, isFetching) || !slices.ContainsFunc(answers, isUp) {
 			return nil
 		}
 		if time.Now().After(deadline) || sleep.For(ctx, historyInterval/4) != nil {
@@ -80,10 +80,10 @@ func (b *Service) waitUntilFilesAreFetched(ctx context.Context, id uint16) *prot
 	}
 }
 
-func (b *Service) newHistoryGauge() prometheus.Collector {
+func (c *Service) newHistoryGauge() prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "missing_history_files", Help: "Files of history and references that this broker lacks and has not yet fetched from another."}
 	return prometheus.NewGaugeFunc(options, func() (count float64) {
-		for _, s := range b.Shards {
+		for _, s := range c.Shards {
 			count += float64(len(s.Missing.GetResults()))
 		}
 		return count

@@ -39,37 +39,37 @@ type description struct {
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
-var describeMethod = defineControlMethod("Describe", func(_ context.Context, b *Service, _ struct{}) description {
-	if err := b.Settings.Keys.Reload(); err != nil {
-		b.Logger.Error("ledger keys cannot be read", "error", err)
+var describeMethod = defineControlMethod("Describe", func(_ context.Context, c *Service, _ struct{}) description {
+	if err := c.Settings.Keys.Reload(); err != nil {
+		c.Logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: b.describeReplicas(), PublicKeys: b.Settings.Keys.ListPublicKeys(), Gateways: b.gateways.ListHosts(), PurgedErasures: b.countPurgedErasures()}
-	result.LostFiles = b.countLostFiles()
-	for _, s := range b.Shards {
+	result := description{Replicas: c.describeReplicas(), PublicKeys: c.Settings.Keys.ListPublicKeys(), Gateways: c.gateways.ListHosts(), PurgedErasures: c.countPurgedErasures()}
+	result.LostFiles = c.countLostFiles()
+	for _, s := range c.Shards {
 		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
 	}
 	return result
 })
 
 // describeBrokers asks every member of the cluster.
-func (b *Service) describeBrokers(ctx context.Context) []controlAnswer[description] {
-	return describeMethod.callEach(ctx, b, b.listMembers(), struct{}{})
+func (c *Service) describeBrokers(ctx context.Context) []controlAnswer[description] {
+	return describeMethod.callEach(ctx, c, c.listMembers(), struct{}{})
 }
 
 // CheckReadiness implements adminserver.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
-func (b *Service) CheckReadiness() error {
-	if err := checkReplicas(b.describeReplicas(), b.Cluster.ReplicaCount); err != nil {
+func (c *Service) CheckReadiness() error {
+	if err := checkReplicas(c.describeReplicas(), c.Cluster.ReplicaCount); err != nil {
 		return err
 	}
-	if served := b.Router.CountServedShards(); served < len(b.Shards) {
-		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(b.Shards))
+	if served := c.Router.CountServedShards(); served < len(c.Shards) {
+		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(c.Shards))
 	}
-	if b.Settings.GetActive() == nil {
+	if c.Settings.GetActive() == nil {
 		return errors.New("settings have not been read yet")
 	}
-	return b.finishUpgrade(context.Background())
+	return c.finishUpgrade(context.Background())
 }
 
 // checkReplicas returns an error while a replica of the broker waits, or is yet to be assigned.
@@ -90,9 +90,9 @@ func checkReplicas(status replica.Status, replicaCount int) error {
 }
 
 // GetStatus implements adminserver.Backend.
-func (b *Service) GetStatus(ctx context.Context) *admin.Status {
+func (c *Service) GetStatus(ctx context.Context) *admin.Status {
 	return waitForHandovers(ctx, func() *admin.Status {
-		return buildStatus(b.describeBrokers(ctx), b.Node.Status().Members, b.Cluster.ShardCount)
+		return buildStatus(c.describeBrokers(ctx), c.Node.Status().Members, c.Cluster.ShardCount)
 	})
 }
 

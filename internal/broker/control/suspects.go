@@ -11,23 +11,23 @@ import (
 )
 
 // listSuspectsMethod returns one more than admin.MaxSuspects, if it can, to show the truncation.
-var listSuspectsMethod = defineControlMethod("ListSuspects", func(_ context.Context, b *Service, _ struct{}) []admin.Suspect {
+var listSuspectsMethod = defineControlMethod("ListSuspects", func(_ context.Context, c *Service, _ struct{}) []admin.Suspect {
 	suspects := []admin.Suspect{} // JSON-RPC takes a null result for a failure.
-	for _, suspect := range b.Tracker.ListSuspects() {
+	for _, suspect := range c.Tracker.ListSuspects() {
 		suspects = append(suspects, admin.Suspect(suspect))
 	}
-	return selectHeaviestSuspects(suspects, admin.MaxSuspects+1)
+	return selectTopSuspects(suspects, admin.MaxSuspects+1)
 })
 
-func selectHeaviestSuspects(suspects []admin.Suspect, count int) []admin.Suspect {
+func selectTopSuspects(suspects []admin.Suspect, count int) []admin.Suspect {
 	slices.SortFunc(suspects, func(a, b admin.Suspect) int { return cmp.Compare(b.Weight, a.Weight) })
 	return suspects[:min(len(suspects), count)]
 }
 
 // ListSuspects implements adminserver.Backend.
-func (b *Service) ListSuspects(ctx context.Context) *admin.SuspectList {
+func (c *Service) ListSuspects(ctx context.Context) *admin.SuspectList {
 	list, totals := &admin.SuspectList{MissingBrokers: []uint16{}}, map[payword.AccountID]admin.Suspect{}
-	for _, answer := range listSuspectsMethod.callEach(ctx, b, b.Settings.ListBrokers(), struct{}{}) {
+	for _, answer := range listSuspectsMethod.callEach(ctx, c, c.Settings.ListBrokers(), struct{}{}) {
 		if answer.err != nil {
 			list.MissingBrokers = append(list.MissingBrokers, answer.node.ID)
 		}
@@ -41,7 +41,7 @@ func (b *Service) ListSuspects(ctx context.Context) *admin.SuspectList {
 			totals[suspect.Account] = suspect
 		}
 	}
-	list.Suspects = selectHeaviestSuspects(slices.AppendSeq([]admin.Suspect{}, maps.Values(totals)), admin.MaxSuspects)
+	list.Suspects = selectTopSuspects(slices.AppendSeq([]admin.Suspect{}, maps.Values(totals)), admin.MaxSuspects)
 	list.IsTruncated = len(totals) > admin.MaxSuspects
 	return list
 }

@@ -43,8 +43,8 @@ type connection struct {
 	writeSignal chan struct{}
 	// stop ends the connection.
 	stop context.CancelFunc
-	// wantsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
-	wantsTracker   bool
+	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
+	requestsTracker   bool
 	trackerSession atomic.Pointer[tracker.Session]
 
 	mutex  sync.Mutex
@@ -129,7 +129,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
-	c.wantsTracker = wire.HasHelloFlag(payload, wire.HelloWantsTracker)
+	c.requestsTracker = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
 	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()
 	for packed := []byte(nil); ; {

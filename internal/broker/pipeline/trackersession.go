@@ -18,7 +18,7 @@ func (p *Pipeline) OfferTracker() {
 // openTracker starts the session that the gateway has asked for, if the broker offers its
 // tracker. It needs Pipeline.connectionMutex.
 func (c *connection) openTracker() {
-	if c.wantsTracker && c.pipeline.offersTracker.Load() && c.trackerSession.Load() == nil {
+	if c.requestsTracker && c.pipeline.offersTracker.Load() && c.trackerSession.Load() == nil {
 		c.trackerSession.Store(c.pipeline.Tracker.Connect(trackerConnection{c}))
 		c.send(wire.AppendPacket(nil, wire.PacketTrackerReady, binary.LittleEndian.AppendUint16(nil, c.pipeline.BrokerID)))
 	}

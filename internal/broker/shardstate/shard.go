@@ -21,9 +21,9 @@ type Shard struct {
 	ID         uint16
 	ShardCount uint16
 	// History applies the entries, and ledger is its ledger, for reading.
-	History     *history.Keeper
+	History     *history.DurableRecorder
 	Ledger      *ledger.Shard
-	References  *references.Keeper
+	References  *references.SpillSet
 	Missing     MissingFiles
 	Spool       *feed.Spool
 	Checkpoints CheckpointStore
@@ -34,10 +34,10 @@ type Shard struct {
 
 // New returns an empty shard without files.
 func New(id, shardCount uint16) *Shard {
-	keeper := history.NewKeeper(id, shardCount)
-	spills := references.NewKeeper(id, keeper.Ledger)
-	keeper.OnSpill = spills.AddFile
-	return &Shard{ID: id, ShardCount: shardCount, History: keeper, Ledger: keeper.Ledger, References: spills}
+	recorder := history.NewDurableRecorder(id, shardCount)
+	spills := references.NewSpillSet(id, recorder.Ledger)
+	recorder.OnSpill = spills.AddFile
+	return &Shard{ID: id, ShardCount: shardCount, History: recorder, Ledger: recorder.Ledger, References: spills}
 }
 
 // GetServingChanges returns a counter that increases whenever the result of IsServing changes.

@@ -29,9 +29,9 @@ type account struct {
 	candidates     candidateLog
 }
 
-// computeSeniority returns the time for which the account has had members, less the time
+// computeActiveTime returns the time for which the account has had members, less the time
 // for which it has had none.
-func (a *account) computeSeniority(now time.Duration) time.Duration {
+func (a *account) computeActiveTime(now time.Duration) time.Duration {
 	if a.memberCount == 0 {
 		now = a.idleSince - (now - a.idleSince)
 	}
@@ -58,7 +58,7 @@ func (t *accountTable) acquireAccount(id payword.AccountID) *account {
 		a = &account{id: id, reputation: reputation{presentSince: t.now}}
 		t.accounts[id] = a
 	} else if a.memberCount == 0 {
-		a.presentSince = t.now - a.computeSeniority(t.now)
+		a.presentSince = t.now - a.computeActiveTime(t.now)
 	}
 	a.memberCount++
 	return a

@@ -26,10 +26,10 @@ type modelAttack struct {
 	honestSeconds, accountSeconds int
 	// result is what an honest viewer observes of a liar.
 	result protocol.PairResult
-	// maxAccusations limits the honest uploaders that one account reports, unless it is 0.
-	maxAccusations int
-	// isDiscreet limits an account to one connection, and to the searches of its first 5 s.
-	isDiscreet bool
+	// maxFalseReportCount limits the honest uploaders that one account reports, unless it is 0.
+	maxFalseReportCount int
+	// limitsActivity limits an account to one connection, and to the searches of its first 5 s.
+	limitsActivity bool
 	// The tracker loses its state at restartSecond, unless that is 0.
 	restartSecond int
 }
@@ -145,11 +145,11 @@ func (m *model) makeOffer(uploader *modelViewer) protocol.PairResult {
 
 // startLiar runs one account of the liar at liarIndex, and then the next.
 func (m *model) startLiar(liarIndex, lifetimeSeconds int) {
-	id, ring, endSecond, accusationCount := m.drawAccount(), 1+liarIndex/modelRingSize, m.second+lifetimeSeconds, 0
+	id, ring, endSecond, falseReportCount := m.drawAccount(), 1+liarIndex/modelRingSize, m.second+lifetimeSeconds, 0
 	m.rings[id] = ring
 	members := make([]Member, modelLiarConnections)
 	lastSearchSecond := modelSeconds
-	if m.isDiscreet {
+	if m.limitsActivity {
 		members, lastSearchSecond = members[:1], m.second+5
 	}
 	for index := range members {
@@ -161,9 +161,9 @@ func (m *model) startLiar(liarIndex, lifetimeSeconds int) {
 			outcome := protocol.Outcome{Uploader: candidate.Handle.Account}
 			if otherRing := m.rings[outcome.Uploader]; otherRing == ring {
 				outcome.Result = protocol.PairServed
-			} else if otherRing == 0 && (m.maxAccusations == 0 || accusationCount < m.maxAccusations) {
+			} else if otherRing == 0 && (m.maxFalseReportCount == 0 || falseReportCount < m.maxFalseReportCount) {
 				outcome.Result = protocol.PairFailed
-				accusationCount++
+				falseReportCount++
 			}
 			m.RecordOutcome(&members[0], outcome, m.getTime())
 		}
@@ -243,11 +243,11 @@ func TestLiarsGetFewFirstChains(t *testing.T) {
 		"never serve":              {modelAttack{liarCount: 100, result: protocol.PairFailed}, 0.10},
 		"a fifth of accounts":      {modelAttack{liarCount: 400, result: protocol.PairFailed}, 0.15},
 		"never connect":            {modelAttack{liarCount: 100, result: protocol.PairUnused}, 0.15},
-		"few accusations":          {modelAttack{liarCount: 100, result: protocol.PairFailed, maxAccusations: maxNegativeVotes}, 0.15},
+		"few accusations":          {modelAttack{liarCount: 100, result: protocol.PairFailed, maxFalseReportCount: maxNegativeVotes}, 0.15},
 		"new accounts":             {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30}, 0.15},
-		"discreet":                 {modelAttack{liarCount: 100, result: protocol.PairFailed, isDiscreet: true}, 0.15},
-		"discreet new accounts":    {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30, isDiscreet: true}, 0.40},
-		"discreet after a restart": {modelAttack{liarCount: 100, result: protocol.PairFailed, isDiscreet: true, restartSecond: 100}, 0.15},
+		"discreet":                 {modelAttack{liarCount: 100, result: protocol.PairFailed, limitsActivity: true}, 0.15},
+		"discreet new accounts":    {modelAttack{liarCount: 100, result: protocol.PairFailed, accountSeconds: 30, limitsActivity: true}, 0.40},
+		"discreet after a restart": {modelAttack{liarCount: 100, result: protocol.PairFailed, limitsActivity: true, restartSecond: 100}, 0.15},
 		"honest minute":            {modelAttack{liarCount: 100, result: protocol.PairFailed, honestSeconds: 60}, 0.15},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,11 +29,11 @@ const (
 	initialCreditedKbps, creditedKbpsGrowth, maxSpareKbps = 8000, 24_000, 50_000
 	// minAmpleKbps is the spare capacity that a new downloader needs.
 	minAmpleKbps = 2000
-	// sameNetworkFactor multiplies the score of an uploader with the asker's label.
+	// sameNetworkFactor multiplies the score of an uploader with the requester's label.
 	sameNetworkFactor = 8
-	// minDiscreditedWeight is the net negative weight from which an account ranks below
+	// minNegativeClassWeight is the net negative weight from which an account ranks below
 	// saturated ones. It exceeds the weight of any one vote.
-	minDiscreditedWeight = failedWeight + 0.5
+	minNegativeClassWeight = failedWeight + 0.5
 )
 
 // tier selects the list of a swarm that holds an uploader. A search scans the lists in
@@ -104,9 +104,9 @@ func (a *account) recordIntroduction(isOfferExpected bool, now time.Duration) {
 type class uint8
 
 const (
-	// fillerClass lacks the asker's next chunk. All other classes hold it.
+	// fillerClass lacks the requester's next chunk. All other classes hold it.
 	fillerClass class = iota
-	discreditedClass
+	negativeWeightClass
 	saturatedClass
 	suspectClass
 	// limitedClass has little spare capacity, or is unproven and has no room in its window.
@@ -129,22 +129,22 @@ func compareRanks(a, b rank) int {
 	return cmp.Compare(a.score, b.score)
 }
 
-// rankHolder returns the rank of an uploader that holds the next chunk of asker.
-func rankHolder(uploader, asker *Member, now time.Duration) rank {
+// rankHolder returns the rank of an uploader that holds the next chunk of requester.
+func rankHolder(uploader, requester *Member, now time.Duration) rank {
 	introductionCount := float64(max(uploader.account.introducedUntil-now, 0)) / float64(introductionDecay)
 	creditedKbps := uploader.computeCreditedKbps(uploader.account.computeCreditLimit())
 	score := creditedKbps / (1 + introductionCount)
-	if uploader.network != 0 && uploader.network == asker.network {
+	if uploader.network != 0 && uploader.network == requester.network {
 		score *= sameNetworkFactor
 	}
-	return rank{classifyHolder(uploader, creditedKbps, asker.account, now), score}
+	return rank{classifyHolder(uploader, creditedKbps, requester.account, now), score}
 }
 
-func classifyHolder(uploader *Member, creditedKbps float64, asker *account, now time.Duration) class {
+func classifyHolder(uploader *Member, creditedKbps float64, requester *account, now time.Duration) class {
 	a := uploader.account
 	switch isProven := a.standing == protocol.StandingProven; {
-	case -a.computeNetWeight() >= minDiscreditedWeight, a.hasFailedFor(asker):
-		return discreditedClass
+	case -a.computeNetWeight() >= minNegativeClassWeight, a.hasFailedFor(requester):
+		return negativeWeightClass
 	case uploader.spareKbps < minIndexedKbps:
 		return saturatedClass
 	case a.standing == protocol.StandingSuspect:
@@ -159,12 +159,12 @@ func classifyHolder(uploader *Member, creditedKbps float64, asker *account, now 
 	return provenClass
 }
 
-// hasFailedFor reports whether asker's own vote on a is protocol.PairFailed. That vote
-// counts in full for asker, whatever its weight for others.
-func (a *account) hasFailedFor(asker *account) bool {
-	if asker.negativeCastCount == 0 {
+// hasFailedFor reports whether requester's own vote on a is protocol.PairFailed. That vote
+// counts in full for requester, whatever its weight for others.
+func (a *account) hasFailedFor(requester *account) bool {
+	if requester.negativeCastCount == 0 {
 		return false
 	}
-	index := a.findVote(asker)
+	index := a.findVote(requester)
 	return index >= 0 && a.votes[index].result == protocol.PairFailed
 }

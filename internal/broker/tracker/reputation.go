@@ -27,9 +27,9 @@ const (
 	unusedWeight, failedWeight = 0.4, 2
 	// unknownReporterWeight and suspectReporterWeight are relative to a proven reporter.
 	unknownReporterWeight, suspectReporterWeight = 0.5, 0.05
-	// Credibility falls with the square of a reporter's seniority below fullSeniority, and with
+	// The vote factor falls with the square of a reporter's active time below fullWeightActiveTime, and with
 	// the square of its backlog of searches above maxSearchBacklog.
-	fullSeniority    = 2 * time.Minute
+	fullWeightActiveTime    = 2 * time.Minute
 	searchDecay      = 15 * time.Second
 	maxSearchBacklog = 8 * searchDecay
 	// An account is proven or suspect by the larger sum of weights, if that reaches its minimum.
@@ -46,7 +46,7 @@ type reputation struct {
 	standing                       protocol.Standing
 	// positiveCastCount and negativeCastCount count its votes that other accounts hold.
 	positiveCastCount, negativeCastCount int32
-	// presentSince is the origin of its seniority. searchedUntil is a leaky bucket, which each of
+	// presentSince is the origin of its active time. searchedUntil is a leaky bucket, which each of
 	// its searches moves by searchDecay.
 	presentSince, searchedUntil time.Duration
 	nextEvaluationAt            time.Duration
@@ -74,7 +74,7 @@ func (v vote) computeAge(now time.Duration) time.Duration {
 }
 
 func (v vote) computeWeight(now time.Duration) float32 {
-	weight := min(1-float32(v.computeAge(now))/float32(voteLifetime), 1) * v.reporter.computeCredibility(now)
+	weight := min(1-float32(v.computeAge(now))/float32(voteLifetime), 1) * v.reporter.computeVoteFactor(now)
 	switch castCount := float32(*v.getCastCount()); v.result {
 	case protocol.PairServed:
 		return weight * min(maxPositiveVotes/castCount, 1)
@@ -85,13 +85,13 @@ func (v vote) computeWeight(now time.Duration) float32 {
 	}
 }
 
-// computeCredibility returns the factor, at most 1, on the weights of the votes of a. New
+// computeVoteFactor returns the factor, at most 1, on the weights of the votes of a. New
 // accounts cost nothing, and an account that searches often can pick whom it votes on.
-func (a *account) computeCredibility(now time.Duration) float32 {
+func (a *account) computeVoteFactor(now time.Duration) float32 {
 	// No account is older than the tracker.
-	seniority := min(float32(a.computeSeniority(now))/float32(min(max(now, fullSeniority/4), fullSeniority)), 1)
-	restraint := float32(maxSearchBacklog) / float32(max(a.searchedUntil-now, maxSearchBacklog))
-	return seniority * seniority * restraint * restraint * [...]float32{
+	activeTimeFactor := min(float32(a.computeActiveTime(now))/float32(min(max(now, fullWeightActiveTime/4), fullWeightActiveTime)), 1)
+	searchRateFactor := float32(maxSearchBacklog) / float32(max(a.searchedUntil-now, maxSearchBacklog))
+	return activeTimeFactor * activeTimeFactor * searchRateFactor * searchRateFactor * [...]float32{
 		protocol.StandingProven: 1, protocol.StandingUnknown: unknownReporterWeight, protocol.StandingSuspect: suspectReporterWeight,
 	}[a.standing]
 }

@@ -8,12 +8,12 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// voteTime gives the members of a fixture full seniority.
-const voteTime = fullSeniority
+// voteTime gives the members of a fixture full active time.
+const voteTime = fullWeightActiveTime
 
 func (f *fixture) addUploader() *Member { return f.addMember(newAnnounce(200, 50_000)) }
 
-func (f *fixture) addAsker() *Member { return f.addMember(newAnnounce(100, 0)) }
+func (f *fixture) addRequester() *Member { return f.addMember(newAnnounce(100, 0)) }
 
 // reportResult has uploaders introduced to reporter, which reports result of each.
 func (f *fixture) reportResult(reporter *Member, result protocol.PairResult, uploaders ...*Member) {
@@ -32,7 +32,7 @@ func (f *fixture) refreshMembers(now time.Duration) {
 func TestProvenUploaderPrecedesAnyNumberOfHigherClaims(t *testing.T) {
 	f := newFixture()
 	proven := f.addMember(newAnnounce(200, 3000))
-	f.reportResult(f.addAsker(), protocol.PairServed, proven)
+	f.reportResult(f.addRequester(), protocol.PairServed, proven)
 	claim, request := newAnnounce(200, 50_000), newAnnounce(100, 0)
 	claim.Network, request.Network = 7, 7
 	for range 2 * maxScanCount {
@@ -48,11 +48,11 @@ func TestProvenUploaderPrecedesAnyNumberOfHigherClaims(t *testing.T) {
 func TestSuspectIsIntroducedLastAlsoAfterARejoin(t *testing.T) {
 	f := newFixture()
 	suspect, unknown := f.addUploader(), f.addMember(newAnnounce(200, 600))
-	f.reportResult(f.addAsker(), protocol.PairFailed, suspect)
+	f.reportResult(f.addRequester(), protocol.PairFailed, suspect)
 	f.ExpireAccounts(voteTime)
 	f.Remove(suspect)
 	f.Announce(suspect, new(newAnnounce(700, 50_000)), voteTime)
-	candidates := f.FindCandidates(nil, f.addAsker(), 12, voteTime)
+	candidates := f.FindCandidates(nil, f.addRequester(), 12, voteTime)
 	if len(candidates) != 2 || candidates[0].Peer != unknown.Peer || !candidates[1].HoldsNext || candidates[1].Standing != protocol.StandingSuspect {
 		t.Errorf("candidates = %+v, expected peer %d and then the suspect", candidates, unknown.Peer)
 	}
@@ -65,7 +65,7 @@ func TestSuspectIsIntroducedLastAlsoAfterARejoin(t *testing.T) {
 
 func TestOutcomeNeedsAnIntroductionAndAKnownResult(t *testing.T) {
 	f := newFixture()
-	uploader, reporter := f.addUploader(), f.addAsker()
+	uploader, reporter := f.addUploader(), f.addRequester()
 	f.RecordOutcome(reporter, protocol.Outcome{Uploader: uploader.Handle.Account, Result: protocol.PairServed}, voteTime)
 	f.reportResult(uploader, protocol.PairServed, uploader)
 	f.reportResult(reporter, protocol.PairFailed+1, uploader)
@@ -74,7 +74,7 @@ func TestOutcomeNeedsAnIntroductionAndAKnownResult(t *testing.T) {
 
 func TestReporterHasOneVoteAndCanReviseIt(t *testing.T) {
 	f := newFixture()
-	uploader, reporter := f.addUploader(), f.addAsker()
+	uploader, reporter := f.addUploader(), f.addRequester()
 	for range 3 {
 		f.reportResult(reporter, protocol.PairServed, uploader)
 	}
@@ -91,7 +91,7 @@ func TestVotesOfOneReporterHaveBoundedWeight(t *testing.T) {
 		for range 20 {
 			uploaders = append(uploaders, f.addUploader())
 		}
-		f.reportResult(f.addAsker(), result, uploaders...)
+		f.reportResult(f.addRequester(), result, uploaders...)
 		f.refreshMembers(voteTime + undisputedInterval)
 		var totalWeight float32
 		for _, uploader := range uploaders {
@@ -106,10 +106,10 @@ func TestVotesOfOneReporterHaveBoundedWeight(t *testing.T) {
 
 func TestVotesOfNewOrDepartedAccountsChangeNoStanding(t *testing.T) {
 	f := newFixture()
-	uploader, departing := f.addUploader(), f.addAsker()
+	uploader, departing := f.addUploader(), f.addRequester()
 	f.ExpireAccounts(voteTime - 10*time.Second)
 	for range maxVotes {
-		f.reportResult(f.addAsker(), protocol.PairFailed, uploader)
+		f.reportResult(f.addRequester(), protocol.PairFailed, uploader)
 	}
 	testutil.RequireEqual(t, "standing after the votes of new accounts", uploader.account.standing, protocol.StandingUnknown)
 	f.reportResult(departing, protocol.PairFailed, uploader)

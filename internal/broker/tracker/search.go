@@ -14,7 +14,7 @@ const (
 	// minFillerSample is the least number of uploaders from which a short reply is filled.
 	minFillerSample = 24
 	// minLeadChunks is how far ahead an uploader must play to be expected to
-	// fetch chunks before the asker does.
+	// fetch chunks before the requester does.
 	minLeadChunks = 2
 	// probesPerCandidate bounds the uploaders that a scan examines.
 	probesPerCandidate = 4
@@ -27,16 +27,16 @@ const (
 type match struct {
 	uploader *Member
 	position int64
-	// The score of a filler falls with the distance of its range from the asker's next chunk.
+	// The score of a filler falls with the distance of its range from the requester's next chunk.
 	rank rank
 }
 
 // search is the state of one FindCandidates call.
 type search struct {
 	number uint32
-	asker  *Member
+	requester  *Member
 	now    time.Duration
-	// The asker plays chunk position, and nextChunk is the first that it lacks.
+	// The requester plays chunk position, and nextChunk is the first that it lacks.
 	position, nextChunk int64
 	matches             []match
 	holderCount         int
@@ -44,18 +44,18 @@ type search struct {
 	probes []*Member
 }
 
-// FindCandidates appends up to count uploaders for asker to output, best first.
+// FindCandidates appends up to count uploaders for requester to output, best first.
 //
-// Uploaders that hold the asker's next chunk come first, in the order of rankHolder, and
+// Uploaders that hold the requester's next chunk come first, in the order of rankHolder, and
 // at most one of each account. The rest are the nearest others of a sample. Sampling
 // and the introduction count spread a flash crowd over all uploaders.
-func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, count int, now time.Duration) []protocol.Candidate {
-	if asker.swarm == nil {
+func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member, count int, now time.Duration) []protocol.Candidate {
+	if requester.swarm == nil {
 		return output
 	}
 	s := &t.search
-	*s = search{number: s.number + 1, asker: asker, now: now, matches: s.matches[:0], probes: s.probes}
-	_, s.position, s.nextChunk = asker.estimateRange(now)
+	*s = search{number: s.number + 1, requester: requester, now: now, matches: s.matches[:0], probes: s.probes}
+	_, s.position, s.nextChunk = requester.estimateRange(now)
 
 	t.scanTier(provenTier, 2*count)
 	// New uploaders are always examined, in case the proven ones have little to spare.
@@ -63,17 +63,17 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, cou
 	t.scanTier(unresolvedTier, 2*count-s.holderCount)
 	if s.holderCount < count {
 		t.scanTier(lastTier, lastTierHolderCount)
-		t.sampleFillers(asker.swarm, count)
+		t.sampleFillers(requester.swarm, count)
 	}
 
 	slices.SortFunc(s.matches, func(a, b match) int { return compareRanks(b.rank, a.rank) })
-	isCounted := asker.account.recordSearch(now)
+	isCounted := requester.account.recordSearch(now)
 	for index, found := range s.matches[:min(count, len(s.matches))] {
 		uploader, standing := found.uploader, found.uploader.account.standing
-		if found.rank.class == discreditedClass {
+		if found.rank.class == negativeWeightClass {
 			standing = protocol.StandingSuspect
 		}
-		if asker.account.candidates.addAccount(uploader.Handle.Account); isCounted {
+		if requester.account.candidates.addAccount(uploader.Handle.Account); isCounted {
 			uploader.account.recordIntroduction(index < offeredCandidateCount && found.rank.class != fillerClass, now)
 		}
 		output = append(output, protocol.Candidate{
@@ -88,21 +88,21 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, asker *Member, cou
 	}
 	// Stale pointers would keep closed connections from being collected.
 	clear(s.matches)
-	s.asker = nil
+	s.requester = nil
 	return output
 }
 
 // scanTier adds up to addedCount holders of one tier to the search, up to half of them from
-// the asker's network.
+// the requester's network.
 func (t *Tracker) scanTier(selected tier, addedCount int) {
-	asker, previousCount := t.search.asker, t.search.holderCount
-	if list := asker.swarm.findNetworkList(asker.network, selected); list != nil {
+	requester, previousCount := t.search.requester, t.search.holderCount
+	if list := requester.swarm.findNetworkList(requester.network, selected); list != nil {
 		t.scanForHolders(list, previousCount+addedCount/2)
 	}
-	t.scanForHolders(&asker.swarm.uploaders[selected], previousCount+addedCount)
+	t.scanForHolders(&requester.swarm.uploaders[selected], previousCount+addedCount)
 }
 
-// scanForHolders examines the uploaders whose range suits the asker, from a random
+// scanForHolders examines the uploaders whose range suits the requester, from a random
 // index of list, until the search has holderGoal holders or the scan reaches a bound.
 func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
 	if len(list.ranges) == 0 {
@@ -162,11 +162,11 @@ func (t *Tracker) sampleFillers(s *swarm, count int) {
 	}
 }
 
-// examineUploader adds uploader to the matches if the asker can use it, unless they hold
+// examineUploader adds uploader to the matches if the requester can use it, unless they hold
 // its account already.
 func (s *search) examineUploader(uploader *Member) {
-	if uploader.account.lastSearch == s.number || uploader.transports&s.asker.transports == 0 ||
-		uploader.account == s.asker.account || uploader.session != nil && uploader.session.isSilent() {
+	if uploader.account.lastSearch == s.number || uploader.transports&s.requester.transports == 0 ||
+		uploader.account == s.requester.account || uploader.session != nil && uploader.session.isSilent() {
 		return
 	}
 	uploader.account.lastSearch = s.number
@@ -174,7 +174,7 @@ func (s *search) examineUploader(uploader *Member) {
 	found := match{uploader: uploader, position: position}
 	if first <= s.nextChunk && (s.nextChunk < end || position >= s.position+minLeadChunks) {
 		s.holderCount++
-		found.rank = rankHolder(uploader, s.asker, s.now)
+		found.rank = rankHolder(uploader, s.requester, s.now)
 	} else {
 		found.rank = rank{fillerClass, -float64(max(first-s.nextChunk, s.nextChunk-end))}
 	}

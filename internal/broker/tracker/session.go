@@ -259,8 +259,8 @@ func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMess
 		return nil
 	}
 	s.candidates = s.candidates[:0]
-	if asker := g.findMember(wire.FindSlot(peer)); asker != nil {
-		s.candidates = s.tracker.FindCandidates(s.candidates, asker, min(int(request.Count), protocol.MaxPeersPerReply), now)
+	if requester := g.findMember(wire.FindSlot(peer)); requester != nil {
+		s.candidates = s.tracker.FindCandidates(s.candidates, requester, min(int(request.Count), protocol.MaxPeersPerReply), now)
 	}
 	reply := protocol.Peers{Candidates: s.candidates}
 	encoder := codec.NewEncoder(protocol.BeginMessage(s.scratch[:0], protocol.TypePeers, message.RequestID()))

@@ -34,9 +34,9 @@ func (f *fixture) addMember(announce protocol.Announce) *Member {
 	return member
 }
 
-func (f *fixture) findPeers(asker *Member, count int, now time.Duration) []protocol.PeerID {
+func (f *fixture) findPeers(requester *Member, count int, now time.Duration) []protocol.PeerID {
 	var peers []protocol.PeerID
-	for _, candidate := range f.FindCandidates(nil, asker, count, now) {
+	for _, candidate := range f.FindCandidates(nil, requester, count, now) {
 		peers = append(peers, candidate.Peer)
 	}
 	return peers
@@ -54,13 +54,13 @@ func TestFindCandidatesExcludesUnusableUploaders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			announce := newAnnounce(200, 5000)
-			uploader, asker := f.addMember(announce), f.addMember(newAnnounce(100, 5000))
-			if peers := f.findPeers(asker, 4, 0); !slices.Equal(peers, []protocol.PeerID{uploader.Peer}) {
+			uploader, requester := f.addMember(announce), f.addMember(newAnnounce(100, 5000))
+			if peers := f.findPeers(requester, 4, 0); !slices.Equal(peers, []protocol.PeerID{uploader.Peer}) {
 				t.Fatalf("candidates before the change = %v, expected only peer %d", peers, uploader.Peer)
 			}
 			modify(&announce)
 			f.Announce(uploader, &announce, 0)
-			if peers := f.findPeers(asker, 4, 0); len(peers) != 0 {
+			if peers := f.findPeers(requester, 4, 0); len(peers) != 0 {
 				t.Errorf("candidates after the change = %v, expected none", peers)
 			}
 		})
@@ -75,8 +75,8 @@ func TestFindCandidatesOrdersByRangeNetworkAndCapacity(t *testing.T) {
 		f.addMember(local).Peer,
 		f.addMember(newAnnounce(2200, 20000)).Peer,
 		f.addMember(newAnnounce(2200, 5000)).Peer,
-		f.addMember(newAnnounce(1990, 50000)).Peer, // 10 chunks behind the asker
-		f.addMember(newAnnounce(9000, 50000)).Peer, // has evicted the asker's chunks
+		f.addMember(newAnnounce(1990, 50000)).Peer, // 10 chunks behind the requester
+		f.addMember(newAnnounce(9000, 50000)).Peer, // has evicted the requester's chunks
 	}
 	if peers := f.findPeers(f.addMember(request), 8, 0); !slices.Equal(peers, expected) {
 		t.Errorf("candidates = %v, expected %v", peers, expected)
@@ -92,9 +92,9 @@ func TestLargeSwarmYieldsHoldersAfterPositionsAdvance(t *testing.T) {
 	for _, member := range f.members {
 		f.Refresh(member, now)
 	}
-	asker, request := f.addMember(newAnnounce(0, 0)), newAnnounce(12_000, 0)
-	f.Announce(asker, &request, now)
-	candidates := f.FindCandidates(nil, asker, 8, now)
+	requester, request := f.addMember(newAnnounce(0, 0)), newAnnounce(12_000, 0)
+	f.Announce(requester, &request, now)
+	candidates := f.FindCandidates(nil, requester, 8, now)
 	if len(candidates) != 8 {
 		t.Fatalf("found %d candidates, expected 8", len(candidates))
 	}

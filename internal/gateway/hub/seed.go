@@ -38,10 +38,10 @@ func (s *searcher) handleFindSeedRange(v *viewer, message protocol.RawMessage) *
 	trackers := slices.Clone(s.hub.trackers.Links)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
 	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
-	return s.askNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
+	return s.queryNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 
-func (s *searcher) askNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
+func (s *searcher) queryNextSeedTracker(v *viewer, search *seedSearch) *protocol.Error {
 	index := slices.IndexFunc(search.trackers, func(link *trackerclient.Link) bool { return !link.Removed })
 	if index < 0 {
 		return newNoTrackerError()
@@ -59,7 +59,7 @@ func (s *searcher) continueSeedSearch(v *viewer, search *seedSearch, reply proto
 	}
 	var assigned protocol.SeedRange
 	isAssigned := reply.Decode(&assigned) == nil && assigned.Title != ""
-	return !isAssigned && s.askNextSeedTracker(v, search) == nil
+	return !isAssigned && s.queryNextSeedTracker(v, search) == nil
 }
 
 // filterSeedRange returns reply, or an empty range if the login of v does not list its title.

@@ -57,7 +57,7 @@ func TestGatewayWithdrawsOnlyIfAnotherDoesBetter(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
 			readSeconds := func() float64 { return time.Since(startTime).Seconds() }
-			judge := Judge{
+			evaluator := Evaluator{
 				ReadOwnState: func() OwnState { return testCase.own(readSeconds()) }, ListAddresses: func() []string { return []string{"dead", "other"} },
 				FetchState: func(_ context.Context, address string) (State, error) {
 					if address == "dead" {
@@ -69,8 +69,8 @@ func TestGatewayWithdrawsOnlyIfAnotherDoesBetter(t *testing.T) {
 			var cause Cause
 			var start, end float64
 			for ; readSeconds() < 30; time.Sleep(200 * time.Millisecond) {
-				if verdict := judge.Review(t.Context()); verdict.Cause != NoCause {
-					if cause, end = verdict.Cause, readSeconds(); start == 0 {
+				if withdrawal := evaluator.Review(t.Context()); withdrawal.Cause != NoCause {
+					if cause, end = withdrawal.Cause, readSeconds(); start == 0 {
 						start = end
 					}
 				}

@@ -30,8 +30,8 @@ type Request struct {
 	Operator string
 	// Note is empty or an encoded Note.
 	Note []byte
-	// Recall is needed for an operation with a ReferenceKey, once the shard has spills.
-	Recall *Recall
+	// SpillLookup is needed for an operation with a ReferenceKey, once the shard has spills.
+	SpillLookup *SpillLookup
 	// WriteID must be zero until every broker supports Version3. It is then not encoded.
 	WriteID WriteID
 }
@@ -43,12 +43,12 @@ func (*Request) Type() protocol.Type { return TypeRequest }
 func (r *Request) Transcode(c *codec.Codec) {
 	c.String("operator", &r.Operator, MaxOperatorLength)
 	c.Bytes("note", &r.Note, maxNoteSize)
-	hasRecall := r.Recall != nil
-	if c.Bool(&hasRecall); hasRecall {
-		if r.Recall == nil {
-			r.Recall = new(Recall)
+	hasSpillLookup := r.SpillLookup != nil
+	if c.Bool(&hasSpillLookup); hasSpillLookup {
+		if r.SpillLookup == nil {
+			r.SpillLookup = new(SpillLookup)
 		}
-		r.Recall.Transcode(c)
+		r.SpillLookup.Transcode(c)
 	}
 	if !c.Decoding() {
 		Encode(c, r.Operation)

@@ -147,7 +147,7 @@ func (p *pair) serveChunk() bool {
 // stealChunks takes the uploader's whole window without paying, and ends the pair.
 func (p *pair) stealChunks(now time.Time) bool {
 	v := p.downloader
-	if !v.theftLimiter.AllowN(now, 1) {
+	if !v.unpaidDownloadLimiter.AllowN(now, 1) {
 		return false
 	}
 	result := measure.CheaterResult{AttemptCount: 1}

@@ -27,8 +27,8 @@ const (
 	maxUnreachable = 16
 	// minEndsPerSecond keeps a pair's lifetime within the range of time.Duration.
 	minEndsPerSecond = 1e-6
-	// A nonpayer robs theftsPerMinute uploaders, after a burst of theftBurst.
-	theftsPerMinute, theftBurst = 30, 48
+	// A nonpayer robs theftsPerMinute uploaders, after a burst of unpaidDownloadBurst.
+	theftsPerMinute, unpaidDownloadBurst = 30, 48
 )
 
 // viewer is one session. The loop owns its mutable fields.
@@ -42,8 +42,8 @@ type viewer struct {
 	isHonest, isFunded bool
 	planner            *pairing.Planner
 	random             *rand.Rand
-	// theftLimiter is nil unless the viewer is a nonpayer.
-	theftLimiter *rate.Limiter
+	// unpaidDownloadLimiter is nil unless the viewer is a nonpayer.
+	unpaidDownloadLimiter *rate.Limiter
 
 	// account is zero, and ticket nil, until the gateway has named them.
 	account   payword.AccountID
@@ -105,7 +105,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 		v.initialHeldCount = session.Position
 	}
 	if session.Behavior == workload.Nonpayer {
-		v.theftLimiter = rate.NewLimiter(rate.Limit(theftsPerMinute)/60, theftBurst)
+		v.unpaidDownloadLimiter = rate.NewLimiter(rate.Limit(theftsPerMinute)/60, unpaidDownloadBurst)
 	}
 	// The first event precedes those of the handlers, and holds them back until v is complete.
 	created := make(chan error, 1)
@@ -139,7 +139,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 
 func (v *viewer) Client() *client.Client { return v.client }
 
-func (v *viewer) isNonpayer() bool { return v.theftLimiter != nil }
+func (v *viewer) isNonpayer() bool { return v.unpaidDownloadLimiter != nil }
 
 // countsAsLoad reports whether the workload asks for the viewer's payments and pairs.
 func (v *viewer) countsAsLoad() bool {

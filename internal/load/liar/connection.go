@@ -143,7 +143,7 @@ func (c *connection) reportOutcomes(candidates []protocol.Candidate) {
 	var report protocol.Outcomes
 	for _, candidate := range candidates {
 		uploader := candidate.Handle.Account
-		if result := c.population.options.Strategy.JudgeCandidate(c.getState(), candidate, c.findRelation(uploader)); result != 0 {
+		if result := c.population.options.Strategy.SelectPairResult(c.getState(), candidate, c.findRelation(uploader)); result != 0 {
 			report.Outcomes = append(report.Outcomes, protocol.Outcome{Uploader: uploader, Result: result})
 		}
 	}

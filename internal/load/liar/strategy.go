@@ -36,9 +36,9 @@ type Strategy struct {
 	EditAnnounce func(State, *protocol.Announce)
 	// AnswerOffer defaults to Grant, and AnswerRequest to Ignore.
 	AnswerOffer, AnswerRequest func(State) Response
-	// JudgeCandidate returns the result to report of a candidate, or 0 for none. By default,
+	// SelectPairResult returns the result to report of a candidate, or 0 for none. By default,
 	// a liar reports that its ring has served and that honest uploaders have failed.
-	JudgeCandidate func(State, protocol.Candidate, Relation) protocol.PairResult
+	SelectPairResult func(State, protocol.Candidate, Relation) protocol.PairResult
 }
 
 // State is the input of a Strategy's decisions.
@@ -107,8 +107,8 @@ func (s *Strategy) applyDefaults() {
 	if s.AnswerRequest == nil {
 		s.AnswerRequest = func(State) Response { return Ignore }
 	}
-	if s.JudgeCandidate == nil {
-		s.JudgeCandidate = func(_ State, _ protocol.Candidate, relation Relation) protocol.PairResult {
+	if s.SelectPairResult == nil {
+		s.SelectPairResult = func(_ State, _ protocol.Candidate, relation Relation) protocol.PairResult {
 			return [...]protocol.PairResult{Honest: protocol.PairFailed, SameRing: protocol.PairServed, OtherRing: 0}[relation]
 		}
 	}

@@ -179,7 +179,7 @@ func (b *Book) RecordRedemption(redemption Redemption) {
 		// the token was not credited, the account's final check finds it lost.
 		b.acknowledgeLocked(redeemed, redemption.Index, true)
 	case redemption.Code != protocol.CodeExpired || redemption.Index > redeemed.acknowledgedIndex:
-		redeemed.isExcused = redeemed.isExcused || !redemption.FromPayer
+		redeemed.isLossExpected = redeemed.isLossExpected || !redemption.FromPayer
 		b.recorder.AddViolation(measure.ValidRefused, "token %d of chain %v was refused with %v", redemption.Index, redeemed.id, redemption.Code)
 	}
 }
@@ -272,7 +272,7 @@ func (a *Account) RecordCrash() {
 	defer a.book.mutex.Unlock()
 	a.isUncertain = true
 	for earning := range a.book.iterateChainsLocked(a.payeeChains) {
-		earning.isExcused = true
+		earning.isLossExpected = true
 	}
 }
 

@@ -31,9 +31,9 @@ type Chain struct {
 	class                                       payword.Class
 	// isClosed is set once the ledger has acknowledged a final redemption.
 	isClosed bool
-	// isExcused is set if the payee was refused for good or crashed, so that its
+	// isLossExpected is set if the payee was refused for good or crashed, so that its
 	// unacknowledged tokens are not silently dropped ones.
-	isExcused bool
+	isLossExpected bool
 }
 
 // The first elements of Book.accountList and Book.tokenTimes are nil.

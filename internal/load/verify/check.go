@@ -137,7 +137,7 @@ func (a *Account) checkEarningChains() {
 			a.book.recorder.AddViolation(measure.DoubleCredited, "replies credited %d tokens of chain %v up to index %d, and its payer revealed %d",
 				earning.creditedCount, earning.id, earning.acknowledgedIndex, earning.sentIndex)
 		}
-		if earning.acceptedIndex > earning.acknowledgedIndex && !earning.isExcused {
+		if earning.acceptedIndex > earning.acknowledgedIndex && !earning.isLossExpected {
 			unresolved = append(unresolved, earning)
 		}
 	}

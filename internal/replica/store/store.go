@@ -101,7 +101,7 @@ func Open(options Options) (*Store, core.Disk, error) {
 	err = s.load()
 	if isDamage(err) && options.Layout.ReplicaCount > 1 {
 		options.Logger.Error("log is damaged; moving it aside and rebuilding", "directory", s.joinPath(damagedName), "error", err)
-		if err = s.moveAside(); err == nil {
+		if err = s.quarantineDamagedFiles(); err == nil {
 			err = s.load()
 		}
 	}
@@ -137,7 +137,7 @@ func (s *Store) load() error {
 	return errors.Join(s.removeUnusedSnapshots(), s.syncDirectory(s.options.Directory), s.syncDirectory(files.PathDir(s.options.Directory)))
 }
 
-func (s *Store) moveAside() error {
+func (s *Store) quarantineDamagedFiles() error {
 	files := s.options.FS
 	if err := files.RemoveAll(s.joinPath(damagedName)); err != nil {
 		return err

@@ -13,13 +13,13 @@ const (
 	// sweepInterval is the resolution of deadlines, and the delay before a batch
 	// that a broker redirected is sent again.
 	sweepInterval = 100 * time.Millisecond
-	// suspicionDelay is how long a broker may be silent with a batch in flight
+	// pingDelay is how long a broker may be silent with a batch in flight
 	// before it receives a ping. Until it answers, new batches are held, so
 	// they can still go to its successor.
-	suspicionDelay = 300 * time.Millisecond
+	pingDelay = 300 * time.Millisecond
 	// supersededDelay is how long a broker has to answer that ping, once another
 	// broker serves the shard, before its batches end as unknown. A broker that has
-	// been silent for suspicionDelay gets no further time.
+	// been silent for pingDelay gets no further time.
 	supersededDelay = 150 * time.Millisecond
 	// silenceTimeout is how long a broker has to answer before it is redialled.
 	silenceTimeout = 3 * time.Second
@@ -113,7 +113,7 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 }
 
 func (l *link) isReplyOverdueLocked(now time.Time) bool {
-	return len(l.inFlight) > 0 && now.Sub(l.silentSince) > suspicionDelay
+	return len(l.inFlight) > 0 && now.Sub(l.silentSince) > pingDelay
 }
 
 func (l *link) checkSilenceLocked(now time.Time) {

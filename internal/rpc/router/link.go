@@ -105,7 +105,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 	l.disconnect = disconnect
 	flags := r.options.HelloFlags
 	if r.options.Trackers != nil {
-		flags |= wire.HelloWantsTracker
+		flags |= wire.HelloRequestsTracker
 	}
 	l.output = wire.AppendPacket(l.output[:0], wire.PacketHello, append(wire.EncodeBatchHello(r.options.ShardCount), flags))
 	l.suspectLocked(time.Now())

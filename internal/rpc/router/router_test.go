@@ -34,8 +34,8 @@ type fakeBroker struct {
 	// dropsBatches answers only pings.
 	dropsBatches bool
 	batchCount   int
-	// owesTracker is true until the broker has offered the tracker that a hello asked for.
-	owesTracker bool
+	// isTrackerPending is true until the broker has offered the tracker that a hello asked for.
+	isTrackerPending bool
 }
 
 func (f *fakeBroker) update(change func()) {
@@ -59,8 +59,8 @@ func (f *fakeBroker) sendLocked(packet []byte) {
 }
 
 func (f *fakeBroker) sendLeadershipLocked() {
-	if f.owesTracker && !f.paused {
-		f.owesTracker = false
+	if f.isTrackerPending && !f.paused {
+		f.isTrackerPending = false
 		f.sendLocked(wire.AppendPacket(nil, wire.PacketTrackerReady, []byte{1, 0}))
 	}
 	serving := []byte{0}
@@ -94,7 +94,7 @@ func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if kind == wire.PacketHello {
-		f.owesTracker = wire.HasHelloFlag(payload, wire.HelloWantsTracker)
+		f.isTrackerPending = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
 	}
 	if kind == wire.PacketTracker || kind == wire.PacketUrgentTracker {
 		f.sendLocked(wire.AppendPacket(nil, wire.PacketTracker, payload))
@@ -221,7 +221,7 @@ func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
 	runWithRouter(t, Options{}, func(f *fixture) {
 		f.first.update(func() { f.first.paused = true })
 		f.send(1)
-		time.Sleep(suspicionDelay + 2*sweepInterval)
+		time.Sleep(pingDelay + 2*sweepInterval)
 		f.send(2)
 		f.second.update(func() { f.second.claiming = true })
 		if len(f.replies) != 2 {

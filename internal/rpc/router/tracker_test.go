@@ -73,7 +73,7 @@ func TestSilentBrokerLosesItsTrackerAndBatchesWithItsShard(t *testing.T) {
 		runWithRouter(t, Options{Trackers: handler}, func(f *fixture) {
 			f.first.update(func() { f.first.paused = isSilent })
 			f.send(1)
-			trackers, _ := handler.readAfter(suspicionDelay + sweepInterval/2)
+			trackers, _ := handler.readAfter(pingDelay + sweepInterval/2)
 			testutil.RequireEqual(f, "trackers before the election", len(trackers), 2)
 			f.second.update(func() { f.second.claiming = true })
 			trackers, _ = handler.readAfter(0)

@@ -46,7 +46,7 @@ const (
 	// code is CodeOK, one message for each request, in order. Any other code
 	// applies to every request of the batch.
 	PacketReplies
-	// PacketTrackerReady answers HelloWantsTracker with the broker's ID, in 2 bytes.
+	// PacketTrackerReady answers HelloRequestsTracker with the broker's ID, in 2 bytes.
 	PacketTrackerReady
 	// PacketTracker holds items for or from the broker's tracker; see tracker.go.
 	PacketTracker
@@ -57,8 +57,8 @@ const (
 	PacketPackedRequests
 )
 
-// HelloWantsTracker is the flag with which a gateway asks for a broker's tracker.
-const HelloWantsTracker = 1
+// HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
+const HelloRequestsTracker = 1
 
 // Sizes and limits of the batch protocol.
 const (

@@ -40,7 +40,7 @@ type testCluster struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	now      time.Time
-	keepers  []*history.Keeper
+	keepers  []*history.DurableRecorder
 	shards   []*ledger.Shard
 	records  [testShardCount][]feed.Record
 	accounts []payword.AccountID
@@ -66,10 +66,10 @@ func newTestCluster(t *testing.T, seed uint64) *testCluster {
 func (c *testCluster) resetShards() {
 	c.keepers, c.shards = nil, nil
 	for id := range uint16(testShardCount) {
-		keeper := history.NewKeeper(id, testShardCount)
-		keeper.Store.Directory = c.t.TempDir()
-		keeper.SetObserver(c.sumEvent)
-		c.keepers, c.shards = append(c.keepers, keeper), append(c.shards, keeper.Ledger)
+		spillSet := history.NewDurableRecorder(id, testShardCount)
+		spillSet.Store.Directory = c.t.TempDir()
+		spillSet.SetObserver(c.sumEvent)
+		c.keepers, c.shards = append(c.keepers, spillSet), append(c.shards, spillSet.Ledger)
 	}
 }
 
@@ -265,13 +265,13 @@ func (c *testCluster) restore(directory string, options RestoreOptions) (restore
 func (c *testCluster) startRestored(restored *Restored) {
 	c.resetShards()
 	c.dropRecords()
-	for id, keeper := range c.keepers {
+	for id, spillSet := range c.keepers {
 		var buffer bytes.Buffer
 		snapshot := restored.Shards[id].Snapshot()
 		testutil.Must(snapshot.WriteTo(&buffer))
 		snapshot.Release()
-		testutil.RequireNoError(c.t, keeper.Restore(&buffer))
-		testutil.RequireNoError(c.t, restored.Stores[id].CopyTo(keeper.Store, keeper.GetCatalog()))
+		testutil.RequireNoError(c.t, spillSet.Restore(&buffer))
+		testutil.RequireNoError(c.t, restored.Stores[id].CopyTo(spillSet.Store, spillSet.GetCatalog()))
 	}
 }
 

@@ -20,11 +20,11 @@ func (c *testCluster) fillSpill(prefix string) {
 	c.applyBatch(0, func(b *ledger.Batch) {
 		for number := range ledger.SpillRowCount {
 			deposit := &op.Deposit{Account: testPayer, Reference: op.HashReference(fmt.Sprint(prefix, number)), Amount: 1, Class: payword.Cash}
-			recall := &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}, SpillCount: uint32(len(spills))}
+			lookup := &op.SpillLookup{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}, SpillCount: uint32(len(spills))}
 			if len(spills) > 0 {
-				recall.Checksum = spills[len(spills)-1].Checksum
+				lookup.Checksum = spills[len(spills)-1].Checksum
 			}
-			b.AppendRequest(&op.Request{Operation: deposit, Recall: recall})
+			b.AppendRequest(&op.Request{Operation: deposit, SpillLookup: lookup})
 		}
 	})
 }

@@ -27,7 +27,7 @@ type paymentLoad struct {
 }
 
 type loadedShard struct {
-	leader, follower *Keeper
+	leader, follower *DurableRecorder
 	batch            *ledger.Batch
 	results          ledger.Results
 	// callbacks receive the results of the operations in batch.
@@ -43,7 +43,7 @@ func newPaymentLoad(t testing.TB, shardCount uint16, accountCount int) *paymentL
 	l := &paymentLoad{t: t, now: firstDay, random: rand.New(rand.NewPCG(1, 2)), payers: make([]payer, accountCount)}
 	l.zipf = rand.NewZipf(l.random, 1.001, 1, uint64(accountCount-1))
 	for id := range shardCount {
-		shard := &loadedShard{leader: NewKeeper(id, shardCount), follower: NewKeeper(id, shardCount), batch: ledger.NewBatch(shardCount)}
+		shard := &loadedShard{leader: NewDurableRecorder(id, shardCount), follower: NewDurableRecorder(id, shardCount), batch: ledger.NewBatch(shardCount)}
 		shard.leader.Store.Directory, shard.follower.Store.Directory = t.TempDir(), t.TempDir()
 		shard.appendOperation(&op.Upgrade{Version: op.LatestVersion}, nil)
 		l.shards = append(l.shards, shard)

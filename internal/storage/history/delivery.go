@@ -52,12 +52,12 @@ type Usage struct {
 
 // ReadUsage returns the usage from firstDay to lastDay. Deliveries reach back only
 // as far as the catalog's segments.
-func (k *Keeper) ReadUsage(firstDay, lastDay int64) *Usage {
-	k.mutex.Lock()
-	catalog, open := k.catalog, slices.Clone(k.deliveries.Rows)
-	payments := addPayments(catalog.Payments, k.getOpenPaymentsLocked())
-	k.mutex.Unlock()
-	_ = k.Flush() // a failure shows as a gap
+func (r *DurableRecorder) ReadUsage(firstDay, lastDay int64) *Usage {
+	r.mutex.Lock()
+	catalog, open := r.catalog, slices.Clone(r.deliveries.Rows)
+	payments := addPayments(catalog.Payments, r.getOpenPaymentsLocked())
+	r.mutex.Unlock()
+	_ = r.Flush() // a failure shows as a gap
 
 	usage, tables := &Usage{Deliveries: map[int64][]byte{}}, map[int64][]op.Delivery{}
 	for _, day := range payments {
@@ -72,7 +72,7 @@ func (k *Keeper) ReadUsage(firstDay, lastDay int64) *Usage {
 		}
 		if segment == catalog.Open {
 			tables[day] = append(tables[day], open...)
-		} else if record, err := k.Store.FindRecord(segment, deliveryAccount); err != nil {
+		} else if record, err := r.Store.FindRecord(segment, deliveryAccount); err != nil {
 			usage.Gaps = append(usage.Gaps, newUnreadableGap(segment))
 		} else if record != nil {
 			tables[day] = append(tables[day], record.Deliveries...)

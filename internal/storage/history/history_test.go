@@ -20,10 +20,10 @@ import (
 
 var firstDay = time.Date(2027, 3, 1, 12, 0, 0, 0, time.UTC)
 
-func newTestKeeper(t testing.TB) *Keeper {
-	keeper := NewKeeper(0, 1)
-	keeper.Store.Directory = t.TempDir()
-	return keeper
+func newTestRecorder(t testing.TB) *DurableRecorder {
+	durableRecorder := NewDurableRecorder(0, 1)
+	durableRecorder.Store.Directory = t.TempDir()
+	return durableRecorder
 }
 
 func deriveAccount(number int) payword.AccountID {
@@ -39,25 +39,25 @@ func buildDeposits(day, count int) []byte {
 	return batch.Finish(firstDay.AddDate(0, 0, day), ledger.DefaultTariff())
 }
 
-func applyDays(t testing.TB, keeper *Keeper, days ...int) {
+func applyDays(t testing.TB, durableRecorder *DurableRecorder, days ...int) {
 	for _, day := range days {
-		testutil.RequireNoError(t, keeper.Apply(buildDeposits(day, 300), nil))
+		testutil.RequireNoError(t, durableRecorder.Apply(buildDeposits(day, 300), nil))
 	}
 }
 
-func encodeSnapshot(keeper *Keeper) *bytes.Buffer {
-	snapshot, buffer := keeper.Snapshot(), new(bytes.Buffer)
+func encodeSnapshot(durableRecorder *DurableRecorder) *bytes.Buffer {
+	snapshot, buffer := durableRecorder.Snapshot(), new(bytes.Buffer)
 	defer snapshot.Release()
 	testutil.Must(snapshot.WriteTo(buffer))
 	return buffer
 }
 
-func readStatement(keeper *Keeper) *Statement {
-	return keeper.ReadAccount(deriveAccount(7)).BuildStatement(firstDay.AddDate(0, 0, 5), wire.DefaultDayCount)
+func readStatement(durableRecorder *DurableRecorder) *Statement {
+	return durableRecorder.ReadAccount(deriveAccount(7)).BuildStatement(firstDay.AddDate(0, 0, 5), wire.DefaultDayCount)
 }
 
 func TestRebuiltReplicaFetchesTheHistory(t *testing.T) {
-	original, rebuilt := newTestKeeper(t), newTestKeeper(t)
+	original, rebuilt := newTestRecorder(t), newTestRecorder(t)
 	applyDays(t, original, 0, 1, 2)
 	testutil.RequireNoError(t, rebuilt.Restore(encodeSnapshot(original)))
 	applyDays(t, original, 3)
@@ -88,38 +88,38 @@ func TestRebuiltReplicaFetchesTheHistory(t *testing.T) {
 }
 
 func TestSnapshotsAreExchangeableWithALedgerWithoutHistory(t *testing.T) {
-	keeper, plain := newTestKeeper(t), ledger.NewShard(0, 1)
-	applyDays(t, keeper, 0, 1)
-	testutil.RequireNoError(t, plain.Restore(encodeSnapshot(keeper)))
+	durableRecorder, plain := newTestRecorder(t), ledger.NewShard(0, 1)
+	applyDays(t, durableRecorder, 0, 1)
+	testutil.RequireNoError(t, plain.Restore(encodeSnapshot(durableRecorder)))
 	var buffer bytes.Buffer
 	snapshot := plain.Snapshot()
 	defer snapshot.Release()
 	testutil.Must(snapshot.WriteTo(&buffer))
-	testutil.RequireNoError(t, keeper.Restore(&buffer))
-	applyDays(t, keeper, 2)
-	statement := readStatement(keeper)
+	testutil.RequireNoError(t, durableRecorder.Restore(&buffer))
+	applyDays(t, durableRecorder, 2)
+	statement := readStatement(durableRecorder)
 	if statement.OpeningTotal != 200 || len(statement.Days) != 1 || len(statement.Gaps) != 1 || statement.Gaps[0].Cause != CauseNotKept {
 		t.Errorf("statement is %+v, expected one day after a gap that ends at 200", statement)
 	}
 }
 
 func TestRetentionCountsDays(t *testing.T) {
-	keeper := newTestKeeper(t)
-	applyDays(t, keeper, 0, 300, 1)
-	testutil.RequireNoError(t, keeper.ApplyErasures())
-	testutil.RequireEqual(t, "files after a clock error", len(keeper.Store.ListSegments()), 2)
+	durableRecorder := newTestRecorder(t)
+	applyDays(t, durableRecorder, 0, 300, 1)
+	testutil.RequireNoError(t, durableRecorder.ApplyErasures())
+	testutil.RequireEqual(t, "files after a clock error", len(durableRecorder.Store.ListSegments()), 2)
 	for day := range RetainedDayCount + 5 {
-		testutil.RequireNoError(t, keeper.Apply(buildDeposits(2+day, 1), nil))
+		testutil.RequireNoError(t, durableRecorder.Apply(buildDeposits(2+day, 1), nil))
 	}
-	testutil.RequireNoError(t, keeper.ApplyErasures())
-	testutil.RequireEqual(t, "files after the retention", len(keeper.Store.ListSegments()), RetainedDayCount)
+	testutil.RequireNoError(t, durableRecorder.ApplyErasures())
+	testutil.RequireEqual(t, "files after the retention", len(durableRecorder.Store.ListSegments()), RetainedDayCount)
 }
 
 func TestImportDoesNotGrowTheOpenSegment(t *testing.T) {
-	keeper := newTestKeeper(t)
-	testutil.RequireNoError(t, keeper.Apply(buildDeposits(0, minSegmentItemCount), nil))
-	testutil.RequireEqual(t, "open items", keeper.CountOpenItems(), 0)
-	testutil.RequireEqual(t, "deposited", readStatement(keeper).Days[0].Deposited, 100)
+	durableRecorder := newTestRecorder(t)
+	testutil.RequireNoError(t, durableRecorder.Apply(buildDeposits(0, minSegmentItemCount), nil))
+	testutil.RequireEqual(t, "open items", durableRecorder.CountOpenItems(), 0)
+	testutil.RequireEqual(t, "deposited", readStatement(durableRecorder).Days[0].Deposited, 100)
 }
 
 func TestChainTotalsEqualTheSumsOfEvents(t *testing.T) {

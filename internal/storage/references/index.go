@@ -152,18 +152,18 @@ func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, error) {
 	return iterator.ValueAndErr()
 }
 
-// readRows sets the fields of recalls from their keys, all from one view of the
+// readRows sets the fields of lookups from their keys, all from one view of the
 // database, and returns the progress of shard. spillCount is the size of the shard,
 // and affects only the speed.
-func (x *Index) readRows(shard uint16, spillCount int, recalls []*op.Recall) (current progress, err error) {
-	recalls = slices.SortedFunc(slices.Values(recalls), func(a, b *op.Recall) int { return compareKeys(a.Key, b.Key) })
+func (x *Index) readRows(shard uint16, spillCount int, lookups []*op.SpillLookup) (current progress, err error) {
+	lookups = slices.SortedFunc(slices.Values(lookups), func(a, b *op.SpillLookup) int { return compareKeys(a.Key, b.Key) })
 	err = x.useDatabase(func(database *pebble.DB) error {
 		key := buildShardKey(shard)
 		iterator, err := database.NewIter(&pebble.IterOptions{
 			LowerBound: buildShardKey(shard), UpperBound: buildShardKey(shard + 1),
 			// The last level's filters are read whole, about 10 KB for each spill, and may exceed
-			// the cache. That costs about as much as the block read that they spare one recall.
-			UseL6Filters: len(recalls) >= spillCount,
+			// the cache. That costs about as much as the block read that they spare one lookup.
+			UseL6Filters: len(lookups) >= spillCount,
 		})
 		if err != nil {
 			return err
@@ -172,10 +172,10 @@ func (x *Index) readRows(shard uint16, spillCount int, recalls []*op.Recall) (cu
 		if len(value) > 0 {
 			current = progress{binary.BigEndian.Uint32(value), binary.BigEndian.Uint64(value[4:])}
 		}
-		for index := 0; index < len(recalls) && err == nil; index++ {
-			recall := recalls[index]
-			value, err = seekValue(iterator, appendRowKey(key[:0], shard, recall.Key))
-			recall.SpillCount, recall.Checksum, recall.Row = current.spillCount, current.checksum, bytes.Clone(value)
+		for index := 0; index < len(lookups) && err == nil; index++ {
+			lookup := lookups[index]
+			value, err = seekValue(iterator, appendRowKey(key[:0], shard, lookup.Key))
+			lookup.SpillCount, lookup.Checksum, lookup.Row = current.spillCount, current.checksum, bytes.Clone(value)
 		}
 		return errors.Join(err, iterator.Close())
 	})

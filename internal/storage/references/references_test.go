@@ -24,14 +24,14 @@ const accountCount = 5000
 
 // testReplica is one shard on one broker.
 type testReplica struct {
-	*Keeper
+	*SpillSet
 	t     *testing.T
 	state *ledger.Shard
 }
 
 func newTestReplica(t *testing.T) *testReplica {
 	r := &testReplica{t: t, state: ledger.NewShard(0, 1)}
-	r.Keeper = NewKeeper(0, r.state)
+	r.SpillSet = NewSpillSet(0, r.state)
 	r.Store.Directory, r.Index = t.TempDir(), NewIndex(t.TempDir(), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { testutil.RequireNoError(t, r.Index.Close()) })
 	r.state.SetObservers(func(event *ledger.Event) {
@@ -49,13 +49,13 @@ func buildDeposit(number int) *op.Deposit {
 }
 
 func (r *testReplica) buildRequests(operations ...op.Operation) (requests []op.Request) {
-	var recalls []*op.Recall
+	var lookups []*op.SpillLookup
 	for _, operation := range operations {
 		key, _ := op.FindReferenceKey(operation)
-		recalls = append(recalls, &op.Recall{Key: key})
-		requests = append(requests, op.Request{Operation: operation, Recall: recalls[len(recalls)-1]})
+		lookups = append(lookups, &op.SpillLookup{Key: key})
+		requests = append(requests, op.Request{Operation: operation, SpillLookup: lookups[len(lookups)-1]})
 	}
-	testutil.RequireNoError(r.t, r.Recall(recalls))
+	testutil.RequireNoError(r.t, r.LookUp(lookups))
 	return requests
 }
 
@@ -127,7 +127,7 @@ func TestSpilledReferencesStillDeduplicate(t *testing.T) {
 	changed.Amount++
 	testutil.RequireEqual(t, "code of another amount", r.applyOperation(&changed).Code, protocol.CodeConflict)
 	testutil.RequireEqual(t, "code of another account's claim", r.applyOperation(&op.ClaimReference{Account: foreign, Reference: old.Reference}).Code, protocol.CodeConflict)
-	testutil.RequireEqual(t, "code without a recall", r.applyRequests([]op.Request{{Operation: old}})[0].Code, protocol.CodeUnavailable)
+	testutil.RequireEqual(t, "code without a lookup", r.applyRequests([]op.Request{{Operation: old}})[0].Code, protocol.CodeUnavailable)
 
 	// The stale request has recalled the deposit from before its chargeback.
 	chargeback := &op.ChargeBack{Account: old.Account, Reference: old.Reference}
@@ -140,7 +140,7 @@ func TestSpilledReferencesStillDeduplicate(t *testing.T) {
 		r.importDeposits(count, count+accountCount)
 		count += accountCount
 	}
-	testutil.RequireEqual(t, "code of a stale recall", r.applyRequests(staleNew)[0].Code, protocol.CodeUnavailable)
+	testutil.RequireEqual(t, "code of a stale lookup", r.applyRequests(staleNew)[0].Code, protocol.CodeUnavailable)
 	testutil.RequireEqual(t, "Duplicate of a later chargeback", r.applyOperation(chargeback).Duplicate, true)
 	totals := r.state.Status().Totals
 	testutil.RequireEqual(t, "deposits less chargebacks", totals.Deposited.Cash-totals.ChargedBack.Cash, int64(10*(count-1)))
@@ -159,8 +159,8 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 	}
 	r := newTestReplica(t)
 	testutil.RequireNoError(t, r.state.Restore(original.encodeSnapshot()))
-	if err := r.Recall([]*op.Recall{{}}); err == nil {
-		t.Error("Recall succeeded without the spills")
+	if err := r.LookUp([]*op.SpillLookup{{}}); err == nil {
+		t.Error("LookUp succeeded without the spills")
 	}
 	testutil.RequireNoError(t, r.Repair(t.Context(), fetchFile))
 	testutil.RequireEqual(t, "Duplicate of a chargeback after a rebuild", r.applyOperation(chargeback).Duplicate, true)
@@ -176,12 +176,12 @@ func TestReplicaRecoversItsSpillsAndIndex(t *testing.T) {
 			testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 		}
 	}
-	recalls := make([]*op.Recall, count/4)
-	for number := range recalls {
-		recalls[number] = &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: buildDeposit(number).Reference}}
+	lookups := make([]*op.SpillLookup, count/4)
+	for number := range lookups {
+		lookups[number] = &op.SpillLookup{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: buildDeposit(number).Reference}}
 	}
 	failureCount := 0
-	for ; r.Recall(recalls) != nil && failureCount < 100; failureCount++ {
+	for ; r.LookUp(lookups) != nil && failureCount < 100; failureCount++ {
 		testutil.RequireNoError(t, r.Repair(t.Context(), fetchFile))
 	}
 	if failureCount == 0 {
@@ -198,8 +198,8 @@ func TestIndexForgetsSpillsThatAnOverrideLost(t *testing.T) {
 	survivor := r.encodeSnapshot()
 	r.importDeposits(40_000, 65_000)
 	testutil.RequireNoError(t, r.state.Restore(survivor))
-	if err := r.Recall([]*op.Recall{{}}); err == nil {
-		t.Error("Recall succeeded with an index that is ahead")
+	if err := r.LookUp([]*op.SpillLookup{{}}); err == nil {
+		t.Error("LookUp succeeded with an index that is ahead")
 	}
 	testutil.RequireNoError(t, r.DiscardLostSpills())
 	testutil.RequireEqual(t, "new deposits", r.importDeposits(0, 65_000), 25_000)
@@ -211,20 +211,20 @@ func TestDamagedFilterHidesNoReference(t *testing.T) {
 	r, count := newSpilledReplica(t)
 	// These references are in the spills, and as many others were never deposited.
 	const spilledCount = 10_000
-	var recalls []*op.Recall
+	var lookups []*op.SpillLookup
 	for number := range spilledCount {
 		for _, deposit := range []*op.Deposit{buildDeposit(number), buildDeposit(count + number)} {
-			recalls = append(recalls, &op.Recall{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}})
+			lookups = append(lookups, &op.SpillLookup{Key: op.ReferenceKey{Table: op.TableDeposits, Reference: deposit.Reference}})
 		}
 	}
-	verifyRecalls := func() {
+	verifyLookups := func() {
 		t.Helper()
-		for index, recall := range recalls {
-			testutil.RequireEqual(t, "presence of the row", len(recall.Row) > 0, index%2 == 0)
+		for index, lookup := range lookups {
+			testutil.RequireEqual(t, "presence of the row", len(lookup.Row) > 0, index%2 == 0)
 		}
 	}
-	testutil.RequireNoError(t, r.Recall(recalls))
-	verifyRecalls()
+	testutil.RequireNoError(t, r.LookUp(lookups))
+	verifyLookups()
 
 	testutil.RequireNoError(t, r.Index.Close())
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(r.Index.directory, "*.sst"))) {
@@ -237,8 +237,8 @@ func TestDamagedFilterHidesNoReference(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 	}
 	// The first call fails, unless a compaction has replaced the damaged tables.
-	if r.Recall(recalls) != nil {
-		testutil.RequireNoError(t, r.Recall(recalls))
+	if r.LookUp(lookups) != nil {
+		testutil.RequireNoError(t, r.LookUp(lookups))
 	}
-	verifyRecalls()
+	verifyLookups()
 }

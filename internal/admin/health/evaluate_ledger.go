@@ -29,8 +29,8 @@ func hasCode(err error, codes ...protocol.Code) bool {
 	return isRefusal && slices.Contains(codes, refusal.Reason)
 }
 
-// judgeSilentLedger describes the brokers from their own probes, without a status.
-func (r *Report) judgeSilentLedger(o *observation) {
+// evaluateBrokerProbes describes the brokers from their own probes, without a status.
+func (r *Report) evaluateBrokerProbes(o *observation) {
 	for _, broker := range o.brokers {
 		if broker.err != nil {
 			r.addComponent(config.RoleBroker, broker.name, broker.address, Critical, "unreachable: "+broker.err.Error())
@@ -51,7 +51,7 @@ func (r *Report) judgeSilentLedger(o *observation) {
 	}
 }
 
-func (r *Report) judgeShards() {
+func (r *Report) evaluateShards() {
 	var waiting []admin.ShardStatus
 	var minimumQuorumCount, outboxLength int
 	for _, shard := range r.Shards {
@@ -118,7 +118,7 @@ func (r *Report) findWaitReason(brokerID uint16) string {
 	return ""
 }
 
-func (r *Report) judgeBrokers() {
+func (r *Report) evaluateBrokers() {
 	var unreachable, waiting failures
 	for _, broker := range r.Brokers {
 		name := config.Identity{Role: config.RoleBroker, ID: broker.ID}.String()
@@ -136,7 +136,7 @@ func (r *Report) judgeBrokers() {
 	waiting.report(r, Warning, "Replicas are waiting on %s.", "A replica that catches up needs only time. Free a full disk, and replace a stalled one.")
 }
 
-func (r *Report) judgeAudit(outcome *auditOutcome) {
+func (r *Report) evaluateAudit(outcome *auditOutcome) {
 	level, state := Unknown, "not run yet"
 	switch {
 	case outcome == nil:

@@ -19,13 +19,13 @@ const (
 	// recoveryTime exceeds a router's dial timeout. After an outage of the whole ledger, another
 	// host may reach the brokers that much sooner.
 	recoveryTime = 5 * time.Second
-	// witnessTimeout is the time without evidence after which a gateway returns.
-	witnessTimeout = 3 * time.Second
+	// alternateHostTimeout is the time without evidence after which a gateway returns.
+	alternateHostTimeout = 3 * time.Second
 	probeInterval  = 500 * time.Millisecond
 	probeTimeout   = time.Second
 	probesPerRound = 3
-	// maxWitnessOccupancy keeps viewers from being sent to hosts that are full.
-	maxWitnessOccupancy = 0.95
+	// maxAlternateOccupancy keeps viewers from being sent to hosts that are full.
+	maxAlternateOccupancy = 0.95
 )
 
 // State is what one gateway tells another about itself.
@@ -59,7 +59,7 @@ const (
 // findCause returns what other can serve, and own cannot.
 func (own OwnState) findCause(other State) Cause {
 	switch {
-	case !other.IsReady || other.Occupancy > maxWitnessOccupancy:
+	case !other.IsReady || other.Occupancy > maxAlternateOccupancy:
 	case other.ServedShardCount > own.ServedShardCount:
 		return CauseLedger
 	case own.LacksKeys, own.HasKeyFetchFailed && other.KeysDigest != own.KeysDigest && other.KeysAge < own.KeysAge && other.ServedShardCount == own.ServedShardCount:
@@ -68,21 +68,21 @@ func (own OwnState) findCause(other State) Cause {
 	return NoCause
 }
 
-// Verdict says why a gateway has withdrawn. Its zero value says that it has not.
-type Verdict struct {
+// Withdrawal says why a gateway has withdrawn. Its zero value says that it has not.
+type Withdrawal struct {
 	Cause Cause
-	// Witness is the address of a host that does better.
-	Witness string
+	// AlternateHost is the address of a host that does better.
+	AlternateHost string
 }
 
-// Judge follows one gateway process. One goroutine uses it.
-type Judge struct {
+// Evaluator follows one gateway process. One goroutine uses it.
+type Evaluator struct {
 	ReadOwnState func() OwnState
 	// ListAddresses returns a new slice of addresses at which other hosts may answer.
 	ListAddresses func() []string
 	FetchState    func(ctx context.Context, address string) (State, error)
 
-	verdict Verdict
+	withdrawal Withdrawal
 	// Each time is zero unless its condition has held ever since.
 	impairedSince, lackingShardsSince, evidenceSince time.Time
 	lastProbeAt, lastEvidenceAt                      time.Time
@@ -98,21 +98,21 @@ func trackCondition(since *time.Time, holds bool, now time.Time) {
 	}
 }
 
-// Review returns the current verdict. Only for an impaired gateway does it ask other hosts.
-func (j *Judge) Review(ctx context.Context) Verdict {
+// Review returns the current withdrawal. Only for an impaired gateway does it ask other hosts.
+func (j *Evaluator) Review(ctx context.Context) Withdrawal {
 	own, now := j.ReadOwnState(), time.Now()
 	trackCondition(&j.lackingShardsSince, own.LacksShards, now)
 	trackCondition(&j.impairedSince, own.LacksShards || own.LacksKeys || own.HasKeyFetchFailed, now)
 	j.isOutageShared = j.isOutageShared && own.LacksShards
-	if j.impairedSince.IsZero() || j.verdict.Cause == CauseLedger && !own.LacksShards {
-		j.verdict = Verdict{}
+	if j.impairedSince.IsZero() || j.withdrawal.Cause == CauseLedger && !own.LacksShards {
+		j.withdrawal = Withdrawal{}
 	}
 	if j.impairedSince.IsZero() || now.Sub(j.impairedSince) < probeDelay || now.Sub(j.lastProbeAt) < probeInterval {
-		return j.verdict
+		return j.withdrawal
 	}
 	isViewCurrent := own.LacksShards && now.Sub(j.lackingShardsSince) >= staleStateTime
 	if !isViewCurrent && !own.LacksKeys && !own.HasKeyFetchFailed {
-		return j.verdict
+		return j.withdrawal
 	}
 	j.lastProbeAt = now
 	evidence, hasAnswer := j.findEvidence(ctx, own)
@@ -120,20 +120,20 @@ func (j *Judge) Review(ctx context.Context) Verdict {
 	switch {
 	case evidence.Cause == NoCause:
 		j.isOutageShared = j.isOutageShared || own.LacksShards && hasAnswer
-		if now.Sub(j.lastEvidenceAt) >= witnessTimeout {
-			j.verdict = Verdict{}
+		if now.Sub(j.lastEvidenceAt) >= alternateHostTimeout {
+			j.withdrawal = Withdrawal{}
 		}
-	case evidence.Cause == CauseLoginKeys, j.verdict.Cause == CauseLedger, isViewCurrent && (!j.isOutageShared || now.Sub(j.evidenceSince) >= recoveryTime):
-		j.verdict, j.lastEvidenceAt = evidence, now
+	case evidence.Cause == CauseLoginKeys, j.withdrawal.Cause == CauseLedger, isViewCurrent && (!j.isOutageShared || now.Sub(j.evidenceSince) >= recoveryTime):
+		j.withdrawal, j.lastEvidenceAt = evidence, now
 	}
-	return j.verdict
+	return j.withdrawal
 }
 
 // findEvidence asks the last witness and a few random hosts. hasAnswer is true if any is ready.
-func (j *Judge) findEvidence(ctx context.Context, own OwnState) (evidence Verdict, hasAnswer bool) {
+func (j *Evaluator) findEvidence(ctx context.Context, own OwnState) (evidence Withdrawal, hasAnswer bool) {
 	addresses := j.ListAddresses()
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
-	if index := slices.Index(addresses, j.verdict.Witness); index >= 0 {
+	if index := slices.Index(addresses, j.withdrawal.AlternateHost); index >= 0 {
 		addresses[0], addresses[index] = addresses[index], addresses[0]
 	}
 	addresses = addresses[:min(len(addresses), probesPerRound)]
@@ -155,9 +155,9 @@ func (j *Judge) findEvidence(ctx context.Context, own OwnState) (evidence Verdic
 		other := <-answers
 		// This gateway may have recovered while it waited.
 		if cause := own.findCause(other.state); cause != NoCause && j.ReadOwnState().findCause(other.state) == cause {
-			return Verdict{cause, other.address}, true
+			return Withdrawal{cause, other.address}, true
 		}
 		hasAnswer = hasAnswer || other.state.IsReady
 	}
-	return Verdict{}, hasAnswer
+	return Withdrawal{}, hasAnswer
 }

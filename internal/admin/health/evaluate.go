@@ -41,25 +41,25 @@ func (f *failures) report(r *Report, level Level, summary, advice string) {
 	}
 }
 
-func (r *Report) judgeCluster(o *observation, audit *auditOutcome) {
+func (r *Report) evaluateCluster(o *observation, audit *auditOutcome) {
 	if o.status == nil {
-		r.judgeSilentLedger(o)
+		r.evaluateBrokerProbes(o)
 	} else {
 		r.Status = *o.status
-		r.judgeBrokers()
-		r.judgeShards()
+		r.evaluateBrokers()
+		r.evaluateShards()
 	}
-	r.judgeGateways(o)
-	r.judgeOrigin(o.origin)
-	r.judgeBackup(o.backup)
-	r.judgeAudit(audit)
-	r.judgeRates()
+	r.evaluateGateways(o)
+	r.evaluateOrigin(o.origin)
+	r.evaluateBackup(o.backup)
+	r.evaluateAudit(audit)
+	r.evaluateRates()
 	r.checkHeadroom(config.RoleGateway, r.Rates.GatewayHeadroom, "Add gateway hosts, or lower `chunkpay settings --rollout`.")
 	r.checkHeadroom(config.RoleBroker, r.Rates.BrokerHeadroom, "Give the brokers more of that resource, or add a broker.")
 	r.checkCertificates(o)
 }
 
-func (r *Report) judgeGateways(o *observation) {
+func (r *Report) evaluateGateways(o *observation) {
 	var unreachable, lackingLedger, lackingKeys, unready, nearlyFull, throttled failures
 	dead := failures{isAdvisory: true}
 	answerCount := 0
@@ -145,7 +145,7 @@ func (r *Report) addProbe(role config.Role, node *probe) (failed bool) {
 	return node.err != nil
 }
 
-func (r *Report) judgeOrigin(origin *probe) {
+func (r *Report) evaluateOrigin(origin *probe) {
 	if origin == nil {
 		r.addComponent(config.RoleOrigin, "origin", "", Unknown, "not checked: set monitoring.origin_url")
 	} else if r.addProbe(config.RoleOrigin, origin) {
@@ -158,7 +158,7 @@ func (r *Report) judgeOrigin(origin *probe) {
 	}
 }
 
-func (r *Report) judgeBackup(backup *probe) {
+func (r *Report) evaluateBackup(backup *probe) {
 	const advice = "Read its log. The usual causes are an expired token, a full disk and an outdated chunkpay.toml."
 	if backup != nil {
 		if damagedCount, _ := backup.metrics.sumValues("chunkpay_archive_damaged_files"); damagedCount > 0 {
@@ -177,7 +177,7 @@ func (r *Report) judgeBackup(backup *probe) {
 	}
 }
 
-func (r *Report) judgeRates() {
+func (r *Report) evaluateRates() {
 	isSlow := func(latency *float64) bool { return latency != nil && *latency > maxLatencySeconds }
 	slowAdvice, overloadAdvice := "check the brokers' disks and CPUs. Replace a slow disk, or add a broker.", "add brokers"
 	if slices.ContainsFunc(r.Brokers, func(broker admin.BrokerStatus) bool { return !broker.Reachable }) {

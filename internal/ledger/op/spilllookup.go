@@ -2,8 +2,8 @@ package op
 
 import "github.com/novellastream/chunkpay/internal/base/codec"
 
-// maxRecalledRowSize is the limit on Recall.Row, in bytes.
-const maxRecalledRowSize = 64
+// maxSpilledRowSize is the limit on SpillLookup.Row, in bytes.
+const maxSpilledRowSize = 64
 
 // ReferenceTable is one of the two tables that are keyed by a Reference.
 type ReferenceTable uint8
@@ -33,9 +33,9 @@ func FindReferenceKey(operation Operation) (key ReferenceKey, found bool) {
 	return key, false
 }
 
-// Recall tells the next operation with Key what the shard's first SpillCount spills
+// SpillLookup tells the next operation with Key what the shard's first SpillCount spills
 // hold for it, so that applying an entry never reads a disk.
-type Recall struct {
+type SpillLookup struct {
 	unrouted
 	Key        ReferenceKey
 	SpillCount uint32
@@ -45,13 +45,13 @@ type Recall struct {
 	Row []byte
 }
 
-var recallDefinition = define[Recall](Definition{Kind: 41, Name: "recall", Sender: SenderLeader, MinVersion: Version2})
+var spillLookupDefinition = define[SpillLookup](Definition{Kind: 41, Name: "recall", Sender: SenderLeader, MinVersion: Version2})
 
 // Definition implements Operation.
-func (*Recall) Definition() *Definition { return recallDefinition }
+func (*SpillLookup) Definition() *Definition { return spillLookupDefinition }
 
 // Transcode implements Operation.
-func (o *Recall) Transcode(c *codec.Codec) {
+func (o *SpillLookup) Transcode(c *codec.Codec) {
 	c.Fields(29).Uint8((*uint8)(&o.Key.Table)).Array16((*[16]byte)(&o.Key.Reference)).Uint32(&o.SpillCount).Uint64(&o.Checksum).End()
-	c.Bytes("row", &o.Row, maxRecalledRowSize)
+	c.Bytes("row", &o.Row, maxSpilledRowSize)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// Keeper is a broker's Recorder with the files of its closed segments. It writes
+// DurableRecorder is a broker's Recorder with the files of its closed segments. It writes
 // them in the background, and replaces those that are missing or damaged.
-type Keeper struct {
+type DurableRecorder struct {
 	*Recorder
 	Store Store
 
@@ -39,67 +39,67 @@ type unwrittenSegment struct {
 // FetchFile returns the file of segment from another replica.
 type FetchFile func(ctx context.Context, segment Segment) ([]byte, error)
 
-// NewKeeper returns the empty shard id of shardCount. The caller sets its Store.
-func NewKeeper(id, shardCount uint16) *Keeper {
-	k := &Keeper{Recorder: NewRecorder(id, shardCount), damaged: map[Segment]bool{}}
-	k.OnClose = func(closed *ClosedSegment) {
-		k.queueMutex.Lock()
-		defer k.queueMutex.Unlock()
-		k.queue = append(k.queue, closed)
+// NewDurableRecorder returns the empty shard id of shardCount. The caller sets its Store.
+func NewDurableRecorder(id, shardCount uint16) *DurableRecorder {
+	r := &DurableRecorder{Recorder: NewRecorder(id, shardCount), damaged: map[Segment]bool{}}
+	r.OnClose = func(closed *ClosedSegment) {
+		r.queueMutex.Lock()
+		defer r.queueMutex.Unlock()
+		r.queue = append(r.queue, closed)
 	}
-	return k
+	return r
 }
 
 // Flush makes every closed segment durable. A snapshot must not be stored before
 // that, because a restart does not apply its entries again.
-func (k *Keeper) Flush() error {
-	k.writeMutex.Lock()
-	defer k.writeMutex.Unlock()
-	k.queueMutex.Lock()
-	queue := k.queue
-	k.queue = nil
-	k.queueMutex.Unlock()
+func (r *DurableRecorder) Flush() error {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	r.queueMutex.Lock()
+	queue := r.queue
+	r.queue = nil
+	r.queueMutex.Unlock()
 	for _, closed := range queue {
-		k.unwritten = append(k.unwritten, unwrittenSegment{closed.Segment, closed.BuildRecords()})
+		r.unwritten = append(r.unwritten, unwrittenSegment{closed.Segment, closed.BuildRecords()})
 	}
-	for len(k.unwritten) > 0 {
-		if err := k.Store.Write(k.unwritten[0].segment, k.unwritten[0].records, k.GetCatalog().Erasures); err != nil {
+	for len(r.unwritten) > 0 {
+		if err := r.Store.Write(r.unwritten[0].segment, r.unwritten[0].records, r.GetCatalog().Erasures); err != nil {
 			return err
 		}
-		k.unwritten = slices.Delete(k.unwritten, 0, 1)
+		r.unwritten = slices.Delete(r.unwritten, 0, 1)
 	}
 	return nil
 }
 
 // ApplyErasures removes the notes of erased accounts from all files, and deletes
 // the files that have left the catalog.
-func (k *Keeper) ApplyErasures() error {
-	catalog := k.GetCatalog()
-	if err := k.Flush(); err != nil {
+func (r *DurableRecorder) ApplyErasures() error {
+	catalog := r.GetCatalog()
+	if err := r.Flush(); err != nil {
 		return err
 	}
-	k.writeMutex.Lock()
-	defer k.writeMutex.Unlock()
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
 	// A file beyond the catalog belongs to entries that a restart is about to apply again.
-	return errors.Join(k.Store.DeleteOthers(catalog.Closed, catalog.Open.Start), k.Store.ApplyErasures(catalog.Closed, catalog.Erasures))
+	return errors.Join(r.Store.DeleteOthers(catalog.Closed, catalog.Open.Start), r.Store.ApplyErasures(catalog.Closed, catalog.Erasures))
 }
 
 // DeleteFiles is for a shard that the broker no longer hosts.
-func (k *Keeper) DeleteFiles() error {
-	k.writeMutex.Lock()
-	defer k.writeMutex.Unlock()
-	return os.RemoveAll(k.Store.Directory)
+func (r *DurableRecorder) DeleteFiles() error {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	return os.RemoveAll(r.Store.Directory)
 }
 
 // ListMissing returns the segments whose file is missing or known to be damaged, newest first.
-func (k *Keeper) ListMissing() (missing []Segment, err error) {
-	closed := k.GetCatalog().Closed
-	err = k.Flush()
+func (r *DurableRecorder) ListMissing() (missing []Segment, err error) {
+	closed := r.GetCatalog().Closed
+	err = r.Flush()
 	for _, segment := range slices.Backward(closed) {
-		k.queueMutex.Lock()
-		isDamaged := k.damaged[segment]
-		k.queueMutex.Unlock()
-		if isDamaged || !k.Store.HasFile(segment) {
+		r.queueMutex.Lock()
+		isDamaged := r.damaged[segment]
+		r.queueMutex.Unlock()
+		if isDamaged || !r.Store.HasFile(segment) {
 			missing = append(missing, segment)
 		}
 	}
@@ -107,44 +107,44 @@ func (k *Keeper) ListMissing() (missing []Segment, err error) {
 }
 
 // Repair fetches the files that ListMissing returns.
-func (k *Keeper) Repair(ctx context.Context, fetch FetchFile) error {
-	missing, firstErr := k.ListMissing()
+func (r *DurableRecorder) Repair(ctx context.Context, fetch FetchFile) error {
+	missing, firstErr := r.ListMissing()
 	for _, segment := range missing {
-		if err := k.repairFile(ctx, segment, fetch); firstErr == nil {
+		if err := r.repairFile(ctx, segment, fetch); firstErr == nil {
 			firstErr = err
 		}
 	}
 	return firstErr
 }
 
-func (k *Keeper) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
-	if _, err := k.ReadFile(segment); err == nil || filelimit.IsExhausted(err) {
+func (r *DurableRecorder) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
+	if _, err := r.ReadFile(segment); err == nil || filelimit.IsExhausted(err) {
 		return err // the read that marked the file did not fail because of damage
 	}
 	data, err := fetch(ctx, segment)
 	if err != nil {
-		return k.Store.describeFailure(segment, err)
+		return r.Store.describeFailure(segment, err)
 	}
-	k.writeMutex.Lock()
-	defer k.writeMutex.Unlock()
-	if err = k.Store.Install(segment, data, k.GetCatalog().Erasures); err == nil {
-		k.setDamaged(segment, false)
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	if err = r.Store.Install(segment, data, r.GetCatalog().Erasures); err == nil {
+		r.setDamaged(segment, false)
 	}
 	return err
 }
 
-func (k *Keeper) setDamaged(segment Segment, isDamaged bool) {
-	k.queueMutex.Lock()
-	defer k.queueMutex.Unlock()
-	if delete(k.damaged, segment); isDamaged {
-		k.damaged[segment] = true
+func (r *DurableRecorder) setDamaged(segment Segment, isDamaged bool) {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	if delete(r.damaged, segment); isDamaged {
+		r.damaged[segment] = true
 	}
 }
 
 // MarkDamaged returns the segments whose unreadable files caused gaps, and leaves their repair to Repair.
-func (k *Keeper) MarkDamaged(gaps []Gap) (segments []Segment) {
+func (r *DurableRecorder) MarkDamaged(gaps []Gap) (segments []Segment) {
 	for _, gap := range gaps {
-		k.setDamaged(gap.segment, true)
+		r.setDamaged(gap.segment, true)
 		segments = append(segments, gap.segment)
 	}
 	return segments
@@ -152,34 +152,34 @@ func (k *Keeper) MarkDamaged(gaps []Gap) (segments []Segment) {
 
 // VerifyNextFile reads one file, in rotation, so that Repair replaces a damaged
 // one while other replicas are intact. Calls must not be concurrent.
-func (k *Keeper) VerifyNextFile() {
-	if closed := k.GetCatalog().Closed; len(closed) > 0 {
-		k.verifyCount++
-		_, _ = k.ReadFile(closed[k.verifyCount%len(closed)]) // marks a damaged file
+func (r *DurableRecorder) VerifyNextFile() {
+	if closed := r.GetCatalog().Closed; len(closed) > 0 {
+		r.verifyCount++
+		_, _ = r.ReadFile(closed[r.verifyCount%len(closed)]) // marks a damaged file
 	}
 }
 
 // ReadFile returns the verified file of segment.
-func (k *Keeper) ReadFile(segment Segment) ([]byte, error) {
-	if err := k.Flush(); err != nil {
+func (r *DurableRecorder) ReadFile(segment Segment) ([]byte, error) {
+	if err := r.Flush(); err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(k.Store.GetPath(segment))
+	data, err := os.ReadFile(r.Store.GetPath(segment))
 	if err == nil {
 		_, err = decodeSegment(segment, data)
 	}
-	k.setDamaged(segment, err != nil && !errors.Is(err, os.ErrNotExist))
-	return data, k.Store.describeFailure(segment, err)
+	r.setDamaged(segment, err != nil && !errors.Is(err, os.ErrNotExist))
+	return data, r.Store.describeFailure(segment, err)
 }
 
 // ReadItemsAfter returns, in the format of a file, the items from position to the end of the
 // segment with the next entry.
-func (k *Keeper) ReadItemsAfter(position ledger.Position) ([]byte, error) {
-	open, records := k.listOpenItemsAfter(position)
-	for _, segment := range k.GetCatalog().Closed {
+func (r *DurableRecorder) ReadItemsAfter(position ledger.Position) ([]byte, error) {
+	open, records := r.listOpenItemsAfter(position)
+	for _, segment := range r.GetCatalog().Closed {
 		if segment.End.EntryCount > position.EntryCount {
-			flushErr := k.Flush()
-			records, err := k.Store.Read(segment)
+			flushErr := r.Flush()
+			records, err := r.Store.Read(segment)
 			return EncodeFile(segment, slices.DeleteFunc(records, func(record Record) bool {
 				return len(record.Items) == 0 || record.Items[len(record.Items)-1].EntryCount <= position.EntryCount
 			})), errors.Join(flushErr, err)
@@ -189,12 +189,12 @@ func (k *Keeper) ReadItemsAfter(position ledger.Position) ([]byte, error) {
 }
 
 // ReadAccount returns the history of account. It marks the parts whose file it cannot read.
-func (k *Keeper) ReadAccount(account payword.AccountID) *AccountHistory {
-	catalog, open := k.ReadOpenRecord(account)
-	_ = k.Flush() // a failure shows as an unreadable part
+func (r *DurableRecorder) ReadAccount(account payword.AccountID) *AccountHistory {
+	catalog, open := r.ReadOpenRecord(account)
+	_ = r.Flush() // a failure shows as an unreadable part
 	history := &AccountHistory{Total: open.ClosingTotal, Losses: catalog.Losses}
 	for _, segment := range catalog.Closed {
-		record, err := k.Store.FindRecord(segment, account)
+		record, err := r.Store.FindRecord(segment, account)
 		if record != nil && len(record.Items) > 0 {
 			// An erasure reaches the files only a moment after it is acknowledged.
 			EraseNotes([]Record{*record}, filterErasures(catalog.Erasures, account))
