@@ -28,7 +28,7 @@ func (c *Cluster) validate(unknownKeys []toml.Key) error {
 	case len(c.Brokers) < c.ReplicaCount:
 		return fmt.Errorf("replica_count is %d, but only %d brokers are listed", c.ReplicaCount, len(c.Brokers))
 	case c.Login.Issuer == "" || c.Login.Audience == "" || c.Login.JWKS == "":
-		return errors.New("login.issuer, login.audience and login.jwks must not be empty")
+		return fmt.Errorf("login.issuer (%q), login.audience (%q) and login.jwks (%q) must not be empty", c.Login.Issuer, c.Login.Audience, c.Login.JWKS)
 	}
 	return errors.Join(c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate(), c.Monitoring.validate())
 }

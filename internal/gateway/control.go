@@ -54,7 +54,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 		}
 		return answer.Result, answer.Failure
 	}
-	return result, protocol.Errorf(protocol.CodeUnavailable, "no broker is reachable")
+	return result, protocol.Errorf(protocol.CodeUnavailable, "none of %d brokers is reachable for %s", len(metadata.Brokers), method)
 }
 
 // sendDeliveries tries the brokers in the order that all gateways use, so that one applies the quota of

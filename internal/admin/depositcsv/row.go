@@ -111,7 +111,8 @@ func parseClass(text string) (class payword.Class, err error) {
 	return class, err
 }
 
-// hasDepositFields tells a deposit, even an invalid one, from a title.
+// hasDepositFields reports whether fields are a deposit, possibly an invalid one, and not a title
+// line.
 func (l *layout) hasDepositFields(fields []string) bool {
 	hasClass := slices.ContainsFunc(fields, func(field string) bool {
 		_, err := parseClass(field)

@@ -99,7 +99,7 @@ func (c *Service) followErasures(ctx context.Context) {
 				c.Logger.Error("an erased name may still be in this broker's files", "error", err)
 			}
 		}
-		// A stream of erasures takes snapshots at most half of the time.
+		// The delay is at least the duration of the purge, so purges take at most half of the time.
 		delay = max(purgeInterval, time.Since(start))
 	}
 }

@@ -74,7 +74,7 @@ func (c *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) er
 
 // fileFetcher is the state of one round of fetches for one shard.
 type fileFetcher struct {
-service *Service
+	service *Service
 	// leader is the ID of the broker that serves the shard, or 0.
 	leader  uint16
 	sources []config.Node
@@ -103,7 +103,7 @@ func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, m
 	switch {
 	case len(f.unreachableIDs) == 0:
 		f.results[name] = shardstate.FetchLost
-		return nil, errors.New("no broker has a copy")
+		return nil, fmt.Errorf("no broker has a copy (%d were asked)", len(f.sources))
 	case f.leader == 0 || slices.Contains(f.unreachableIDs, f.leader):
 		f.results[name] = shardstate.FetchPending
 	default:

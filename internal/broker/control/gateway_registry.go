@@ -29,7 +29,7 @@ const (
 // gatewayRegistry is what a broker exchanges with gateway hosts. It implements registry.Broker.
 type gatewayRegistry struct {
 	registry.Table
-service *Service
+	service         *Service
 	path, orderPath string
 	adminKeySet     *reload.Value[[]byte]
 

@@ -43,7 +43,7 @@ func (c *Service) followMembers(ctx context.Context) {
 	}
 }
 
-// hasConverged reports whether a poll can bring nothing but a more recent time.
+// hasConverged reports whether the clocks agree and every member supports op.LatestVersion.
 func (c *Service) hasConverged() bool {
 	_, isAgreed := c.Clock.Read()
 	return isAgreed && c.supportsLatestVersion.Load()

@@ -44,8 +44,8 @@ type connection struct {
 	// stop ends the connection.
 	stop context.CancelFunc
 	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
-	requestsTracker   bool
-	trackerSession atomic.Pointer[tracker.Session]
+	requestsTracker bool
+	trackerSession  atomic.Pointer[tracker.Session]
 
 	mutex  sync.Mutex
 	output []byte

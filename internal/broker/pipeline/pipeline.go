@@ -262,7 +262,7 @@ func (p *Pipeline) cutLocked(shard uint16) *proposal {
 	return next
 }
 
-// needsOwnGoroutine reports whether proposals of size should be handled apart from the
+// needsOwnGoroutine reports whether proposals of size should be handled separately from the
 // rest of their round. With one thread, that only adds signatures and goroutines.
 func needsOwnGoroutine(size int) bool {
 	return size >= fullProposalSize || size >= workUnitSize && runtime.GOMAXPROCS(0) > 1

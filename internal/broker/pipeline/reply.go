@@ -48,8 +48,8 @@ func (w *worker) collectGrants(p *proposal) {
 	}
 }
 
-// newUnsignedFailure answers a retry whose first attempt used a key that this
-// broker lacks. The request has had its effect, so this is no refusal.
+// newUnsignedFailure answers a retry whose first attempt used a key that this broker lacks. The
+// request is committed, so the code is protocol.CodeUnknown.
 func newUnsignedFailure(keyID uint16) *protocol.Error {
 	return protocol.Errorf(protocol.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
 }

@@ -29,9 +29,9 @@ const (
 	unknownReporterWeight, suspectReporterWeight = 0.5, 0.05
 	// The vote factor falls with the square of a reporter's active time below fullWeightActiveTime, and with
 	// the square of its backlog of searches above maxSearchBacklog.
-	fullWeightActiveTime    = 2 * time.Minute
-	searchDecay      = 15 * time.Second
-	maxSearchBacklog = 8 * searchDecay
+	fullWeightActiveTime = 2 * time.Minute
+	searchDecay          = 15 * time.Second
+	maxSearchBacklog     = 8 * searchDecay
 	// An account is proven or suspect by the larger sum of weights, if that reaches its minimum.
 	minProvenWeight, minSuspectWeight = 0.15, 0.75
 	// An account is evaluated after each vote on it, and otherwise at these intervals,

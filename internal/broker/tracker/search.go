@@ -33,9 +33,9 @@ type match struct {
 
 // search is the state of one FindCandidates call.
 type search struct {
-	number uint32
-	requester  *Member
-	now    time.Duration
+	number    uint32
+	requester *Member
+	now       time.Duration
 	// The requester plays chunk position, and nextChunk is the first that it lacks.
 	position, nextChunk int64
 	matches             []match

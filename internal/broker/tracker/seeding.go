@@ -146,8 +146,8 @@ func (t *Tracker) listShortages(now time.Duration) []shortage {
 	return list.shortages
 }
 
-// estimateSpareRate returns the spare capacity that the swarm's uploaders have for a
-// bucket. Origin bytes beside spare capacity are those of start-ups, which no seeder saves.
+// estimateSpareRate returns the spare capacity that the swarm's uploaders have for a bucket. While
+// there is spare capacity, viewers use the origin only at start-up, which a seeder cannot prevent.
 // Suspect accounts do not count, and the members of another share its supply limit.
 func (s *swarm) estimateSpareRate(bucket int, now time.Duration) (rate float64) {
 	first, end := uint32(bucket*bucketLength), uint32((bucket+1)*bucketLength)
@@ -200,8 +200,8 @@ func (t *Tracker) AssignSeedRange(seederID payword.AccountID, offer *protocol.Fi
 	return protocol.SeedRange{Title: best.swarm.key.title, Rendition: best.swarm.key.rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}
 }
 
-// subtract spreads a new seeder's rate over its range. The average makes up for it
-// at the pace at which reports show the seeder's effect, or that it never came.
+// subtract lowers the demand in a new seeder's range by its rate. Later reports replace that estimate
+// in the moving average, whether or not the seeder serves.
 func (d *demand) subtract(first, length int, rate float64) {
 	for bucket := first / bucketLength; bucket < len(d.rates) && bucket*bucketLength < first+length; bucket++ {
 		overlap := min(first+length, (bucket+1)*bucketLength) - max(first, bucket*bucketLength)

@@ -24,10 +24,9 @@ const (
 	sweepPeriod = 400 * time.Millisecond
 	// sweepsPerCycle is the number of sweeps that refresh every member once.
 	sweepsPerCycle = int(RefreshInterval / sweepPeriod)
-	// Gateways send a packet at least once a second. The viewers of one that has lost power are
-	// not introduced after more than maxListedSilentSweeps, which is 1.2 to 1.6 s, and its
-	// session ends after more than maxSilentSweeps. Unlike a duration, a count is not reached
-	// by a pause of this process.
+	// Gateways send a packet at least once a second. The viewers of one that has lost power are not
+	// introduced after more than maxListedSilentSweeps, which is 1.2 to 1.6 s, and its session ends after
+	// more than maxSilentSweeps. The limits count sweeps, so a pause of this process does not exceed them.
 	maxListedSilentSweeps, maxSilentSweeps = 3, 9
 	// prefetchDistance is the number of members by which a sweep's memory requests lead.
 	prefetchDistance = 8

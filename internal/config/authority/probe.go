@@ -26,7 +26,7 @@ type nodeProbe struct {
 
 func (p *nodeProbe) checkTrust(authority *x509.Certificate) error {
 	if !slices.ContainsFunc(p.trustedSubjects, func(subject []byte) bool { return bytes.Equal(subject, authority.RawSubject) }) {
-		return errors.New("it does not have the new keys/ca.crt")
+		return fmt.Errorf("it does not have the new keys/ca.crt, whose subject is %q", authority.Subject)
 	}
 	return nil
 }

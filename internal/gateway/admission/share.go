@@ -72,7 +72,7 @@ func findCPUFactor(sample Sample) float64 {
 		return math.Inf(1)
 	}
 	targetCount := float64(sample.HandshakeCount) + float64(sample.HandshakeCount-sample.WaitingCount)/4
-	// The root damps the change, whose effect the kernel's backlog delays.
+	// The square root prevents oscillation, since the kernel's backlog delays the effect of a change.
 	return math.Sqrt(max(targetCount/float64(sample.AdmittedCount+1), 0.4))
 }
 

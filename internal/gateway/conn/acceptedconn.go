@@ -1,7 +1,7 @@
 package conn
 
 import (
-	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -18,7 +18,7 @@ const (
 	maxUnchargedCost = 4 * MaxBodySize
 )
 
-var errInputLimit = errors.New("the connection has exceeded its limit on input")
+var errInputLimit = fmt.Errorf("the connection has exceeded %d bytes of input before its login, or %d between requests", maxAnonymousCost, maxUnchargedCost)
 
 // acceptedConn is the socket under a viewer's TLS connection. It occupies one slot of
 // listener until it is closed, and a position in a pool until its login.
@@ -57,8 +57,7 @@ func newAcceptedConn(socket net.Conn, listener *limitListener, source netip.Addr
 	return c
 }
 
-// ReleaseLease takes c out of its pool, because an account now answers for it or it
-// has ended.
+// ReleaseLease takes c out of its pool, once it has a login or is closed.
 func (c *acceptedConn) ReleaseLease() {
 	if !c.loggedIn.Swap(true) {
 		c.pool.Load().release(c)
@@ -84,9 +83,9 @@ func (c *acceptedConn) setCloseHandler(handle func()) bool {
 	return !c.closed
 }
 
-// stopPolling makes further reads independent of the event loop, whose tick costs nothing
-// only if the next input leads to a request for a broker. Only the goroutine that serves c
-// may call it. After a failure, reads and writes fail too.
+// stopPolling moves c to the Go runtime, so that its reads do not wait for a tick of the event loop.
+// That wait adds latency, unless the input leads to a request that waits for a batch window anyway.
+// Only the goroutine that serves c may call it. After a failure, reads and writes fail too.
 func (c *acceptedConn) stopPolling() {
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()

@@ -63,8 +63,9 @@ func (s *Server) AdjustAdmission() error {
 	return a.setShare(a.controller.Update(sample))
 }
 
-// adjustHostAdmission serves a process that shares its socket. Only acceptors steer the share,
-// and the lowest applies. The others follow it, so that a successor continues from there.
+// adjustHostAdmission serves a process that shares its socket. Each acceptor computes an admitted
+// share, and the socket gets the lowest. Other processes copy that share, so a new acceptor starts
+// from it.
 func (s *Server) adjustHostAdmission(sample admission.Sample) error {
 	a, host := &s.listener.admission, s.member.GetHostLoad()
 	if s.member.IsAccepting() {

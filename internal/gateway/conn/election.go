@@ -37,8 +37,8 @@ func (s *Server) ReviewElection() {
 	}
 }
 
-// ReadOccupancy returns the share of the host's connections that is in use. That of one
-// process says nothing, since each fills up before the next.
+// ReadOccupancy returns the share of the host's connections that is in use. The share of one process
+// is not representative, because a host's processes fill up one at a time.
 func (s *Server) readOccupancy() float64 {
 	_, hostOccupancy := s.ReadHostConnections()
 	// A process that is not ready offers no free connection, but is not full.

@@ -27,8 +27,8 @@ func (s *Server) ChargeHTTPRequest(request *http.Request, account payword.Accoun
 	s.hub.Lock()
 	defer s.hub.Unlock()
 	entry := s.hub.Accounts.FindAccount(account)
-	// The body is charged before it is read, which bounds the memory of slow requests.
-	// Its bytes return as the uncharged cost of the next request.
+	// The body is charged before it is read, which bounds the memory of slow requests. The same bytes also
+	// count in the unchargedCost of the next request.
 	if refusal := s.hub.Accounts.Charge(entry, budget.InputResource, max(budget.RequestAllowance, bodySize, socket.takeUnchargedCost())); refusal != nil {
 		return refusal
 	}

@@ -24,8 +24,8 @@ import (
 const (
 	requestTimeout = 2 * time.Second
 	probeInterval  = 250 * time.Millisecond
-	// maxFailedProbes is the number of probes in a row after which a process counts as
-	// hung. Unlike a duration, a count is not reached by a pause of the whole host.
+	// maxFailedProbes is the number of probes in a row after which a process counts as hung. The limit
+	// counts probes, so a pause of the whole host does not exceed it.
 	maxFailedProbes = 48
 	// startTimeout is the time in which a new process must have answered.
 	startTimeout = time.Minute

@@ -90,9 +90,9 @@ func (t *joinTable) handleJoinCandidates(j *join, reply protocol.RawMessage) {
 
 func holdsNext(candidate protocol.Candidate) bool { return candidate.HoldsNext }
 
-// assignPayees gives chains, in order, to the candidates that hold the next chunk, or else to
-// the best one, which in a crowd soon will. A suspect one gets a chain only as the first.
-// It returns the addresses of those payees.
+// assignPayees gives chains, in order, to the candidates that hold the next chunk, or, if none does,
+// to the first candidate. A candidate with protocol.StandingSuspect can get only the first chain. It
+// returns the addresses of those payees.
 func assignPayees(chains []protocol.ChainRequest, candidates []protocol.Candidate) (payees []protocol.PeerID) {
 	hasHolder := slices.ContainsFunc(candidates, holdsNext)
 	for index, candidate := range candidates {

@@ -24,7 +24,7 @@ const (
 	minProbeCount, maxProbeCount = minSampleSize / 2, 2 * minSampleSize
 	// congestedLateShare and clearLateShare are excesses over the normal share of late probes.
 	congestedLateShare, clearLateShare = 0.3, 0.1
-	// saturatedLateShare is more than a fault of some viewers' networks explains.
+	// saturatedLateShare is too high to be caused by faults in the networks of individual viewers.
 	saturatedLateShare = 0.7
 	// The normal share is a moving average of about normalSampleSize probes. Those of a congested
 	// sample count congestedWeight times as much, so that a lasting change is normal in the end.

@@ -93,7 +93,8 @@ func (o *outbox) writeOutput(v *viewer) {
 	}
 }
 
-// writeCompleteOutput spares v the wait for a tick, unless it awaits further replies.
+// writeCompleteOutput sends the output of v without waiting for a tick, unless v awaits further
+// replies.
 func (o *outbox) writeCompleteOutput(v *viewer) {
 	if !v.awaitsReplies() {
 		o.writeOutput(v)

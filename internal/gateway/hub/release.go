@@ -10,8 +10,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// A page that closes sends one last frame, and cannot act on a reply or a timer. The
-// gateway does for it what it would have done, with no more authority than it had.
+// A page that closes sends one last frame, and cannot act on a reply or a timer. So the gateway
+// releases its unused commitments, using only requests that the page's account may make.
 
 // cancellationDelay lets the protocol.RetireHandles of a payee arrive that left while a
 // release was on its way to it.

@@ -1,6 +1,8 @@
 package hub
 
 import (
+	"time"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
@@ -50,7 +52,7 @@ func (r *swarmRegistrar) checkAccess(v *viewer, announce *protocol.Announce) *pr
 	case !announce.Premium:
 		return nil
 	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !r.hub.hasEntitlementExpired(v):
-		// The connection has already proved as much as this entitlement could.
+		// An entitlement that lasts at least as long has already been verified on this connection.
 		return nil
 	}
 	return r.verifyEntitlement(v, announce.Entitlement)
@@ -76,6 +78,10 @@ func (r *swarmRegistrar) verifyEntitlement(v *viewer, entitlement payword.Entitl
 
 func (h *Hub) hasEntitlementExpired(v *viewer) bool {
 	return h.wallTime.Unix() >= v.entitlementExpiresAt
+}
+
+func newEntitlementExpiredError(v *viewer) *protocol.Error {
+	return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement expired at %s", time.Unix(v.entitlementExpiresAt, 0).UTC().Format(time.RFC3339))
 }
 
 // checkMembership refuses a request that needs a swarm, unless v is in one.

@@ -81,7 +81,7 @@ func (s *sweeper) checkViewer(v *viewer) {
 	}
 	if v.membership.Announce.Premium && s.hub.hasEntitlementExpired(v) {
 		s.hub.swarms.leaveSwarm(v)
-		s.hub.outbox.sendRefusal(v, 0, protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired"))
+		s.hub.outbox.sendRefusal(v, 0, newEntitlementExpiredError(v))
 	}
 	if delay := s.checkHeartbeat(v); delay > 0 && delay <= SweepPeriod*time.Duration(sweepsPerCycle-1) {
 		// The next visit would be too late for a proxy.
@@ -100,7 +100,7 @@ func (s *sweeper) findIdleTimeout() time.Duration {
 	return time.Duration(min((1-s.hub.getOccupancy())/evictionShare, 1) * float64(protocol.CongestedIdleTimeout))
 }
 
-// findHeartbeatInterval spares a congested network the Pings that its own losses would cause.
+// findHeartbeatInterval is longer during congestion, when packet loss makes many viewers appear idle.
 func (s *sweeper) findHeartbeatInterval() time.Duration {
 	if s.hub.prober.lastState >= admission.PathCongested {
 		return protocol.CongestedIdleTimeout / 2

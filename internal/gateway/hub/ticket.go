@@ -39,7 +39,7 @@ func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage)
 	}
 	if ticket.Premium {
 		if t.hub.hasEntitlementExpired(v) {
-			return protocol.Errorf(protocol.CodeNotEntitled, "the entitlement has expired")
+			return newEntitlementExpiredError(v)
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
@@ -54,8 +54,8 @@ func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage)
 	return nil
 }
 
-// unsignedTicket waits for others to share its signature, but only until its viewer gets other
-// output, or would have had this reply. It therefore delays nothing.
+// unsignedTicket is a ticket that waits to be signed in a batch. The batch is signed before any other
+// output to viewer, or when its output is due, so batching adds no latency.
 type unsignedTicket struct {
 	viewer    *viewer
 	requestID uint32

@@ -21,9 +21,9 @@ const (
 	recoveryTime = 5 * time.Second
 	// alternateHostTimeout is the time without evidence after which a gateway returns.
 	alternateHostTimeout = 3 * time.Second
-	probeInterval  = 500 * time.Millisecond
-	probeTimeout   = time.Second
-	probesPerRound = 3
+	probeInterval        = 500 * time.Millisecond
+	probeTimeout         = time.Second
+	probesPerRound       = 3
 	// maxAlternateOccupancy keeps viewers from being sent to hosts that are full.
 	maxAlternateOccupancy = 0.95
 )

@@ -75,7 +75,8 @@ func (r *Run) addHosts(other Run) error {
 		r.Driver, r.Workload, r.Scale, r.WorkerCount = other.Driver, other.Workload, other.Scale, other.WorkerCount
 	}
 	if other.Workload != nil && (other.Driver != r.Driver || other.WorkerCount != r.WorkerCount || !reflect.DeepEqual(other.Workload, r.Workload)) {
-		return errors.New("driver, workload, seed, scale or worker count differs from the earlier reports")
+		return fmt.Errorf("driver, workload, seed, scale or worker count differs from the earlier reports: this one has driver %v, scale %v and %d workers, and those have %v, %v and %d",
+			other.Driver, other.Scale, other.WorkerCount, r.Driver, r.Scale, r.WorkerCount)
 	}
 	return errors.Join(
 		appendDistinct("worker", &r.WorkerIndexes, other.WorkerIndexes),

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -67,7 +66,7 @@ func readMP4Index(content *io.SectionReader) (subsegments []subsegment, err erro
 		}
 		index := box.(*mp4.SidxBox)
 		if index.Timescale == 0 || index.FirstOffset > manifest.MaxFileSize {
-			return nil, errors.New("sidx box has a timescale of 0 or an invalid first offset")
+			return nil, fmt.Errorf("sidx box has timescale %d and first offset %d, expected at least 1 and at most %d", index.Timescale, index.FirstOffset, uint64(manifest.MaxFileSize))
 		}
 		mediaOffset := int64(index.AnchorPoint)
 		for _, reference := range index.SidxRefs {

@@ -10,8 +10,8 @@ import (
 const (
 	// MaxTitleCount is the limit of AddBounded, because viewers choose the titles that they announce.
 	MaxTitleCount = 20_000
-	// evictedTitleCount is how many rows a full table frees at once. A new title thus has the
-	// time of that many further titles to outgrow the smallest rows.
+	// evictedTitleCount is how many rows a full table frees at once. A new title therefore cannot be
+	// evicted until that many further titles have been added.
 	evictedTitleCount = MaxTitleCount / 8
 )
 

@@ -114,8 +114,8 @@ type Router struct {
 	isUrgentScheduled bool
 	// isWindowDue is true while requests that are due wait for the reply to a search.
 	isWindowDue bool
-	// lateSearchDeadline, if it is ahead, ends the time in which the request that follows a
-	// late search can reach the brokers' round in the middle of the window.
+	// lateSearchDeadline is the latest time at which a request that follows a late search still joins the
+	// brokers' extra round in the middle of the window.
 	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool

@@ -13,8 +13,8 @@ import (
 
 const (
 	heartbeatInterval = 400 * time.Millisecond
-	// maxSilentHeartbeats is the number of intervals without a packet after which a tracker
-	// is unavailable. Unlike a duration, a count is not reached by a pause of this process.
+	// maxSilentHeartbeats is the number of intervals without a packet after which a tracker is
+	// unavailable. The limit counts intervals, so a pause of this process does not exceed it.
 	maxSilentHeartbeats = 3
 	// maxTrackerPacketSize is the size of items that is worth a write before the window ends.
 	maxTrackerPacketSize = 64 << 10

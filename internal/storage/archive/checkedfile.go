@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -48,7 +47,7 @@ func readCheckedFile(path string, content any) error {
 	case file.Version != formatVersion:
 		return fmt.Errorf("%w: version is %d, expected %d", ledger.ErrUnsupportedVersion, file.Version, formatVersion)
 	case !bytes.HasPrefix(data, formatEnvelope(file.Checksum, file.Content)):
-		return errors.New("the text around the content has changed")
+		return fmt.Errorf("the JSON envelope of %s has been reformatted or has extra fields", path)
 	case file.Checksum != xxh3.Hash(file.Content):
 		return fmt.Errorf("checksum is %d, expected %d", xxh3.Hash(file.Content), file.Checksum)
 	}

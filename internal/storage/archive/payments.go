@@ -213,7 +213,7 @@ func (a *Archive) visitGraphs(since time.Time, visit func(data []byte) error) (d
 			continue
 		}
 		if err == nil && xxh3.Hash(data) != record.Checksum {
-			err = errors.New("wrong checksum")
+			err = fmt.Errorf("checksum is %d, expected %d", xxh3.Hash(data), record.Checksum)
 		}
 		if visited[record] = true; err == nil {
 			err = visit(data)

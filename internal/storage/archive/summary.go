@@ -70,8 +70,9 @@ func readSummaryRow(input io.Reader) (row summaryRow, err error) {
 	if _, err := io.ReadFull(input, data[:]); err != nil {
 		return row, err
 	}
-	if err = codec.Decode(data[:], &row); err == nil && row.checksum != uint32(xxh3.Hash(data[:summaryRowSize-4])) {
-		err = errors.New("a row has a wrong checksum")
+	checksum := uint32(xxh3.Hash(data[:summaryRowSize-4]))
+	if err = codec.Decode(data[:], &row); err == nil && checksum != row.checksum {
+		err = fmt.Errorf("a row has checksum %d, expected %d", checksum, row.checksum)
 	}
 	return row, err
 }

@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -37,8 +36,11 @@ func appendChecksum(data []byte, start int, seed uint64) []byte {
 // verifyChecksum returns block without its checksum.
 func verifyChecksum(block []byte, seed uint64) ([]byte, error) {
 	size := len(block) - checksumSize
-	if size < 0 || binary.LittleEndian.Uint64(block[size:]) != xxh3.HashSeed(block[:size], seed) {
-		return nil, errors.New("wrong checksum")
+	if size < 0 {
+		return nil, fmt.Errorf("block has %d bytes, but its checksum needs %d", len(block), checksumSize)
+	}
+	if actual, expected := xxh3.HashSeed(block[:size], seed), binary.LittleEndian.Uint64(block[size:]); actual != expected {
+		return nil, fmt.Errorf("checksum is %d, expected %d", actual, expected)
 	}
 	return block[:size], nil
 }

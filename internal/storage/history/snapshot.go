@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -94,7 +93,7 @@ func (t *trailer) decode(data []byte, accountCount uint32) error {
 	c := codec.NewDecoder(data)
 	c.Uint64(&rowCount)
 	if c.Uint64(&itemsSize); !hasMagic || rowCount > uint64(len(c.Buffer())/rowSize) || itemsSize > uint64(len(c.Buffer())) {
-		return errors.New("invalid header")
+		return fmt.Errorf("invalid header: magic present = %t, with %d rows and %d bytes of items in %d bytes", hasMagic, rowCount, itemsSize, len(c.Buffer()))
 	}
 	t.active, t.items.data = activeAccounts{make([]uint32, rowCount), make([]ChainTotals, rowCount)}, make([]byte, itemsSize)
 	c.Array(codec.ViewBytes(t.active.indexes))
