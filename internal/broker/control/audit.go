@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -55,7 +56,7 @@ func (c *Service) readCounterpartReports(ctx context.Context) ([]ledger.Report, 
 	return reports, cmp.Or(failures...)
 }
 
-var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, c *Service, shard uint16) shardAnswer[ledger.Report] {
+var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, c *Service, shard uint16) wire.ControlAnswer[ledger.Report] {
 	return readSnapshot(c, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
 		return snapshot.ReportCounterparts(), nil
 	})

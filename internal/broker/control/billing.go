@@ -5,12 +5,13 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // readSnapshot answers from a current snapshot of shard, off the apply goroutine. The broker must lead shard.
-func readSnapshot[Result any](c *Service, shard uint16, read func(*ledger.Snapshot) (Result, *protocol.Error)) (answer shardAnswer[Result]) {
+func readSnapshot[Result any](c *Service, shard uint16, read func(*ledger.Snapshot) (Result, *protocol.Error)) (answer wire.ControlAnswer[Result]) {
 	var snapshot *ledger.Snapshot
 	if snapshot, answer.Failure = c.TakeSnapshot(shard); answer.Failure == nil {
 		defer snapshot.Release()
@@ -24,7 +25,7 @@ func (c *Service) ReadClosedPeriods(ctx context.Context, shard uint16) ([]ledger
 	return queryLeader(ctx, c, shard, readClosedPeriodsMethod, shard)
 }
 
-var readClosedPeriodsMethod = defineControlMethod("ReadClosedPeriods", func(_ context.Context, c *Service, shard uint16) shardAnswer[[]ledger.ClosedPeriod] {
+var readClosedPeriodsMethod = defineControlMethod("ReadClosedPeriods", func(_ context.Context, c *Service, shard uint16) wire.ControlAnswer[[]ledger.ClosedPeriod] {
 	return readSnapshot(c, shard, func(snapshot *ledger.Snapshot) ([]ledger.ClosedPeriod, *protocol.Error) {
 		return snapshot.ClosedPeriods(), nil
 	})
@@ -35,7 +36,7 @@ func (c *Service) ReadBillCredits(ctx context.Context, query admin.BillCreditQue
 	return queryLeader(ctx, c, query.Shard, readBillCreditsMethod, query)
 }
 
-var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ context.Context, c *Service, query admin.BillCreditQuery) shardAnswer[*admin.BillCreditPage] {
+var readBillCreditsMethod = defineControlMethod("ReadBillCredits", func(_ context.Context, c *Service, query admin.BillCreditQuery) wire.ControlAnswer[*admin.BillCreditPage] {
 	return readSnapshot(c, query.Shard, func(snapshot *ledger.Snapshot) (*admin.BillCreditPage, *protocol.Error) {
 		credits, nextOffset, err := snapshot.ListBillCredits(query.Period, query.Offset, admin.MaxBillCreditsPerPage)
 		if err != nil {
@@ -50,7 +51,7 @@ func (c *Service) ReadEscrow(ctx context.Context, account payword.AccountID) (*a
 	return queryLeader(ctx, c, account.Shard(c.Cluster.ShardCount), readEscrowMethod, account)
 }
 
-var readEscrowMethod = defineControlMethod("ReadEscrow", func(_ context.Context, c *Service, account payword.AccountID) shardAnswer[*admin.Escrow] {
+var readEscrowMethod = defineControlMethod("ReadEscrow", func(_ context.Context, c *Service, account payword.AccountID) wire.ControlAnswer[*admin.Escrow] {
 	return readSnapshot(c, account.Shard(c.Cluster.ShardCount), func(snapshot *ledger.Snapshot) (*admin.Escrow, *protocol.Error) {
 		balance, chains := snapshot.ReadEscrow(account)
 		return &admin.Escrow{ID: account, Balance: balance, Chains: chains}, nil

@@ -117,15 +117,9 @@ func (m controlMethod[Argument, Result]) callNode(ctx context.Context, c *Servic
 	return result, err
 }
 
-// shardAnswer is the result of a controlMethod that the leader of a shard answers.
-type shardAnswer[Result any] struct {
-	Result  Result
-	Failure *protocol.Error
-}
-
 // queryLeader calls method, which changes nothing, on the leader of shard.
 func queryLeader[Argument, Result any](
-	ctx context.Context, c *Service, shard uint16, method controlMethod[Argument, shardAnswer[Result]], argument Argument,
+	ctx context.Context, c *Service, shard uint16, method controlMethod[Argument, wire.ControlAnswer[Result]], argument Argument,
 ) (Result, *protocol.Error) {
 	answer, failure := method.callBroker(ctx, c, c.getLeader(shard), argument, protocol.CodeUnavailable)
 	if failure != nil {

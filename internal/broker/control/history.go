@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -77,7 +78,7 @@ func (c *Service) ReadAccountHistory(ctx context.Context, account payword.Accoun
 	return queryLeader(ctx, c, account.Shard(c.Cluster.ShardCount), readAccountHistoryMethod, account)
 }
 
-var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, c *Service, account payword.AccountID) (answer shardAnswer[*history.AccountHistory]) {
+var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, c *Service, account payword.AccountID) (answer wire.ControlAnswer[*history.AccountHistory]) {
 	shard := account.Shard(c.Cluster.ShardCount)
 	if answer.Failure = c.confirmLeadership(shard); answer.Failure == nil {
 		answer.Result = c.Shards[shard].History.ReadAccount(account)

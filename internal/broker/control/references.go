@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -77,11 +78,11 @@ type lookupQuery struct {
 }
 
 // lookUpMethod needs no leader, because the ledger checks which spills an answer covers.
-var lookUpMethod = defineControlMethod("Recall", func(_ context.Context, c *Service, query lookupQuery) shardAnswer[[]*op.SpillLookup] {
+var lookUpMethod = defineControlMethod("Recall", func(_ context.Context, c *Service, query lookupQuery) wire.ControlAnswer[[]*op.SpillLookup] {
 	return c.lookUpLocally(query)
 })
 
-func (c *Service) lookUpLocally(query lookupQuery) (answer shardAnswer[[]*op.SpillLookup]) {
+func (c *Service) lookUpLocally(query lookupQuery) (answer wire.ControlAnswer[[]*op.SpillLookup]) {
 	s := c.Shards[query.Shard]
 	if !s.IsServing() && s.Ledger.Position().EntryCount == 0 {
 		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", c.BrokerID, s.ID)

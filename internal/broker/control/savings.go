@@ -50,7 +50,7 @@ func (c *Service) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay
 	return queryLeader(ctx, c, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
 }
 
-var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, c *Service, query usageQuery) (answer shardAnswer[*history.Usage]) {
+var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, c *Service, query usageQuery) (answer wire.ControlAnswer[*history.Usage]) {
 	if answer.Failure = c.confirmLeadership(query.Shard); answer.Failure == nil {
 		answer.Result = c.Shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
 		answer.Failure = c.Shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)

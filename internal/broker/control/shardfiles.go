@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/references"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -52,7 +53,7 @@ func (c *Service) countLostFiles() map[uint16]admin.LostFiles {
 }
 
 // listMissingFilesMethod returns the names of the files that a voter of the shard lacks.
-var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, c *Service, shard uint16) (answer shardAnswer[[]string]) {
+var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ context.Context, c *Service, shard uint16) (answer wire.ControlAnswer[[]string]) {
 	if !slices.ContainsFunc(c.Node.Status().Groups, func(group replica.GroupStatus) bool {
 		return uint16(group.Group) == shard && group.Role != roleAbsent && group.WaitReason == ""
 	}) {

@@ -27,33 +27,6 @@ func (w *worker) buildReplies(proposals []*proposal) {
 	w.pipeline.metrics.addCounts(&w.counts)
 }
 
-// collectGrants lists the chains that p escrowed, for takeCommitment.
-func (w *worker) collectGrants(p *proposal) {
-	for index := range p.requests {
-		r := &p.requests[index]
-		if !r.opensChains() || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
-			continue
-		}
-		result := &p.results.Operations[r.operation]
-		work := w.findKeyWork(p.shard, result.Tariff.KeyID, result.Generation)
-		if work == nil {
-			r.failure = newUnsignedFailure(result.Tariff.KeyID)
-			continue
-		}
-		for position := range result.Grants {
-			if result.Grants[position].Code == protocol.CodeOK {
-				work.grants = append(work.grants, grantLocation{p, int32(index), int32(position)})
-			}
-		}
-	}
-}
-
-// newUnsignedFailure answers a retry whose first attempt used a key that this broker lacks. The
-// request is committed, so the code is protocol.CodeUnknown.
-func newUnsignedFailure(keyID uint16) *protocol.Error {
-	return protocol.Errorf(protocol.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
-}
-
 func (w *worker) queueReplies(p *proposal) {
 	requests, now := p.requests, time.Now()
 	for _, batch := range p.batches {

@@ -1,11 +1,41 @@
 package pipeline
 
-import "github.com/novellastream/chunkpay/payword"
+import (
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 // grantLocation identifies a chain that an open of a proposal has escrowed.
 type grantLocation struct {
 	proposal               *proposal
 	requestIndex, position int32
+}
+
+// collectGrants lists the chains that p escrowed, for takeCommitment.
+func (w *worker) collectGrants(p *proposal) {
+	for index := range p.requests {
+		r := &p.requests[index]
+		if !r.opensChains() || r.failure != nil || p.results.Operations[r.operation].Code != protocol.CodeOK {
+			continue
+		}
+		result := &p.results.Operations[r.operation]
+		work := w.findKeyWork(p.shard, result.Tariff.KeyID, result.Generation)
+		if work == nil {
+			r.failure = newUnsignedFailure(result.Tariff.KeyID)
+			continue
+		}
+		for position := range result.Grants {
+			if result.Grants[position].Code == protocol.CodeOK {
+				work.grants = append(work.grants, grantLocation{p, int32(index), int32(position)})
+			}
+		}
+	}
+}
+
+// newUnsignedFailure answers a retry whose first attempt used a key that this broker lacks. The
+// request is committed, so the code is protocol.CodeUnknown.
+func newUnsignedFailure(keyID uint16) *protocol.Error {
+	return protocol.Errorf(protocol.CodeUnknown, "the request is committed, but key %d is not installed on the broker", keyID)
 }
 
 // takeCommitment returns the signed commitment of the next grant. It stays valid for
