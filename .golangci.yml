@@ -3,12 +3,122 @@ linters:
   default: standard
   enable:
     - bodyclose
+    - depguard
     - errorlint
     - exhaustive
     - misspell
     - unconvert
     - wastedassign
   settings:
+    depguard:
+      # The rules of base, config and rpc also keep admin and the ledger out of a gateway's indirect imports.
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "**/internal/ledger/op/**", "**/payword/*.go", "**/protocol/*.go", "**/manifest/**", "**/client/*.go", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+          deny: &other-internal-packages
+            - pkg: github.com/novellastream/chunkpay/internal/
+              desc: this layer may not import it; see docs/architecture.md
+        config:
+          list-mode: lax
+          files: ["**/internal/config/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+          deny: *other-internal-packages
+        ledger:
+          list-mode: lax
+          files: ["**/internal/ledger/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/ledger
+          deny: *other-internal-packages
+        rpc:
+          list-mode: lax
+          files: ["**/internal/rpc/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/rpc
+            - github.com/novellastream/chunkpay/internal/ledger/op
+          deny: *other-internal-packages
+        replica:
+          list-mode: lax
+          files: ["**/internal/replica/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/replica
+            - github.com/novellastream/chunkpay/internal/rpc/coalesce
+            - github.com/novellastream/chunkpay/internal/rpc/pacing
+          deny: *other-internal-packages
+        storage:
+          list-mode: lax
+          files: ["**/internal/storage/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/ledger
+            - github.com/novellastream/chunkpay/internal/rpc
+            - github.com/novellastream/chunkpay/internal/storage
+          deny: *other-internal-packages
+        admin:
+          list-mode: lax
+          files: ["**/internal/admin/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/rpc
+            - github.com/novellastream/chunkpay/internal/admin
+            - github.com/novellastream/chunkpay/internal/ledger
+            - github.com/novellastream/chunkpay/internal/storage
+          deny: *other-internal-packages
+        broker:
+          list-mode: lax
+          files: ["**/internal/broker/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/rpc
+            - github.com/novellastream/chunkpay/internal/admin
+            - github.com/novellastream/chunkpay/internal/broker
+            - github.com/novellastream/chunkpay/internal/ledger
+            - github.com/novellastream/chunkpay/internal/replica
+            - github.com/novellastream/chunkpay/internal/storage
+          deny: *other-internal-packages
+        gateway:
+          list-mode: lax
+          files: ["**/internal/gateway/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/rpc
+            - github.com/novellastream/chunkpay/internal/gateway
+          deny: *other-internal-packages
+        viewer:
+          list-mode: lax
+          files: ["**/internal/viewer/**", "**/internal/media/**", "**/peer/**", "**/mobile/*.go", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/media
+            - github.com/novellastream/chunkpay/internal/viewer
+          deny: *other-internal-packages
+        pipeline:
+          files: ["**/internal/broker/pipeline/**", "!$test"]
+          deny:
+            - pkg: github.com/novellastream/chunkpay/internal/broker/control
+              desc: a payment must not depend on the control plane
+        hub:
+          files: ["**/internal/gateway/hub/**", "!$test"]
+          deny:
+            - pkg: net
+              desc: the hub performs no I/O
+        tracker:
+          files: ["**/internal/broker/tracker/**", "!$test"]
+          deny:
+            - pkg: github.com/novellastream/chunkpay/internal/ledger
+              desc: matching does not depend on the ledger
     exhaustive:
       default-signifies-exhaustive: true
   exclusions:

@@ -41,7 +41,7 @@ type SpillSet struct {
 // FetchFile returns the file of the spill with index and checksum from another broker.
 type FetchFile func(ctx context.Context, index int, checksum uint64) ([]byte, error)
 
-// NewSpillSet returns the keeper of state, which is shard. The caller sets Store and Index.
+// NewSpillSet returns the spills of state, which is shard. The caller sets Store and Index.
 func NewSpillSet(shard uint16, state *ledger.Shard) *SpillSet {
 	return &SpillSet{shard: shard, ledger: state, queue: map[int][]byte{}}
 }
