@@ -65,13 +65,17 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 	if s.closeErr != nil {
 		return false, s.closeErr
 	}
+	constructor := js.Global().Get("WebSocket")
+	if constructor.Type() != js.TypeFunction {
+		return false, errors.New("this browser has no WebSocket")
+	}
 	var subprotocols []any
 	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize && !hasOpenFailed; isSent {
 		for _, subprotocol := range protocol.EncodeUpgradeFrame(frame) {
 			subprotocols = append(subprotocols, subprotocol)
 		}
 	}
-	if err := jsbridge.Try(func() { s.socket = js.Global().Get("WebSocket").New(s.url, subprotocols) }); err != nil {
+	if err := jsbridge.Try(func() { s.socket = constructor.New(s.url, subprotocols) }); err != nil {
 		return false, err
 	}
 	s.socket.Set("binaryType", "arraybuffer")

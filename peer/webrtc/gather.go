@@ -14,6 +14,8 @@ const (
 	gatherTimeout      = time.Second
 	maxGatherTime      = 4 * time.Second
 	gatherPollInterval = 50 * time.Millisecond
+	// firstCandidateTimeout is longer, since a busy device needs seconds even for its own addresses.
+	firstCandidateTimeout = 8 * time.Second
 	// serverRetryInterval is how long descriptions do not wait beyond gatherTimeout for
 	// servers that failed to answer in maxGatherTime.
 	serverRetryInterval = 5 * time.Minute
@@ -58,16 +60,16 @@ func (g *gatherer) waitForCandidates(gathered, closed <-chan struct{}, readDescr
 		if isClosed(closed) {
 			return "", errClosed
 		}
-		isComplete := isClosed(gathered) || time.Since(startedAt) >= maxGatherTime
+		isComplete, elapsed := isClosed(gathered), time.Since(startedAt)
 		description, failedAt := readDescription(), g.failedAt.Load()
 		hasCandidate := strings.Contains(description, anyCandidate)
 		switch {
 		case strings.Contains(description, g.expectedCandidate), hasCandidate && failedAt != nil && time.Since(*failedAt) < serverRetryInterval:
 			return description, nil
-		case isComplete && hasCandidate:
+		case hasCandidate && (isComplete || elapsed >= maxGatherTime):
 			g.failedAt.Store(new(time.Now()))
 			return description, nil
-		case isComplete:
+		case isComplete || elapsed >= firstCandidateTimeout:
 			return "", ErrNoCandidate
 		}
 	}

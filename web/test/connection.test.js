@@ -52,7 +52,9 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
   }
 
   test("three titles in a row", async (t) => {
-    await Promise.all(EPISODES.map(async (title) => waitForBuffer(await openViewer(t, describeUploader(title)))));
+    const uploaders = await Promise.all(EPISODES.map((title) => openViewer(t, describeUploader(title))));
+    await Promise.all(uploaders.map(waitForBuffer));
+    const spentByAccount = new Map();
     const playEpisodes = async (t, config, command) => {
       const { proxy, viewer } = await createProxiedViewer(t, { title: EPISODES[0], isFunded: true, ...config });
       await viewer.open(browser);
@@ -78,7 +80,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
       viewer.run("disconnect");
       await waitUntil("it has disconnected", () => proxy.sockets.size === 0);
       assert.deepEqual([proxy.requests, viewer.state.errors], [["/v1/connect"], []]);
-      assert.equal((await site.cluster.waitForSettlement(viewer.account)).allowance, ALLOWANCE - spent);
+      spentByAccount.set(viewer.account, spent);
       t.diagnostic(`${proxy.frames.length} frames`);
     };
     await t.test("use one WebSocket and no other request, each in a new player", (t) =>
@@ -88,6 +90,10 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
     await t.test("use the WebSocket that the page opened before Play", (t) =>
       playEpisodes(t, { connectsFirst: true }, "replacePlayer"),
     );
+    await Promise.all(uploaders.map((uploader) => uploader.close()));
+    for (const [account, spent] of spentByAccount) {
+      assert.equal((await site.cluster.waitForSettlement(account)).allowance, ALLOWANCE - spent);
+    }
   });
 
   test("a title that closes while it uploads during an outage delays no other, and is paid afterwards", async (t) => {

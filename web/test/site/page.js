@@ -149,8 +149,10 @@ async function start() {
       const attach = { shaka: library.attachShaka, dash: library.attachDash, videojs: library.attachVideojs }[
         config.player
       ];
-      if (title)
-        attach(createChunkpay(library, { options: { ...config.options, title, titleUrl: url } }), player, window.shaka);
+      if (title) {
+        chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
+        attach(chunkpay, player, window.shaka);
+      }
       if (config.player === "shaka") player.load(url);
       if (config.player === "dash") player.attachSource(url);
       if (config.player === "videojs") player.src({ src: url, type: player.currentType() });
