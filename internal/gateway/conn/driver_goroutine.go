@@ -106,7 +106,7 @@ func (c *goroutineStream) PrefetchWrite() {}
 
 func (c *goroutineStream) ReleaseLease() { findSocket(c.connection).ReleaseLease() }
 
-func (c *goroutineStream) Close(lastData []byte) {
+func (c *goroutineStream) SendAndClose(lastData []byte) {
 	c.Send(lastData)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -38,7 +38,7 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, served := newLimitListener(nil, 1, telemetry.NewMetrics(prometheus.NewRegistry()), nil), make(chan *acceptedConn, 8)
 		const minLeaseTime = maxLeaseWait * 3 / 4
-		pool, start := newLeasePool(1, minLeaseTime, func(c *acceptedConn) { served <- c }), time.Now()
+		pool := newLeasePool(1, minLeaseTime, func(c *acceptedConn) { served <- c })
 		var connections []*acceptedConn
 		for range 6 {
 			socket, _ := net.Pipe()
@@ -51,7 +51,7 @@ func TestLeasePoolServesTheNewestAndEvictsTheOldest(t *testing.T) {
 		testutil.RequireEqual(t, "holder of a short queue", <-served, connections[1])
 		connections = connections[1:]
 		time.Sleep(maxFIFOWait)
-		start = time.Now()
+		start := time.Now()
 		connections[0].ReleaseLease()
 		testutil.RequireEqual(t, "holder after a login", <-served, connections[4])
 		testutil.RequireEqual(t, "wait for a released lease", time.Since(start), 0)

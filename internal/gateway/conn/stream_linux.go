@@ -139,8 +139,8 @@ func (s *loopStream) ReadInputAge() time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// Close drops the queue. The kernel still delivers what it has accepted.
-func (s *loopStream) Close(lastData []byte) {
+// SendAndClose drops the queue. The kernel still delivers what it has accepted.
+func (s *loopStream) SendAndClose(lastData []byte) {
 	if !s.failed && s.queue == nil {
 		records := s.session.AppendClosure(s.session.AppendRecords(s.driver.records[:0], lastData))
 		// With MSG_MORE, the records and the FIN share a packet.

@@ -31,8 +31,8 @@ type Stream interface {
 	ReadInputAge() time.Duration
 	PrefetchWrite()
 	ReleaseLease()
-	// Close ends the connection after a bounded attempt to write its queue and lastData.
-	Close(lastData []byte)
+	// SendAndClose ends the connection after a bounded attempt to write its queue and lastData.
+	SendAndClose(lastData []byte)
 }
 
 // WebSocketScratch is the working memory that all the WebSockets of a hub share,
@@ -236,5 +236,5 @@ var closeStatuses = [closeCauseCount]ws.StatusCode{
 
 func (w *WebSocket) close(cause CloseCause) {
 	status := cmp.Or(w.closeStatus, closeStatuses[cause], ws.StatusPolicyViolation)
-	w.Stream.Close(binary.BigEndian.AppendUint16(append(w.response, finalBit|byte(ws.OpClose), 2), uint16(status)))
+	w.SendAndClose(binary.BigEndian.AppendUint16(append(w.response, finalBit|byte(ws.OpClose), 2), uint16(status)))
 }

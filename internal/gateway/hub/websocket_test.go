@@ -19,12 +19,12 @@ type fakeStream struct {
 	closed bool
 }
 
-func (s *fakeStream) Send(data []byte) bool       { s.Write(data); return true }
-func (s *fakeStream) CountQueuedBytes() int       { return 0 }
-func (s *fakeStream) ReleaseLease()               {}
-func (s *fakeStream) ReadInputAge() time.Duration { return 0 }
-func (s *fakeStream) PrefetchWrite()              {}
-func (s *fakeStream) Close(lastData []byte)       { s.Write(lastData); s.closed = true }
+func (s *fakeStream) Send(data []byte) bool        { s.Write(data); return true }
+func (s *fakeStream) CountQueuedBytes() int        { return 0 }
+func (s *fakeStream) ReleaseLease()                {}
+func (s *fakeStream) ReadInputAge() time.Duration  { return 0 }
+func (s *fakeStream) PrefetchWrite()               {}
+func (s *fakeStream) SendAndClose(lastData []byte) { s.Write(lastData); s.closed = true }
 
 func (s *fakeStream) readFrame(t *testing.T) (ws.OpCode, []byte) {
 	header, err := ws.ReadHeader(s)
