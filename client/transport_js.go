@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"syscall/js"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/protocol"
@@ -18,6 +19,24 @@ const maxQueuedFrames = 256
 // hasOpenFailed keeps the first frame out of the page's later upgrade requests. A browser fails
 // a WebSocket whose subprotocols a proxy has dropped, and does not say why.
 var hasOpenFailed bool
+
+// stalledOpenTime is the age at which a WebSocket that has not opened yields to a speculative dial.
+const stalledOpenTime = loginFailoverDelay * 3 / 4
+
+var errOpenStalled = errors.New("the WebSocket has not opened before another dial to its URL")
+
+// openingSockets holds the start time of each WebSocket that is connecting. A browser lets only
+// one at a time connect to an address (RFC 6455, section 4.1). One that a balancer has passed to a
+// hung host would therefore block the dial that is to replace it.
+var openingSockets = map[*browserSocket]time.Time{}
+
+func closeStalledSockets(url string) {
+	for socket, startTime := range openingSockets {
+		if socket.url == url && time.Since(startTime) >= stalledOpenTime {
+			socket.closeWithError(errOpenStalled)
+		}
+	}
+}
 
 // BrowserDialer uses the host's WebSocket, which resumes TLS sessions by itself.
 type BrowserDialer struct {
@@ -69,6 +88,9 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 	if constructor.Type() != js.TypeFunction {
 		return false, errors.New("this browser has no WebSocket")
 	}
+	closeStalledSockets(s.url)
+	openingSockets[s] = time.Now()
+	defer delete(openingSockets, s)
 	var subprotocols []any
 	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize && !hasOpenFailed; isSent {
 		for _, subprotocol := range protocol.EncodeUpgradeFrame(frame) {
@@ -95,7 +117,7 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 		// A gateway that selects no subprotocol has not seen the frame.
 		return isSent && s.socket.Get("protocol").String() == protocol.Subprotocol, nil
 	default:
-		hasOpenFailed = true
+		hasOpenFailed = hasOpenFailed || !errors.Is(s.closeErr, errOpenStalled)
 		return false, s.closeErr
 	}
 }

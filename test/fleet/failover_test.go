@@ -23,6 +23,8 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
@@ -49,7 +51,7 @@ type hostPair struct {
 func startHostPair(t *testing.T, hasBalancer bool) *hostPair {
 	p := &hostPair{pool: startPoolWith(t, cluster.Options{Partitionable: true}), hasBalancer: hasBalancer}
 	issuer := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if p.areKeysWithheld.Load() {
+		if request.URL.Path == "/faulty" && p.areKeysWithheld.Load() {
 			writer.WriteHeader(http.StatusBadGateway)
 		} else {
 			http.ServeFile(writer, request, p.Config.ResolvePath(p.Config.Login.JWKS))
@@ -64,13 +66,16 @@ func startHostPair(t *testing.T, hasBalancer bool) *hostPair {
 	if hasBalancer {
 		faultyAddress, healthyAddress = p.reserveAddress(), p.reserveAddress()
 	}
-	p.faulty, p.healthy = p.installHost(faultyAddress, 2), p.startHost(healthyAddress, 1)
-	p.faulty.environment = []string{"SSL_CERT_FILE=" + issuerCertificate, mtls.ProxyVariable + "=" + testutil.Must(p.StartPartitionProxy(faultyLink))}
-	settings := testutil.Must(config.Load(p.faulty.directory))
-	settings.Login.JWKS = issuer.URL
-	testutil.RequireNoError(t, settings.Save())
-	p.launchHost(p.faulty)
-	p.waitForReadiness(p.faulty)
+	p.faulty, p.healthy = p.installHost(faultyAddress, 2), p.installHost(healthyAddress, 1)
+	p.faulty.environment = []string{mtls.ProxyVariable + "=" + testutil.Must(p.StartPartitionProxy(faultyLink))}
+	for path, h := range map[string]*host{"/faulty": p.faulty, "/healthy": p.healthy} {
+		h.environment = append(h.environment, "SSL_CERT_FILE="+issuerCertificate)
+		settings := testutil.Must(config.Load(h.directory))
+		settings.Login.JWKS = issuer.URL + path
+		testutil.RequireNoError(t, settings.Save())
+		p.launchHost(h)
+		p.waitForReadiness(h)
+	}
 	if hasBalancer {
 		p.startProxy(publishtest.RequireProgram(t, "haproxy"), haproxyDefaults+readRecipe("haproxy.cfg"), p.faulty, p.healthy)
 	}
@@ -163,7 +168,8 @@ func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int
 		durations[name] = values
 		for index, request := range requesters {
 			calls.Go(func() {
-				time.Sleep(faultWindow * time.Duration(index) / time.Duration(len(requesters)))
+				// Of two that start together, a balancer sends one to each host.
+				time.Sleep(faultWindow * time.Duration(index-index%2) / time.Duration(len(requesters)))
 				startTime := time.Now()
 				if err := request(); err != nil {
 					p.t.Errorf("%s, index %d: %v", name, index, err)
@@ -212,6 +218,25 @@ func TestCutOffHostShedsIdleViewersAndRefusesConnections(t *testing.T) {
 		connection, err := net.Dial("tcp", p.faulty.address)
 		return err != nil || connection.Close() != nil
 	})
+}
+
+func TestHostThatMissesAKeyRotationKeepsItsViewers(t *testing.T) {
+	t.Parallel()
+	p := startHostPair(t, false)
+	requesters := p.connectRequesters(4, p.newNativeRequester)
+	viewerCount, files := p.sumMetric(p.faulty, "viewers"), p.Config.KeyFiles()
+	p.areKeysWithheld.Store(true)
+	testutil.RequireNoError(t, files.RemoveKey(keystore.LoginName))
+	keySet := testutil.Must(auth.MarshalKeySet(testutil.Must(files.CreateSigningKey(keystore.LoginName))))
+	testutil.RequireNoError(t, files.ReplaceFile(keystore.LoginName+".jwks", keySet))
+
+	testutil.RequireNoError(t, p.newNativeRequester()())
+	p.waitForStatus("has newer ones")
+	testutil.RequireEqual(t, "the host passes its health check", p.passesHealthCheck(p.faulty), false)
+	for _, request := range requesters {
+		testutil.RequireNoError(t, request())
+	}
+	testutil.WaitUntil(t, testTimeout, "the host has its earlier viewers", func() bool { return p.sumMetric(p.faulty, "viewers") == viewerCount })
 }
 
 func TestOutageOfTheWholeLedgerMovesNobody(t *testing.T) {
