@@ -106,7 +106,9 @@ func (s *Server) followReadiness(ctx context.Context) {
 		if s.member != nil {
 			s.connections.ReviewElection()
 		}
-		s.setListening(s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
+		// The other processes have the same old keys, and each would fail logins before it noticed.
+		hasOldKeys := withdrawal.Cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() == nil
+		s.setListening(!hasOldKeys && s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
 		if withdrawal.Cause == readiness.CauseLedger {
 			s.hub.Update(func() { s.hub.ShedViewers(remainingRounds) })
 			remainingRounds = max(remainingRounds-1, 1)
