@@ -43,6 +43,8 @@ type connection struct {
 	writeSignal chan struct{}
 	// stop ends the connection.
 	stop context.CancelFunc
+	// dividesWindow is constant after the hello.
+	dividesWindow bool
 	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
 	requestsTracker bool
 	trackerSession  atomic.Pointer[tracker.Session]
@@ -110,10 +112,13 @@ func (c *connection) register() (unregister func()) {
 	defer p.connectionMutex.Unlock()
 	p.connections[c] = struct{}{}
 	c.sendMetadata()
+	c.sendWindowDivisor()
+	p.updateWindowDivisor()
 	c.openTracker()
 	return func() {
 		p.connectionMutex.Lock()
 		delete(p.connections, c)
+		p.updateWindowDivisor()
 		p.connectionMutex.Unlock()
 		if session := c.trackerSession.Load(); session != nil {
 			session.Close()
@@ -129,6 +134,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
+	c.dividesWindow = wire.HasHelloFlag(payload, wire.HelloDividesWindow)
 	c.requestsTracker = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
 	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()

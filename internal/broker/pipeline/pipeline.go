@@ -111,6 +111,8 @@ type Pipeline struct {
 	// recipients holds the connections that have replies and wait for writeTimer.
 	recipients []*connection
 
+	// windowDivisor is written with both connectionMutex and mutex held.
+	windowDivisor  int
 	roundScheduled bool
 	pacer          pacing.Pacer
 	// nextShard is where the next cut begins, so that all shards share the active size.
@@ -140,7 +142,7 @@ func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenanc
 // New returns a pipeline for shards, which are indexed by ID.
 func New(options Options, shards []*shardstate.Shard) *Pipeline {
 	p := &Pipeline{
-		Options: options, metrics: newMetrics(), connections: map[*connection]struct{}{},
+		Options: options, windowDivisor: 1, metrics: newMetrics(), connections: map[*connection]struct{}{},
 		pacer: pacing.NewBrokerPacer(options.Cluster.Broker.BatchWindow), limits: newAccountLimits(options.Cluster.Broker),
 		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(shards)),
 	}
@@ -312,7 +314,7 @@ func (p *Pipeline) complete(next *proposal) {
 		p.replyTimer.Stop()
 		go p.answer(p.takeCommittedLocked())
 	} else if len(p.committed) == 1 {
-		p.replyTimer.Reset(replyDelay)
+		p.replyTimer.Reset(replyDelay / time.Duration(p.windowDivisor))
 	}
 }
 
@@ -361,7 +363,7 @@ func (p *Pipeline) addRecipientsLocked(recipients []*connection) {
 		p.writeTimer.Stop()
 		p.wakeWritersLocked()
 	} else if wasEmpty && len(recipients) > 0 {
-		p.writeTimer.Reset(writeDelay)
+		p.writeTimer.Reset(writeDelay / time.Duration(p.windowDivisor))
 	}
 }
 

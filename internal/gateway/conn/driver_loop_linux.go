@@ -173,6 +173,7 @@ func (d *loopDriver) runLoop(expectsJoiners func() bool) {
 			events = d.poller.pollEvents(buffer)
 		case backlog.Paced:
 			var delay time.Duration
+			state.Windows = d.router.GetWindows()
 			state.IsInSlowLane = !backlog.NeedsNextWindow && !expectsJoiners()
 			poll, delay = d.schedule.PlanPoll(time.Now(), previous, state)
 			events, endsWindow = d.pollAfter(buffer, delay), poll == pacing.PollAll

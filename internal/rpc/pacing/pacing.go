@@ -39,19 +39,27 @@ type Pacer struct {
 }
 
 // NewRouterPacer returns the pacer of a router's writes.
-func NewRouterPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window, Tolerance: findWriteLead(window)}
+func NewRouterPacer(window time.Duration) (p Pacer) {
+	p.SetRouterWindows(Windows{BatchWindow: window})
+	return p
 }
 
-// findWriteLead returns how long before the end of a window a gateway reads its viewers.
-// It fits a search, whose result the same window's requests can then use.
-func findWriteLead(window time.Duration) time.Duration { return min(window/8, maxWriteLead) }
+// SetRouterWindows changes the windows of a result of NewRouterPacer.
+func (p *Pacer) SetRouterWindows(windows Windows) {
+	p.Interval, p.Tolerance = windows.GetLength(), windows.findWriteLead()
+}
 
 // NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
 // routers' writes by enough to include those of a busy gateway. Batches that miss
-// it cause another round, half a window later. See journal/broker-rounds.md.
-func NewBrokerPacer(window time.Duration) Pacer {
-	return Pacer{Interval: window / 2, Offset: min(window/7, maxRoundOffset)}
+// it cause another round, at most half a batch window later. See journal/broker-rounds.md.
+func NewBrokerPacer(window time.Duration) (p Pacer) {
+	p.SetBrokerWindows(Windows{BatchWindow: window})
+	return p
+}
+
+// SetBrokerWindows changes the windows of a result of NewBrokerPacer.
+func (p *Pacer) SetBrokerWindows(windows Windows) {
+	p.Interval, p.Offset = min(windows.BatchWindow/2, windows.GetLength()), min(windows.BatchWindow/7, maxRoundOffset)
 }
 
 // RecordRequests counts the requests of an action towards the load.

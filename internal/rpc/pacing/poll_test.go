@@ -11,22 +11,26 @@ const testWindow = 50 * time.Millisecond
 
 var testWindowEnd = time.Unix(1_800_000_000, 0)
 
+func planTestPoll(schedule *PollSchedule, now time.Time, previous Poll, state PollState) (Poll, time.Duration) {
+	state.Windows.BatchWindow = testWindow
+	return schedule.PlanPoll(now, previous, state)
+}
+
 func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for index, step := range []struct {
 		state          PollState
 		expectedPoll   Poll
 		expectedOffset time.Duration
 	}{
 		{PollState{HoldsRequests: true}, PollBrokers, -4 * time.Millisecond},
-		{PollState{LongestWait: time.Millisecond, ExpectsOpen: true}, PollLate, time.Millisecond},
-		{PollState{LongestWait: time.Millisecond, ExpectsOpen: true}, PollBrokers, testWindow / 3},
+		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow / 3},
 		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow/3 + 4*time.Millisecond},
 		{PollState{}, PollAll, testWindow - maxWriteLead},
 		{PollState{LongestWait: testWindow}, PollBrokers, testWindow - 2*time.Millisecond},
 	} {
 		var delay time.Duration
-		poll, delay = schedule.PlanPoll(now, poll, step.state)
+		poll, delay = planTestPoll(&schedule, now, poll, step.state)
 		if now = now.Add(delay); poll != step.expectedPoll || now.Sub(testWindowEnd) != step.expectedOffset {
 			t.Fatalf("step %d plans poll %d at %v, expected %d at %v", index, poll, now.Sub(testWindowEnd), step.expectedPoll, step.expectedOffset)
 		}
@@ -34,12 +38,12 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 }
 
 func TestViewersAreReadInEveryWindow(t *testing.T) {
-	for _, state := range []PollState{{}, {ExpectsOpen: true}, {HoldsRequests: true}, {LongestWait: time.Millisecond}} {
+	for _, state := range []PollState{{}, {HoldsRequests: true}, {LongestWait: time.Millisecond}} {
 		for _, workTime := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
-			schedule, poll, now, count := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd, 0
+			schedule, poll, now, count := NewPollSchedule(testWindow), PollAll, testWindowEnd, 0
 			for now.Before(testWindowEnd.Add(100*testWindow - maxWriteLead)) {
 				var delay time.Duration
-				if poll, delay = schedule.PlanPoll(now, poll, state); poll == PollAll {
+				if poll, delay = planTestPoll(&schedule, now, poll, state); poll == PollAll {
 					count++
 				}
 				now = now.Add(delay + workTime)
@@ -52,7 +56,7 @@ func TestViewersAreReadInEveryWindow(t *testing.T) {
 }
 
 func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for _, roundEnd := range []time.Duration{10 * time.Millisecond, 22 * time.Millisecond} {
 		for range 1000 {
 			var delay time.Duration
@@ -60,7 +64,7 @@ func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
 			if poll == PollAll || now.Sub(now.Truncate(testWindow)) < roundEnd {
 				state.LongestWait = time.Millisecond
 			}
-			poll, delay = schedule.PlanPoll(now, poll, state)
+			poll, delay = planTestPoll(&schedule, now, poll, state)
 			now = now.Add(delay)
 		}
 		if (schedule.replyOffset - roundEnd).Abs() > time.Millisecond {
@@ -70,7 +74,7 @@ func TestReplyPollConvergesOnTheEndOfRounds(t *testing.T) {
 }
 
 func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
 	for _, searchTime := range []time.Duration{14 * time.Millisecond, 2 * time.Millisecond} {
 		var searchedAt time.Time
 		for range 5000 {
@@ -78,7 +82,7 @@ func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
 				searchedAt = now
 			}
 			var delay time.Duration
-			poll, delay = schedule.PlanPoll(now, poll, PollState{HoldsRequests: now.Sub(searchedAt) < searchTime})
+			poll, delay = planTestPoll(&schedule, now, poll, PollState{HoldsRequests: now.Sub(searchedAt) < searchTime})
 			now = now.Add(delay)
 		}
 		if lead, expected := FindAlignedDelay(searchedAt, testWindow), max(searchTime, maxWriteLead); (lead - expected).Abs() > time.Millisecond {
@@ -88,14 +92,14 @@ func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
 }
 
 func TestLongestLeadCausesNoFurtherRound(t *testing.T) {
-	schedule, poll, now := NewPollSchedule(testWindow, 0), PollAll, testWindowEnd.Add(-maxWriteLead)
+	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
 	broker := NewBrokerPacer(testWindow)
 	for range 1000 {
 		if broker.RecordRequests(now, 1000); poll == PollAll && broker.FindDelay(now) < FindAlignedDelay(now, testWindow) {
 			t.Fatalf("with a searchLead of %v, a round starts before the window ends", schedule.searchLead)
 		}
 		var delay time.Duration
-		poll, delay = schedule.PlanPoll(now, poll, PollState{HoldsRequests: poll == PollAll || !now.After(schedule.windowEnd)})
+		poll, delay = planTestPoll(&schedule, now, poll, PollState{HoldsRequests: poll == PollAll || !now.After(schedule.windowEnd)})
 		now = now.Add(delay)
 	}
 	testutil.RequireEqual(t, "searchLead", schedule.searchLead, testWindow/5)
@@ -110,19 +114,33 @@ func TestSlackEndsBeforeTheRound(t *testing.T) {
 	}
 }
 
-func TestSlowLaneReadsViewersOnceInEachPeriod(t *testing.T) {
-	const period = SlowWindowCount * testWindow
-	for phase := range SlowWindowCount {
-		shift := time.Duration(phase) * testWindow
-		schedule, poll, now, count := NewPollSchedule(testWindow, phase), PollAll, testWindowEnd.Add(shift+testWindow-maxWriteLead), 0
-		for now.Before(testWindowEnd.Add(shift + 100*period - maxWriteLead)) {
-			var delay time.Duration
-			poll, delay = schedule.PlanPoll(now, poll, PollState{IsInSlowLane: true})
-			if now = now.Add(delay); poll == PollAll {
-				count++
-				testutil.RequireEqual(t, "time until the period ends", FindAlignedDelay(now.Add(shift), period), 2*maxWriteLead)
+func TestEachLaneReadsViewersAtItsOwnInterval(t *testing.T) {
+	const period, periodCount = SlowWindowCount * testWindow, 100
+	for divisor := 1; divisor <= MaxWindowDivisor; divisor *= 2 {
+		usedOffsets := map[time.Duration]bool{}
+		for phase := range SlowWindowCount * divisor {
+			for isInSlowLane, expectedCount := range map[bool]int{true: periodCount, false: periodCount * SlowWindowCount * divisor} {
+				state := PollState{Windows: Windows{testWindow, divisor, phase}, IsInSlowLane: isInSlowLane, LongestWait: time.Millisecond}
+				schedule, poll, count := NewPollSchedule(testWindow), PollAll, 0
+				for now := testWindowEnd.Add(-period); now.Before(testWindowEnd.Add(periodCount * period)); {
+					if poll == PollAll && now.After(testWindowEnd) {
+						if count++; isInSlowLane {
+							usedOffsets[FindAlignedDelay(now, period)] = true
+						}
+					}
+					var delay time.Duration
+					poll, delay = schedule.PlanPoll(now, poll, state)
+					now = now.Add(delay)
+				}
+				testutil.RequireEqual(t, "reads", count, expectedCount)
 			}
 		}
-		testutil.RequireEqual(t, "reads in 100 periods", count, 100)
+		testutil.RequireEqual(t, "distinct times of the slow lanes", len(usedOffsets), SlowWindowCount*divisor)
+	}
+}
+
+func TestOnlyLargeClustersDivideTheBatchWindow(t *testing.T) {
+	for processCount, expected := range map[int]int{0: 1, 47: 1, 48: 2, 95: 2, 96: 4, 10_000: 4} {
+		testutil.RequireEqual(t, "divisor", FindWindowDivisor(processCount), expected)
 	}
 }

@@ -52,6 +52,8 @@ type link struct {
 	superseded bool
 	// tracker is nil unless the broker has offered one on the current connection.
 	tracker *trackerChannel
+	// windowDivisor is that of the last wire.PacketWindowDivisor, or 0.
+	windowDivisor int
 	// hasWritten is true if the writer has taken output since the last heartbeat.
 	hasWritten bool
 }
@@ -216,6 +218,8 @@ func (l *link) readPackets(reader io.Reader) error {
 			err = l.handleReplies(payload)
 		case wire.PacketLeadership:
 			err = l.handleLeadership(payload)
+		case wire.PacketWindowDivisor:
+			err = l.handleWindowDivisor(payload)
 		case wire.PacketMetadata:
 			metadata := new(wire.Metadata)
 			if err = codec.Decode(payload, metadata); err == nil {

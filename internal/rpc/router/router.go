@@ -54,7 +54,7 @@ type Options struct {
 	// next window, since a broker would hold the requests until then anyway.
 	Window time.Duration
 	// UsesSlowLane lets requests that are not urgent wait for a pacing.SlowLane. It
-	// requires a FlushDelay of 0. SlowLanePhase is its Phase.
+	// requires a FlushDelay of 0. SlowLanePhase is pacing.Windows.Phase.
 	UsesSlowLane  bool
 	SlowLanePhase int
 	// Timeout limits the time from Submit to the reply.
@@ -142,7 +142,8 @@ func New(options Options) *Router {
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	if options.UsesSlowLane {
-		r.slowLane = pacing.SlowLane{Window: options.Window, Phase: options.SlowLanePhase}
+		r.slowLane.Windows = pacing.Windows{BatchWindow: options.Window, Phase: options.SlowLanePhase}
+		r.options.HelloFlags |= wire.HelloDividesWindow
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
@@ -194,7 +195,7 @@ func (r *Router) CountServedShards() int {
 
 // NewPollSchedule returns the schedule for a caller that polls while Backlog.Paced is true.
 func (r *Router) NewPollSchedule() pacing.PollSchedule {
-	return pacing.NewPollSchedule(r.options.Window, r.slowLane.Phase)
+	return pacing.NewPollSchedule(r.options.Window)
 }
 
 // Backlog describes the unanswered requests.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,32 @@ func (r *Router) AssumeLoad() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pacer.AssumeLoad(time.Now())
+}
+
+// GetWindows returns the present windows of a router with Options.UsesSlowLane.
+func (r *Router) GetWindows() pacing.Windows {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.slowLane.Windows
+}
+
+// handleWindowDivisor applies the highest divisor of any broker, since one that has just
+// started has not counted all gateways.
+func (l *link) handleWindowDivisor(payload []byte) error {
+	if len(payload) == 0 {
+		return errors.New("broker sent a window divisor of 0 bytes, expected 1")
+	}
+	r := l.router
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	l.windowDivisor = min(int(payload[0]), pacing.MaxWindowDivisor)
+	windows := &r.slowLane.Windows
+	windows.Divisor = 1
+	for _, other := range r.links {
+		windows.Divisor = max(windows.Divisor, other.windowDivisor)
+	}
+	r.pacer.SetRouterWindows(*windows)
+	return nil
 }
 
 // Flush sends all submitted requests, with one write per broker. It never blocks.
@@ -42,7 +69,7 @@ func (r *Router) FlushWith(options FlushOptions) {
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
 	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
 	isLateUrgent := isUrgent && (slack > 0 && slack < 2*r.pacer.Tolerance || now.Before(r.lateSearchDeadline))
-	if window := r.options.Window; options.EndsWindow && options.AwaitsSearch {
+	if window := r.pacer.Interval; options.EndsWindow && options.AwaitsSearch {
 		r.lateSearchDeadline = now.Add(pacing.FindAlignedDelay(now.Add(window/2), window))
 	}
 	switch r.isWindowDue = r.isWindowDue || options.EndsWindow || delay == 0 || isLateUrgent; {
@@ -98,8 +125,7 @@ func (r *Router) dispatchWindowLocked(now time.Time, slowDelay time.Duration) {
 		switch {
 		case l.tracker == nil:
 		case slowDelay == 0 || l.tracker.urgent || len(l.output) > 0:
-			// The tracker's replies share the write of the ledger's, if there are any.
-			l.tracker.dispatchLocked(l.tracker.urgent && len(l.inFlight) == 0)
+			l.tracker.dispatchLocked(l.tracker.urgent)
 		case len(l.tracker.items) > 0:
 			r.hasTrackerItems = true
 		}
