@@ -23,7 +23,7 @@ const (
 
 	// These cover the delays of scheduling and of the network, which do not grow with the window.
 	maxWriteLead   = 6 * time.Millisecond
-	maxRoundOffset = 4 * time.Millisecond
+	maxRoundOffset = 7 * time.Millisecond
 )
 
 // Pacer spaces the actions of one process. It is not safe for concurrent use.

@@ -13,7 +13,7 @@ func TestDelayFollowsLoad(t *testing.T) {
 		expected time.Duration
 	}{
 		"router waits for the window":          {NewRouterPacer(window), 33 * time.Millisecond},
-		"broker gives a late batch a turn":     {NewBrokerPacer(window), window/2 + maxRoundOffset - 7*time.Millisecond},
+		"broker gives a late batch a turn":     {NewBrokerPacer(window), window/2 + window/7 - 7*time.Millisecond},
 		"router is not woken for a short wait": {NewRouterPacer(8 * time.Millisecond), 0},
 		"window of 0 never waits":              {NewBrokerPacer(0), 0},
 	} {
