@@ -53,7 +53,7 @@ The machine had no instruction counters, so a difference of a few percent would 
 - The listener's tests needed two gateways and a fake broker. They now need one `conn.Server` and a hub.
 - Merging the broker's rate limiter into `ratelimit` took more than a call to `Take`. A broker admits a request before it charges for it,
   and lets accounts share a slot, whereas `Take` refuses a cost that does not fit. Both now use the same two arithmetic functions.
-- A search for repeated lines under `internal/` found 189 pairs. Apart from imports, declarations, encoders and one `switch`, they held
+- A search for repeated lines under `internal/` found 189 pairs. Apart from code without branches, encoders and one `switch`, they held
   one repeated pair of calls with their error checks, which was left. The real repetitions were shorter than six lines or differently written, and were found by reading:
   the rate limiter, the wait for an aligned time, the conversion of a configured rate, and the answer type of control calls.
 
