@@ -18,6 +18,8 @@ const (
 	recentDecay = 0.97
 	// usefulSpareKbps is the least spare capacity that is worth an additional pair.
 	usefulSpareKbps = pairing.UsefulSpareKbps
+	// urgentSpareKbps is the least spare capacity whose announcement is worth a frame.
+	urgentSpareKbps = 6000
 	// saturatedKbps is announced by an uploader with a free slot but no spare capacity.
 	saturatedKbps = 1
 	// newSinkKbps is the load expected of a sink until the usage average includes it.
@@ -113,7 +115,7 @@ func (p *Peer) announceLocked(now time.Time) {
 	// Capacity that has become free is worth a frame if upload may be scarce, which a Peer rules
 	// out while other viewers keep its own buffer filled. Other changes wait for the periodic frame.
 	isSupplied := p.window.isPlaying(now) && now.Sub(p.origin.fetchedAt) > maxAnnounceInterval
-	if changed && spareKbps > previous && spareKbps >= usefulSpareKbps && !isSupplied {
+	if changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied {
 		p.client.FlushAnnounce()
 	}
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -107,13 +108,17 @@ func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.
 	for r := range s.peer.listNeighboursLocked() {
 		status := r.status.Extrapolate(now.Sub(r.statusAt))
 		if s.relayBudget > 0 && r.tradedCount > 0 && r.account != s.account && r.hasValidTicketLocked(now) &&
-			status.Track == s.track && status.SpareKbps >= usefulSpareKbps && status.HoldsNext(need) {
+			status.Track == s.track && status.SpareKbps > 0 && status.HoldsNext(need) {
 			status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)
 			reply.Statuses = append(reply.Statuses, status)
 		}
 	}
 	statuses := reply.Statuses
 	rand.Shuffle(len(statuses), func(a, b int) { statuses[a], statuses[b] = statuses[b], statuses[a] })
+	// Saturated neighbours only fill the reply.
+	slices.SortStableFunc(statuses, func(a, b peerwire.Status) int {
+		return cmp.Compare(min(b.SpareKbps, usefulSpareKbps), min(a.SpareKbps, usefulSpareKbps))
+	})
 	reply.Statuses = statuses[:min(len(statuses), pairing.MaxIntroductions)]
 	s.sendLocked(&reply)
 }

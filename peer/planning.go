@@ -18,6 +18,8 @@ const (
 	// surplusTimeout is how long the buffer stays full before a source above
 	// Policy.MinSources is dropped.
 	surplusTimeout = 20 * time.Second
+	// saturatedSlotCount is the number of slots for which a saturated uploader gets an offer through the gateway.
+	saturatedSlotCount = 2
 	// maxScoredKbps bounds the benefit of claiming more capacity than is real.
 	maxScoredKbps = 50_000
 )
@@ -117,6 +119,20 @@ func (p *Peer) describeNeedLocked() peerwire.FindNeighbours {
 	return peerwire.FindNeighbours{Position: p.window.cursor.Index, NextChunk: missing.Index}
 }
 
+// acceptsSaturatedLocked reports whether an uploader without spare capacity is worth an offer. Such
+// pairs use capacity as soon as it becomes free, long before the tracker hears of it. Most are formed
+// as standby pairs, which cost the service no frame.
+func (p *Peer) acceptsSaturatedLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
+	if isStandby {
+		return p.hasEmptySlotLocked(now) && p.isBufferLowLocked(now)
+	}
+	return candidate.Ticket == nil && p.hasEmptySlotLocked(now) && p.planner.CountSlots(now) < saturatedSlotCount
+}
+
+func (p *Peer) hasEmptySlotLocked(now time.Time) bool {
+	return p.planner.CountSlots(now) < p.policy.MinSources
+}
+
 // pairingHost is a Peer as its planner sees it. Its methods require the mutex.
 type pairingHost struct{ *Peer }
 
@@ -124,13 +140,10 @@ type pairingHost struct{ *Peer }
 // uploaders in proportion to their spare capacity.
 func (h pairingHost) ScoreCandidate(candidate *pairing.Candidate, isStandby bool) float64 {
 	now, account := time.Now(), candidate.Handle.Account
-	// An uploader without spare capacity is worth only one of the first slots, and only if
-	// the tracker, which sees the whole swarm, knows no better.
-	needsSpare := isStandby || candidate.Ticket != nil || h.planner.CountSlots(now) >= h.policy.MinSources
 	switch {
 	case !h.hasTicketLocked(now) || account == h.ticket.Ticket.Account || h.exclusions.contains(account, now),
 		!h.mayHoldNextLocked(candidate.Candidate) || h.findTransport(candidate.Transports) == nil,
-		needsSpare && candidate.SpareKbps < usefulSpareKbps,
+		candidate.SpareKbps < usefulSpareKbps && !h.acceptsSaturatedLocked(candidate, isStandby, now),
 		slices.ContainsFunc(h.sources, func(s *source) bool { return s.account == account }),
 		!h.isWorthOfferLocked(candidate, isStandby, now):
 		return 0

@@ -22,6 +22,9 @@ const (
 	maxDelay = 4 * time.Second
 	// slowDelay is the delay above which a deep pipeline only adds queueing.
 	slowDelay = 400 * time.Millisecond
+	// scarceIdleFactor multiplies Policy.IdleTimeout where upload is scarce, since the replacement
+	// of a busy uploader would be as busy.
+	scarceIdleFactor = 8
 	// maxBusyBackoff limits the pause in requests after Busy.
 	maxBusyBackoff = time.Second
 	// responseTimeout is how long past its deadline a request may stay unanswered, and
@@ -272,7 +275,11 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 	if !bufferLow || s.holdsMissingChunkLocked() {
 		s.usefulAt = now
 	}
-	if now.Sub(s.deliveredAt) > p.policy.IdleTimeout || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {
+	idleTimeout := p.policy.IdleTimeout
+	if bufferLow && s.isProven() && p.planner.CountSlots(now) <= p.policy.MinSources {
+		idleTimeout *= scarceIdleFactor
+	}
+	if now.Sub(s.deliveredAt) > idleTimeout || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {
 		s.stopLocked(now)
 	} else if p.window.cursor.Index-s.interestStart >= interestStep {
 		s.subscribeLocked()

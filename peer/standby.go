@@ -74,7 +74,8 @@ func (s *source) maintainStandbyLocked(now time.Time) {
 	if !s.statusAt.IsZero() {
 		status := s.status.Extrapolate(now.Sub(s.statusAt))
 		s.plan.SpareKbps = status.SpareKbps
-		if status.Track != s.track || status.SpareKbps < usefulSpareKbps || !p.mayHoldNextLocked(convertStatus(&status, p.describeNeedLocked())) {
+		isTooBusy := status.SpareKbps < usefulSpareKbps && !p.hasEmptySlotLocked(now)
+		if status.Track != s.track || isTooBusy || !p.mayHoldNextLocked(convertStatus(&status, p.describeNeedLocked())) {
 			s.plan.SpareKbps = 0
 		}
 	}

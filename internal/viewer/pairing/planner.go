@@ -275,9 +275,7 @@ func (p *Planner) Remove(pair *Pair, now time.Time) {
 		return
 	}
 	if pair.Relay != nil {
-		if pair.Relay.failedRelayCount++; pair.Relay.failedRelayCount == maxFailedRelays {
-			p.ResetSearch() // The relay may have kept the viewer from better uploaders.
-		}
+		pair.Relay.failedRelayCount++
 	}
 	if pair.IsRelayed() && !pair.hasDelivered && pair.hasSlot {
 		p.uselessCount++

@@ -1,6 +1,7 @@
 package pairing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -46,9 +47,11 @@ func (p *Planner) search(now time.Time) {
 		t.interval = 0
 	}
 	t.lackedAt = now
+	// A relay whose offers all fail may be keeping the viewer from other uploaders.
+	isExhausted := t.isExhausted && !slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.failedRelayCount >= maxFailedRelays })
 	switch {
 	case t.isPending(now):
-	case chainCount == 0 && (t.isExhausted || t.interval > client.ExchangeInterval/2):
+	case chainCount == 0 && (isExhausted || t.interval > client.ExchangeInterval/2):
 		p.service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
 		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, searchTimeout)
