@@ -9,7 +9,7 @@ import (
 // at most P packets is followed by a mean delay of P times retryPacketInterval. N clients
 // that cannot connect therefore cause at most N / retryPacketInterval packets, which is less
 // than they would if they were connected. A congested network causes timeouts, which reach
-// the limit in three steps. docs/overload.md states the bound.
+// the limit at the second. docs/overload.md states the bound.
 const (
 	retryPacketInterval = 8 * time.Second
 	// unacceptedDialPackets is the mean number of SYNs under findTCPTimeout, and an answer to each.
@@ -21,7 +21,7 @@ const (
 	// an eviction from a gateway's queue, it doubles timeoutDoublingCount times.
 	slowFailureTime       = 2 * time.Second
 	firstSlowFailureDelay = 4 * time.Second
-	timeoutDoublingCount  = 3
+	timeoutDoublingCount  = 7
 	// maxImmediateRetries limits the other addresses that are tried without a delay.
 	maxImmediateRetries = 3
 )

@@ -5,32 +5,39 @@ package overload
 import (
 	"fmt"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-var usedCPUCount atomic.Int32
+// freeCPUs holds the limited CPUs that no run uses.
+var freeCPUs = func() chan string {
+	_, limited := splitCPUs()
+	cpus := make(chan string, len(limited))
+	for _, cpu := range limited {
+		cpus <- cpu
+	}
+	return cpus
+}()
 
-// takeCPU returns the CPUs that this process may use, in turn.
-func (f *fixture) takeCPU() int {
+// splitCPUs returns the CPUs for ordinary processes, and the quarter that is for limited ones.
+func splitCPUs() (ordinary, limited []string) {
 	var allowed unix.CPUSet
-	testutil.RequireNoError(f.t, unix.SchedGetaffinity(0, &allowed))
-	var cpus []int
+	_ = unix.SchedGetaffinity(0, &allowed) // This cannot fail for the calling thread.
+	var cpus []string
 	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
+			cpus = append(cpus, strconv.Itoa(cpu))
 		}
 	}
-	return cpus[len(cpus)-1-int(usedCPUCount.Add(1))%len(cpus)]
+	return cpus[:max(len(cpus)*3/4, 1)], cpus[len(cpus)*3/4:]
 }
 
 func (f *fixture) listProcesses(groups []*exec.Cmd) (pids []string) {
@@ -41,27 +48,30 @@ func (f *fixture) listProcesses(groups []*exec.Cmd) (pids []string) {
 }
 
 // pinToCPU must precede the audience, since a gateway with viewers sets its own affinity.
-func (f *fixture) pinToCPU(groups []*exec.Cmd) (cpu int) {
-	cpu = f.takeCPU()
+func (f *fixture) pinToCPU(groups []*exec.Cmd) (cpu string) {
+	cpu = <-freeCPUs
+	f.t.Cleanup(func() { freeCPUs <- cpu })
 	for _, pid := range f.listProcesses(groups) {
-		f.runCommand("taskset -apc %d %s", cpu, pid)
+		f.runCommand("taskset -apc %s %s", cpu, pid)
 	}
 	return cpu
 }
 
 // limitCPU makes the process groups share cpu with a busy loop. Each step of niceIncrement
 // divides their weight against that loop by 1.25.
-func (f *fixture) limitCPU(groups []*exec.Cmd, cpu, niceIncrement int) (busyLoop *exec.Cmd) {
+func (f *fixture) limitCPU(groups []*exec.Cmd, cpu string, niceIncrement int) (busyLoop *exec.Cmd) {
 	for _, group := range groups {
-		f.setPriority(group, baseNice+niceIncrement)
+		f.setPriority(group, niceIncrement)
 	}
-	return f.startProcess(f.service, "busy-loop", fmt.Sprintf("taskset -c %d sha256sum /dev/zero", cpu))
+	busyLoop = f.startProcess(f.service, "busy-loop", "taskset -c "+cpu+" sha256sum /dev/zero")
+	f.setPriority(busyLoop, 0) // A higher priority would starve the kernel's threads.
+	return busyLoop
 }
 
 // TestJoinsBeyondTheGatewaysCPU takes the highest rate that any run admits as the capacity.
 func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 	t.Parallel()
-	const joinStart, joinEnd, overloadRate = 10, 70, 600
+	const joinStart, joinEnd, overloadRate = 10, 70, 540
 	var mutex sync.Mutex
 	var capacity int
 	overloadResults := map[string]int{}
@@ -70,7 +80,7 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		f.startBench(buildWorkload(joinEnd+1, workload.Event{At: joinStart, Type: workload.Join, Count: offeredRate * (joinEnd - joinStart), Over: joinEnd - joinStart}))
 		f.waitForSecond(0)
 		// Two hosts have half the weight each.
-		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 5+3*len(f.gatewayHosts))
+		busyLoop := f.limitCPU(f.gatewayHosts, cpu, 3+3*len(f.gatewayHosts))
 		f.waitForSecond(joinEnd + 1)
 		killGroup(busyLoop)
 		line := f.finishBench()
@@ -116,12 +126,12 @@ func (f *fixture) limitBrokerBandwidth(second int) (removeLimit func()) {
 
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 	t.Parallel()
-	const burstStart, burstSeconds, secondCount = 15, 5, 75
+	const burstStart, burstSeconds, secondCount = 15, 8, 75
 	for _, resource := range []string{"cpu", "bandwidth"} {
 		t.Run(resource, func(t *testing.T) {
 			t.Parallel()
 			runVariants(t, func(t *testing.T, f *fixture) {
-				var cpu int
+				var cpu string
 				if resource == "cpu" {
 					cpu = f.pinToCPU(f.brokers)
 				}

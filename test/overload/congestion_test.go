@@ -115,7 +115,7 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
-		const faultEnd, secondCount = faultStart + 5, faultStart + 400
+		const faultEnd, secondCount = faultStart + 5, faultStart + 540
 		f.startBench(buildWorkload(secondCount))
 		f.applyBudget(shortQueueTime, faultStart)
 		for _, host := range f.gatewayHosts {

@@ -112,7 +112,8 @@ func (f *fixture) startChunkpay(namespace, format string, arguments ...any) *exe
 func (f *fixture) startProcess(namespace, logName, line string) *exec.Cmd {
 	log := testutil.Must(os.OpenFile(filepath.Join(f.directory, logName+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 	defer log.Close()
-	command := exec.Command("ip", strings.Fields("netns exec "+namespace+" "+line)...)
+	cpus, _ := splitCPUs()
+	command := exec.Command("ip", strings.Fields("netns exec "+namespace+" taskset -c "+strings.Join(cpus, ",")+" "+line)...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	testutil.RequireNoError(f.t, command.Start())
 	f.t.Cleanup(func() { killGroup(command) })
