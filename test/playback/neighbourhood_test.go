@@ -125,6 +125,8 @@ func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture
 	downloader.waitFor(0, "the buyer holds chunks beyond the downloader's read-ahead", func(peer.Statistics) bool {
 		return countChunks(n.buyer.Statistics().PeerBytes) >= 24
 	})
+	downloader.waitFor(0, "a standby pair is connected", func(s peer.Statistics) bool { return s.StandbyCount == 1 })
+	downloader.Client().AdvanceExchange(time.Now())
 	downloader.waitFor(0, "a standby pair is funded", func(s peer.Statistics) bool {
 		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= protocol.UnprovenChainLength+256
 	})
