@@ -56,7 +56,7 @@ type chainOrder struct {
 	payer  *Payer
 	dueAt  time.Time
 	payee  payword.Handle
-	tokens tokenCursor
+	tokens payword.Chain
 	root   payword.Token
 	// idealLength is the length before any limit.
 	idealLength int
@@ -127,6 +127,7 @@ func (o *opener) beginOpen(orders []chainOrder, now time.Time) protocol.Open {
 // buildChainRequests generates the chains of orders, for the current session and sequence.
 func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protocol.ChainRequest {
 	orderedTokens := 0
+	specs := make([]payword.ChainSpec, 0, protocol.MaxChainsPerJoin)
 	for index := range orders {
 		payer := cmp.Or(orders[index].payer, new(Payer))
 		length, idealLength := o.chooseChainLength(payer, now)
@@ -134,13 +135,13 @@ func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protoc
 			length = max(o.limitUnprovenChain(payer, length, orderedTokens), min(length, minChainLength))
 			orderedTokens += length
 		}
-		orders[index].tokens = tokenCursor{salt: payword.DeriveSalt(o.session, o.sequence, uint8(index)), length: uint16(length)}
+		specs = append(specs, payword.ChainSpec{Salt: payword.DeriveSalt(o.session, o.sequence, uint8(index)), Length: uint16(length)})
 		orders[index].idealLength = idealLength
 	}
-	generateChains(orders)
 	requests := make([]protocol.ChainRequest, len(orders))
-	for index := range orders {
-		requests[index] = protocol.ChainRequest{Payee: orders[index].payee, Root: orders[index].root, Length: orders[index].tokens.length}
+	for index, chain := range payword.AppendChains(make([]payword.Chain, 0, protocol.MaxChainsPerJoin), specs...) {
+		orders[index].tokens, orders[index].root = chain, chain.Root()
+		requests[index] = protocol.ChainRequest{Payee: orders[index].payee, Root: orders[index].root, Length: orders[index].tokens.Length()}
 	}
 	return requests
 }
@@ -280,7 +281,7 @@ func (order *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 		return protocol.NewError(result.Code)
 	}
 	terms := &result.Commitment.Terms
-	if result.Commitment.Anchor.Token != order.root || terms.Payee != order.payee || terms.Length == 0 || terms.Length > order.tokens.length {
+	if result.Commitment.Anchor.Token != order.root || terms.Payee != order.payee || terms.Length == 0 || terms.Length > order.tokens.Length() {
 		return protocol.Errorf(CodeUnknown, "the commitment on chain %v does not match the request", terms.Chain)
 	}
 	return nil

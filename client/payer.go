@@ -52,7 +52,7 @@ type payerChain struct {
 	anchor   payword.Anchor
 	// signed is nil once a token is revealed, since the chain can then no longer be released.
 	signed *batchSignature
-	tokens tokenCursor
+	tokens payword.Chain
 	terms  payword.Terms
 }
 
@@ -104,7 +104,7 @@ type Payer struct {
 }
 
 // addChain appends the chain of tokens, on which the ledger has signed commitment.
-func (p *Payer) addChain(tokens *tokenCursor, commitment *payword.Commitment) {
+func (p *Payer) addChain(tokens *payword.Chain, commitment *payword.Commitment) {
 	chain := &p.firstChain
 	if p.chains == nil {
 		p.chains = p.chainsStorage[:0]
@@ -245,7 +245,7 @@ func (p *Payer) appendPayments(payments []Payment, verifiedBytes int) ([]Payment
 		p.opener.env.stats.CreditPaid += int64(tokenCount) * int64(chain.terms.Price)
 		p.prepaidBytes += tokenCount * payword.ChunkSize
 		payments = append(payments, Payment{
-			Chain: chain.terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.advanceTo(chain.revealedIndex),
+			Chain: chain.terms.Chain, Index: chain.revealedIndex, Token: chain.tokens.AdvanceTo(chain.revealedIndex),
 		})
 		if chain.countRemaining() == 0 {
 			p.retireChain()
@@ -379,7 +379,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		} else if abandoned {
 			o.redeemer.addPayerClaim(payword.Redemption{
 				Terms: chain.terms, Anchor: chain.anchor,
-				Index: chain.revealedIndex, Token: chain.tokens.advanceTo(chain.revealedIndex),
+				Index: chain.revealedIndex, Token: chain.tokens.AdvanceTo(chain.revealedIndex),
 			}, now)
 		}
 	}

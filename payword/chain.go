@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math/bits"
 
 	"github.com/novellastream/chunkpay/internal/base/multisha"
 )
@@ -73,60 +74,113 @@ func HashToken(salt Salt, token Token, index, targetIndex uint16) Token {
 	return chains[0].Value
 }
 
-// checkpointInterval bounds the number of hashes in one call of Chain.Token.
-const checkpointInterval = 32
+// checkpointCount is the number of tokens that a Chain stores.
+const checkpointCount = 4
 
-// Chain is the payer's secret side of a hash chain. It stores every 32nd token.
-// A Chain is immutable.
+// Chain is the payer's secret side of a hash chain. It stores four tokens above a cursor.
+// Only AdvanceTo modifies it, so the other methods may be called concurrently.
 type Chain struct {
-	salt   Salt
-	length uint16
-	// checkpoints[k] is the token at index min(k*checkpointInterval, length).
-	checkpoints []Token
+	salt           Salt
+	length, cursor uint16
+	// checkpoints[level] is the token at findCheckpoint(level, cursor). The last is the seed.
+	checkpoints [checkpointCount]Token
+}
+
+// ChainSpec holds the parameters of a new Chain.
+type ChainSpec struct {
+	Salt   Salt
+	Length uint16
 }
 
 // NewChain returns a chain of length tokens from a random seed.
-func NewChain(salt Salt, length uint16) *Chain {
-	var seed Token
-	rand.Read(seed[:])
-	return RestoreChain(salt, seed, length)
+func NewChain(salt Salt, length uint16) *Chain { return &AppendChains(nil, ChainSpec{salt, length})[0] }
+
+// AppendChains appends to chains one with a random seed for each of specs. It is faster than
+// NewChain, because it hashes two consecutive chains of equal length together.
+func AppendChains(chains []Chain, specs ...ChainSpec) []Chain {
+	start := len(chains)
+	for _, spec := range specs {
+		var seed Token
+		rand.Read(seed[:])
+		chains = append(chains, spec.applySeed(seed))
+	}
+	for pending := chains[start:]; len(pending) > 0; {
+		count := 1
+		if len(pending) > 1 && pending[1].length == pending[0].length {
+			count = 2
+		}
+		computeCheckpoints(pending[:count])
+		pending = pending[count:]
+	}
+	return chains
 }
 
 // RestoreChain rebuilds the chain whose token at index length is seed.
 func RestoreChain(salt Salt, seed Token, length uint16) *Chain {
-	chain := &Chain{salt: salt, length: length, checkpoints: make([]Token, findCheckpoint(length)+1)}
-	token, index := seed, length
-	for checkpoint := len(chain.checkpoints) - 1; checkpoint >= 0; checkpoint-- {
-		targetIndex := chain.checkpointIndex(checkpoint)
-		token, index = HashToken(salt, token, index, targetIndex), targetIndex
-		chain.checkpoints[checkpoint] = token
+	chains := []Chain{ChainSpec{salt, length}.applySeed(seed)}
+	computeCheckpoints(chains)
+	return &chains[0]
+}
+
+// applySeed returns a Chain that has only its last checkpoint.
+func (s ChainSpec) applySeed(seed Token) Chain {
+	return Chain{salt: s.Salt, length: s.Length, cursor: 1, checkpoints: [checkpointCount]Token{checkpointCount - 1: seed}}
+}
+
+// computeCheckpoints derives the checkpoints of one or two chains of equal length from their seeds.
+func computeCheckpoints(chains []Chain) {
+	lanes, upperIndex := make([]multisha.Chain, len(chains), 2), chains[0].length
+	for lane := range lanes {
+		lanes[lane] = multisha.Chain{Salt: chains[lane].salt, Value: chains[lane].Seed()}
 	}
-	return chain
+	for level := checkpointCount - 2; level >= 0; level-- {
+		checkpointIndex := chains[0].findCheckpoint(level, chains[0].cursor)
+		multisha.AdvanceChains(lanes, uint32(upperIndex), int(upperIndex-checkpointIndex))
+		for lane := range lanes {
+			chains[lane].checkpoints[level] = lanes[lane].Value
+		}
+		upperIndex = checkpointIndex
+	}
 }
 
-// findCheckpoint returns the first checkpoint at or above index.
-func findCheckpoint(index uint16) int {
-	return (int(index) + checkpointInterval - 1) / checkpointInterval
-}
-
-func (c *Chain) checkpointIndex(checkpoint int) uint16 {
-	return uint16(min(checkpoint*checkpointInterval, int(c.length)))
+// findCheckpoint rounds index up to a multiple of the interval of level, and at most to the
+// length. For 256 tokens, the intervals are 4, 16, 64 and 256.
+func (c *Chain) findCheckpoint(level int, index uint16) uint16 {
+	bitsPerLevel := (bits.Len16(c.length-1) + checkpointCount - 1) / checkpointCount
+	mask := 1<<(bitsPerLevel*(level+1)) - 1
+	return uint16(min((int(index)+mask)&^mask, int(c.length)))
 }
 
 // Length returns the number of tokens, excluding the root.
 func (c *Chain) Length() uint16 { return c.length }
 
 // Root returns the token at index 0, on which the broker commits.
-func (c *Chain) Root() Token { return c.checkpoints[0] }
+func (c *Chain) Root() Token { return c.Token(0) }
 
 // Seed returns the last token, from which RestoreChain rebuilds the chain.
-func (c *Chain) Seed() Token { return c.checkpoints[len(c.checkpoints)-1] }
+func (c *Chain) Seed() Token { return c.checkpoints[checkpointCount-1] }
 
-// Token returns the token at index. It panics if index exceeds Length.
+// Token returns the token at index, in up to Length hashes. It panics if index exceeds Length.
 func (c *Chain) Token(index uint16) Token {
-	if index > c.length {
-		panic(IndexError{Index: index, Length: c.length})
+	for level := range checkpointCount {
+		if checkpointIndex := c.findCheckpoint(level, c.cursor); checkpointIndex >= index {
+			return HashToken(c.salt, c.checkpoints[level], checkpointIndex, index)
+		}
 	}
-	checkpoint := findCheckpoint(index)
-	return HashToken(c.salt, c.checkpoints[checkpoint], c.checkpointIndex(checkpoint), index)
+	panic(IndexError{Index: index, Length: c.length})
+}
+
+// AdvanceTo is Token, and moves the cursor to index. Consecutive tokens of a chain of 256
+// then take about 5 hashes each.
+func (c *Chain) AdvanceTo(index uint16) Token {
+	upperIndex := c.length
+	for level := checkpointCount - 2; level >= 0; level-- {
+		checkpointIndex := c.findCheckpoint(level, index)
+		if checkpointIndex != c.findCheckpoint(level, c.cursor) {
+			c.checkpoints[level] = HashToken(c.salt, c.checkpoints[level+1], upperIndex, checkpointIndex)
+		}
+		upperIndex = checkpointIndex
+	}
+	c.cursor = index
+	return c.Token(index)
 }

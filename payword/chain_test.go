@@ -2,6 +2,7 @@ package payword_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -18,6 +19,44 @@ func TestEveryTokenHashesToItsPredecessor(t *testing.T) {
 		}
 		if chain.Token(0) != chain.Root() || payword.RestoreChain(salt, chain.Seed(), length).Root() != chain.Root() {
 			t.Errorf("length %d: token 0, the root and the restored root differ", length)
+		}
+	}
+}
+
+func TestAppendedChainsMatchTheirSeedsAtAnyCursor(t *testing.T) {
+	var specs []payword.ChainSpec
+	for index, length := range []uint16{0, 1, 2, 8, 8, 16, 17, 100, 256, 256, 256, 257, 1000, payword.MaxChainLength, payword.MaxChainLength} {
+		specs = append(specs, payword.ChainSpec{Salt: payword.Salt{byte(index)}, Length: length})
+	}
+	random, seeds := rand.New(rand.NewPCG(1, 2)), map[payword.Token]bool{{}: true}
+	for chainIndex, chain := range payword.AppendChains(nil, specs...) {
+		salt, length := specs[chainIndex].Salt, specs[chainIndex].Length
+		expected := append(make([]payword.Token, length), chain.Seed())
+		for index := length; index > 0; index-- {
+			expected[index-1] = payword.HashToken(salt, expected[index], index, index-1)
+		}
+		if chain.Root() != expected[0] || seeds[chain.Seed()] {
+			t.Fatalf("length %d: root is %x, expected %x; seed is zero or repeated: %t", length, chain.Root(), expected[0], seeds[chain.Seed()])
+		}
+		seeds[chain.Seed()] = true
+		for _, maxStride := range []int{1, 5, 300} {
+			for index := uint16(1); index <= length; index += uint16(random.IntN(maxStride + 1)) {
+				if token := chain.AdvanceTo(index); token != expected[index] {
+					t.Fatalf("length %d, strides up to %d: token %d is %x, expected %x", length, maxStride, index, token, expected[index])
+				}
+				if other := uint16(random.IntN(len(expected))); maxStride > 1 && chain.Token(other) != expected[other] {
+					t.Fatalf("length %d, cursor %d: token %d is %x, expected %x", length, index, other, chain.Token(other), expected[other])
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkGenerateFourChains(b *testing.B) {
+	chains, spec := make([]payword.Chain, 0, 4), payword.ChainSpec{Length: 256}
+	for b.Loop() {
+		for _, chain := range payword.AppendChains(chains, spec, spec, spec, spec) {
+			chain.Root()
 		}
 	}
 }
