@@ -18,6 +18,7 @@ linters:
           files: ["**/internal/base/**", "**/internal/ledger/op/**", "**/payword/*.go", "**/protocol/*.go", "**/manifest/**", "**/client/*.go", "!$test"]
           allow:
             - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/viewer/loadhooks
           deny: &other-internal-packages
             - pkg: github.com/novellastream/chunkpay/internal/
               desc: this layer may not import it; see docs/architecture.md

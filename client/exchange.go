@@ -17,15 +17,6 @@ const ExchangeInterval = 55 * time.Second
 // reannounceSpread spreads the announcements of an audience whose sharing is enabled at once.
 const reannounceSpread = 20 * time.Second
 
-// AdvanceExchange brings the next periodic frame forward to at. A load generator uses it to
-// spread the periods of viewers that it starts together.
-func (c *Client) AdvanceExchange(at time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.exchangeAt = findEarliest(c.exchangeAt, at)
-	c.schedule(time.Now())
-}
-
 // scheduleRedemption sets the timer for a redemption that is due at deadline, and that the
 // periodic frame may take earlier.
 func (e *environment) scheduleRedemption(deadline, now time.Time) {

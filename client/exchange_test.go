@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/loadhooks"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -113,7 +114,7 @@ func TestClosedStandbyPayerOpensNothing(t *testing.T) {
 func TestAdvanceExchangeBringsThePeriodicFrameForward(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, payers := f.startStandbyPayers(1)
-		downloader.AdvanceExchange(time.Now().Add(10 * time.Second))
+		loadhooks.AdvanceExchange(downloader, time.Now().Add(10*time.Second))
 		advanceTime(11 * time.Second)
 		requireFunded(t, payers)
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/loadhooks"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
@@ -126,7 +127,7 @@ func testStandbyPairReplacesAnUploaderWithoutTheService(t *testing.T, f *fixture
 		return countChunks(n.buyer.Statistics().PeerBytes) >= 24
 	})
 	downloader.waitFor(0, "a standby pair is connected", func(s peer.Statistics) bool { return s.StandbyCount == 1 })
-	downloader.Client().AdvanceExchange(time.Now())
+	loadhooks.AdvanceExchange(downloader.Client(), time.Now())
 	downloader.waitFor(0, "a standby pair is funded", func(s peer.Statistics) bool {
 		return s.PeerBytes > 0 && s.StandbyCount == 1 && downloader.Client().LastFunds().EscrowTokens >= protocol.UnprovenChainLength+256
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/viewer/loadhooks"
 )
 
 // phaseSpreader spreads the periodic frames of the initial viewers, who pair together,
@@ -41,7 +42,7 @@ func (s *phaseSpreader) findNextPhase(index int, now time.Time) time.Time {
 func (s *phaseSpreader) forceFrames(v *viewer, delay time.Duration) {
 	v.loop.runAfter(delay, func(now time.Time) {
 		if !s.isStopped.Load() {
-			v.client.AdvanceExchange(now)
+			loadhooks.AdvanceExchange(v.client, now)
 			s.forceFrames(v, client.ExchangeInterval)
 		}
 	})
@@ -51,7 +52,7 @@ func (s *phaseSpreader) forceFrames(v *viewer, delay time.Duration) {
 // started a new period. A frame that a viewer sends earlier does so too, as in the steady state.
 func (s *phaseSpreader) alignNextFrames() {
 	for index, v := range s.viewers {
-		v.client.AdvanceExchange(s.findNextPhase(index, time.Now()))
+		loadhooks.AdvanceExchange(v.client, s.findNextPhase(index, time.Now()))
 	}
 }
 

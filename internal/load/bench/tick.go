@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/verify"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/viewer/loadhooks"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -63,7 +63,7 @@ func prefetchPayments(viewers []*viewer) {
 		}
 	}
 	for _, p := range pairs {
-		client.PrefetchPayment(p.downloader.client, p.plan.Payer, p.uploader.client, p.payee)
+		loadhooks.PrefetchPayment(p.downloader.client, p.plan.Payer, p.uploader.client, p.payee)
 	}
 	viewers[0].driver.Book.PrefetchPayments(records)
 }
