@@ -25,3 +25,13 @@ func (c *Client) RenewLogin() {
 		c.connection.refreshLogin()
 	}
 }
+
+// RejoinSwarm repeats a refused announcement at once, with a request for its ticket.
+func (c *Client) RejoinSwarm() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.swarm.published = timedAnnounce{}
+	c.swarm.announceAgain(now)
+	c.schedule(now)
+}

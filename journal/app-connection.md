@@ -12,7 +12,7 @@ What a new client had provided without any code:
 
 - **Counters.** Statistics and the spending limit are now differences from the start of the title.
 - **A new login.** A site may issue a token for one title. Renewing it for every title would cost each viewer a login, so it is renewed only after a refusal.
-  The refused ticket then waited for the periodic frame, and the test of four titles took 64 s. A renewed login now requests the ticket at once.
+  The refused join then waited 57 s for the periodic frame. Resetting the back-off of the ticket alone did not help, so the whole join is repeated after the new login. A test of four titles fell from 63 to 117 s to under 4 s.
 - **The end of a spend.** A spend can now outlive its title. A state for each title would have reported a completed one as refused, so it belongs to the connection.
 - **Logout.** An idle connection must not call `login` for a viewer who has left. It ends with its token, or after 5 minutes.
 - **Independence in an outage.** The next title waits for the pairs of the previous one to end, but not for its redemptions.

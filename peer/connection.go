@@ -31,6 +31,8 @@ type Connection struct {
 	usage *clientUsage
 	// mayRenewLogin is true while the login token is older than peer.
 	mayRenewLogin bool
+	// isRenewingLogin is true from a refused title until the next login.
+	isRenewingLogin bool
 }
 
 // Connect loads the wallet and starts to connect in the background. It sets the PeerKey
@@ -77,8 +79,11 @@ func forwardToPeer[Event any](c *Connection, handle func(*Peer, Event), next fun
 
 func (c *Connection) handleWelcomeLocked(welcome client.Welcome) {
 	if c.welcome = &welcome; c.peer != nil {
-		c.peer.handleWelcome(welcome)
+		if c.peer.handleWelcome(welcome); c.isRenewingLogin {
+			c.peer.rejoinSwarm()
+		}
 	}
+	c.isRenewingLogin = false
 }
 
 func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
@@ -90,7 +95,7 @@ func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
 // handleRefusalLocked renews a login token that lists only the titles of earlier Peers.
 func (c *Connection) handleRefusalLocked(refusal *client.Error) {
 	if refusal.Reason == protocol.CodeForbidden && c.mayRenewLogin {
-		c.mayRenewLogin = false
+		c.mayRenewLogin, c.isRenewingLogin = false, true
 		c.client.RenewLogin()
 	}
 }

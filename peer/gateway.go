@@ -38,6 +38,14 @@ func (p *Peer) leaveConnection(ctx context.Context) error {
 	return p.client.Flush(ctx)
 }
 
+// rejoinSwarm repeats a join that the gateway refused, whose empty result says nothing of the swarm.
+func (p *Peer) rejoinSwarm() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.client.RejoinSwarm()
+	p.restartPairingLocked()
+}
+
 func (p *Peer) isClosed() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
