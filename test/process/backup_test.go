@@ -113,7 +113,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 
 	h.requireOutput("audit --json", true, `"lost_credit": null`)
 	h.requireOutput("audit", true, "started generation 1 on 4 shards. Writes after")
-	h.requireOutput("statement --timeout 1m "+payee.subject, true, "Gap: a restore or an override")
+	h.requireOutput("statement "+payee.subject, true, "Gap: a restore or an override")
 	h.requireOutput("backup --retain 48h", true, "Archived")
 	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
 	h.requireOutput("audit --offline", true, "across 4 gaps")
