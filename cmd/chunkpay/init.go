@@ -22,7 +22,7 @@ func init() { registerCommand(newInitCommand) }
 func newInitCommand() *cobra.Command {
 	settings := config.NewCluster()
 	var brokerHosts, gatewayHosts []string
-	var listenHost string
+	var listenHost, productionDirectory string
 	command := &cobra.Command{
 		Use:     "init",
 		GroupID: groupCluster,
@@ -32,9 +32,13 @@ func newInitCommand() *cobra.Command {
 			"On each host, brokers take ports from 7100 and listed gateways from 7200, two for each process.\n" +
 			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
 		Example: "  chunkpay init\n" +
-			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443",
+			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443\n" +
+			"  chunkpay init --dir drill --drill-of prod",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if productionDirectory != "" {
+				return initializeDrill(command, productionDirectory, settings.Origin.Address)
+			}
 			if settings.GatewayPool.Address != "" && !command.Flags().Changed("gateways") {
 				gatewayHosts = nil
 			}
@@ -65,7 +69,11 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&settings.Origin.Address, "origin", "127.0.0.1:7080", "address of the bundled origin")
 	flags.StringVar(&listenHost, "listen-host", "", "host that every process binds, such as 0.0.0.0 (default: its own host)")
 	flags.Uint16Var(&settings.ShardCount, "shards", settings.ShardCount, "number of shards, which cannot change later")
-	flags.IntVar(&settings.ReplicaCount, "replicas", settings.ReplicaCount, "replicas of each shard: 1, 3 or 5")
+	flags.IntVar(&settings.ReplicaCount, "replicas", settings.ReplicaCount, "replicas of each shard: 1, 3 or 5, whatever the number of brokers")
+	flags.StringVar(&productionDirectory, "drill-of", "", "create an isolated cluster on loopback, for a restore drill of the cluster in this `directory`")
+	for _, name := range []string{"brokers", "gateways", "pool", "listen-host", "shards", "replicas"} {
+		command.MarkFlagsMutuallyExclusive("drill-of", name)
+	}
 	return command
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -95,8 +96,8 @@ func newRotateKeyCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Short:   "Sign new commitments with a new ledger key; old ones stay redeemable",
 		Long: "Create the next signing and MAC key, publish it to viewers, and then use it for new commitments.\n\n" +
-			"If a broker lacks the new file keys/ledger-ID.key, the command stops before it changes anything\n" +
-			"in the cluster. Copy the file to every broker and run the command again; no restart is needed.",
+			"The first run creates keys/ledger-ID.key. Copy that to every broker, and run the command again;\n" +
+			"no restart is needed. If the brokers share this directory, one run does everything.",
 		Example: "  chunkpay rotate-key",
 		Args:    cobra.NoArgs,
 	}
@@ -107,9 +108,14 @@ func newRotateKeyCommand() *cobra.Command {
 			return err
 		}
 		id, err := client.RotateKey(command.Context(), settings, *delay)
-		if err != nil {
+		message := "Key %d signs new commitments.\n"
+		if errors.Is(err, adminclient.ErrKeyAwaitsCopy) {
+			message = "Step 1 of 2: key %[1]d is created, and not in use yet.\n" +
+				"Copy keys/ledger-%[1]d.key to every broker and keys/ledger-%[1]d.pub to the origin, and run this command again.\n" +
+				"docs/key-rotation.md has the commands.\n"
+		} else if err != nil {
 			return err
 		}
-		return printResult(command, map[string]uint16{"key_id": id}, func(output io.Writer) { fmt.Fprintf(output, "Key %d signs new commitments.\n", id) })
+		return printResult(command, map[string]any{"key_id": id, "active": err == nil}, func(output io.Writer) { fmt.Fprintf(output, message, id) })
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -56,18 +57,30 @@ func (c *Client) WaitUntilDrained(ctx context.Context, id uint16, reportProgress
 	}
 }
 
+// ErrKeyAwaitsCopy reports that RotateKey has created a key, which the operator must now copy to the brokers.
+var ErrKeyAwaitsCopy = errors.New("the new ledger key is not installed on every broker")
+
 // RotateKey makes a new ledger key the one that signs, and returns its ID. It
 // creates the key in the directory of cluster, publishes it once every broker
 // has it, and activates it after propagationDelay, in which viewers learn it.
-// After an error, a repeat continues with the same key.
+// After an error, such as ErrKeyAwaitsCopy, a repeat continues with the same key.
 func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propagationDelay time.Duration) (uint16, error) {
 	settings, err := c.GetSettings(ctx)
 	if err != nil {
 		return 0, err
 	}
-	key, err := prepareKey(cluster, settings.KeyID)
+	key, isNew, err := prepareKey(cluster, settings.KeyID)
 	if err != nil {
 		return 0, err
+	}
+	if isNew {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if slices.ContainsFunc(status.Brokers, func(broker admin.BrokerStatus) bool { return !slices.Contains(broker.KeyIDs, key.ID) }) {
+			return key.ID, ErrKeyAwaitsCopy
+		}
 	}
 	if _, err := c.UpdateSettings(ctx, func(s *admin.Settings) {
 		s.RemoveKey(key.ID)
@@ -83,20 +96,20 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 }
 
 // prepareKey returns the newest local key, which it creates unless that is newer than activeID.
-func prepareKey(cluster *config.Cluster, activeID uint16) (protocol.PublicKey, error) {
+func prepareKey(cluster *config.Cluster, activeID uint16) (key protocol.PublicKey, isNew bool, err error) {
 	keys, err := cluster.LoadLedgerKeys()
 	if err != nil {
-		return protocol.PublicKey{}, err
+		return key, false, err
 	}
 	newest := slices.MaxFunc(keys, func(a, b keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
 	if newest.ID > activeID {
-		return protocol.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, nil
+		return protocol.PublicKey{ID: newest.ID, Key: newest.SigningKey.Public().(ed25519.PublicKey)}, false, nil
 	}
-	key := protocol.PublicKey{ID: activeID + 1}
+	key.ID = activeID + 1
 	if err = cluster.CreateLedgerKey(key.ID); err == nil {
 		key.Key, err = cluster.LoadLedgerPublicKey(key.ID)
 	}
-	return key, err
+	return key, true, err
 }
 
 // WaitUntilErased returns once the files of every broker reflect the erasures that
