@@ -7,49 +7,49 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A broker or gateway does not answer.
-          runbook: docs/monitoring.md#nodedown
+          runbook: docs/what-do-i-do-when.md#nodedown
       - alert: ShardUnserved
         expr: min(chunkpay_broker_unserved_shards) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No broker reaches a leader of some shard.
-          runbook: docs/monitoring.md#shardunserved
+          runbook: docs/what-do-i-do-when.md#shardunserved
       - alert: ShardAtMinimumQuorum
         expr: max(chunkpay_replica_at_minimum_quorum) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: One more reboot of a broker would stop a shard.
-          runbook: docs/monitoring.md#shardatminimumquorum
+          runbook: docs/what-do-i-do-when.md#shardatminimumquorum
       - alert: LedgerSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(chunkpay_broker_entry_latency_seconds_bucket[5m]))) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The p99 latency of the ledger is above 250 ms.
-          runbook: docs/monitoring.md#ledgerslow
+          runbook: docs/what-do-i-do-when.md#ledgerslow
       - alert: DiskSlow
         expr: rate(chunkpay_replica_log_sync_seconds_sum[5m]) / rate(chunkpay_replica_log_sync_seconds_count[5m]) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A broker's mean log sync time is above 50 ms.
-          runbook: docs/monitoring.md#diskslow
+          runbook: docs/what-do-i-do-when.md#diskslow
       - alert: SettlementBacklog
         expr: sum(chunkpay_broker_outbox_items) > 1000000
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: More than a million refunds wait for another shard.
-          runbook: docs/monitoring.md#settlementbacklog
+          runbook: docs/what-do-i-do-when.md#settlementbacklog
       - alert: ArchiveBehind
         expr: min(chunkpay_archive_lag_seconds) > 5 or absent(chunkpay_archive_lag_seconds)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The backup is more than 5 s behind the ledger, or is not running.
-          runbook: docs/monitoring.md#archivebehind
+          runbook: docs/what-do-i-do-when.md#archivebehind
       - alert: HistoryIncomplete
         expr: >-
           sum(chunkpay_archive_damaged_files) > 0 or sum(delta(chunkpay_archive_gaps{kind="history"}[1d])) > 0
@@ -58,70 +58,70 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
-          runbook: docs/monitoring.md#historyincomplete
+          runbook: docs/what-do-i-do-when.md#historyincomplete
       - alert: CertificateExpiring
         expr: max by (file) (chunkpay_certificate_renewal_due) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: A certificate is about to expire.
-          runbook: docs/monitoring.md#certificateexpiring
+          runbook: docs/what-do-i-do-when.md#certificateexpiring
       - alert: NoGateway
         expr: absent(chunkpay_gateway_viewers)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No gateway is serving.
-          runbook: docs/monitoring.md#nogateway
+          runbook: docs/what-do-i-do-when.md#nogateway
       - alert: GatewayNearLimit
         expr: sum without (process) (chunkpay_gateway_connections) / sum without (process) (chunkpay_gateway_connection_limit) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A gateway is above 90% of its connection limit.
-          runbook: docs/monitoring.md#gatewaynearlimit
+          runbook: docs/what-do-i-do-when.md#gatewaynearlimit
       - alert: Overloaded
         expr: sum(rate(chunkpay_gateway_refusals_total{code="overloaded"}[5m])) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The service refuses requests because of overload.
-          runbook: docs/monitoring.md#overloaded
+          runbook: docs/what-do-i-do-when.md#overloaded
       - alert: Rebuffering
         expr: sum(rate(chunkpay_gateway_reported_rebuffer_seconds_total[5m])) / sum(rate(chunkpay_gateway_reported_play_seconds_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: Players report stalls for more than 1% of watch time.
-          runbook: docs/monitoring.md#rebuffering
+          runbook: docs/what-do-i-do-when.md#rebuffering
       - alert: GatewayLacksLedger
         expr: max without (process) (chunkpay_gateway_lacks_ledger) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} is cut off from the ledger, which other hosts reach.
-          runbook: docs/monitoring.md#gatewaylacksledger
+          runbook: docs/what-do-i-do-when.md#gatewaylacksledger
       - alert: GatewayLacksLoginKeys
         expr: max without (process) (chunkpay_gateway_lacks_login_keys) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} cannot fetch the current login keys.
-          runbook: docs/monitoring.md#gatewaylacksloginkeys
+          runbook: docs/what-do-i-do-when.md#gatewaylacksloginkeys
       - alert: RequestsSlow
         expr: histogram_quantile(0.99, sum by (le, instance) (rate(chunkpay_gateway_request_latency_seconds_bucket[5m]))) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The p99 latency of requests at gateway {{ $labels.instance }} is above 250 ms.
-          runbook: docs/monitoring.md#requestsslow
+          runbook: docs/what-do-i-do-when.md#requestsslow
       - alert: ResourceNearlyFull
         expr: chunkpay_utilization_ratio{resource!="connections"} > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.instance }} uses more than 90% of its {{ $labels.resource }}.
-          runbook: docs/monitoring.md#resourcenearlyfull
+          runbook: docs/what-do-i-do-when.md#resourcenearlyfull
       - alert: ZoneLossWouldNotFit
         expr: >-
           sum by (resource) (chunkpay_utilization_ratio{zone!=""})
@@ -131,4 +131,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Without their largest zone, the gateways would use more than 90% of their {{ $labels.resource }}.
-          runbook: docs/monitoring.md#zonelosswouldnotfit
+          runbook: docs/what-do-i-do-when.md#zonelosswouldnotfit

@@ -13,7 +13,7 @@ tests:
           - exp_labels: {job: chunkpay, severity: warning}
             exp_annotations:
               summary: A broker or gateway does not answer.
-              runbook: docs/monitoring.md#nodedown
+              runbook: docs/what-do-i-do-when.md#nodedown
   - interval: 1m
     input_series:
       - {series: 'chunkpay_broker_unserved_shards', values: 0x10 2x20}
@@ -25,7 +25,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No broker reaches a leader of some shard.
-              runbook: docs/monitoring.md#shardunserved
+              runbook: docs/what-do-i-do-when.md#shardunserved
   - interval: 1m
     input_series:
       - {series: 'chunkpay_broker_entry_latency_seconds_bucket{le="0.1"}', values: 0+100x10 1000x20}
@@ -39,7 +39,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: The p99 latency of the ledger is above 250 ms.
-              runbook: docs/monitoring.md#ledgerslow
+              runbook: docs/what-do-i-do-when.md#ledgerslow
   - interval: 1m
     input_series:
       - {series: 'chunkpay_replica_log_sync_seconds_sum', values: 0+0.1x10 1+20x20}
@@ -52,7 +52,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: A broker's mean log sync time is above 50 ms.
-              runbook: docs/monitoring.md#diskslow
+              runbook: docs/what-do-i-do-when.md#diskslow
   - interval: 1m
     input_series:
       - {series: 'chunkpay_broker_outbox_items', values: 500x10 2000000x20}
@@ -64,7 +64,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: More than a million refunds wait for another shard.
-              runbook: docs/monitoring.md#settlementbacklog
+              runbook: docs/what-do-i-do-when.md#settlementbacklog
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_connections{process="1"}', values: 19400x31}
@@ -79,7 +79,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: A gateway is above 90% of its connection limit.
-              runbook: docs/monitoring.md#gatewaynearlimit
+              runbook: docs/what-do-i-do-when.md#gatewaynearlimit
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_refusals_total{code="overloaded"}', values: 0x10 0+6000x20}
@@ -91,7 +91,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: The service refuses requests because of overload.
-              runbook: docs/monitoring.md#overloaded
+              runbook: docs/what-do-i-do-when.md#overloaded
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_reported_rebuffer_seconds_total', values: 0x10 0+50x20}
@@ -104,7 +104,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Players report stalls for more than 1% of watch time.
-              runbook: docs/monitoring.md#rebuffering
+              runbook: docs/what-do-i-do-when.md#rebuffering
   - interval: 1m
     input_series:
       - {series: 'chunkpay_archive_lag_seconds', values: 1x10 60x20}
@@ -116,7 +116,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: The backup is more than 5 s behind the ledger, or is not running.
-              runbook: docs/monitoring.md#archivebehind
+              runbook: docs/what-do-i-do-when.md#archivebehind
   - interval: 1m
     input_series:
       - {series: 'chunkpay_archive_lag_seconds', values: 1x10 stale}
@@ -128,7 +128,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: The backup is more than 5 s behind the ledger, or is not running.
-              runbook: docs/monitoring.md#archivebehind
+              runbook: docs/what-do-i-do-when.md#archivebehind
   - interval: 1m
     input_series:
       - {series: 'chunkpay_replica_at_minimum_quorum{group="0"}', values: 0x10 1x20}
@@ -140,7 +140,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: One more reboot of a broker would stop a shard.
-              runbook: docs/monitoring.md#shardatminimumquorum
+              runbook: docs/what-do-i-do-when.md#shardatminimumquorum
   - interval: 1m
     input_series:
       - {series: 'chunkpay_archive_gaps{kind="history"}', values: 2x30 3x30}
@@ -152,7 +152,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
-              runbook: docs/monitoring.md#historyincomplete
+              runbook: docs/what-do-i-do-when.md#historyincomplete
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_viewers', values: 5x10 stale}
@@ -164,7 +164,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No gateway is serving.
-              runbook: docs/monitoring.md#nogateway
+              runbook: docs/what-do-i-do-when.md#nogateway
   - interval: 1m
     input_series:
       - {series: 'chunkpay_certificate_renewal_due{file="public.crt"}', values: 0x10 1x20}
@@ -176,7 +176,7 @@ tests:
           - exp_labels: {severity: warning, file: public.crt}
             exp_annotations:
               summary: A certificate is about to expire.
-              runbook: docs/monitoring.md#certificateexpiring
+              runbook: docs/what-do-i-do-when.md#certificateexpiring
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_lacks_ledger{instance="edge1",process="1"}', values: 0x10 1x20}
@@ -188,7 +188,7 @@ tests:
           - exp_labels: {instance: edge1, severity: warning}
             exp_annotations:
               summary: Gateway edge1 is cut off from the ledger, which other hosts reach.
-              runbook: docs/monitoring.md#gatewaylacksledger
+              runbook: docs/what-do-i-do-when.md#gatewaylacksledger
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_lacks_login_keys{instance="edge1",process="1"}', values: 0x10 1x20}
@@ -200,7 +200,7 @@ tests:
           - exp_labels: {instance: edge1, severity: warning}
             exp_annotations:
               summary: Gateway edge1 cannot fetch the current login keys.
-              runbook: docs/monitoring.md#gatewaylacksloginkeys
+              runbook: docs/what-do-i-do-when.md#gatewaylacksloginkeys
   - interval: 1m
     input_series:
       - {series: 'chunkpay_gateway_request_latency_seconds_bucket{instance="edge1",le="0.1"}', values: 0+100x10 1000x20}
@@ -214,7 +214,7 @@ tests:
           - exp_labels: {instance: edge1, severity: warning}
             exp_annotations:
               summary: The p99 latency of requests at gateway edge1 is above 250 ms.
-              runbook: docs/monitoring.md#requestsslow
+              runbook: docs/what-do-i-do-when.md#requestsslow
   - interval: 1m
     input_series:
       - {series: 'chunkpay_utilization_ratio{instance="edge1",resource="cpu"}', values: 0.5x10 0.95x20}
@@ -226,7 +226,7 @@ tests:
           - exp_labels: {instance: edge1, resource: cpu, severity: warning}
             exp_annotations:
               summary: Host edge1 uses more than 90% of its cpu.
-              runbook: docs/monitoring.md#resourcenearlyfull
+              runbook: docs/what-do-i-do-when.md#resourcenearlyfull
   - interval: 1m
     input_series:
       - {series: 'chunkpay_utilization_ratio{zone="a",resource="cpu"}', values: 0.55x10 0.65x20}
@@ -240,4 +240,4 @@ tests:
           - exp_labels: {resource: cpu, severity: warning}
             exp_annotations:
               summary: Without their largest zone, the gateways would use more than 90% of their cpu.
-              runbook: docs/monitoring.md#zonelosswouldnotfit
+              runbook: docs/what-do-i-do-when.md#zonelosswouldnotfit

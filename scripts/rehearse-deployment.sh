@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the first commands of docs/operations.md, as they are written, on simulated
+# Runs the first section of docs/deployment.md, as they are written, on simulated
 # hosts. Each host has its own network, host name, users, /var/lib and /dev/shm, and
 # two cores. Scripts stand in for ssh, scp and systemctl. It needs Linux, root and iproute2.
 #
@@ -7,8 +7,8 @@
 set -euo pipefail
 
 binary=$(realpath "$1")
-recipe=$(awk '/^```sh/ {inside = 1; next} /^```/ && inside {exit} inside' "$(dirname "$0")/../docs/operations.md")
-readonly hosts=(operator db{1..4} edge{1..8}) switch=chunkpay-switch-$$
+recipe=$(awk '/^## / && section++ {exit} /^ *```/ {inside = !inside; next} inside' "$(dirname "$0")/../docs/deployment.md")
+readonly hosts=(operator vault db{1..4} edge{1..8}) switch=chunkpay-switch-$$
 REHEARSAL=$(mktemp -d)
 export REHEARSAL
 chmod 755 "$REHEARSAL"

@@ -55,7 +55,7 @@ func newBrokerAddCommand() *cobra.Command {
 		Use:   "add ID",
 		Short: "Add a broker to the running cluster",
 		Long: "Add a broker: list it in chunkpay.toml, issue its certificate, and make it a member.\n" +
-			"Then copy its files (see docs/operations.md) to its host and start it. Replicas move to it unaided.",
+			"Then copy its files (see docs/deployment.md) to its host and start it. Replicas move to it unaided.",
 		Example: "  chunkpay broker add 4 --address db4:7100 --admin-address db4:7101 --zone rack-2",
 	}
 	addAddressFlags(command, &node)
@@ -108,7 +108,7 @@ func newGatewayAddCommand() *cobra.Command {
 		Use:   "add ID",
 		Short: "Add a gateway to the running cluster",
 		Long: "Add a gateway: list it in chunkpay.toml and in the viewers' directory, and issue its certificate.\n" +
-			"Then copy its files (see docs/operations.md) to its host and start it. keys/public.crt must cover its host.",
+			"Then copy its files (see docs/deployment.md) to its host and start it. keys/public.crt must cover its host.",
 		Example: "  chunkpay gateway add 3 --address edge2:7200 --admin-address edge2:7201",
 	}
 	addAddressFlags(command, &node)

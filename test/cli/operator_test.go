@@ -21,6 +21,9 @@ func TestKeyRotationSucceedsInTwoSteps(t *testing.T) {
 	operator := *production
 	operator.Directory = filepath.Join(s.directory, ".chunkpay")
 	testutil.RequireNoError(t, os.CopyFS(string(operator.KeyFiles()), os.DirFS(string(production.KeyFiles()))))
+	for _, path := range testutil.Must(filepath.Glob(operator.KeyFiles().ResolvePath("*.key"))) {
+		testutil.RequireNoError(t, os.Chmod(path, 0o600))
+	}
 	testutil.RequireNoError(t, operator.Save())
 
 	s.expectSuccess("rotate-key", "Step 1 of 2")

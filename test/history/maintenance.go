@@ -117,7 +117,7 @@ func (n *injector) waitUntilReady(target config.Identity) error {
 	return n.cluster.WaitUntilReady(n.ctx, target)
 }
 
-// restartAllInTurn is the rolling restart of docs/operations.md.
+// restartAllInTurn is the rolling restart of docs/upgrade.md.
 func (n *injector) restartAllInTurn() {
 	targets := slices.Concat(n.shuffled, n.cluster.ListRole(config.RoleGateway))
 	n.apply(targets, n.waitUntilReady)

@@ -40,8 +40,8 @@ func TestEveryAlertFiresAndHasARunbookStep(t *testing.T) {
 		t.Fatal("deploy/alerts.yml has no alert")
 	}
 	for _, alert := range alerts {
-		if !strings.Contains(readFile("docs/monitoring.md"), "### "+alert[1]+"\n") {
-			t.Errorf("docs/monitoring.md has no section %s", alert[1])
+		if !strings.Contains(readFile("docs/what-do-i-do-when.md"), "### "+alert[1]+"\n") {
+			t.Errorf("docs/what-do-i-do-when.md has no section %s", alert[1])
 		}
 		if !strings.Contains(readFile("deploy/alerts_test.yml"), "alertname: "+alert[1]+"\n        exp_alerts:") {
 			t.Errorf("deploy/alerts_test.yml does not fire %s", alert[1])

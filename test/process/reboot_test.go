@@ -70,7 +70,7 @@ func (h *harness) rebootBroker(id uint16) {
 
 func TestDocumentedDeploymentSurvivesADeadBrokerAndAReboot(t *testing.T) {
 	t.Parallel()
-	hosts := regexp.MustCompile(`chunkpay init .*--brokers (\S+)`).FindSubmatch(testutil.Must(os.ReadFile("../../docs/operations.md")))[1]
+	hosts := regexp.MustCompile(`chunkpay init .*--brokers (\S+)`).FindSubmatch(testutil.Must(os.ReadFile("../../docs/deployment.md")))[1]
 	h := startClusterWith(t, cluster.Options{BrokerCount: 1 + strings.Count(string(hosts), ","), GatewayCount: 1, Configure: func(settings *config.Cluster) {
 		settings.ShardCount, settings.Broker.RebuildDelay = 4, 2*time.Second
 	}})

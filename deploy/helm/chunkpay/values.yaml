@@ -1,4 +1,4 @@
-# docs/operations.md says how to create the cluster and the two Secrets.
+# docs/deployment.md says how to create the cluster and the two Secrets.
 image:
   # The image of deploy/Dockerfile, in your registry.
   repository: ""
