@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync"
+	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/payword"
@@ -18,6 +21,9 @@ type pair struct {
 	swarm       *Swarm
 	conn        peer.Conn
 	servedCount int
+	isTrickling bool
+	// writeMutex serializes sendMessage.
+	writeMutex sync.Mutex
 }
 
 // answerOffer returns the strategy's response to offer. With Grant, it starts a pair and
@@ -71,8 +77,10 @@ func (a *account) buildStatus(swarm *Swarm) (status peerwire.Status, hasTicket b
 	return status, hasTicket
 }
 
-func (p *pair) sendMessage(message protocol.Message) error {
-	_, err := p.conn.Write(protocol.AppendMessage(nil, 0, message))
+func (p *pair) sendMessage(message protocol.Message, payload ...byte) error {
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	_, err := p.conn.Write(append(protocol.AppendMessage(nil, 0, message), payload...))
 	return err
 }
 
@@ -97,6 +105,9 @@ func (p *pair) handleMessage(ctx context.Context, message protocol.Message) erro
 }
 
 func (p *pair) answerRequest(ctx context.Context, index uint32) error {
+	if p.isTrickling {
+		return nil
+	}
 	state := p.getState()
 	state.ServedCount = p.servedCount
 	switch p.population.options.Strategy.AnswerRequest(state) {
@@ -106,6 +117,10 @@ func (p *pair) answerRequest(ctx context.Context, index uint32) error {
 		return p.sendMessage(&peerwire.Busy{Index: index})
 	case End:
 		return p.sendMessage(&peerwire.Goodbye{})
+	case Trickle:
+		p.isTrickling = true
+		p.population.goroutines.Go(func() { p.trickleChunk(ctx, index) })
+		return nil
 	case Grant:
 	}
 	if err := p.uploadLimiter.Wait(ctx); err != nil {
@@ -114,6 +129,15 @@ func (p *pair) answerRequest(ctx context.Context, index uint32) error {
 	p.servedCount++
 	_, err := p.conn.Write(p.swarm.AppendChunk(protocol.AppendMessage(nil, 0, &peerwire.Piece{Index: index, Size: payword.ChunkSize}), index))
 	return err
+}
+
+// trickleChunk sends the chunk at index in pieces of one byte, one a second.
+func (p *pair) trickleChunk(ctx context.Context, index uint32) {
+	for offset, value := range p.swarm.AppendChunk(nil, index) {
+		if p.sendMessage(&peerwire.Piece{Index: index, Offset: uint32(offset), Size: 1}, value) != nil || sleep.For(ctx, time.Second) != nil {
+			return
+		}
+	}
 }
 
 func (p *pair) introduceAccomplices() error {

@@ -20,7 +20,22 @@ var strategies = map[string]Strategy{
 	"honest-minute": {AnswerRequest: func(s State) Response { return grantIf(s.AccountAge < time.Minute) }},
 	"new-account":   {AccountLifetime: 30 * time.Second},
 	// It gives a tracker nothing by which to tell it from an honest joiner.
-	"discreet": {AccountLifetime: 30 * time.Second, ConnectionCount: 3, ShouldSearch: func(s State) bool { return s.AccountAge < rejoinInterval }},
+	"discreet": {AccountLifetime: 30 * time.Second, ConnectionCount: 3, ShouldSearch: isFirstRejoin},
+	// These earn a report of PairServed from each viewer, and then hold its slot without leaving a request unanswered.
+	"proof-then-busy":    {ConnectionCount: 3, ShouldSearch: isFirstRejoin, AnswerRequest: answerAfterProof(Refuse)},
+	"proof-then-trickle": {ConnectionCount: 3, ShouldSearch: isFirstRejoin, AnswerRequest: answerAfterProof(Trickle)},
+}
+
+func isFirstRejoin(s State) bool { return s.AccountAge < rejoinInterval }
+
+// answerAfterProof grants each pair protocol.ProofChunkCount chunks, and answers later requests with response.
+func answerAfterProof(response Response) func(State) Response {
+	return func(s State) Response {
+		if s.ServedCount < protocol.ProofChunkCount {
+			return Grant
+		}
+		return response
+	}
 }
 
 // Strategy varies a liar. Each zero field keeps the default behavior. The functions are
@@ -63,6 +78,8 @@ const (
 	Refuse
 	// End declines an offer, or answers a request with Goodbye.
 	End
+	// Trickle declines an offer, or sends a chunk at one byte a second and ignores later requests.
+	Trickle
 )
 
 func grantIf(condition bool) Response {
