@@ -21,6 +21,9 @@ const (
 	// firstPieceMargin is added to Policy.MaxQueueDelay, within which an uploader starts or
 	// refuses a request.
 	firstPieceMargin = time.Second
+	// An uploader is stalled if it completes no chunk within stallMargin after Policy.MaxQueueDelay,
+	// while it holds a request or refuses at least minStallRefusalCount.
+	stallMargin, minStallRefusalCount = 2 * time.Second, 4
 )
 
 var errUnanswered = errors.New("request is unanswered")
@@ -71,8 +74,42 @@ func (s *source) checkRequestsLocked(now time.Time) {
 	}
 }
 
+// refusalRun counts the refusals since an uploader last delivered a chunk or announced saturation.
+type refusalRun struct {
+	count     int
+	startedAt time.Time
+}
+
+func (s *source) recordRefusalLocked(now time.Time) {
+	s.refusedCount++
+	if s.refusalRun.count++; s.refusalRun.count == 1 {
+		s.refusalRun.startedAt = now
+	}
+}
+
+// endIfStalledLocked frees the slot of a stalled uploader if the buffer is low, and replaces any
+// report that it has served. Only a stall that contradicts its announced capacity is a failure.
+func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool) {
+	result := protocol.PairFailed
+	if !s.statusAt.IsZero() && s.status.SpareKbps < usefulSpareKbps {
+		result, s.refusalRun = protocol.PairUnused, refusalRun{}
+	}
+	threshold := now.Add(-s.peer.policy.MaxQueueDelay - stallMargin)
+	holdsRequest := len(s.requests) > 0 && s.requests[0].sentAt.Before(threshold) && s.deliveredAt.Before(threshold)
+	refusesRequests := s.refusalRun.count >= minStallRefusalCount && s.refusalRun.startedAt.Before(threshold)
+	if !bufferLow || !holdsRequest && !refusesRequests {
+		return false
+	}
+	s.isStalled = true
+	s.reportOutcomeLocked(result)
+	s.peer.planner.ResetSearch()
+	s.stopLocked(now)
+	return true
+}
+
 // recordDeliveryLocked counts a verified and paid chunk.
 func (s *source) recordDeliveryLocked() {
+	s.refusalRun = refusalRun{}
 	if s.tradedCount++; s.tradedCount == protocol.ProofChunkCount {
 		s.peer.planner.MarkDelivered(s.plan)
 		s.reportOutcomeLocked(protocol.PairServed)
@@ -83,6 +120,7 @@ func (s *source) recordDeliveryLocked() {
 // says nothing of the uploader.
 func (s *source) judgeEndLocked(cause error, now time.Time) {
 	switch {
+	case s.isStalled:
 	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
 		s.reportOutcomeLocked(protocol.PairFailed)
 		s.peer.planner.ResetSearch()

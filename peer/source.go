@@ -65,6 +65,9 @@ type source struct {
 	sponsor payword.AccountID
 	// refusedCount is the number of requests that were answered with NotHeld or Busy.
 	refusedCount int
+	refusalRun   refusalRun
+	// isStalled is true once endIfStalledLocked has ended the pair.
+	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
 	isReceiving bool
 	// finished is set by the uploader's Goodbye.
@@ -207,7 +210,7 @@ func (s *source) release(cause error) {
 	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
 	p.planner.Remove(s.plan, now)
 	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
-		p.exclusions.recordPairEnd(s.account, orderly, s.isProven(), now)
+		p.exclusions.recordPairEnd(s.account, orderly && !s.isStalled, s.isProven(), now)
 	}
 	s.judgeEndLocked(cause, now)
 	switch {
@@ -271,7 +274,9 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 	if len(s.requests) == 0 {
 		s.delay -= s.delay / 20
 	}
-	s.checkRequestsLocked(now)
+	if s.checkRequestsLocked(now); s.ctx.Err() != nil || s.endIfStalledLocked(bufferLow, now) {
+		return
+	}
 	if !bufferLow || s.holdsMissingChunkLocked() {
 		s.usefulAt = now
 	}

@@ -117,7 +117,7 @@ func (s *source) removeRefusedLocked(index uint32, current *assembly) error {
 		return fmt.Errorf("%w: refusal of chunk %d, which is not requested or has begun", peerwire.ErrViolation, index)
 	}
 	s.requests = slices.Delete(s.requests, position, position+1)
-	s.refusedCount++
+	s.recordRefusalLocked(time.Now())
 	return nil
 }
 
