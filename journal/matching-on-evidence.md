@@ -119,6 +119,29 @@ Viewers of 0.3.0, which report nothing, had a share of 94.4% on the new service.
 The liars' private transport bit had become that of TLS in the runs at scale 0.0005, so they found their rings only by the network label. With a bit of their own, 20% of liars
 got 7.0% of first chains instead of 2.5%, and new accounts 6.6% instead of 1.8%. The threat model's runs have it.
 
+## Strategies chosen against the rule
+
+Every earlier liar left a request unanswered, which was the only silent way to be reported as failed. A review of the rule added liars that always answer, and that first
+serve the 8 chunks of a good report. Each has 3 connections and searches only in its first 3 s. Scale 0.0005, seed 31, with seed 1 in parentheses:
+
+| Liars | Peer share and first chains before | With the check for stalls |
+| --- | --- | --- |
+| None | 94.5% (92.5%) | 94.4% (92.5%) |
+| 8 chunks, then `Busy` | 84.3%, 0.967 | 95.2%, 0.029 (93.9%, 0.007) |
+| 8 chunks, then one byte a second | 90.8%, 0.167, and 1.1% rebuffering | 95.1%, 0.000 (93.8%, 0.056) |
+| Always `Busy` | 90.1%, 0.407 | 94.3%, 0.000 |
+| Always one byte a second | 93.8%, 0.000 | 94.0%, 0.000 |
+| 8 chunks, then `Goodbye` | 95.2%, 0.946, and 30,358 chains against 12,878 | Not run; the check does not apply |
+
+The first strategy beat the rule, and also switched seeding off. Trickling was expected to be worse, since it holds back requested chunks, but was milder.
+The fault was in the viewer: it never withdrew a good report, and kept a proven uploader for up to 120 s without a chunk. It now drops and reports one that stalls for 4 s.
+Offload without liars fell by 0.3 and 0.2 points, and `thin-upload.json`, where honest uploaders are often busy, kept its 48.2%.
+A liar that tells the tracker it has capacity and tells the viewer it is saturated escapes the check on refusals. That was not run.
+
+On a local cluster at scale 0.0001, `suspects` listed all 17 liars within a minute, and 3 s after their freeze none was listed or introduced. That held after a broker's restart,
+an erasure and a restore. Two faults showed. Three honest uploaders were listed at times, at weights up to 0.8, for unused pairs alone.
+And a frozen account that dialled a restarting gateway got a ticket in 4 of 4 attempts.
+
 ## What remains
 
 - An account that serves cannot be told from an honest one until it stops. Liars that serve for a minute get most first chains in that minute and the 10 to 20 s after it.
