@@ -209,6 +209,7 @@ func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
 				return nil, errors.New("no directory")
 			}
 		})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeHello, protocol.TypeGetDirectory})
 		conn := f.findConn(client)
 		conn.push(&Directory{Version: protocol.Version, Gateways: []string{"b:1"}})
 		completeExchange()

@@ -88,5 +88,10 @@ func (n *connection) buildFrame(now time.Time) []byte {
 }
 
 func (n *connection) appendHello(frame []byte, requestID uint32) []byte {
-	return protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
+	frame = protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
+	if n.gateways.directory == nil {
+		// With a request ID, the refusal of a gateway that lacks this message is ignored.
+		frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.GetDirectory{})
+	}
+	return frame
 }

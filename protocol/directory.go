@@ -32,8 +32,21 @@ type Directory struct {
 	Gateways []string `json:"gateways"`
 }
 
-// TypeDirectory follows the Welcome of a cluster with several addresses, and names some of them.
-const TypeDirectory Type = 31
+// Types of the messages that name other gateways.
+const (
+	TypeGetDirectory Type = iota + 30
+	TypeDirectory
+)
+
+// GetDirectory asks for up to four addresses of the cluster. The reply is a Directory, which
+// is empty if the cluster has only one.
+type GetDirectory struct{}
+
+// Type implements Message.
+func (*GetDirectory) Type() Type { return TypeGetDirectory }
+
+// Transcode implements Message.
+func (*GetDirectory) Transcode(*codec.Codec) {}
 
 // Type implements Message.
 func (*Directory) Type() Type { return TypeDirectory }

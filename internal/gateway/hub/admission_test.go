@@ -108,6 +108,8 @@ func TestGatewayOfSeveralNamesTheOthers(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		f.metadata.Directory.Gateways = []string{"a:1", "b:1", "c:1", "d:1", "e:1"}
 		v, directory := f.connectAudience("viewer", 1, 1)[0], new(protocol.Directory)
+		v.expectNothing()
+		v.send(&protocol.GetDirectory{})
 		v.expect(directory)
 		testutil.RequireEqual(t, "address count", len(directory.Gateways), maxSentAddresses)
 

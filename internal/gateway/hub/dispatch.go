@@ -66,6 +66,8 @@ func (h *Hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	case v.account == nil:
 		refusal = protocol.Errorf(protocol.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), protocol.TypeHello)
 	case message.Type() == protocol.TypePong:
+	case message.Type() == protocol.TypeGetDirectory:
+		refusal = h.logins.handleGetDirectory(v, message)
 	case h.hasLoginExpired(v):
 		refusal = protocol.NewError(protocol.CodeLoginExpired)
 	case budget.IsLedgerRequest(message):

@@ -87,15 +87,12 @@ func (a *authenticator) completeHello(v *viewer, requestID uint32, token string)
 }
 
 func (a *authenticator) answerHello(v *viewer, requestID uint32, result *LoginResult) {
-	refusal, isFirstLogin := result.refusal, v.account == nil
+	refusal := result.refusal
 	if refusal == nil {
 		refusal = a.applyLogin(v, result.login)
 	}
 	if refusal == nil {
 		a.sendWelcome(v, requestID)
-		if isFirstLogin {
-			a.sendDirectory(v)
-		}
 	} else {
 		a.hub.refuseRequest(v, requestID, refusal)
 	}

@@ -20,7 +20,7 @@ var (
 		protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
-		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join",
+		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join", protocol.TypeGetDirectory: "get_directory",
 	}
 )
 

@@ -132,6 +132,7 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	payer.sendMessage(0, &protocol.Report{PlayMillis: 1})
 	payer.sendMessage(0, new(protocol.Pong))
 	payer.sendMessage(0, &protocol.Outcomes{Outcomes: []protocol.Outcome{{Result: protocol.PairUnused}}})
+	payer.call(new(protocol.GetDirectory), new(protocol.Directory))
 	var peers protocol.Peers
 	for payer.call(&protocol.FindPeers{Count: 1}, &peers); len(peers.Candidates) == 0; payer.call(&protocol.FindPeers{Count: 1}, &peers) {
 		time.Sleep(200 * time.Millisecond)
@@ -160,6 +161,9 @@ func payThreeTokens(payer, payee *connection, uploader protocol.Candidate) {
 	var commitment payword.Commitment
 	check(commitment.UnmarshalBinary(offer.Payload))
 	check(commitment.Verify(payee.welcome.Parameters.FindPublicKey(commitment.Terms.KeyID)))
+	payee.call(&protocol.PackedRedeem{Shard: commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
+		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 1, Token: chain.Token(1)},
+	}}, new(protocol.Redeemed))
 	payee.call(&protocol.Redeem{Shard: commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 3, Token: chain.Token(3), Final: true},
 	}}, new(protocol.Redeemed))
