@@ -30,6 +30,7 @@ cat >"$REHEARSAL/bin/systemctl" <<'END'
 service=${*: -1}
 unit=$(sed "s/%i/${service#*@}/g" "/etc/systemd/system/${service/@*/@}.service")
 read_setting() { sed -n "s/^$1=//p" <<<"$unit"; }
+for file in $(read_setting EnvironmentFile); do set -a; . "$file"; set +a; done
 setsid -f taskset -c 0,1 setpriv --reuid "$(read_setting User)" --regid "$(read_setting User)" --clear-groups \
   --inh-caps +net_bind_service --ambient-caps +net_bind_service $(read_setting ExecStart) </dev/null &>"/var/lib/$service.log"
 END
