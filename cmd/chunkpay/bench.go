@@ -20,6 +20,7 @@ func newBenchCommand() *cobra.Command {
 		"  chunkpay bench finale.json --scale 0.01 --report finale-report.json\n"+
 			"  chunkpay bench finale.json --dir cluster --worker-count 25 --worker-index 0 --start-at 2027-01-08T20:00:00Z --report worker-0.json")
 	command.Flags().DurationVar(&options.ViewerRoundTrip, "viewer-rtt", 0, "round trip between viewers and everything else, handshakes included")
+	command.Flags().UintVar(&options.SetUpRate, "set-up-rate", bench.DefaultSetUpRate, "initial viewers that begin to pair in each second, on all workers together")
 	addPairFlags(command.Flags(), &options.Pairs)
 	command.AddCommand(newBenchLedgerCommand(), newBenchSampleCommand(), newBenchMergeCommand())
 	return command

@@ -28,9 +28,10 @@ import (
 )
 
 const (
-	// The limits on the initial viewers that begin to pair in each second, in one
-	// generator and in all of them.
-	maxSetUpRate, maxTotalSetUpRate = 2000, 50_000
+	// maxSetUpRate limits the initial viewers of one generator that begin to pair in each second.
+	maxSetUpRate = 2000
+	// DefaultSetUpRate is the default of Options.SetUpRate.
+	DefaultSetUpRate = 50_000
 	// maxPendingPairs limits the initial pairs that one generator waits for, beyond
 	// those that may never form, so that a slow machine is not overloaded.
 	maxPendingPairs = 3000
@@ -48,6 +49,8 @@ type Options struct {
 	network.Pairs
 	// ViewerRoundTrip is added between viewers and everything else.
 	ViewerRoundTrip time.Duration
+	// SetUpRate limits the initial viewers of all generators that begin to pair in each second.
+	SetUpRate uint
 }
 
 // NewDefinition returns the bench driver. It reads options when a run starts.
@@ -118,7 +121,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 	slices.SortFunc(viewers, func(a, b *viewer) int { return cmp.Compare(a.session.Index, b.session.Index) })
 	// Slots in swarms with too few uploaders stay empty.
 	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
-	limiter := rate.NewLimiter(min(maxSetUpRate, maxTotalSetUpRate/rate.Limit(d.PartCount)), maxSetUpRate/100)
+	limiter := rate.NewLimiter(min(maxSetUpRate, rate.Limit(cmp.Or(d.options.SetUpRate, DefaultSetUpRate))/rate.Limit(d.PartCount)), maxSetUpRate/100)
 	phases := startPhaseSpreading(viewers)
 	defer phases.stop()
 	for _, initial := range viewers {
