@@ -57,8 +57,9 @@ func (r *pair) handleSealedOfferLocked(sealed *peerwire.SealedOffer, now time.Ti
 		return
 	}
 	var offer peerwire.Offer
-	offerID, sharedKey := sealed.Nonce, p.keyPair.DeriveSharedKey(sealed.Sender)
-	if sharedKey.Open(&sealed.Envelope, &offer) != nil || offer.Ticket.Key != sealed.Sender || !p.recordOfferLocked(offerID, offer.SentAt, now) {
+	offerID, sharedKey := sealed.Nonce, p.credentials.keyPair.DeriveSharedKey(sealed.Sender)
+	if sharedKey.Open(&sealed.Envelope, &offer) != nil || offer.Ticket.Key != sealed.Sender ||
+		!p.seenOffers.admitOffer(offerID, offer.SentAt, p.credentials.ticket.ServiceTime(now).Unix()) {
 		r.sendLocked(&peerwire.SealedAnswer{OfferID: offerID})
 		return
 	}
@@ -75,15 +76,17 @@ func (r *pair) handleSealedOfferLocked(sealed *peerwire.SealedOffer, now time.Ti
 	}
 }
 
-// recordOfferLocked reports whether a sealed offer is recent and has not been seen before.
-func (p *Peer) recordOfferLocked(id peerwire.Nonce, sentAt int64, now time.Time) bool {
-	serviceTime := p.ticket.ServiceTime(now).Unix()
+// replayFilter holds the SentAt of recent sealed offers.
+type replayFilter map[peerwire.Nonce]int64
+
+// admitOffer records an offer, and reports whether id is new and sentAt is close to serviceTime.
+func (f replayFilter) admitOffer(id peerwire.Nonce, sentAt, serviceTime int64) bool {
 	// A new ticket can move the service time back a little, hence the factor 2.
-	maps.DeleteFunc(p.seenOffers, func(_ peerwire.Nonce, sentAt int64) bool { return sentAt < serviceTime-2*maxOfferAgeSeconds })
-	if _, isSeen := p.seenOffers[id]; isSeen || sentAt < serviceTime-maxOfferAgeSeconds || sentAt > serviceTime+maxOfferAgeSeconds {
+	maps.DeleteFunc(f, func(_ peerwire.Nonce, sentAt int64) bool { return sentAt < serviceTime-2*maxOfferAgeSeconds })
+	if _, isSeen := f[id]; isSeen || sentAt < serviceTime-maxOfferAgeSeconds || sentAt > serviceTime+maxOfferAgeSeconds {
 		return false
 	}
-	p.seenOffers[id] = sentAt
+	f[id] = sentAt
 	return true
 }
 
@@ -92,28 +95,28 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 	transport := p.findTransport(offer.Transport)
 	isOfAccount := func(s *sink) bool { return s.account == account && s.state != pairDraining }
 	switch {
-	case !offer.Standby && len(p.sinks) >= p.getMaxSinksLocked():
+	case !offer.Standby && len(p.uploader.sinks) >= p.uploader.getMaxSinksLocked():
 		return errors.New("no upload slot is free")
-	case offer.Standby && len(p.standbySinks) >= p.getMaxStandbySinksLocked():
-		return errors.New("the peer has its most standby pairs")
+	case offer.Standby && len(p.uploader.standbySinks) >= p.uploader.getMaxStandbySinksLocked():
+		return fmt.Errorf("the limit of %d standby pairs is reached", p.uploader.getMaxStandbySinksLocked())
 	case offer.TitleID != p.title.ID() || offer.Track != p.window.cursor.Track:
 		return fmt.Errorf("the peer does not play track %d of this manifest", offer.Track)
 	case transport == nil:
 		return fmt.Errorf("transport %d is not supported", offer.Transport)
 	case p.exclusions.isBanned(account, now):
-		return errors.New("the account is banned")
-	case slices.ContainsFunc(p.sinks, isOfAccount) || slices.ContainsFunc(p.standbySinks, isOfAccount):
-		return errors.New("the account already has a pair with this peer")
+		return fmt.Errorf("account %v is banned", account)
+	case slices.ContainsFunc(p.uploader.sinks, isOfAccount) || slices.ContainsFunc(p.uploader.standbySinks, isOfAccount):
+		return fmt.Errorf("account %v already has a pair with this peer", account)
 	}
-	if err := p.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
+	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
 		return err
 	}
 	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account)}
 	if s.ticket = &offer.Ticket; offer.Standby {
-		p.standbySinks = append(p.standbySinks, s)
+		p.uploader.standbySinks = append(p.uploader.standbySinks, s)
 	} else {
-		p.sinks = append(p.sinks, s)
-		p.announceLocked(now) // A change of the spare capacity shares the frame of the answer.
+		p.uploader.sinks = append(p.uploader.sinks, s)
+		p.announcer.announceLocked(now) // A change of the spare capacity shares the frame of the answer.
 	}
 	p.pairGoroutines.Go(func() {
 		conn, err := s.accept(transport, offer.Payload, respond)

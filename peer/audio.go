@@ -11,31 +11,26 @@ import (
 // that holds the video of a play time usually holds its audio too, so a read that
 // is not yet due asks the video's sources in turn, and then the origin.
 
-// isSharedAudio reports whether track may travel on the pairs of another track.
-// A premium track may not, since such a pair may have shown no entitlement.
-func (p *Peer) isSharedAudio(track uint16) bool {
-	tracks := p.title.Tracks()
-	return int(track) < len(tracks) && tracks[track].Kind == manifest.Audio && !tracks[track].Premium && !p.isMainTrack(track)
-}
-
 // requestAudioLocked asks a source for id if it is alternate audio, and reports
 // whether a blocked read of id has a reason to wait.
-func (p *Peer) requestAudioLocked(id manifest.ChunkID, now time.Time) bool {
-	if !p.window.started || !p.isSharedAudio(id.Track) || p.origin.fetches[id] != nil {
+func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool {
+	if !s.env.window.started || !s.env.isSharedAudio(id.Track) || s.origin.fetches[id] != nil {
 		return false
 	}
-	cursor, chunk := p.title.PeekChunk(p.window.cursor), p.title.PeekChunk(id)
+	cursor, chunk := s.env.title.PeekChunk(s.env.window.cursor), s.env.title.PeekChunk(id)
 	if cursor == nil {
 		return false
 	}
-	slack, grace := p.computeSlack(chunk, p.window.estimatePlayhead(cursor.Start, now))
-	if p.isRequestedLocked(id) {
+	slack, grace := s.computeSlack(chunk, s.env.window.estimatePlayhead(cursor.Start, now))
+	if s.downloader.isRequestedLocked(id) {
 		return slack > -grace
 	}
-	mayHold := func(s *source) bool { return s.state == pairActive && s.notHeldIndex != s.encodeIndex(id) }
-	if slack < 0 || !slices.ContainsFunc(p.sources, mayHold) {
+	mayHold := func(candidate *source) bool {
+		return candidate.state == pairActive && candidate.notHeldIndex != candidate.encodeIndex(id)
+	}
+	if slack < 0 || !slices.ContainsFunc(s.downloader.sources, mayHold) {
 		return false
 	}
-	p.requestChunkLocked(chunk, slack+grace/2, now, mayHold)
+	s.downloader.requestChunkLocked(chunk, slack+grace/2, now, mayHold)
 	return true
 }

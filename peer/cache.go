@@ -1,116 +1,156 @@
 package peer
 
 import (
-	"container/list"
-	"maps"
+	"cmp"
+	"context"
 	"slices"
+	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
-// cacheIndex tracks the contents of a Store in least-recently-used order.
-type cacheIndex struct {
-	entries map[cacheKey]*list.Element
-	// order holds *cacheEntry values, least recently used first.
-	order list.List
-	// Invariant: size is the sum of the sizes of entries.
-	size int64
-	// reservedSize is the part of the cache size that other Peers use.
-	reservedSize int64
+// chunkCache holds the verified chunks, and the reads that wait for missing ones.
+type chunkCache struct {
+	env   *environment
+	store chunkStore
+
+	*cacheIndex
+	// waiters holds the channel that wakes each blocked read of a chunk.
+	waiters map[manifest.ChunkID][]chan<- error
+	// pinCounts counts the reads in progress of each chunk.
+	pinCounts map[manifest.ChunkID]int
 }
 
-// cacheKey is a ChunkID without padding, for which maps have a faster path.
-type cacheKey uint64
-
-func packID(id manifest.ChunkID) cacheKey { return cacheKey(id.Track)<<32 | cacheKey(id.Index) }
-
-type cacheEntry struct {
-	id     manifest.ChunkID
-	size   int
-	source Source
-	// unread is true for a fetched chunk that the player has not read.
-	unread bool
-	// verified is false for a chunk from Store.List that has not been hashed.
-	verified bool
-}
-
-func newCacheIndex(stored []StoredChunk) *cacheIndex {
-	cache := &cacheIndex{entries: make(map[cacheKey]*list.Element, len(stored))}
-	for _, chunk := range stored {
-		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore, verified: chunk.Verified})
+// newChunkCache indexes the chunks of env.title in backend, which may be nil.
+func newChunkCache(env *environment, backend Store) *chunkCache {
+	var stored []StoredChunk
+	if backend != nil {
+		stored = slices.DeleteFunc(backend.List(), func(chunk StoredChunk) bool {
+			return !env.title.Contains(chunk.ID) || chunk.Size < 1 || chunk.Size > manifest.ChunkSize
+		})
 	}
-	return cache
-}
-
-func (c *cacheIndex) contains(id manifest.ChunkID) bool { return c.entries[packID(id)] != nil }
-
-// find returns the entry of id, or nil.
-func (c *cacheIndex) find(id manifest.ChunkID) *cacheEntry {
-	if element := c.entries[packID(id)]; element != nil {
-		return element.Value.(*cacheEntry)
-	}
-	return nil
-}
-
-// insert adds entry as the most recently used one, and reports whether its chunk
-// was absent.
-func (c *cacheIndex) insert(entry cacheEntry) bool {
-	if c.contains(entry.id) {
-		return false
-	}
-	c.entries[packID(entry.id)] = c.order.PushBack(&entry)
-	c.size += int64(entry.size)
-	return true
-}
-
-// markUsed makes id the most recently used chunk.
-func (c *cacheIndex) markUsed(id manifest.ChunkID) {
-	if element := c.entries[packID(id)]; element != nil {
-		c.order.MoveToBack(element)
+	return &chunkCache{
+		env: env, store: chunkStore{backend: backend}, cacheIndex: newCacheIndex(stored),
+		waiters: make(map[manifest.ChunkID][]chan<- error), pinCounts: make(map[manifest.ChunkID]int),
 	}
 }
 
-func (c *cacheIndex) remove(id manifest.ChunkID) {
-	if element := c.entries[packID(id)]; element != nil {
-		c.size -= int64(c.order.Remove(element).(*cacheEntry).size)
-		delete(c.entries, packID(id))
+// hasWaiter reports whether a read is blocked on id. A prefetch is not repeated at
+// once, because that would multiply the load on an origin that is failing.
+func (c *chunkCache) hasWaiter(id manifest.ChunkID) bool {
+	c.env.mutex.Lock()
+	defer c.env.mutex.Unlock()
+	return len(c.waiters[id]) > 0
+}
+
+// describeNeedLocked returns what the Peer plays and lacks.
+func (c *chunkCache) describeNeedLocked() peerwire.FindNeighbours {
+	missing, _ := c.findFirstMissingLocked()
+	return peerwire.FindNeighbours{Position: c.env.window.cursor.Index, NextChunk: missing.Index}
+}
+
+func (c *chunkCache) wakeWaitersLocked(id manifest.ChunkID, err error) {
+	for _, waiter := range c.waiters[id] {
+		waiter <- err
+	}
+	delete(c.waiters, id)
+}
+
+// loadChunk fills data with a cached chunk. It removes a chunk that the Store
+// has lost, or that an earlier process stored and that fails verification.
+func (c *chunkCache) loadChunk(ctx context.Context, id manifest.ChunkID, data []byte) (cacheEntry, bool) {
+	c.env.mutex.Lock()
+	entry := c.find(id)
+	if entry == nil {
+		c.env.mutex.Unlock()
+		return cacheEntry{}, false
+	}
+	snapshot := *entry
+	c.env.mutex.Unlock()
+
+	intact := c.store.get(id, data)
+	if intact && snapshot.verified {
+		return snapshot, true
+	}
+	if intact {
+		chunk, err := c.env.title.LoadChunk(ctx, id)
+		if err != nil {
+			return snapshot, false
+		}
+		intact = chunk.Size == snapshot.size && chunk.Verify(data) == nil
+	}
+	if !intact {
+		c.store.delete(id)
+	}
+	c.env.mutex.Lock()
+	defer c.env.mutex.Unlock()
+	if intact {
+		entry.verified = true
+	} else {
+		c.remove(id)
+	}
+	return snapshot, intact
+}
+
+func (c *chunkCache) recordRead(id manifest.ChunkID) {
+	c.env.mutex.Lock()
+	defer c.env.mutex.Unlock()
+	c.markUsed(id)
+	if entry := c.find(id); entry != nil && entry.unread {
+		entry.unread = false
+		c.env.statistics.ReadBytes += int64(entry.size)
 	}
 }
 
-// evict removes and returns the least recently used chunks that are not pinned,
-// until size is at most limit or only pinned ones remain.
-func (c *cacheIndex) evict(limit int64, isPinned func(manifest.ChunkID) bool) (evicted []manifest.ChunkID) {
-	for element := c.order.Front(); element != nil && c.size > limit; {
-		id := element.Value.(*cacheEntry).id
-		element = element.Next()
-		if !isPinned(id) {
-			c.remove(id)
-			evicted = append(evicted, id)
+func (c *chunkCache) getCapacityLocked() int64 {
+	return max(cmp.Or(c.env.settings.CacheSize, DefaultCacheSize)-c.reservedSize, 0)
+}
+
+// evictLocked applies the cache size and returns the chunks to delete from the store.
+func (c *chunkCache) evictLocked() []manifest.ChunkID {
+	return c.evict(c.getCapacityLocked(), func(id manifest.ChunkID) bool {
+		return c.env.window.contains(id) || c.pinCounts[id] > 0
+	})
+}
+
+// pinChunk exempts id from eviction until the returned function is called.
+func (c *chunkCache) pinChunk(id manifest.ChunkID) (unpin func()) {
+	c.env.mutex.Lock()
+	defer c.env.mutex.Unlock()
+	c.pinCounts[id]++
+	return func() {
+		c.env.mutex.Lock()
+		defer c.env.mutex.Unlock()
+		if c.pinCounts[id]--; c.pinCounts[id] == 0 {
+			delete(c.pinCounts, id)
 		}
 	}
-	return evicted
 }
 
-// measureRun returns the number of consecutive cached chunks before id, and the
-// number from id on.
-func (c *cacheIndex) measureRun(id manifest.ChunkID) (behind, ahead uint32) {
-	for behind < id.Index && c.contains(manifest.ChunkID{Track: id.Track, Index: id.Index - behind - 1}) {
-		behind++
-	}
-	for c.contains(manifest.ChunkID{Track: id.Track, Index: id.Index + ahead}) {
-		ahead++
-	}
-	return behind, ahead
-}
-
-// listRanges returns the maximal ranges of cached chunks, in order of track and index.
-func (c *cacheIndex) listRanges() (ranges []Range) {
-	for _, key := range slices.Sorted(maps.Keys(c.entries)) {
-		if last := len(ranges) - 1; last >= 0 && packID(ranges[last].First)+cacheKey(ranges[last].Count) == key {
-			ranges[last].Count++
-		} else {
-			ranges = append(ranges, Range{First: c.entries[key].Value.(*cacheEntry).id, Count: 1})
+// findFirstMissingLocked returns the first chunk of the window that is not cached.
+func (c *chunkCache) findFirstMissingLocked() (id manifest.ChunkID, found bool) {
+	for id = c.env.window.cursor; c.env.window.contains(id); id.Index++ {
+		if !c.contains(id) {
+			return id, true
 		}
 	}
-	return ranges
+	return id, false
+}
+
+// measureBufferLocked returns the play time from the playhead to the end of the
+// consecutive cached chunks.
+func (c *chunkCache) measureBufferLocked(now time.Time) time.Duration {
+	missing, _ := c.findFirstMissingLocked()
+	buffered := time.Duration(missing.Index-c.env.window.cursor.Index) * c.env.window.chunkDuration
+	if first := c.env.title.PeekChunk(c.env.window.cursor); first != nil && c.env.window.started {
+		buffered += first.Start - c.env.window.estimatePlayhead(first.Start, now)
+	}
+	return buffered
+}
+
+// isStalledLocked reports whether the Peer's own player is waiting for a chunk
+// that is due. Uploads then pause, which leaves the link to its requests.
+func (c *chunkCache) isStalledLocked(now time.Time) bool {
+	return len(c.waiters[c.env.window.cursor]) > 0 && c.measureBufferLocked(now) == 0
 }

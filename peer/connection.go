@@ -87,7 +87,7 @@ func (c *Connection) handleWelcomeLocked(welcome client.Welcome) {
 }
 
 func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
-	if c.ticket = ticket; c.peer != nil && ticket.Ticket.Title == c.peer.swarmDigest {
+	if c.ticket = ticket; c.peer != nil && ticket.Ticket.Title == c.peer.credentials.swarmDigest {
 		c.peer.handleTicket(ticket)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// When a crowd starts a title together, nobody is far enough ahead to serve the
+// When many viewers start a title together, nobody is far enough ahead to serve the
 // others, and each would fetch every chunk from the origin as it becomes urgent.
 // So one viewer of each neighbourhood, the seeder, fills its whole read-ahead from
 // the origin, which gives the others time to buy from it and from each other.
@@ -20,31 +20,39 @@ import (
 // election. Such a Peer instead holds a blocked read until a lead time of its own
 // before the chunk is urgent, so the viewer with the longest lead fetches it first.
 
-// maxPlayheadStandstill is the time after which a constant playhead means a pause.
-const maxPlayheadStandstill = 2 * time.Second
+// playheadPauseTimeout is the time after which a constant playhead means a pause.
+const playheadPauseTimeout = 2 * time.Second
+
+// seederElection decides whether the Peer fetches chunks from the origin before they are urgent.
+type seederElection struct {
+	env        *environment
+	cache      *chunkCache
+	uploader   *uploader
+	downloader *downloader
+
+	// seeding is true while the Peer fills its read-ahead from the origin.
+	seeding bool
+	// hasNearbyUploader is true if the last candidates included a neighbour that can upload the stream.
+	hasNearbyUploader bool
+}
 
 // electSeederLocked makes the Peer a seeder if candidates show that its
 // neighbourhood needs one. It remains one until a peer delivers a chunk, or a seek.
-func (p *Peer) electSeederLocked(candidates []client.Candidate, now time.Time) {
+func (e *seederElection) electSeederLocked(candidates []client.Candidate, now time.Time) {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(other client.Candidate) bool { return other.Standing == protocol.StandingSuspect })
-	self := client.Candidate{Handle: p.client.Handle(), Position: p.window.cursor.Index, SpareKbps: p.computeSpareKbpsLocked(now)}
-	if !p.window.playheadMovedAt.IsZero() {
-		p.discovery.inCrowd = p.hasCrowdLocked(candidates)
-	} else if p.isBufferLowLocked(now) && shouldSeed(self, candidates, p.getStreamKbpsLocked(), p.window.length) {
-		p.discovery.seeding = true
+	self := client.Candidate{Handle: e.env.client.Handle(), Position: e.env.window.cursor.Index, SpareKbps: e.uploader.computeSpareKbpsLocked(now)}
+	if !e.env.window.playheadMovedAt.IsZero() {
+		e.hasNearbyUploader = e.includesNearbyUploaderLocked(candidates)
+	} else if e.downloader.isBufferLowLocked(now) && shouldSeed(self, candidates, e.env.getStreamKbpsLocked(), e.env.window.length) {
+		e.seeding = true
 	}
 }
 
-func (p *Peer) getStreamKbpsLocked() uint32 {
-	track := p.getTrackLocked()
-	return uint32(track.ByteCount * 8 / max(track.Duration.Milliseconds(), 1))
-}
-
-// hasCrowdLocked reports whether candidates include a neighbour that can upload the stream.
-func (p *Peer) hasCrowdLocked(candidates []client.Candidate) bool {
+// includesNearbyUploaderLocked reports whether candidates include a neighbour that can upload the stream.
+func (e *seederElection) includesNearbyUploaderLocked(candidates []client.Candidate) bool {
 	return slices.ContainsFunc(candidates, func(other client.Candidate) bool {
-		return other.Standing != protocol.StandingSuspect && other.SpareKbps >= p.getStreamKbpsLocked() &&
-			isNeighbour(client.Candidate{Position: p.window.cursor.Index}, other, p.window.length)
+		return other.Standing != protocol.StandingSuspect && other.SpareKbps >= e.env.getStreamKbpsLocked() &&
+			isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, other, e.env.window.length)
 	})
 }
 
@@ -69,29 +77,27 @@ func isNeighbour(self, other client.Candidate, radius uint32) bool {
 
 // shouldSeedChunkLocked reports whether to fetch a chunk from the origin although
 // it becomes urgent only after slack.
-func (p *Peer) shouldSeedChunkLocked(id manifest.ChunkID, slack time.Duration) bool {
-	isDue := p.discovery.seeding || p.discovery.inCrowd && len(p.waiters[id]) > 0 && slack < p.getLeadTimeLocked()
-	return isDue && p.getMaxSinksLocked() > 0 && !p.isOfferedLocked(id.Index)
+func (e *seederElection) shouldSeedChunkLocked(id manifest.ChunkID, slack time.Duration) bool {
+	isDue := e.seeding || e.hasNearbyUploader && len(e.cache.waiters[id]) > 0 && slack < e.getLeadTimeLocked()
+	return isDue && e.uploader.getMaxSinksLocked() > 0 && !e.downloader.isOfferedLocked(id.Index)
 }
 
-// isHoldingReadsLocked reports whether a blocked read waits for its lead time. That
+// isDelayingReadsLocked reports whether a blocked read waits for its lead time. That
 // time would never come for a paused player.
-func (p *Peer) isHoldingReadsLocked(now time.Time) bool {
-	return p.discovery.inCrowd && now.Sub(p.window.playheadMovedAt) < maxPlayheadStandstill && p.canOfferLocked(now)
+func (e *seederElection) isDelayingReadsLocked(now time.Time) bool {
+	return e.hasNearbyUploader && now.Sub(e.env.window.playheadMovedAt) < playheadPauseTimeout && e.downloader.canOfferLocked(now)
 }
 
 // getLeadTimeLocked returns up to half the read-ahead. Account IDs are uniform, and
 // the square spreads out the longest leads, so that one viewer is clearly first.
-func (p *Peer) getLeadTimeLocked() time.Duration {
-	account := p.client.Account()
+func (e *seederElection) getLeadTimeLocked() time.Duration {
+	account := e.env.client.Account()
 	fraction := float64(account[len(account)-1]) / 256
-	return time.Duration(fraction * fraction * float64(p.getReadAheadLocked()/2))
+	return time.Duration(fraction * fraction * float64(e.env.getReadAheadLocked()/2))
 }
 
-// isOfferedLocked reports whether a source holds the chunk at index, or has yet to
-// say what it holds.
-func (p *Peer) isOfferedLocked(index uint32) bool {
-	return slices.ContainsFunc(p.sources, func(s *source) bool {
-		return s.state != pairDraining && s.plan.HasSlot() && (s.have.Bitmap == nil || s.have.Contains(index))
-	})
+// mayHoldNextLocked reports whether candidate is likely to hold the chunks that the Peer lacks.
+func (e *seederElection) mayHoldNextLocked(candidate client.Candidate) bool {
+	// Any viewer near the same position may be the first to hold a chunk.
+	return candidate.HoldsNext || e.hasNearbyUploader && isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, candidate, e.env.window.length)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-func TestUselessPayeeGetsFewOffers(t *testing.T) {
+func TestPayeeThatDeliversNothingGetsFewOffers(t *testing.T) {
 	exclusions, account, start := make(exclusionList), payword.AccountID{1}, time.Now()
 	offerCount := 0
 	for now := start; now.Sub(start) < time.Hour; now = now.Add(time.Second) {

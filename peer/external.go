@@ -16,9 +16,6 @@ import (
 // a fetch from the origin.
 var ErrNeedsOrigin = errors.New("the chunk must be loaded from the origin")
 
-// deferToCallerLocked fails the blocked reads of id. A chunk that nobody reads is not prefetched.
-func (p *Peer) deferToCallerLocked(id manifest.ChunkID) { p.wakeWaitersLocked(id, ErrNeedsOrigin) }
-
 // ReserveChunk keeps the Peer from buying id, which the caller is about to load,
 // until AddChunk or ReleaseChunk. It has no effect if id is cached.
 func (p *Peer) ReserveChunk(id manifest.ChunkID) {
@@ -52,7 +49,7 @@ func (p *Peer) AddChunk(ctx context.Context, id manifest.ChunkID, data []byte) e
 		return err
 	}
 	p.storeChunk(id, data, SourceOrigin, func(time.Time) { delete(p.origin.fetches, id) })
-	p.recordRead(id)
+	p.cache.recordRead(id)
 	return nil
 }
 
@@ -72,17 +69,17 @@ func (p *Peer) WaitForChunk(ctx context.Context, id manifest.ChunkID) error {
 	if p.isMainTrack(id.Track) {
 		p.moveCursor(id)
 	}
-	defer p.pinChunk(id)()
+	defer p.cache.pinChunk(id)()
 	err := p.waitForChunk(ctx, id)
 	if err == nil {
-		p.recordRead(id)
+		p.cache.recordRead(id)
 	}
 	return err
 }
 
-// ExpectsPeers reports whether the Peer has a source, or is in a crowd whose members will soon hold what it needs.
+// ExpectsPeers reports whether the Peer has a source, or nearby viewers will soon hold the chunks that it needs.
 func (p *Peer) ExpectsPeers() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.sources) > 0 || p.isHoldingReadsLocked(time.Now())
+	return len(p.downloader.sources) > 0 || p.election.isDelayingReadsLocked(time.Now())
 }

@@ -3,11 +3,14 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -22,9 +25,9 @@ func (p *Peer) joinConnection(config *Config) (err error) {
 	if p.connection == nil {
 		return err
 	}
-	p.client, p.keyPair = p.connection.client, p.connection.keyPair
-	p.planner = pairing.NewPlanner(pairingHost{p}, p.client)
-	p.swarmDigest, p.seenOffers = protocol.DigestTitle(p.swarm), make(map[peerwire.Nonce]int64)
+	p.client = p.connection.client
+	p.downloader.planner = pairing.NewPlanner(pairingHost{p}, p.client)
+	p.credentials = credentials{title: p.title, client: p.client, swarmDigest: protocol.DigestTitle(p.announcer.swarm), keyPair: p.connection.keyPair}
 	return p.connection.attachPeer(p)
 }
 
@@ -46,10 +49,45 @@ func (p *Peer) rejoinSwarm() {
 	p.restartPairingLocked()
 }
 
-func (p *Peer) isClosed() bool {
+func (p *Peer) handleWelcome(welcome client.Welcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.closed
+	p.peersEnabled = welcome.PeersEnabled
+	p.announcer.announcedAt = time.Time{}
+	p.downloader.planner.ResetSearch()
+}
+
+// handleCandidates receives the tracker's reply.
+func (p *Peer) handleCandidates(candidates []client.Candidate) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if p.downloader.canOfferLocked(now) {
+		p.election.electSeederLocked(candidates, now)
+	}
+	p.downloader.planner.AddTrackerCandidates(candidates, p.election.includesNearbyUploaderLocked(candidates), now)
+	p.downloader.updatePairsLocked(now)
+	p.scheduler.scheduleLocked(now)
+}
+
+func (p *Peer) broadcastHandle(handle payword.Handle) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, s := range slices.Concat(p.uploader.sinks, p.uploader.standbySinks) {
+		if s.isConnected() {
+			s.sendLocked(&peerwire.Handle{Nonce: handle.Nonce})
+		}
+	}
+}
+
+// handleTicket receives each of the Peer's own tickets.
+func (p *Peer) handleTicket(ticket *client.Ticket) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.credentials.ticket = ticket
+	p.broadcastStatusLocked(now)
+	p.downloader.updatePairsLocked(now)
 }
 
 // clientUsage is one Peer's part of the counters of a client.

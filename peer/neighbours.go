@@ -51,12 +51,12 @@ type relayedOffer struct {
 // listNeighboursLocked returns the pairs that are connected and not ending.
 func (p *Peer) listNeighboursLocked() iter.Seq[*pair] {
 	return func(yield func(*pair) bool) {
-		for _, s := range p.sources {
+		for _, s := range p.downloader.sources {
 			if s.isConnected() && !yield(&s.pair) {
 				return
 			}
 		}
-		for _, s := range slices.Concat(p.sinks, p.standbySinks) {
+		for _, s := range slices.Concat(p.uploader.sinks, p.uploader.standbySinks) {
 			if s.isConnected() && !yield(&s.pair) {
 				return
 			}
@@ -66,13 +66,13 @@ func (p *Peer) listNeighboursLocked() iter.Seq[*pair] {
 
 // sendStatusLocked sends the Peer's last announcement, as of now.
 func (r *pair) sendStatusLocked(now time.Time) {
-	p, announced := r.peer, &r.peer.discovery.announced
+	p, announced := r.peer, &r.peer.announcer.announced
 	status := peerwire.Status{
-		Ticket: p.ticket.Ticket, Peer: p.ticket.Peer, Track: announced.Rendition,
+		Ticket: p.credentials.ticket.Ticket, Peer: p.credentials.ticket.Peer, Track: announced.Rendition,
 		Position: announced.Position, ChunksPerMinute: announced.ChunksPerMinute,
 		HeldBehind: announced.HeldBehind, HeldAhead: announced.HeldAhead, SpareKbps: announced.SpareKbps, Transports: announced.Transports,
 	}
-	if announcedAt := p.discovery.announcedAt; !announcedAt.IsZero() {
+	if announcedAt := p.announcer.announcedAt; !announcedAt.IsZero() {
 		status = status.Extrapolate(now.Sub(announcedAt))
 	}
 	r.sendLocked(&status)
@@ -87,7 +87,7 @@ func (p *Peer) broadcastStatusLocked(now time.Time) {
 func (r *pair) recordStatusLocked(status *peerwire.Status, now time.Time) {
 	r.status, r.statusAt = *status, now
 	ticket := status.Ticket
-	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.checkTicketLocked(&ticket, r.account, r.track, now) == nil {
+	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.credentials.checkTicketLocked(&ticket, r.account, r.track, now) == nil {
 		r.ticket = &ticket
 	}
 }
@@ -126,14 +126,14 @@ func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.
 // addIntroductionsLocked passes a reply to the planner. A ticket is verified only if its
 // holder is chosen.
 func (s *source) addIntroductionsLocked(reply *peerwire.Neighbours, now time.Time) {
-	p, need := s.peer, s.peer.describeNeedLocked()
+	p, need := s.peer, s.peer.cache.describeNeedLocked()
 	var candidates []pairing.Candidate
 	for _, status := range reply.Statuses {
 		if status.SpareKbps = s.limitClaim(status.SpareKbps); status.Track == s.track {
 			candidates = append(candidates, pairing.Candidate{Candidate: convertStatus(&status, need), Ticket: &status.Ticket})
 		}
 	}
-	p.planner.AddIntroductions(s.plan, candidates, now)
+	p.downloader.planner.AddIntroductions(s.plan, candidates, now)
 }
 
 // relayOfferLocked passes the downloader's offer to the neighbour that it names.
@@ -165,7 +165,7 @@ func (r *pair) routeAnswerLocked(answer *peerwire.SealedAnswer) {
 		r.relayedOffers = slices.Delete(r.relayedOffers, index, index+1)
 		return
 	}
-	for _, s := range r.peer.sources {
+	for _, s := range r.peer.downloader.sources {
 		if s.relay == r && s.offerID == answer.OfferID {
 			s.openAnswerLocked(answer)
 		}

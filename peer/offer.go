@@ -60,13 +60,13 @@ func (s *source) sendOffer(kind TransportKind, payload []byte) (err error) {
 	}
 	now := time.Now()
 	offer := &peerwire.Offer{
-		TitleID: p.title.ID(), Track: s.track, Ticket: p.ticket.Ticket, SentAt: p.ticket.ServiceTime(now).Unix(),
+		TitleID: p.title.ID(), Track: s.track, Ticket: p.credentials.ticket.Ticket, SentAt: p.credentials.ticket.ServiceTime(now).Unix(),
 		Standby: !s.plan.HasSlot(), Transport: uint8(kind), Payload: payload,
 	}
 	if s.plan.IsRelayed() {
 		err = s.sealOfferLocked(offer, now)
 	} else {
-		err = p.planner.SendOffer(s.plan, codec.Append(nil, offer))
+		err = p.downloader.planner.SendOffer(s.plan, codec.Append(nil, offer))
 		s.hasReachedUploader = err == nil
 	}
 	if err == nil {
@@ -78,14 +78,14 @@ func (s *source) sendOffer(kind TransportKind, payload []byte) (err error) {
 // sealOfferLocked sends offer through the neighbour that introduced the uploader.
 func (s *source) sealOfferLocked(offer *peerwire.Offer, now time.Time) error {
 	p, relay, ticket := s.peer, s.plan.Relay.Link.(*source), s.plan.Ticket
-	if err := p.checkTicketLocked(ticket, s.account, s.track, now); err != nil {
+	if err := p.credentials.checkTicketLocked(ticket, s.account, s.track, now); err != nil {
 		return fmt.Errorf("introduction: %w", err)
 	}
 	if !relay.isConnected() {
 		return errUndelivered
 	}
-	s.ticket, s.sharedKey = ticket, p.keyPair.DeriveSharedKey(ticket.Key)
-	sealed := &peerwire.SealedOffer{Sender: p.keyPair.Public, Receiver: ticket.Key, Envelope: s.sharedKey.Seal(offer)}
+	s.ticket, s.sharedKey = ticket, p.credentials.keyPair.DeriveSharedKey(ticket.Key)
+	sealed := &peerwire.SealedOffer{Sender: p.credentials.keyPair.Public, Receiver: ticket.Key, Envelope: s.sharedKey.Seal(offer)}
 	s.relay, s.offerID = &relay.pair, sealed.Nonce
 	relay.sendLocked(sealed)
 	return nil
@@ -121,7 +121,7 @@ func (p *Peer) handleSignal(signal client.Signal) {
 		p.handleGatewayOfferLocked(signal, time.Now())
 		return
 	}
-	for _, s := range p.sources {
+	for _, s := range p.downloader.sources {
 		if s.state == pairConnecting && !s.plan.IsRelayed() && s.plan.Peer == signal.Peer {
 			s.handleAnswerLocked(signal.Kind == client.SignalAnswer, signal.Payload)
 		}

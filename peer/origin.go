@@ -21,8 +21,14 @@ const (
 	originBackoff = 2 * time.Second
 )
 
-// originState tracks the requests to the origin.
-type originState struct {
+// originFetcher loads chunks and manifest pages from the origin.
+type originFetcher struct {
+	env        *environment
+	cache      *chunkCache
+	storeChunk func(id manifest.ChunkID, data []byte, source Source, finishLocked func(now time.Time))
+	// scheduleLocked is called after a page load and after a failed fetch.
+	scheduleLocked func(now time.Time)
+
 	fetches     map[manifest.ChunkID]context.CancelFunc
 	loadingPage bool
 	isExternal  bool
@@ -31,107 +37,99 @@ type originState struct {
 	backoffUntil time.Time
 }
 
-func (o *originState) isInUse(now time.Time) bool { return now.Sub(o.fetchedAt) < time.Second }
+func (o *originFetcher) isInUse(now time.Time) bool { return now.Sub(o.fetchedAt) < time.Second }
 
-func (o *originState) canPrefetch(now time.Time) bool {
+func (o *originFetcher) canPrefetch(now time.Time) bool {
 	return len(o.fetches) < maxOriginPrefetches && !now.Before(o.backoffUntil)
 }
 
 // peekChunkLocked returns the manifest entry of id, or starts to load its page
 // and returns nil.
-func (p *Peer) peekChunkLocked(id manifest.ChunkID, now time.Time) *manifest.Chunk {
-	chunk := p.title.PeekChunk(id)
-	if chunk != nil || p.origin.loadingPage || now.Before(p.origin.backoffUntil) {
+func (o *originFetcher) peekChunkLocked(id manifest.ChunkID, now time.Time) *manifest.Chunk {
+	chunk := o.env.title.PeekChunk(id)
+	if chunk != nil || o.loadingPage || now.Before(o.backoffUntil) {
 		return chunk
 	}
-	p.origin.loadingPage = true
-	p.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(p.ctx, originTimeout)
+	o.loadingPage = true
+	o.env.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(o.env.ctx, originTimeout)
 		defer cancel()
-		_, err := p.title.LoadChunk(ctx, id)
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.origin.loadingPage = false
+		_, err := o.env.title.LoadChunk(ctx, id)
+		o.env.mutex.Lock()
+		defer o.env.mutex.Unlock()
+		o.loadingPage = false
 		if err != nil {
-			p.origin.backoffUntil = time.Now().Add(originBackoff)
+			o.backoffUntil = time.Now().Add(originBackoff)
 		}
-		p.scheduleLocked(time.Now())
+		o.scheduleLocked(time.Now())
 	})
 	return nil
 }
 
-// fetchFromOriginLocked starts a fetch of id, whose page must be loaded, unless
+// startFetchLocked starts a fetch of id, whose page must be loaded, unless
 // one is in progress.
-func (p *Peer) fetchFromOriginLocked(id manifest.ChunkID) {
-	if p.origin.fetches[id] != nil {
+func (o *originFetcher) startFetchLocked(id manifest.ChunkID) {
+	if o.fetches[id] != nil {
 		return
 	}
-	if p.origin.isExternal {
-		p.deferToCallerLocked(id)
+	if o.isExternal {
+		o.cache.wakeWaitersLocked(id, ErrNeedsOrigin) // A chunk that nobody reads is not prefetched.
 		return
 	}
-	ctx, cancel := context.WithCancel(p.ctx)
-	p.origin.fetches[id] = cancel
-	if p.window.contains(id) {
-		p.origin.fetchedAt = time.Now()
+	ctx, cancel := context.WithCancel(o.env.ctx)
+	o.fetches[id] = cancel
+	if o.env.window.contains(id) {
+		o.fetchedAt = time.Now()
 	}
-	p.goroutines.Go(func() {
+	o.env.goroutines.Go(func() {
 		defer cancel()
-		p.runOriginFetch(ctx, p.title.PeekChunk(id))
+		o.runFetch(ctx, o.env.title.PeekChunk(id))
 	})
 }
 
-// cancelOriginPrefetchLocked cancels the fetches that a seek has made useless.
-func (p *Peer) cancelOriginPrefetchLocked() {
-	for id, cancel := range p.origin.fetches {
-		if !p.window.contains(id) && len(p.waiters[id]) == 0 {
+// cancelPrefetchLocked cancels the fetches that a seek has made useless.
+func (o *originFetcher) cancelPrefetchLocked() {
+	for id, cancel := range o.fetches {
+		if !o.env.window.contains(id) && len(o.cache.waiters[id]) == 0 {
 			cancel()
 		}
 	}
 }
 
-func (p *Peer) runOriginFetch(ctx context.Context, chunk *manifest.Chunk) {
+func (o *originFetcher) runFetch(ctx context.Context, chunk *manifest.Chunk) {
 	buffer := acquireChunkBuffer()
 	defer buffer.release()
-	data, err := p.fetchWithRetries(ctx, chunk, buffer.getData(chunk.Size))
+	data, err := o.fetchWithRetries(ctx, chunk, buffer.getData(chunk.Size))
 	if err == nil {
-		p.storeChunk(chunk.ID, data, SourceOrigin, func(time.Time) {
-			delete(p.origin.fetches, chunk.ID)
-			p.statistics.OriginBytes += int64(len(data))
+		o.storeChunk(chunk.ID, data, SourceOrigin, func(time.Time) {
+			delete(o.fetches, chunk.ID)
+			o.env.statistics.OriginBytes += int64(len(data))
 		})
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	o.env.mutex.Lock()
+	defer o.env.mutex.Unlock()
 	now := time.Now()
-	delete(p.origin.fetches, chunk.ID)
+	delete(o.fetches, chunk.ID)
 	if ctx.Err() == nil {
-		p.logger.Warn("origin fetch failed", "track", chunk.ID.Track, "index", chunk.ID.Index, "error", err)
-		p.origin.backoffUntil = now.Add(originBackoff)
-		p.wakeWaitersLocked(chunk.ID, err)
+		o.env.logger.Warn("origin fetch failed", "track", chunk.ID.Track, "index", chunk.ID.Index, "error", err)
+		o.backoffUntil = now.Add(originBackoff)
+		o.cache.wakeWaitersLocked(chunk.ID, err)
 	}
-	p.scheduleLocked(now)
+	o.scheduleLocked(now)
 }
 
-func (p *Peer) fetchWithRetries(ctx context.Context, chunk *manifest.Chunk, buffer []byte) ([]byte, error) {
+func (o *originFetcher) fetchWithRetries(ctx context.Context, chunk *manifest.Chunk, buffer []byte) ([]byte, error) {
 	timeout := originTimeout
 	return retry.Do(ctx, retry.Policy{InitialDelay: originRetryDelay, MaxDelay: originBackoff, Timeout: retry.NoTimeout, MaxAttempts: originAttemptCount}, func() ([]byte, error) {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		// The timeout doubles, so that a link too slow for the first still plays.
 		timeout *= 2
-		data, err := p.title.FetchChunk(attemptCtx, chunk, buffer)
-		if err != nil && (errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) || !p.hasWaiter(chunk.ID)) {
+		data, err := o.env.title.FetchChunk(attemptCtx, chunk, buffer)
+		if err != nil && (errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) || !o.cache.hasWaiter(chunk.ID)) {
 			err = retry.Permanent(err)
 		}
 		return data, err
 	})
-}
-
-// hasWaiter reports whether a read is blocked on id. A prefetch is not repeated at
-// once, because that would multiply the load on an origin that is failing.
-func (p *Peer) hasWaiter(id manifest.ChunkID) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.waiters[id]) > 0
 }

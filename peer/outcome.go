@@ -12,10 +12,10 @@ import (
 )
 
 // A Peer relies on a remote viewer in proportion to the chunks that they have traded, and
-// tells the tracker what became of its candidates.
+// tells the tracker the outcome of each candidate.
 
 const (
-	// A neighbour's spare capacity is believed up to initialCreditedKbps, and
+	// A neighbour's spare capacity is accepted up to initialCreditedKbps, and
 	// creditedKbpsPerChunk more for each traded chunk.
 	initialCreditedKbps, creditedKbpsPerChunk = 1000, 1000
 	// firstPieceMargin is added to Policy.MaxQueueDelay, within which an uploader starts or
@@ -35,21 +35,21 @@ func (n *neighbour) limitClaim(claimedKbps uint32) uint32 {
 	return uint32(min(int64(claimedKbps), initialCreditedKbps+creditedKbpsPerChunk*int64(n.tradedCount)))
 }
 
-// isWorthOfferLocked applies the limit on escrow, and the tracker's standing of candidate.
-func (p *Peer) isWorthOfferLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
+// canFundCandidateLocked applies the limit on escrow, and the tracker's standing of candidate.
+func (d *downloader) canFundCandidateLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
 	switch {
-	case candidate.Standing == protocol.StandingProven, p.client.IsFunded(candidate.Candidate):
+	case candidate.Standing == protocol.StandingProven, d.env.client.IsFunded(candidate.Candidate):
 		return true
 	case candidate.Standing == protocol.StandingSuspect:
 		// Others may have buried an honest uploader, so one is tried if the origin would serve otherwise.
-		return !isStandby && p.isBufferLowLocked(now) && p.client.CanFundUnproven()
+		return !isStandby && d.isBufferLowLocked(now) && d.env.client.CanFundUnproven()
 	default:
-		return p.client.CanFundUnproven()
+		return d.env.client.CanFundUnproven()
 	}
 }
 
-// findSponsor returns source.sponsor for a pair that has not connected yet.
-func findSponsor(plan *pairing.Pair) payword.AccountID {
+// findIntroducer returns source.introducer for a pair that has not connected yet.
+func findIntroducer(plan *pairing.Pair) payword.AccountID {
 	if plan.Relay == nil {
 		return payword.AccountID{}
 	}
@@ -57,7 +57,7 @@ func findSponsor(plan *pairing.Pair) payword.AccountID {
 	if relay.isProven() || !relay.plan.IsRelayed() {
 		return relay.account
 	}
-	return relay.sponsor
+	return relay.introducer
 }
 
 // checkRequestsLocked ends the pair if a request is unanswered. An unproven uploader's
@@ -102,7 +102,7 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 	}
 	s.isStalled = true
 	s.reportOutcomeLocked(result)
-	s.peer.planner.ResetSearch()
+	s.peer.downloader.planner.ResetSearch()
 	s.stopLocked(now)
 	return true
 }
@@ -111,26 +111,26 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 func (s *source) recordDeliveryLocked() {
 	s.refusalRun = refusalRun{}
 	if s.tradedCount++; s.tradedCount == protocol.ProofChunkCount {
-		s.peer.planner.MarkDelivered(s.plan)
+		s.peer.downloader.planner.MarkDelivered(s.plan)
 		s.reportOutcomeLocked(protocol.PairServed)
 	}
 }
 
-// judgeEndLocked acts on the outcome of a pair that has ended with cause, unless the end
+// handleOutcomeLocked acts on the outcome of a pair that has ended with cause, unless the end
 // says nothing of the uploader.
-func (s *source) judgeEndLocked(cause error, now time.Time) {
+func (s *source) handleOutcomeLocked(cause error, now time.Time) {
 	switch {
 	case s.isStalled:
 	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
 		s.reportOutcomeLocked(protocol.PairFailed)
-		s.peer.planner.ResetSearch()
-		// Those whom it has introduced are likely to be its accomplices.
-		for _, other := range s.peer.sources {
-			if other.sponsor == s.account && !other.isProven() {
+		s.peer.downloader.planner.ResetSearch()
+		// The unproven uploaders that it introduced may collude with it.
+		for _, other := range s.peer.downloader.sources {
+			if other.introducer == s.account && !other.isProven() {
 				other.stopLocked(now)
 			}
 		}
-	case !s.isProven() && s.hasReachedUploader && !s.staysEligible && s.peer.canOfferLocked(now):
+	case !s.isProven() && s.hasReachedUploader && !s.staysEligible && s.peer.downloader.canOfferLocked(now):
 		s.reportOutcomeLocked(protocol.PairUnused)
 	}
 }

@@ -97,6 +97,14 @@ func (r *pair) takeOutboxLocked(spare []byte) []byte {
 	return messages
 }
 
+// writeQueued writes messages unless they are empty.
+func writeQueued(conn Conn, messages []byte) (err error) {
+	if len(messages) > 0 {
+		_, err = conn.Write(messages)
+	}
+	return err
+}
+
 // beginDrainLocked ends a connecting pair, and reports whether it moved a
 // connected one to pairDraining.
 func (r *pair) beginDrainLocked(now time.Time) bool {

@@ -16,16 +16,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/viewer/pairing"
-	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // tickInterval is the resolution of the Peer's timeouts and deadlines.
@@ -33,54 +28,21 @@ const tickInterval = 250 * time.Millisecond
 
 // Peer is one viewer of one title. It is safe for concurrent use.
 type Peer struct {
-	title *manifest.Title
-	// connection, client and usage are nil without a gateway.
+	environment
+	// connection is nil without a gateway.
 	connection     *Connection
-	client         *client.Client
-	usage          *clientUsage
 	ownsConnection bool
-	transports     []Transport
-	store          chunkStore
-	policy         Policy
-	network        uint32
-	swarm          string
-	swarmDigest    protocol.TitleDigest
-	keyPair        *peerwire.KeyPair
-	observer       Observer
-	logger         *slog.Logger
-	// ctx ends when the Peer has stopped, which closes every connection.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// pairGoroutines counts the running sources and sinks, and goroutines the rest.
-	pairGoroutines, goroutines sync.WaitGroup
 
-	// mutex guards the fields below and those of every source and sink. Its holder
-	// may call the client, but not a Store, a Transport or a Conn's Read or Write.
-	mutex             sync.Mutex
-	closed, suspended bool
-	settings          Settings
-	entitlement       *payword.Entitlement
-	// peersEnabled is the operator's rollout setting for the account.
-	peersEnabled bool
-	cache        *cacheIndex
-	window       window
-	origin       originState
-	// waiters holds the channel that wakes each blocked read of a chunk.
-	waiters map[manifest.ChunkID][]chan<- error
-	// pinCounts counts the reads in progress of each chunk.
-	pinCounts map[manifest.ChunkID]int
-	sources   []*source
-	// sinks hold an upload slot, or have reserved one, and standbySinks do not.
-	sinks, standbySinks []*sink
-	// planner is nil if client is, and ticket until the gateway has issued one.
-	planner *pairing.Planner
-	ticket  *client.Ticket
-	// seenOffers holds the SentAt of recent sealed offers.
-	seenOffers map[peerwire.Nonce]int64
-	uplink     uploadQueue
-	discovery  discovery
-	exclusions exclusionList
-	statistics Statistics
+	// Each part points only to those above it. The Peer's methods, the sources and the
+	// sinks pass events to them.
+	cache      *chunkCache
+	origin     *originFetcher
+	uploader   *uploader
+	downloader *downloader
+	announcer  *announcer
+	election   *seederElection
+	scheduler  *scheduler
+	seenOffers replayFilter
 }
 
 // New returns a Peer. It does not wait for the gateway, and joins the swarm at
@@ -93,23 +55,12 @@ func New(config Config) (*Peer, error) {
 	if config.Title == nil {
 		return nil, errors.New("peer.Config.Title is nil")
 	}
-	var stored []StoredChunk
-	if config.Store != nil {
-		stored = slices.DeleteFunc(config.Store.List(), func(chunk StoredChunk) bool {
-			return !config.Title.Contains(chunk.ID) || chunk.Size < 1 || chunk.Size > manifest.ChunkSize
-		})
-	}
-	p := &Peer{
-		title: config.Title, transports: config.Transports, store: chunkStore{backend: config.Store},
-		policy: policy, network: config.Network, observer: config.Observer, swarm: cmp.Or(config.Swarm, config.Title.Name()),
+	p := &Peer{seenOffers: make(replayFilter), environment: environment{
+		title: config.Title, transports: config.Transports, policy: policy, observer: config.Observer,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		settings: config.Settings, peersEnabled: true, cache: newCacheIndex(stored),
-		origin:     originState{fetches: make(map[manifest.ChunkID]context.CancelFunc), isExternal: config.ExternalOrigin},
-		waiters:    make(map[manifest.ChunkID][]chan<- error),
-		uplink:     uploadQueue{link: cmp.Or(config.Uplink, new(Uplink))},
-		exclusions: make(exclusionList),
-		pinCounts:  make(map[manifest.ChunkID]int),
-	}
+		settings: config.Settings, peersEnabled: true, exclusions: make(exclusionList),
+	}}
+	p.createParts(&config)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	if err := p.joinConnection(&config); err != nil {
 		p.cancel()
@@ -117,6 +68,24 @@ func New(config Config) (*Peer, error) {
 	}
 	p.goroutines.Go(p.runTicker)
 	return p, nil
+}
+
+func (p *Peer) createParts(config *Config) {
+	env := &p.environment
+	p.cache = newChunkCache(env, config.Store)
+	p.origin = &originFetcher{
+		env: env, cache: p.cache, storeChunk: p.storeChunk,
+		fetches: make(map[manifest.ChunkID]context.CancelFunc), isExternal: config.ExternalOrigin,
+	}
+	p.uploader = &uploader{env: env, cache: p.cache, uploadQueue: uploadQueue{link: cmp.Or(config.Uplink, new(Uplink))}}
+	p.downloader = &downloader{env: env, cache: p.cache, origin: p.origin}
+	p.announcer = &announcer{
+		env: env, cache: p.cache, origin: p.origin, uploader: p.uploader, broadcastStatusLocked: p.broadcastStatusLocked,
+		swarm: cmp.Or(config.Swarm, config.Title.Name()), network: config.Network,
+	}
+	p.election = &seederElection{env: env, cache: p.cache, uploader: p.uploader, downloader: p.downloader}
+	p.scheduler = &scheduler{env: env, cache: p.cache, origin: p.origin, downloader: p.downloader, election: p.election}
+	p.origin.scheduleLocked = p.scheduler.scheduleLocked
 }
 
 // Client returns the gateway client, for balances and spending, or nil if the Peer has none.
@@ -136,10 +105,10 @@ func (p *Peer) UpdateSettings(settings Settings) error {
 	}
 	p.mutex.Lock()
 	p.settings = settings
-	evicted := p.evictLocked()
+	evicted := p.cache.evictLocked()
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
-	p.store.delete(evicted...)
+	p.cache.store.delete(evicted...)
 	return nil
 }
 
@@ -147,8 +116,8 @@ func (p *Peer) UpdateSettings(settings Settings) error {
 func (p *Peer) SetEntitlement(entitlement payword.Entitlement) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.entitlement = &entitlement
-	p.discovery.announcedAt = time.Time{}
+	p.credentials.entitlement = &entitlement
+	p.announcer.announcedAt = time.Time{}
 }
 
 // Close ends every pair in order, so that all delivered chunks are paid for,
@@ -193,8 +162,8 @@ func (p *Peer) markClosed() bool {
 	defer p.mutex.Unlock()
 	wasOpen := !p.closed
 	p.closed = true
-	for id := range p.waiters {
-		p.wakeWaitersLocked(id, ErrClosed)
+	for id := range p.cache.waiters {
+		p.cache.wakeWaitersLocked(id, ErrClosed)
 	}
 	return wasOpen
 }
@@ -216,28 +185,9 @@ func (p *Peer) runTicker() {
 
 // maintainLocked applies all timeouts and settings.
 func (p *Peer) maintainLocked(now time.Time) {
-	p.maintainSinksLocked(now)
-	p.maintainSourcesLocked(now)
-	p.announceLocked(now)
-	p.updatePairsLocked(now)
-	p.scheduleLocked(now)
-}
-
-// canShareLocked reports whether the Peer may take part in the swarm of the
-// track that it plays.
-func (p *Peer) canShareLocked() bool {
-	return p.client != nil && len(p.transports) > 0 && !p.closed && !p.suspended && p.peersEnabled && !p.settings.OriginOnly &&
-		p.window.started && (!p.getTrackLocked().Premium || p.isEntitledLocked(time.Now()))
-}
-
-func (p *Peer) getTrackLocked() *manifest.Track { return &p.title.Tracks()[p.window.cursor.Track] }
-
-// findTransport returns the preferred Transport whose kind is in the set kinds, or nil.
-func (p *Peer) findTransport(kinds uint8) Transport {
-	for _, transport := range p.transports {
-		if uint8(transport.Kind())&kinds != 0 {
-			return transport
-		}
-	}
-	return nil
+	p.uploader.maintainSinksLocked(now)
+	p.downloader.maintainSourcesLocked(now)
+	p.announcer.announceLocked(now)
+	p.downloader.updatePairsLocked(now)
+	p.scheduler.scheduleLocked(now)
 }

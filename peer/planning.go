@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
-	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 )
 
 // The Peer decides how many uploaders it needs and which are usable. Package pairing
@@ -26,61 +24,61 @@ const (
 
 // updatePairsLocked passes the current demand to the planner, and drops a source that
 // the Peer has not needed for a while.
-func (p *Peer) updatePairsLocked(now time.Time) {
-	if p.planner == nil {
+func (d *downloader) updatePairsLocked(now time.Time) {
+	if d.planner == nil {
 		return
 	}
 	var demand pairing.Demand
-	if d, slotCount := &p.discovery, p.planner.CountSlots(now); p.canOfferLocked(now) {
-		demand = pairing.Demand{SlotCount: p.policy.MinSources, RequiredSlotCount: 1, IsStarved: d.isStarved(now)}
-		if p.isBufferLowLocked(now) {
-			demand.RequiredSlotCount = p.policy.MinSources
+	if slotCount := d.planner.CountSlots(now); d.canOfferLocked(now) {
+		demand = pairing.Demand{SlotCount: d.env.policy.MinSources, RequiredSlotCount: 1, IsStarved: d.isStarved(now)}
+		if d.isBufferLowLocked(now) {
+			demand.RequiredSlotCount = d.env.policy.MinSources
 		}
 		switch {
-		case slotCount > p.policy.MaxSources:
-			p.dropSlowestSourceLocked(now)
-		case demand.IsStarved && (slotCount < p.policy.MaxSources || p.origin.isInUse(now) && p.findSlowestSourceLocked(now) != nil):
+		case slotCount > d.env.policy.MaxSources:
+			d.dropSlowestSourceLocked(now)
+		case demand.IsStarved && (slotCount < d.env.policy.MaxSources || d.origin.isInUse(now) && d.findSlowestSourceLocked(now) != nil):
 			// At MaxSources, the new source replaces the slowest.
 			demand.SlotCount = max(demand.SlotCount, slotCount+1)
 			demand.RequiredSlotCount = demand.SlotCount
-		case !demand.IsStarved && slotCount > p.policy.MinSources && now.Sub(d.bufferLowAt) > surplusTimeout:
+		case !demand.IsStarved && slotCount > d.env.policy.MinSources && now.Sub(d.bufferLowAt) > surplusTimeout:
 			d.bufferLowAt = now
-			p.dropSlowestSourceLocked(now)
+			d.dropSlowestSourceLocked(now)
 		}
 	}
-	p.planner.Update(demand, now)
+	d.planner.Update(demand, now)
 }
 
 // canOfferLocked reports whether a new source could be used.
-func (p *Peer) canOfferLocked(now time.Time) bool {
-	_, incomplete := p.findFirstMissingLocked()
-	return incomplete && p.canDownloadLocked() && p.window.isPlaying(now)
+func (d *downloader) canOfferLocked(now time.Time) bool {
+	_, incomplete := d.cache.findFirstMissingLocked()
+	return incomplete && d.canDownloadLocked() && d.env.window.isPlaying(now)
 }
 
 // canDownloadLocked reports whether the settings allow buying another chunk.
-func (p *Peer) canDownloadLocked() bool {
-	limit := p.settings.SpendingLimit
-	return p.canShareLocked() && (limit == 0 || uint64(p.usage.readStats().CreditPaid)+uint64(p.client.Parameters().Price) <= limit)
+func (d *downloader) canDownloadLocked() bool {
+	limit := d.env.settings.SpendingLimit
+	return d.env.canShareLocked() && (limit == 0 || uint64(d.env.usage.readStats().CreditPaid)+uint64(d.env.client.Parameters().Price) <= limit)
 }
 
 // isSearchingLocked reports whether candidates for an empty slot are about to arrive.
-func (p *Peer) isSearchingLocked(now time.Time) bool {
-	return p.planner != nil && p.planner.IsSearching(now)
+func (d *downloader) isSearchingLocked(now time.Time) bool {
+	return d.planner != nil && d.planner.IsSearching(now)
 }
 
 // restartPairingLocked ends all sources, which were matched by position, and makes the
 // next announcement and search immediate.
 func (p *Peer) restartPairingLocked() {
-	p.discovery.announcedAt, p.discovery.seeding = time.Time{}, false
-	if p.planner != nil {
-		p.planner.Restart()
+	p.announcer.announcedAt, p.election.seeding = time.Time{}, false
+	if p.downloader.planner != nil {
+		p.downloader.planner.Restart()
 	}
 }
 
 // findSlowestSourceLocked returns the established source that has delivered least, or nil.
-func (p *Peer) findSlowestSourceLocked(now time.Time) *source {
-	established := slices.DeleteFunc(slices.Clone(p.sources), func(s *source) bool {
-		return s.state != pairActive || now.Sub(s.stateSince) < p.policy.IdleTimeout
+func (d *downloader) findSlowestSourceLocked(now time.Time) *source {
+	established := slices.DeleteFunc(slices.Clone(d.sources), func(s *source) bool {
+		return s.state != pairActive || now.Sub(s.stateSince) < d.env.policy.IdleTimeout
 	})
 	if len(established) == 0 {
 		return nil
@@ -88,49 +86,24 @@ func (p *Peer) findSlowestSourceLocked(now time.Time) *source {
 	return slices.MinFunc(established, func(a, b *source) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
 }
 
-func (p *Peer) dropSlowestSourceLocked(now time.Time) {
-	if slowest := p.findSlowestSourceLocked(now); slowest != nil {
+func (d *downloader) dropSlowestSourceLocked(now time.Time) {
+	if slowest := d.findSlowestSourceLocked(now); slowest != nil {
 		slowest.stopLocked(now)
 	}
-}
-
-// handleCandidates receives the tracker's reply.
-func (p *Peer) handleCandidates(candidates []client.Candidate) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	if p.canOfferLocked(now) {
-		p.electSeederLocked(candidates, now)
-	}
-	p.planner.AddTrackerCandidates(candidates, p.hasCrowdLocked(candidates), now)
-	p.updatePairsLocked(now)
-	p.scheduleLocked(now)
-}
-
-// mayHoldNextLocked reports whether candidate is likely to hold the chunks that the Peer lacks.
-func (p *Peer) mayHoldNextLocked(candidate client.Candidate) bool {
-	// In a crowd, nobody can tell which neighbour will hold a chunk first.
-	return candidate.HoldsNext || p.discovery.inCrowd && isNeighbour(client.Candidate{Position: p.window.cursor.Index}, candidate, p.window.length)
-}
-
-// describeNeedLocked returns what the Peer plays and lacks.
-func (p *Peer) describeNeedLocked() peerwire.FindNeighbours {
-	missing, _ := p.findFirstMissingLocked()
-	return peerwire.FindNeighbours{Position: p.window.cursor.Index, NextChunk: missing.Index}
 }
 
 // acceptsSaturatedLocked reports whether an uploader without spare capacity is worth an offer. Such
 // pairs use capacity as soon as it becomes free, long before the tracker hears of it. Most are formed
 // as standby pairs, which cost the service no frame.
-func (p *Peer) acceptsSaturatedLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
+func (d *downloader) acceptsSaturatedLocked(candidate *pairing.Candidate, isStandby bool, now time.Time) bool {
 	if isStandby {
-		return p.hasEmptySlotLocked(now) && p.isBufferLowLocked(now)
+		return d.hasEmptySlotLocked(now) && d.isBufferLowLocked(now)
 	}
-	return candidate.Ticket == nil && p.hasEmptySlotLocked(now) && p.planner.CountSlots(now) < saturatedSlotCount
+	return candidate.Ticket == nil && d.hasEmptySlotLocked(now) && d.planner.CountSlots(now) < saturatedSlotCount
 }
 
-func (p *Peer) hasEmptySlotLocked(now time.Time) bool {
-	return p.planner.CountSlots(now) < p.policy.MinSources
+func (d *downloader) hasEmptySlotLocked(now time.Time) bool {
+	return d.planner.CountSlots(now) < d.env.policy.MinSources
 }
 
 // pairingHost is a Peer as its planner sees it. Its methods require the mutex.
@@ -141,11 +114,11 @@ type pairingHost struct{ *Peer }
 func (h pairingHost) ScoreCandidate(candidate *pairing.Candidate, isStandby bool) float64 {
 	now, account := time.Now(), candidate.Handle.Account
 	switch {
-	case !h.hasTicketLocked(now) || account == h.ticket.Ticket.Account || h.exclusions.contains(account, now),
-		!h.mayHoldNextLocked(candidate.Candidate) || h.findTransport(candidate.Transports) == nil,
-		candidate.SpareKbps < usefulSpareKbps && !h.acceptsSaturatedLocked(candidate, isStandby, now),
-		slices.ContainsFunc(h.sources, func(s *source) bool { return s.account == account }),
-		!h.isWorthOfferLocked(candidate, isStandby, now):
+	case !h.hasTicketLocked(now) || account == h.credentials.ticket.Ticket.Account || h.exclusions.contains(account, now),
+		!h.election.mayHoldNextLocked(candidate.Candidate) || h.findTransport(candidate.Transports) == nil,
+		candidate.SpareKbps < usefulSpareKbps && !h.downloader.acceptsSaturatedLocked(candidate, isStandby, now),
+		slices.ContainsFunc(h.downloader.sources, func(s *source) bool { return s.account == account }),
+		!h.downloader.canFundCandidateLocked(candidate, isStandby, now):
 		return 0
 	case candidate.Ticket == nil:
 		return 1
@@ -156,7 +129,7 @@ func (h pairingHost) ScoreCandidate(candidate *pairing.Candidate, isStandby bool
 func (h pairingHost) Connect(plan *pairing.Pair) {
 	now := time.Now()
 	if plan.HasSlot() {
-		h.discovery.progressAt = now
+		h.downloader.progressAt = now
 	}
 	h.startSourceLocked(plan, now)
 }
@@ -170,7 +143,7 @@ func (h pairingHost) Disconnect(plan *pairing.Pair) {
 }
 
 func (h pairingHost) RequestIntroductions(plan *pairing.Pair) {
-	need := h.describeNeedLocked()
+	need := h.cache.describeNeedLocked()
 	plan.Link.(*source).sendLocked(&need)
 }
 

@@ -17,9 +17,9 @@ const (
 	probeInterval = 40 * time.Millisecond
 	// maxPendingProbes is the number of a sink's latest probes whose echoes count.
 	maxPendingProbes = 32
-	// maxSilentProbes is the number of probes for a downloader that has never
+	// maxUnansweredProbes is the number of probes for a downloader that has never
 	// answered one.
-	maxSilentProbes = 3
+	maxUnansweredProbes = 3
 	// A downloader with a round trip below localRoundTrip is likely in the same home,
 	// so the path to it does not cross the uplink.
 	localRoundTrip = 4 * time.Millisecond
@@ -42,7 +42,7 @@ type pendingProbe struct {
 // better measurement. On a connection that carries a chunk, the probe also waits
 // for that connection's congestion window.
 func (s *sink) rankForProbeLocked() int {
-	if s.state != pairActive || s.have.Bitmap == nil || s.probes.minRoundTrip == 0 && len(s.probes.pending) >= maxSilentProbes {
+	if s.state != pairActive || s.have.Bitmap == nil || s.probes.minRoundTrip == 0 && len(s.probes.pending) >= maxUnansweredProbes {
 		return 0
 	}
 	rank := 1
@@ -56,14 +56,14 @@ func (s *sink) rankForProbeLocked() int {
 }
 
 // sendProbeLocked probes the best sink that has waited longest, if a probe is due.
-func (p *Peer) sendProbeLocked(now time.Time) {
-	if p.uplink.link.FixedRate || now.Sub(p.uplink.probedAt) < probeInterval {
+func (u *uploader) sendProbeLocked(now time.Time) {
+	if u.link.FixedRate || now.Sub(u.probedAt) < probeInterval {
 		return
 	}
-	p.uplink.probedAt = now
+	u.probedAt = now
 	var best *sink
 	bestRank := 0
-	for _, s := range p.sinks {
+	for _, s := range u.sinks {
 		if rank := s.rankForProbeLocked(); rank > bestRank || best != nil && rank == bestRank && s.probes.sentAt.Before(best.probes.sentAt) {
 			best, bestRank = s, rank
 		}
@@ -91,7 +91,7 @@ func (s *sink) recordEchoLocked(id uint32, now time.Time) {
 		return
 	}
 	state.minRoundTrip = min(state.minRoundTrip, roundTrip)
-	s.peer.uplink.link.recordDelay(roundTrip-state.minRoundTrip, roundTrip, s.peer.settings.UploadBitsPerSecond, now)
+	s.peer.uploader.link.recordDelay(roundTrip-state.minRoundTrip, roundTrip, s.peer.settings.UploadBitsPerSecond, now)
 }
 
 func (s *source) sendEcho(id uint32) {

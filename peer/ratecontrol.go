@@ -46,9 +46,9 @@ type rateController struct {
 	hasCut    bool
 	// growthTime is the time for which the rate has grown since the last cut.
 	growthTime time.Duration
-	// The effect of a cut is judged at judgeAt, against the earlier judgedDelay.
-	judgeAt     time.Time
-	judgedDelay time.Duration
+	// The effect of a cut is evaluated at evaluateAt, against the earlier evaluatedDelay.
+	evaluateAt     time.Time
+	evaluatedDelay time.Duration
 	// retryCount is the number of returns to retryRate since the rate was well above it.
 	retryCount int
 }
@@ -72,7 +72,7 @@ func (c *rateController) getGrowth() float64 {
 // recordIdleTime reports that nothing has been sent for idleTime.
 func (c *rateController) recordIdleTime(idleTime time.Duration) {
 	if c.getRate() < retryRate && idleTime > minRetryDelay<<min(c.retryCount, maxRetryDoublings) {
-		c.rate, c.delays, c.judgedDelay = retryRate, [filterLength]time.Duration{}, 0
+		c.rate, c.delays, c.evaluatedDelay = retryRate, [filterLength]time.Duration{}, 0
 		c.retryCount++
 	}
 }
@@ -85,7 +85,7 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 	c.delays[filterLength-1] = sample.queueDelay
 	switch delay := slices.Min(c.delays[:]); {
 	case delay <= targetDelay:
-		c.judgedDelay = 0
+		c.evaluatedDelay = 0
 		if sample.isSaturated && sample.queueDelay <= 2*targetDelay {
 			c.rate *= math.Exp(c.getGrowth() * elapsed.Seconds())
 			c.growthTime += elapsed
@@ -93,14 +93,14 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 				c.retryCount = 0
 			}
 		}
-	case now.Before(c.judgeAt):
+	case now.Before(c.evaluateAt):
 	default:
 		// A queue that is draining needs no further cut.
-		if delay >= c.judgedDelay {
+		if delay >= c.evaluatedDelay {
 			factor := min(max(math.Exp2(-float64(delay)/float64(halvingDelay)), minCutFactor), maxCutFactor)
 			overshoot := math.Exp(c.getGrowth() * detectionDelay.Seconds())
 			c.rate, c.hasCut, c.growthTime = max(c.rate*factor/overshoot, minRate), true, 0
 		}
-		c.judgeAt, c.judgedDelay = now.Add(sample.roundTrip+filterLength*probeInterval), delay
+		c.evaluateAt, c.evaluatedDelay = now.Add(sample.roundTrip+filterLength*probeInterval), delay
 	}
 }

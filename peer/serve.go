@@ -45,9 +45,9 @@ func (p *Peer) ServeFrom(id manifest.ChunkID) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.window.stopAt(id, &p.title.Tracks()[id.Track])
-	p.cancelOriginPrefetchLocked()
+	p.origin.cancelPrefetchLocked()
 	p.restartPairingLocked()
-	p.announceLocked(now)
+	p.announcer.announceLocked(now)
 	if p.client != nil {
 		p.client.FlushAnnounce()
 	}
@@ -73,7 +73,7 @@ func (p *Peer) Prefetch(ctx context.Context, id manifest.ChunkID) error {
 // ReadCached fills buffer, whose length is the size of the chunk, and reports whether
 // the chunk was cached.
 func (p *Peer) ReadCached(id manifest.ChunkID, buffer []byte) bool {
-	_, found := p.loadCached(p.ctx, id, buffer)
+	_, found := p.cache.loadChunk(p.ctx, id, buffer)
 	return found
 }
 
@@ -91,6 +91,6 @@ func (p *Peer) HasBufferBelow(playTime time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	_, isIncomplete := p.findFirstMissingLocked()
-	return isIncomplete && p.window.isPlaying(now) && p.measureBufferLocked(now) < playTime
+	_, isIncomplete := p.cache.findFirstMissingLocked()
+	return isIncomplete && p.window.isPlaying(now) && p.cache.measureBufferLocked(now) < playTime
 }

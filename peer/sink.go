@@ -36,7 +36,7 @@ type sink struct {
 	// have is the subscribed range, and haveChanged whether it must be sent again.
 	have        peerwire.Have
 	haveChanged bool
-	// queuedCount is the number of this sink's requests in uplink.queue.
+	// queuedCount is the number of this sink's requests in the uploadQueue.
 	queuedCount int
 	// transfer is the chunk being sent, or nil.
 	transfer              *transfer
@@ -53,20 +53,10 @@ func (s *sink) greetLocked(now time.Time) {
 	s.sendStatusLocked(now)
 }
 
-func (p *Peer) broadcastHandle(handle payword.Handle) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, s := range slices.Concat(p.sinks, p.standbySinks) {
-		if s.isConnected() {
-			s.sendLocked(&peerwire.Handle{Nonce: handle.Nonce})
-		}
-	}
-}
-
 // stopLocked ends the pair in order. The writer sends Goodbye after the current chunk.
 func (s *sink) stopLocked(now time.Time) {
 	if s.beginDrainLocked(now) {
-		s.peer.uplink.removeRequests(s)
+		s.peer.uploader.removeRequests(s)
 		s.notifyWriter()
 	}
 }
@@ -77,8 +67,8 @@ func (s *sink) release() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isReleased := func(other *sink) bool { return other == s }
-	p.sinks, p.standbySinks = slices.DeleteFunc(p.sinks, isReleased), slices.DeleteFunc(p.standbySinks, isReleased)
-	p.uplink.removeRequests(s)
+	p.uploader.sinks, p.uploader.standbySinks = slices.DeleteFunc(p.uploader.sinks, isReleased), slices.DeleteFunc(p.uploader.standbySinks, isReleased)
+	p.uploader.removeRequests(s)
 	if s.transfer != nil {
 		s.finishTransferLocked(false)
 	}
@@ -132,7 +122,7 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 	case *peerwire.FindNeighbours:
 		s.introduceNeighboursLocked(*message, now)
 	case *peerwire.SealedOffer:
-		if message.Receiver == p.keyPair.Public {
+		if message.Receiver == p.credentials.keyPair.Public {
 			s.handleSealedOfferLocked(message, now)
 		} else {
 			err = s.relayOfferLocked(message, now)
@@ -158,7 +148,7 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 	default:
 		err = fmt.Errorf("%w: downloader sent message type %d", peerwire.ErrViolation, message.Type())
 	}
-	p.dispatchUploadLocked(now)
+	p.uploader.dispatchUploadLocked(now)
 	return err
 }
 
@@ -216,25 +206,4 @@ func (s *sink) sendHaveLocked() {
 	if s.haveChanged = false; s.state == pairActive {
 		s.sendLocked(&s.have)
 	}
-}
-
-// maintainSinksLocked applies the timeouts of each sink, and the upload settings.
-func (p *Peer) maintainSinksLocked(now time.Time) {
-	p.maintainStandbySinksLocked(now)
-	maxSinks := p.getMaxSinksLocked()
-	for index, s := range p.sinks {
-		s.checkTimeoutLocked(now)
-		switch {
-		case index >= maxSinks || p.exclusions.isBanned(s.account, now) || !s.isAuthorizedLocked(now):
-			s.stopLocked(now)
-		case s.state != pairActive:
-		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:
-			s.cancel(fmt.Errorf("%d tokens are unpaid after %v", payword.CountTokens(s.sentBytes)-s.tokenCount, paymentTimeout))
-		case now.Sub(s.paidAt) > sinkIdleTimeout:
-			s.stopLocked(now)
-		case s.haveChanged:
-			s.sendHaveLocked()
-		}
-	}
-	p.dispatchUploadLocked(now)
 }

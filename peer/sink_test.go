@@ -13,10 +13,11 @@ import (
 
 // newQueueFixture returns a sink whose link takes 500 ms for each of 16 chunks.
 func newQueueFixture(now time.Time) *sink {
-	p := &Peer{
-		cache: newCacheIndex(nil), policy: Policy{MaxQueueDelay: 1200 * time.Millisecond},
-		settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize}, uplink: uploadQueue{link: &Uplink{FixedRate: true}},
-	}
+	p := &Peer{environment: environment{
+		policy: Policy{MaxQueueDelay: 1200 * time.Millisecond}, settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize},
+	}}
+	p.cache = newChunkCache(&p.environment, nil)
+	p.uploader = &uploader{env: &p.environment, cache: p.cache, uploadQueue: uploadQueue{link: &Uplink{FixedRate: true}}}
 	for index := range uint32(16) {
 		p.cache.insert(cacheEntry{id: manifest.ChunkID{Index: index}, size: manifest.ChunkSize})
 	}
@@ -38,10 +39,10 @@ func TestUplinkOrdersAndRefusesRequests(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s.peer.refuseLateRequestsLocked(now)
+	s.peer.uploader.refuseLateRequestsLocked(now)
 
 	var order []uint32
-	for _, request := range s.peer.uplink.queue {
+	for _, request := range s.peer.uploader.queue {
 		order = append(order, request.index)
 	}
 	if expected := []uint32{3, 4, 1}; !slices.Equal(order, expected) || s.queuedCount != len(expected) {

@@ -60,9 +60,9 @@ type source struct {
 	staysEligible bool
 	// recentBytes is an exponentially decaying sum of verified bytes.
 	recentBytes float64
-	// sponsor is the nearest uploader in the line of introductions to this one that was proven
+	// introducer is the nearest uploader in the line of introductions to this one that was proven
 	// or came from the tracker. It is zero for the tracker's candidates.
-	sponsor payword.AccountID
+	introducer payword.AccountID
 	// refusedCount is the number of requests that were answered with NotHeld or Busy.
 	refusedCount int
 	refusalRun   refusalRun
@@ -108,8 +108,8 @@ func (s *source) canRequestLocked(size int, now time.Time) bool {
 func (s *source) requestLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time) {
 	s.requests = append(s.requests, request{chunk: chunk, sentAt: now, deadline: now.Add(timeout)})
 	message := peerwire.Request{Index: s.encodeIndex(chunk.ID), TimeoutMillis: encodeMillis(timeout)}
-	if p := s.peer; len(p.sinks) > 0 && p.isBufferLowLocked(now) {
-		message.RelayMbps = uint8(min(p.getUploadRateLocked()/1e6, math.MaxUint8))
+	if p := s.peer; len(p.uploader.sinks) > 0 && p.downloader.isBufferLowLocked(now) {
+		message.RelayMbps = uint8(min(p.uploader.getUploadRateLocked()/1e6, math.MaxUint8))
 	}
 	s.sendLocked(&message)
 }
@@ -122,7 +122,7 @@ func decodeMillis(millis uint16) time.Duration { return time.Duration(millis) * 
 
 // stopLocked ends the pair in order.
 func (s *source) stopLocked(now time.Time) {
-	s.peer.planner.Remove(s.plan, now)
+	s.peer.downloader.planner.Remove(s.plan, now)
 	if s.beginDrainLocked(now) {
 		s.sendLocked(&peerwire.Goodbye{})
 	}
@@ -138,7 +138,7 @@ func (s *source) sendCommitmentsLocked(now time.Time) {
 	if s.state == pairDraining || s.ctx.Err() != nil {
 		return
 	}
-	for _, commitment := range s.peer.planner.HandleFunding(s.plan, now) {
+	for _, commitment := range s.peer.downloader.planner.HandleFunding(s.plan, now) {
 		s.price = commitment.Terms.Price
 		s.sendLocked(&peerwire.Commitment{Commitment: *commitment})
 	}
@@ -151,17 +151,17 @@ func (s *source) handlePayerEvent() {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	s.sendCommitmentsLocked(now)
-	p.updatePairsLocked(now)
-	p.scheduleLocked(now)
+	p.downloader.updatePairsLocked(now)
+	p.scheduler.scheduleLocked(now)
 }
 
 // startSourceLocked offers the pair that the planner has chosen.
 func (p *Peer) startSourceLocked(plan *pairing.Pair, now time.Time) {
 	s := &source{
 		pair:       p.newPair(plan.Handle.Account, p.window.cursor.Track, now),
-		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay, sponsor: findSponsor(plan),
+		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay, introducer: findIntroducer(plan),
 	}
-	plan.Link, p.sources = s, append(p.sources, s)
+	plan.Link, p.downloader.sources = s, append(p.downloader.sources, s)
 	transport := p.findTransport(plan.Transports)
 	p.pairGoroutines.Go(func() {
 		conn, err := s.connect(transport)
@@ -184,15 +184,15 @@ func (s *source) greetLocked(now time.Time) {
 
 func (s *source) markConnectedLocked(handle payword.Handle, address client.PeerID, now time.Time) {
 	s.state, s.stateSince, s.usefulAt = pairStandby, now, now
-	s.peer.planner.MarkConnected(s.plan, handle, address)
+	s.peer.downloader.planner.MarkConnected(s.plan, handle, address)
 	s.sendCommitmentsLocked(now)
-	s.peer.updatePairsLocked(now)
+	s.peer.downloader.updatePairsLocked(now)
 }
 
 // activateLocked asks for an upload slot.
 func (s *source) activateLocked(now time.Time) {
 	s.state, s.stateSince, s.deliveredAt, s.usefulAt = pairActive, now, now, now
-	s.peer.discovery.progressAt = now
+	s.peer.downloader.progressAt = now
 	if s.peer.statistics.PairCount++; s.plan.IsRelayed() {
 		s.peer.statistics.RelayedPairCount++
 	}
@@ -207,12 +207,12 @@ func (s *source) release(cause error) {
 	now := time.Now()
 	orderly := errors.Is(cause, errStopped) || errors.Is(cause, errDeclined)
 	s.state = pairDraining
-	p.sources = slices.DeleteFunc(p.sources, func(other *source) bool { return other == s })
-	p.planner.Remove(s.plan, now)
+	p.downloader.sources = slices.DeleteFunc(p.downloader.sources, func(other *source) bool { return other == s })
+	p.downloader.planner.Remove(s.plan, now)
 	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
 		p.exclusions.recordPairEnd(s.account, orderly && !s.isStalled, s.isProven(), now)
 	}
-	s.judgeEndLocked(cause, now)
+	s.handleOutcomeLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
 	case orderly:
@@ -220,8 +220,8 @@ func (s *source) release(cause error) {
 	default:
 		s.plan.Payer.Abandon()
 	}
-	p.updatePairsLocked(now)
-	p.scheduleLocked(now)
+	p.downloader.updatePairsLocked(now)
+	p.scheduler.scheduleLocked(now)
 }
 
 func (s *source) writeMessages(conn Conn) error {
@@ -236,34 +236,11 @@ func (s *source) writeMessages(conn Conn) error {
 		messages = s.takeOutboxLocked(messages)
 		finished := s.finished
 		s.peer.mutex.Unlock()
-		if len(messages) > 0 {
-			if _, err := conn.Write(messages); err != nil {
-				return err
-			}
+		if err := writeQueued(conn, messages); err != nil {
+			return err
 		}
 		if finished {
 			return nil
-		}
-	}
-}
-
-// maintainSourcesLocked applies the timeouts of each source, and drops those
-// that contribute nothing.
-func (p *Peer) maintainSourcesLocked(now time.Time) {
-	bufferLow := p.trackBufferLocked(now)
-	if p.planner != nil && !p.canDownloadLocked() {
-		p.planner.Restart()
-	}
-	for _, s := range p.sources {
-		s.checkTimeoutLocked(now)
-		if p.exclusions.isBanned(s.account, now) || p.title.Tracks()[s.track].Premium && !p.isEntitledLocked(now) {
-			s.stopLocked(now)
-		}
-		if s.state == pairActive {
-			s.maintainLocked(bufferLow, now)
-		}
-		if s.state == pairStandby {
-			s.maintainStandbyLocked(now)
 		}
 	}
 }
@@ -281,7 +258,7 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 		s.usefulAt = now
 	}
 	idleTimeout := p.policy.IdleTimeout
-	if bufferLow && s.isProven() && p.planner.CountSlots(now) <= p.policy.MinSources {
+	if bufferLow && s.isProven() && p.downloader.planner.CountSlots(now) <= p.policy.MinSources {
 		idleTimeout *= scarceIdleFactor
 	}
 	if now.Sub(s.deliveredAt) > idleTimeout || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {

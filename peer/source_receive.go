@@ -90,7 +90,7 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		}
 	case *peerwire.Neighbours:
 		s.addIntroductionsLocked(message, now)
-		p.updatePairsLocked(now)
+		p.downloader.updatePairsLocked(now)
 	case *peerwire.SealedOffer:
 		s.handleSealedOfferLocked(message, now)
 	case *peerwire.SealedAnswer:
@@ -102,12 +102,12 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.beginDrainLocked(now)
 		s.requests, s.finished = nil, true
 		s.sendLocked(&peerwire.Settled{})
-		p.planner.Remove(s.plan, now)
-		p.updatePairsLocked(now)
+		p.downloader.planner.Remove(s.plan, now)
+		p.downloader.updatePairsLocked(now)
 	default:
 		return fmt.Errorf("%w: uploader sent message type %d", peerwire.ErrViolation, message.Type())
 	}
-	p.scheduleLocked(now)
+	p.scheduler.scheduleLocked(now)
 	return nil
 }
 
@@ -182,7 +182,7 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	// Small chunks of alternate audio do not count towards the source's delay or usefulness.
 	if chunk.ID.Track == s.track {
 		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)
-		s.deliveredAt, s.usefulAt, s.peer.discovery.seeding = now, now, false
+		s.deliveredAt, s.usefulAt, s.peer.election.seeding = now, now, false
 	}
 	s.requests, s.isReceiving = slices.Delete(s.requests, position, position+1), false
 	s.recentBytes += float64(chunk.Size)

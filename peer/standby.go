@@ -18,13 +18,13 @@ const (
 	reservationTimeout = 2 * time.Second
 	// fundingTimeout is how long a standby pair may have no commitment.
 	fundingTimeout = client.ExchangeInterval + 20*time.Second
-	// silenceTimeout ends a standby pair that has sent no Status.
-	silenceTimeout = 4 * maxAnnounceInterval
+	// statusTimeout ends a standby pair that has sent no Status.
+	statusTimeout = 4 * maxAnnounceInterval
 	// unusableTimeout is how long a standby uploader may lack spare capacity or the next chunk.
 	unusableTimeout = 20 * time.Second
 )
 
-func (p *Peer) getMaxStandbySinksLocked() int { return standbySinksPerSlot * p.getMaxSinksLocked() }
+func (u *uploader) getMaxStandbySinksLocked() int { return standbySinksPerSlot * u.getMaxSinksLocked() }
 
 // grantSlotLocked makes a standby sink active, or else ends it.
 func (s *sink) grantSlotLocked(now time.Time) {
@@ -32,39 +32,39 @@ func (s *sink) grantSlotLocked(now time.Time) {
 	if s.state != pairStandby {
 		return
 	}
-	if index := slices.Index(p.standbySinks, s); index >= 0 {
-		if len(p.sinks) >= p.getMaxSinksLocked() || !s.hasValidTicketLocked(now) {
+	if index := slices.Index(p.uploader.standbySinks, s); index >= 0 {
+		if len(p.uploader.sinks) >= p.uploader.getMaxSinksLocked() || !s.hasValidTicketLocked(now) {
 			s.stopLocked(now)
 			return
 		}
-		p.standbySinks, p.sinks = slices.Delete(p.standbySinks, index, index+1), append(p.sinks, s)
+		p.uploader.standbySinks, p.uploader.sinks = slices.Delete(p.uploader.standbySinks, index, index+1), append(p.uploader.sinks, s)
 	}
 	s.state, s.stateSince, s.paidAt = pairActive, now, now
-	p.announceLocked(now)
+	p.announcer.announceLocked(now)
 }
 
-// maintainStandbySinksLocked frees the slots that were reserved in vain, and applies the
+// maintainStandbySinksLocked frees the slots that were unused for reservationTimeout, and applies the
 // limits on standby pairs.
-func (p *Peer) maintainStandbySinksLocked(now time.Time) {
-	p.sinks = slices.DeleteFunc(p.sinks, func(s *sink) bool {
+func (u *uploader) maintainStandbySinksLocked(now time.Time) {
+	u.sinks = slices.DeleteFunc(u.sinks, func(s *sink) bool {
 		isUnused := s.state == pairStandby && now.Sub(s.stateSince) > reservationTimeout
 		if isUnused {
-			p.standbySinks = append(p.standbySinks, s)
+			u.standbySinks = append(u.standbySinks, s)
 		}
 		return isUnused
 	})
-	maxCount := p.getMaxStandbySinksLocked()
-	for index, s := range p.standbySinks {
+	maxCount := u.getMaxStandbySinksLocked()
+	for index, s := range u.standbySinks {
 		s.checkTimeoutLocked(now)
 		isUnfunded := !s.isFunded && now.Sub(s.stateSince) > fundingTimeout
-		if index >= maxCount || p.exclusions.isBanned(s.account, now) || isUnfunded || s.isSilent(now) || !s.hasValidTicketLocked(now) {
+		if index >= maxCount || u.env.exclusions.isBanned(s.account, now) || isUnfunded || s.isStatusOverdue(now) || !s.hasValidTicketLocked(now) {
 			s.stopLocked(now)
 		}
 	}
 }
 
-func (r *pair) isSilent(now time.Time) bool {
-	return now.Sub(r.stateSince) > silenceTimeout && now.Sub(r.statusAt) > silenceTimeout
+func (r *pair) isStatusOverdue(now time.Time) bool {
+	return now.Sub(r.stateSince) > statusTimeout && now.Sub(r.statusAt) > statusTimeout
 }
 
 // maintainStandbyLocked tells the planner whether the source could serve now, and ends it
@@ -74,15 +74,15 @@ func (s *source) maintainStandbyLocked(now time.Time) {
 	if !s.statusAt.IsZero() {
 		status := s.status.Extrapolate(now.Sub(s.statusAt))
 		s.plan.SpareKbps = status.SpareKbps
-		isTooBusy := status.SpareKbps < usefulSpareKbps && !p.hasEmptySlotLocked(now)
-		if status.Track != s.track || isTooBusy || !p.mayHoldNextLocked(convertStatus(&status, p.describeNeedLocked())) {
+		isTooBusy := status.SpareKbps < usefulSpareKbps && !p.downloader.hasEmptySlotLocked(now)
+		if status.Track != s.track || isTooBusy || !p.election.mayHoldNextLocked(convertStatus(&status, p.cache.describeNeedLocked())) {
 			s.plan.SpareKbps = 0
 		}
 	}
-	if s.plan.SpareKbps > 0 && p.canOfferLocked(now) {
+	if s.plan.SpareKbps > 0 && p.downloader.canOfferLocked(now) {
 		s.usefulAt = now
 	}
-	if now.Sub(s.usefulAt) > unusableTimeout || s.isSilent(now) {
+	if now.Sub(s.usefulAt) > unusableTimeout || s.isStatusOverdue(now) {
 		s.stopLocked(now)
 	}
 }

@@ -62,13 +62,13 @@ func (p *Peer) Statistics() Statistics {
 		statistics.Lost = uint64(wallet.CreditLost)
 	}
 	statistics.CacheBytes, statistics.PeersEnabled = p.cache.size, p.peersEnabled
-	statistics.BufferedTime = p.measureBufferLocked(time.Now())
+	statistics.BufferedTime = p.cache.measureBufferLocked(time.Now())
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {
 		if entry := p.cache.find(id); entry != nil && entry.unread {
 			statistics.BufferedBytes += int64(entry.size)
 		}
 	}
-	for _, source := range p.sources {
+	for _, source := range p.downloader.sources {
 		if source.state == pairActive {
 			statistics.UploaderCount++
 		}
@@ -76,7 +76,7 @@ func (p *Peer) Statistics() Statistics {
 			statistics.StandbyCount++
 		}
 	}
-	for _, sink := range p.sinks {
+	for _, sink := range p.uploader.sinks {
 		if sink.state == pairActive {
 			statistics.DownloaderCount++
 		}

@@ -19,15 +19,15 @@ func (p *Peer) Suspend() {
 	}
 	p.mutex.Lock()
 	p.suspended = true
-	for _, s := range p.sources {
+	for _, s := range p.downloader.sources {
 		s.cancel(errSuspended)
 	}
-	for _, s := range slices.Concat(p.sinks, p.standbySinks) {
+	for _, s := range slices.Concat(p.uploader.sinks, p.uploader.standbySinks) {
 		s.cancel(errSuspended)
 	}
 	// Leaving the swarm shares the frame of the final redemptions.
-	p.discovery.announced = client.Announce{}
-	p.sendAnnounceLocked()
+	p.announcer.announced = client.Announce{}
+	p.announcer.sendAnnounceLocked()
 	p.mutex.Unlock()
 	p.client.Suspend()
 }

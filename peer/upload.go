@@ -71,33 +71,11 @@ func (u *uploadQueue) removeRequests(s *sink) {
 	s.queuedCount = 0
 }
 
-// getUploadRateLocked returns the rate of the device's link, in bit/s.
-func (p *Peer) getUploadRateLocked() int64 {
-	rate, _ := p.uplink.link.getState(p.settings.UploadBitsPerSecond, time.Time{})
-	return rate
-}
-
-// getSpareUploadLocked returns the part of the link's rate that no Peer is using.
-func (p *Peer) getSpareUploadLocked(now time.Time) int64 {
-	rate, usage := p.uplink.link.getState(p.settings.UploadBitsPerSecond, now)
-	return max(rate-usage, 0)
-}
-
 // estimateOwnRateLocked returns the rate that the link's other Peers leave to this one.
-func (p *Peer) estimateOwnRateLocked(now time.Time) int64 {
-	rate, usage := p.uplink.link.getState(p.settings.UploadBitsPerSecond, now)
-	otherUsage := max(usage-int64(p.uplink.usedBits.add(0, usageTimeConstant, now)), 0)
+func (u *uploader) estimateOwnRateLocked(now time.Time) int64 {
+	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
+	otherUsage := max(usage-int64(u.usedBits.add(0, usageTimeConstant, now)), 0)
 	return max(rate-otherUsage, rate/2, 1)
-}
-
-// getMaxSinksLocked returns the number of upload slots, which is 0 while uploads are off.
-func (p *Peer) getMaxSinksLocked() int {
-	if !p.canShareLocked() || p.settings.UploadBitsPerSecond == 0 {
-		return 0
-	}
-	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
-	// A lower rate admits fewer downloaders, but only a lower cap drops any.
-	return max(countSlots(p.getUploadRateLocked()), min(len(p.sinks), countSlots(p.settings.UploadBitsPerSecond)))
 }
 
 func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) error {
@@ -115,8 +93,8 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 		return nil
 	}
 	queued := queuedRequest{s, request.Index, entry.size, request.RelayMbps, now, now.Add(decodeMillis(request.TimeoutMillis))}
-	position, _ := slices.BinarySearchFunc(p.uplink.queue, queued, compareRequests)
-	p.uplink.queue = slices.Insert(p.uplink.queue, position, queued)
+	position, _ := slices.BinarySearchFunc(p.uploader.queue, queued, compareRequests)
+	p.uploader.queue = slices.Insert(p.uploader.queue, position, queued)
 	s.queuedCount++
 	return nil
 }
@@ -128,17 +106,17 @@ func (s *sink) refuseNotHeldLocked(index uint32) {
 
 // dispatchUploadLocked refuses the requests that cannot be met, and starts the
 // next transfer if the link is free.
-func (p *Peer) dispatchUploadLocked(now time.Time) {
-	u, limit := &p.uplink, p.settings.UploadBitsPerSecond
+func (u *uploader) dispatchUploadLocked(now time.Time) {
+	limit := u.env.settings.UploadBitsPerSecond
 	if len(u.queue) == 0 || limit == 0 {
 		return
 	}
-	p.refuseLateRequestsLocked(now)
+	u.refuseLateRequestsLocked(now)
 	if u.active != nil && now.Sub(u.active.reservedUntil) < blockedTimeout {
-		p.armUplinkTimerLocked(now)
+		u.armUplinkTimerLocked(now)
 		return
 	}
-	if p.isStalledLocked(now) {
+	if u.cache.isStalledLocked(now) {
 		return
 	}
 	for position, request := range u.queue {
@@ -157,15 +135,9 @@ func (p *Peer) dispatchUploadLocked(now time.Time) {
 		s.notifyWriter()
 		u.queue = slices.Delete(u.queue, position, position+1)
 		u.active = s.transfer
-		p.armUplinkTimerLocked(now)
+		u.armUplinkTimerLocked(now)
 		return
 	}
-}
-
-// isStalledLocked reports whether the Peer's own player is waiting for a chunk
-// that is due. Uploads then pause, which leaves the link to its requests.
-func (p *Peer) isStalledLocked(now time.Time) bool {
-	return len(p.waiters[p.window.cursor]) > 0 && p.measureBufferLocked(now) == 0
 }
 
 // estimateFreeTime returns when the active transfer will have been sent at rate.
@@ -176,27 +148,27 @@ func (u *uploadQueue) estimateFreeTime(rate int64, now time.Time) time.Time {
 	return now.Add(max(u.active.reservedUntil.Add(computeLinkTime(u.active.size-u.active.reservedSize, rate)).Sub(now), 0))
 }
 
-func (p *Peer) armUplinkTimerLocked(now time.Time) {
-	delay := p.uplink.estimateFreeTime(p.getUploadRateLocked(), now).Sub(now) + blockedTimeout
-	if p.uplink.timer != nil {
-		p.uplink.timer.Reset(delay)
+func (u *uploader) armUplinkTimerLocked(now time.Time) {
+	delay := u.estimateFreeTime(u.getUploadRateLocked(), now).Sub(now) + blockedTimeout
+	if u.timer != nil {
+		u.timer.Reset(delay)
 		return
 	}
-	p.uplink.timer = time.AfterFunc(delay, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.dispatchUploadLocked(time.Now())
+	u.timer = time.AfterFunc(delay, func() {
+		u.env.mutex.Lock()
+		defer u.env.mutex.Unlock()
+		u.dispatchUploadLocked(time.Now())
 	})
 }
 
 // refuseLateRequestsLocked answers Busy to each request that would miss its
 // deadline or wait longer than Policy.MaxQueueDelay.
-func (p *Peer) refuseLateRequestsLocked(now time.Time) {
-	rate := p.estimateOwnRateLocked(now)
-	start := p.uplink.estimateFreeTime(rate, now)
-	p.uplink.queue = slices.DeleteFunc(p.uplink.queue, func(request queuedRequest) bool {
+func (u *uploader) refuseLateRequestsLocked(now time.Time) {
+	rate := u.estimateOwnRateLocked(now)
+	start := u.estimateFreeTime(rate, now)
+	u.queue = slices.DeleteFunc(u.queue, func(request queuedRequest) bool {
 		end := start.Add(computeLinkTime(request.size, rate))
-		if !end.After(request.deadline) && start.Sub(request.arrivedAt) <= p.policy.MaxQueueDelay {
+		if !end.After(request.deadline) && start.Sub(request.arrivedAt) <= u.env.policy.MaxQueueDelay {
 			start = end
 			return false
 		}
@@ -220,14 +192,14 @@ func (s *sink) finishTransferLocked(sent bool) {
 		// Otherwise a downloader could take all but the last piece of any number of chunks.
 		s.payee.Cancel(s.transfer.size)
 	}
-	if p.uplink.active == s.transfer {
-		p.uplink.active = nil
-		if p.uplink.timer != nil {
-			p.uplink.timer.Stop()
+	if p.uploader.active == s.transfer {
+		p.uploader.active = nil
+		if p.uploader.timer != nil {
+			p.uploader.timer.Stop()
 		}
 	}
 	s.transfer = nil
-	p.dispatchUploadLocked(now)
+	p.uploader.dispatchUploadLocked(now)
 }
 
 // writeMessages sends the sink's messages and chunks, and finally Goodbye.
@@ -250,10 +222,8 @@ func (s *sink) writeMessages(conn Conn) error {
 			_, err := conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Goodbye{}))
 			return err
 		}
-		if len(messages) > 0 {
-			if _, err := conn.Write(messages); err != nil {
-				return err
-			}
+		if err := writeQueued(conn, messages); err != nil {
+			return err
 		}
 		if current != nil {
 			if err := s.sendChunk(conn, current, timer); err != nil {
@@ -269,7 +239,7 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 	p := s.peer
 	buffer := acquireChunkBuffer()
 	defer buffer.release()
-	_, found := p.loadCached(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
+	_, found := p.cache.loadChunk(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
 	for offset := 0; found && offset < current.size; {
 		size, endAt := s.reservePiece(current)
 		timer.Reset(time.Until(endAt))
@@ -299,10 +269,10 @@ func (s *sink) reservePiece(current *transfer) (size int, endAt time.Time) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	current.limit = cmp.Or(p.settings.UploadBitsPerSecond, current.limit)
-	size, endAt = p.uplink.link.reservePiece(current.size-current.reservedSize, current.limit, current.readyAt, now)
+	size, endAt = p.uploader.link.reservePiece(current.size-current.reservedSize, current.limit, current.readyAt, now)
 	current.reservedSize, current.reservedUntil, s.pieceAt = current.reservedSize+size, endAt, now
-	p.uplink.usedBits.add(float64(8*size), usageTimeConstant, now)
-	p.sendProbeLocked(now)
+	p.uploader.usedBits.add(float64(8*size), usageTimeConstant, now)
+	p.uploader.sendProbeLocked(now)
 	return size, endAt
 }
 
@@ -319,10 +289,8 @@ func (s *sink) flushUntil(conn Conn, deadline <-chan time.Time) error {
 		s.peer.mutex.Lock()
 		messages := s.takeOutboxLocked(nil)
 		s.peer.mutex.Unlock()
-		if len(messages) > 0 {
-			if _, err := conn.Write(messages); err != nil {
-				return err
-			}
+		if err := writeQueued(conn, messages); err != nil {
+			return err
 		}
 	}
 }

@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+const (
+	// saturatedKbps is announced by an uploader with a free slot but no spare capacity.
+	saturatedKbps = 1
+	// newSinkKbps is the load expected of a sink until the usage average includes it.
+	newSinkKbps = 2000
+)
+
+// uploader owns the sinks, and shares the upload slots and the link among them.
+type uploader struct {
+	env   *environment
+	cache *chunkCache
+
+	// sinks hold an upload slot, or have reserved one, and standbySinks do not.
+	sinks, standbySinks []*sink
+	uploadQueue
+}
+
+// computeSpareKbpsLocked returns the value of Announce.SpareKbps.
+func (u *uploader) computeSpareKbpsLocked(now time.Time) uint32 {
+	if len(u.sinks) >= u.getMaxSinksLocked() {
+		return 0
+	}
+	capacityKbps := float64(u.getUploadRateLocked()) / 1000
+	spareKbps := float64(u.getSpareUploadLocked(now)) / 1000
+	for _, s := range u.sinks {
+		if s.state != pairDraining && now.Sub(s.stateSince) < usageTimeConstant {
+			spareKbps -= newSinkKbps
+		}
+	}
+	// The usage of a saturated link varies by one chunk around its capacity.
+	if spareKbps < capacityKbps/8 {
+		return saturatedKbps
+	}
+	return uint32(min(max(spareKbps, saturatedKbps), math.MaxUint32))
+}
+
+// maintainSinksLocked applies the timeouts of each sink, and the upload settings.
+func (u *uploader) maintainSinksLocked(now time.Time) {
+	u.maintainStandbySinksLocked(now)
+	maxSinks := u.getMaxSinksLocked()
+	for index, s := range u.sinks {
+		s.checkTimeoutLocked(now)
+		switch {
+		case index >= maxSinks || u.env.exclusions.isBanned(s.account, now) || !s.isAuthorizedLocked(now):
+			s.stopLocked(now)
+		case s.state != pairActive:
+		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:
+			s.cancel(fmt.Errorf("%d tokens are unpaid after %v", payword.CountTokens(s.sentBytes)-s.tokenCount, paymentTimeout))
+		case now.Sub(s.paidAt) > sinkIdleTimeout:
+			s.stopLocked(now)
+		case s.haveChanged:
+			s.sendHaveLocked()
+		}
+	}
+	u.dispatchUploadLocked(now)
+}
+
+// getUploadRateLocked returns the rate of the device's link, in bit/s.
+func (u *uploader) getUploadRateLocked() int64 {
+	rate, _ := u.link.getState(u.env.settings.UploadBitsPerSecond, time.Time{})
+	return rate
+}
+
+// getSpareUploadLocked returns the part of the link's rate that no Peer is using.
+func (u *uploader) getSpareUploadLocked(now time.Time) int64 {
+	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
+	return max(rate-usage, 0)
+}
+
+// getMaxSinksLocked returns the number of upload slots, which is 0 while uploads are off.
+func (u *uploader) getMaxSinksLocked() int {
+	if !u.env.canShareLocked() || u.env.settings.UploadBitsPerSecond == 0 {
+		return 0
+	}
+	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
+	// A lower rate admits fewer downloaders, but only a lower cap drops any.
+	return max(countSlots(u.getUploadRateLocked()), min(len(u.sinks), countSlots(u.env.settings.UploadBitsPerSecond)))
+}
