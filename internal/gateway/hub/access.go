@@ -3,6 +3,7 @@ package hub
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
@@ -36,6 +37,18 @@ func (a *accessPolicy) arePeersEnabled(id payword.AccountID) bool {
 func (a *accessPolicy) isFrozen(id payword.AccountID) bool {
 	_, isFrozen := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)].accounts[id]
 	return isFrozen
+}
+
+// provisionalTicketLifetime is about the shortest that a client renews without an additional frame.
+const provisionalTicketLifetime = 2 * time.Minute
+
+// getTicketLifetime returns a short lifetime until the gateway has the page that tells whether id
+// is frozen. A refusal would instead stop all pairing while a shard has no leader.
+func (a *accessPolicy) getTicketLifetime(id payword.AccountID) time.Duration {
+	if _, hasPage := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)]; !hasPage {
+		return provisionalTicketLifetime
+	}
+	return protocol.MaxTicketLifetime
 }
 
 // handleFrozenPage stores a page, and tells the viewers that it affects.

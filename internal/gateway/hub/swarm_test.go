@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -162,6 +163,11 @@ func TestTicketStatesWhatTheGatewayHasChecked(t *testing.T) {
 				Premium: premium, ExpiresAt: time.Now().Add(lifetime).Unix(), Signature: issued.Ticket.Signature,
 			})
 		}
+		expectTicket(false, provisionalTicketLifetime)
+		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+		publisher.PublishShard(deriveTestAccount("alice").Shard(f.ShardCount), f.ShardCount, nil, time.Now())
+		publisher.SendPages()
+		f.fleet.deliverItems()
 		expectTicket(false, protocol.MaxTicketLifetime)
 		alice.send(newPremiumAnnounce("alice", time.Minute))
 		expectTicket(true, time.Minute)

@@ -35,7 +35,7 @@ func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage)
 	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
-		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
+		ExpiresAt: min(t.hub.wallTime.Add(t.hub.access.getTicketLifetime(v.account.ID)).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
 		if t.hub.hasEntitlementExpired(v) {
