@@ -48,6 +48,7 @@ func TestProvenUploaderPrecedesAnyNumberOfHigherClaims(t *testing.T) {
 func TestSuspectIsIntroducedLastAlsoAfterARejoin(t *testing.T) {
 	f := newFixture()
 	suspect, unknown := f.addUploader(), f.addMember(newAnnounce(200, 600))
+	laterReporters := []*Member{f.addRequester(), f.addRequester()}
 	f.reportResult(f.addRequester(), protocol.PairFailed, suspect)
 	f.ExpireAccounts(voteTime)
 	f.Remove(suspect)
@@ -56,8 +57,12 @@ func TestSuspectIsIntroducedLastAlsoAfterARejoin(t *testing.T) {
 	if len(candidates) != 2 || candidates[0].Peer != unknown.Peer || !candidates[1].HoldsNext || candidates[1].Standing != protocol.StandingSuspect {
 		t.Errorf("candidates = %+v, expected peer %d and then the suspect", candidates, unknown.Peer)
 	}
+	testutil.RequireEqual(t, "suspects after one report", len(f.ListSuspects(voteTime)), 0)
+	for _, reporter := range laterReporters {
+		f.reportResult(reporter, protocol.PairFailed, suspect)
+	}
 	suspects := f.ListSuspects(voteTime)
-	if expected := (Suspect{Account: suspect.Handle.Account, Weight: 1, FailedCount: 1, ConnectionCount: 1}); len(suspects) != 1 || suspects[0] != expected {
+	if expected := (Suspect{Account: suspect.Handle.Account, Weight: 3, FailedCount: 3, ConnectionCount: 1}); len(suspects) != 1 || suspects[0] != expected {
 		t.Errorf("suspects = %+v, expected only %+v", suspects, expected)
 	}
 	testutil.RequireEqual(t, "suspects after voteLifetime", len(f.ListSuspects(voteTime+voteLifetime)), 0)

@@ -17,13 +17,14 @@ type Suspect struct {
 	ConnectionCount                       int
 }
 
-// ListSuspects returns the suspect accounts that are in a swarm, in no order.
+// ListSuspects returns the suspect accounts that are in a swarm, in no order. It omits those
+// below minNegativeClassWeight, which one false report or a few unreachable pairs can cause.
 func (t *Tracker) ListSuspects(now time.Duration) (suspects []Suspect) {
 	for a := range t.suspects {
 		if now >= a.nextEvaluationAt {
 			t.evaluateAccount(a, now)
 		}
-		if a.standing != protocol.StandingSuspect || a.memberCount == 0 {
+		if a.standing != protocol.StandingSuspect || a.memberCount == 0 || -a.computeNetWeight() < minNegativeClassWeight {
 			continue
 		}
 		var counts [protocol.PairFailed + 1]int
