@@ -108,6 +108,8 @@ func TestAccountCommandsAcrossARestart(t *testing.T) {
 		s.expectSuccess("spend alice 500000 --on quality", "Premium quality lasts until")
 		s.expectFailure("spend bob 50 --on quality", "insufficient_funds")
 		s.expectFailure("spend alice 300 --on bill", "bill_limit")
+		s.expectFailure("bill-amount alicia 300", "no account named")
+		s.expectFailure("freeze alicia", "no account named")
 		s.expectSuccess("bill-amount alice 300", "up to 300")
 		s.expectSuccess("freeze alice", "is frozen")
 		s.expectFailure("spend alice 300 --on bill", "frozen")
