@@ -141,6 +141,7 @@ A liar that tells the tracker it has capacity and tells the viewer it is saturat
 On a local cluster at scale 0.0001, `suspects` listed all 17 liars within a minute, and 3 s after their freeze none was listed or introduced. That held after a broker's restart,
 an erasure and a restore. Two faults showed. Three honest uploaders were listed at times, at weights up to 0.8, for unused pairs alone.
 And a frozen account that dialled a restarting gateway got a ticket in 4 of 4 attempts.
+The list now starts at a weight of 2.5, and such a ticket lasts 2 minutes instead of 10. Refusing it would stop honest pairing while a shard has no leader.
 
 ## What remains
 
