@@ -64,6 +64,7 @@ func (h *harness) redeemUntilFinal(payee device, redeem *protocol.Redeem) (resul
 }
 
 func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	closed, open := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
@@ -121,6 +122,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 }
 
 func TestRestoreAfterAFounderWasRemoved(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	subject := h.createAccount(payword.Cash, 777)
 	h.requireOutput("backup", true, "Archived")
@@ -136,6 +138,7 @@ func TestRestoreAfterAFounderWasRemoved(t *testing.T) {
 }
 
 func TestPeriodCloseSurvivesACrash(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	chain := h.openChain(payer, payee, 100)
@@ -183,6 +186,7 @@ func TestPeriodCloseSurvivesACrash(t *testing.T) {
 }
 
 func TestRingIsReportedFromTheFeed(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	var members [3]device
 	for index := range members {

@@ -30,6 +30,7 @@ func (m encodedMessage) Transcode(c *codec.Codec) { c.Array(m.body) }
 
 // TestBadInputIsRefusedAndHasNoEffect also fails if any process of the cluster exits.
 func TestBadInputIsRefusedAndHasNoEffect(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *harness){
 		"redemptions":    testForgedRedemptions,

@@ -52,6 +52,7 @@ func (h *harness) connectEachBroker() (routers []*router.Router) {
 }
 
 func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
+	t.Parallel()
 	const roundCount, tokensPerRound = 3, 20
 	h := startCluster(t)
 	payer, payee := h.connectPair()
@@ -97,6 +98,7 @@ func TestSimultaneousRedemptionsAreCreditedOnce(t *testing.T) {
 }
 
 func TestConcurrentOpensAndSpendsNeverOverdraw(t *testing.T) {
+	t.Parallel()
 	const funds, deviceCount, spendAmount = 500*price + price/2, 8, 1000
 	h := startCluster(t)
 	subject, payee := h.createAccount(payword.Cash, funds), h.connectDevice(h.createAccount(payword.Cash, 0), 0)

@@ -31,6 +31,7 @@ func (h *harness) restartNodes(nodes []config.Identity) {
 }
 
 func TestReplayAfterRestartingEverythingCreditsNothing(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	openChain, closedChain := h.openChain(payer, payee, 100), h.openChain(payer, payee, 100)
@@ -140,6 +141,7 @@ func (l *pairLoad) runChain(ctx context.Context) error {
 }
 
 func TestLeaderKilledUnderLoadLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	const pairCount, killCount, tokensPerPhase = 12, 2, 12
 	h := startCluster(t)
 	loads := make([]pairLoad, pairCount)

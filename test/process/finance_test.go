@@ -40,6 +40,7 @@ func (h *harness) closeRawChain(payee device, chain *rawChain, index uint16) {
 }
 
 func TestMonthOfCorrectionsReconciles(t *testing.T) {
+	t.Parallel()
 	const leaver = "leaver@example.com"
 	h := startCluster(t)
 	h.requireOutput("deposit subscriber 1000000 --class allowance --reference subscription", true, "")
@@ -126,6 +127,7 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 }
 
 func TestErasureRemovesANameThatTheReleaseStored(t *testing.T) {
+	t.Parallel()
 	const erased, kept = "erased@example.com", "kept@example.com"
 	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
 	h := startReleasedCluster(t, release)

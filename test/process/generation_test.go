@@ -10,6 +10,7 @@ import (
 )
 
 func TestChainOfAnEarlierRestoreFromTheSameArchiveEarnsNothing(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	h.requireOutput("backup", true, "Archived")

@@ -31,6 +31,8 @@ const (
 	testTimeout  = 3 * time.Minute
 )
 
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
+
 // harness is one test's view of a cluster.
 type harness struct {
 	*cluster.Cluster

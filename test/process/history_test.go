@@ -24,6 +24,7 @@ func (h *harness) listPaths(pattern string) []string {
 }
 
 func TestStatementSurvivesAnOverrunAndTheLossOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	h := startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
 		settings.ShardCount, settings.Broker.FeedRetentionMiB = 1, 1
 	}})
@@ -102,6 +103,7 @@ func damageArchive(t *testing.T, damageRecord func(record []byte)) (h *harness, 
 }
 
 func TestCommandsReportADamagedArchive(t *testing.T) {
+	t.Parallel()
 	h, path, _ := damageArchive(t, func(record []byte) { record[len(record)-1] ^= 1 })
 	h.requireOutput("restore", false, path)
 	h.requireOutput("restore --accept-data-loss", true, "Damage: "+path)
@@ -111,6 +113,7 @@ func TestCommandsReportADamagedArchive(t *testing.T) {
 
 // A record starts with its generation, which a replay derives from the entries.
 func TestRestoreIsExactDespiteADamagedGeneration(t *testing.T) {
+	t.Parallel()
 	h, path, subjects := damageArchive(t, func(record []byte) { record[0] ^= 1 })
 	h.requireOutput("restore", true, "Damage: "+path)
 	h.restartBrokers()
@@ -121,6 +124,7 @@ func TestRestoreIsExactDespiteADamagedGeneration(t *testing.T) {
 }
 
 func TestOverrideStatesItsLoss(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	for range 60 {
 		h.createAccount(payword.Cash, 777)
@@ -139,6 +143,7 @@ func TestOverrideStatesItsLoss(t *testing.T) {
 }
 
 func TestOverriddenBrokerAcceptsDepositsAloneAfterARestart(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	subject := h.createAccount(payword.Cash, 777)
 	h.requireBalancedAudit()
@@ -154,6 +159,7 @@ func TestOverriddenBrokerAcceptsDepositsAloneAfterARestart(t *testing.T) {
 }
 
 func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	h.createAccount(payword.Cash, 777)
 	outdated := *h.Config

@@ -36,6 +36,7 @@ func (c lossyConn) ReadFrame() ([]byte, error) {
 }
 
 func TestJoinWhoseReplyAndGatewayAreLostStrandsNoEscrow(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	var uploaders []swarmMember
 	for range 6 {

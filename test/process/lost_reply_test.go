@@ -106,6 +106,7 @@ func withWallet(store client.Store) func(*client.Config) {
 // TestLostReplyRetriedAfterARestartHasOneEffect sends each write through the first
 // gateway, and repeats it from a new client through the second.
 func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 
 	h.runSubtest("open", func(t *testing.T, h *harness) {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestBrokerRefusesARuntimeDirectoryThatRollsBackWithItsDisk(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	testutil.RequireNoError(t, h.Terminate(cluster.Broker(1)))
 	// The temporary directory may be a tmpfs, unlike that of the binary.
@@ -41,6 +42,7 @@ func (h *harness) hasShardAtMinimumQuorum(brokerIndex int) bool {
 }
 
 func TestStatusWarnsWhileOneRebootWouldStopAShard(t *testing.T) {
+	t.Parallel()
 	const warning = "one more reboot"
 	h := startCluster(t)
 	hasWarning := func() bool { return h.hasShardAtMinimumQuorum(0) || h.hasShardAtMinimumQuorum(1) }

@@ -30,6 +30,7 @@ func (h *harness) writeMonth(month, rowCount int) string {
 }
 
 func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
+	t.Parallel()
 	const rowCount = 35_000
 	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
 	h := startReleasedCluster(t, release)

@@ -51,6 +51,7 @@ func (h *harness) isAccepted(network *mtls.Network) bool {
 }
 
 func TestAuthorityRotationRefusesALeakedCertificate(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	// Nodes that lack the files of a step stop the next one.
 	undistributed := h.copyConfiguration()
@@ -75,6 +76,7 @@ func TestAuthorityRotationRefusesALeakedCertificate(t *testing.T) {
 }
 
 func TestAdminKeyRotationRefusesALeakedToken(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	withOldToken := "status --admin-token " + testutil.Must(h.runCommand("admin-token helpdesk"))
 	h.requireOutput("rotate-admin-key", true, "still valid")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSavingsTakePeerBytesFromTheLedger(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	payer, payee := h.connectPair()
 	h.redeemUntilFinal(payee, h.openChain(payer, payee, 100).buildRedeem(40, true))
@@ -32,6 +33,7 @@ func TestSavingsTakePeerBytesFromTheLedger(t *testing.T) {
 }
 
 func TestViewerReadsOnlyItsOwnStatement(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	h.requireOutput("deposit alice 900 --reference invoice-1", true, "")
 	h.requireOutput("adjust alice --class cash --amount=-200 --reference fix-1 --reason typo", true, "")

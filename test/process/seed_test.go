@@ -63,6 +63,7 @@ func (h *harness) requireSeedEarns(account string, flags ...string) {
 }
 
 func TestSeedServesAPremiereAfterARestart(t *testing.T) {
+	t.Parallel()
 	h, directory := startCluster(t), writeTitle(t)
 	// The fetch begins within three quarters of the time to the release.
 	formatPremiere := func() string {
@@ -85,6 +86,7 @@ func TestSeedServesAPremiereAfterARestart(t *testing.T) {
 }
 
 func TestSeedServesWhatWatchHasCached(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	h.requireOutput("publish --name title "+writeTitle(t), true, "")
 	account := h.createAccount(payword.Cash, 0)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFirstDepositAfterARestartRecallsSpilledReferences(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	h.requireOutput("deposit --csv "+h.writeMonth(1, 70_000), true, "")
 	settings := *h.Config

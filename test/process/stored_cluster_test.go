@@ -185,6 +185,7 @@ func (h *harness) requireStoredContent(expected expectation) {
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
+	t.Parallel()
 	if *storePath != "" {
 		t.Run("store", func(t *testing.T) { storeCluster(t, *storePath) })
 	}

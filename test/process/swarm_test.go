@@ -60,6 +60,7 @@ func (h *harness) offerPair(downloader, uploader swarmMember) *client.Payer {
 }
 
 func TestPairOutlivesItsGateway(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	var isKilled atomic.Bool
 	findGateways := func(ctx context.Context) (*client.Directory, error) {
@@ -93,6 +94,7 @@ func TestPairOutlivesItsGateway(t *testing.T) {
 }
 
 func TestClientRefreshesItsLoginOnOneConnection(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	tokens := []string{h.issueToken("alice", 4*time.Second), h.issueToken("alice", time.Hour)}
 	var loginCount atomic.Int32
@@ -109,6 +111,7 @@ func TestClientRefreshesItsLoginOnOneConnection(t *testing.T) {
 }
 
 func TestViewersOfDifferentGatewaysPairWhicheverTrackerFails(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	useGateway := func(index int) client.DirectorySource { return client.StaticGateways(h.Config.Gateways[index].Address) }
 	downloader := h.joinSwarmThrough(useGateway(0), h.createAccount(payword.Allowance, ampleFunds), 0)

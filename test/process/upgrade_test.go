@@ -232,6 +232,7 @@ func TestDataOfTheOldestReleaseOpensAfterAFullStop(t *testing.T) {
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t)
 	h.runUnderTraffic(func() {
 		h.restartInTurn(clustertest.BuildExecutable(t), slices.Concat(h.ListRole(config.RoleBroker), h.ListRole(config.RoleGateway)))
