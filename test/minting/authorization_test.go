@@ -17,12 +17,18 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// sendRequest repeats request while its outcome is unknown, as it is after an election.
 func (f *fixture) sendRequest(sender *router.Router, adminToken string, request protocol.Message) protocol.Code {
-	reply := sender.CallAll(router.WithAdminToken(f.ctx, adminToken), []router.Request{{Message: request}})[0]
-	if reply.Type() == protocol.TypeError {
-		return reply.Decode(request).Reason
+	for {
+		reply := sender.CallAll(router.WithAdminToken(f.ctx, adminToken), []router.Request{{Message: request}})[0]
+		if reply.Type() != protocol.TypeError {
+			return protocol.CodeOK
+		}
+		if code := reply.Decode(request).Reason; code != protocol.CodeUnknown {
+			return code
+		}
+		testutil.RequireNoError(f.t, f.ctx.Err())
 	}
-	return protocol.CodeOK
 }
 
 func TestBrokersDenyEveryOperationByDefault(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,14 +43,18 @@ func TestFiguresAgreeWithABenchReport(t *testing.T) {
 	running := clustertest.Start(t, cluster.Options{GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 4 }})
 	monitor := &health.Monitor{Directory: running.Config.Directory}
 	reports := []*health.Report{testutil.Must(monitor.Observe(t.Context()))}
-	reportPath, startTime := filepath.Join(t.TempDir(), "report.json"), time.Now().Add(20*time.Second)
+	reportPath, progressPath := filepath.Join(t.TempDir(), "report.json"), filepath.Join(t.TempDir(), "progress.log")
+	progress := testutil.Must(os.Create(progressPath))
+	defer progress.Close()
+	readProgress := func() string { return string(testutil.Must(os.ReadFile(progressPath))) }
+	defer func() { t.Log(readProgress()) }()
 	bench := exec.CommandContext(t.Context(), clustertest.BuildExecutable(t), "bench", writeWorkload(t, viewerCount),
-		"--dir", running.Config.Directory, "--report", reportPath, "--start-at", startTime.Format(time.RFC3339))
-	bench.Stderr = t.Output()
+		"--dir", running.Config.Directory, "--report", reportPath)
+	bench.Stderr = progress
 	ended := make(chan error, 1)
 	go func() { ended <- bench.Run() }()
 	for hasPaused := false; len(ended) == 0; reports = append(reports, testutil.Must(monitor.Observe(t.Context()))) {
-		if !hasPaused && time.Since(startTime) > 12*time.Second {
+		if !hasPaused && strings.Contains(readProgress(), " 10 s  ") {
 			hasPaused = true
 			testutil.RequireNoError(t, running.Pause(cluster.Gateway(1)))
 			time.Sleep(pause)
