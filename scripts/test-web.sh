@@ -2,6 +2,10 @@
 # Builds, lints and tests the npm package and the player page. Needs Go and
 # Node.js 20 or later. As root on Debian it first installs ffmpeg, the browsers
 # and a JDK. Tests that lack one of them are skipped, or fail if CI=true.
+#
+# Usage: scripts/test-web.sh [build|test]
+#   build   only installs and builds
+#   test    only lints and tests an existing build
 set -eu
 cd "$(dirname "$0")/../web"
 
@@ -23,7 +27,11 @@ if [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null; then
 	fi
 fi
 
-npm ci --ignore-scripts
-npm run build
-npm run lint
-npm test
+if [ "${1:-}" != test ]; then
+	npm ci --ignore-scripts
+	npm run build
+fi
+if [ "${1:-}" != build ]; then
+	npm run lint
+	npm test
+fi
