@@ -49,6 +49,11 @@ type hostPair struct {
 }
 
 func startHostPair(t *testing.T, hasBalancer bool) *hostPair {
+	if listener, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		listener.Close()
+	} else if !hasBalancer && os.Getenv("CI") != "true" {
+		t.Skipf("the host has no IPv6: %v", err)
+	}
 	p := &hostPair{pool: startPoolWith(t, cluster.Options{Partitionable: true}), hasBalancer: hasBalancer}
 	issuer := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/faulty" && p.areKeysWithheld.Load() {
