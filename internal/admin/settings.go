@@ -45,6 +45,14 @@ type Settings struct {
 	Windows
 }
 
+// SettingsRequest is the body of a request that replaces the Settings.
+type SettingsRequest struct {
+	Settings
+	// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
+	// no request without it suits every broker.
+	TitleWidths []any `json:"title_widths,omitzero"`
+}
+
 // Windows are the durations in the life of a chain. In a change, 0 keeps the current value.
 type Windows struct {
 	// SpendWindowSeconds is how long a payee accepts tokens under one handle.

@@ -151,7 +151,7 @@ func (c *Client) UpdateSettings(ctx context.Context, change func(*admin.Settings
 		return nil, err
 	}
 	change(settings)
-	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, settings)
+	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, admin.SettingsRequest{Settings: *settings, TitleWidths: []any{}})
 }
 
 // GetAccount reads one account.

@@ -24,12 +24,7 @@ func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *pr
 }
 
 func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var body struct {
-		admin.Settings
-		// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
-		// no request without it suits every broker.
-		TitleWidths []any `json:"title_widths,omitempty"`
-	}
+	var body admin.SettingsRequest
 	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &body); failure != nil {
 		return nil, failure
 	}
