@@ -17,15 +17,17 @@ import (
 )
 
 var (
-	seedFlag     = flag.Uint64("seed", 1, "seed of TestCampaign")
-	durationFlag = flag.Duration("duration", 0, "run TestCampaign for at least this long")
-	replicasFlag = flag.Int("replicas", 3, "replicas of each shard in TestCampaign: 3 or 5")
-	brokersFlag  = flag.Int("brokers", 0, "brokers in TestCampaign; more than -replicas adds membership changes")
-	devicesFlag  = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
-	slowDiskFlag = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
-	directFlag   = flag.Bool("direct", false, "in TestCampaign, connect services without a proxy, and omit partitions")
-	releaseFlag  = flag.String("other-release", "", "`binary` of the previous release, from which TestCampaign upgrades under faults")
-	faultsFlag   = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
+	seedFlag      = flag.Uint64("seed", 1, "seed of TestCampaign")
+	durationFlag  = flag.Duration("duration", 0, "run TestCampaign for at least this long")
+	replicasFlag  = flag.Int("replicas", 3, "replicas of each shard in TestCampaign: 3 or 5")
+	brokersFlag   = flag.Int("brokers", 0, "brokers in TestCampaign; more than -replicas adds membership changes")
+	devicesFlag   = flag.Int("devices", 3, "concurrent writers of each account in TestCampaign")
+	slowDiskFlag  = flag.Bool("slow-disk", false, "in TestCampaign, delay log writes so that a kill loses the one in progress")
+	directFlag    = flag.Bool("direct", false, "in TestCampaign, connect services without a proxy, and omit partitions")
+	restoredFlag  = flag.Bool("restored", false, "run TestCampaign on a cluster that was restored from a backup")
+	processesFlag = flag.Int("gateway-processes", 1, "processes that share the port of each gateway in TestCampaign")
+	releaseFlag   = flag.String("other-release", "", "`binary` of the previous release, from which TestCampaign upgrades under faults")
+	faultsFlag    = flag.String("faults", strings.Join(ListFaults(), ","), "comma-separated faults of TestCampaign")
 )
 
 // TestCampaign is the long run; see docs/promises.md.
@@ -35,6 +37,7 @@ func TestCampaign(t *testing.T) {
 	}
 	options := Options{Seed: *seedFlag, Duration: *durationFlag, DeviceCount: *devicesFlag, Faults: strings.Split(*faultsFlag, ",")}
 	clusterOptions := NewClusterOptions(*replicasFlag, max(*replicasFlag, *brokersFlag))
+	clusterOptions.ProcessesPerGateway = *processesFlag
 	if *directFlag {
 		clusterOptions.Partitionable, options.Faults = false, RemovePartitionFaults(options.Faults)
 	}
@@ -45,7 +48,11 @@ func TestCampaign(t *testing.T) {
 		options.Upgrade = &Upgrade{Released: *releaseFlag, Current: cmp.Or(clusterOptions.Executable, clustertest.BuildExecutable(t))}
 		clusterOptions.Executable = *releaseFlag
 	}
-	requireValidRun(t, clustertest.Start(t, clusterOptions), options)
+	startCluster := clustertest.Start
+	if *restoredFlag {
+		startCluster, options.IsRestored = clustertest.StartRestored, true
+	}
+	requireValidRun(t, startCluster(t, clusterOptions), options)
 }
 
 // TestPromisesHoldUnderFaults injects a few faults into each of several clusters.
@@ -94,10 +101,14 @@ func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 		t.Errorf("violation of %v", violation)
 	}
 	// A history without these would pass whatever the cluster did.
-	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "redeem unknown", "quote ok", "statement ok"} {
+	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "packed-redeem ok", "redeem unknown", "quote ok", "statement ok"} {
 		if counts[outcome] == 0 {
 			t.Errorf("the history has no outcome %q", outcome)
 		}
+	}
+	// Only the failure of a tracker between two messages explains a join without an uploader.
+	if emptyCount, joinedCount := counts["join not_found"], counts["join ok"]; emptyCount > max(joinedCount, 10) {
+		t.Errorf("%d replies to joins had no uploader, and %d had a chain", emptyCount, joinedCount)
 	}
 	if t.Failed() {
 		saveEvidence(t, running, history)

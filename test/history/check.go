@@ -18,6 +18,7 @@ const (
 	RuleBalance      Rule = "P1, P6: each balance is linearizable"
 	RuleCorrection   Rule = "P1: billing takes only what the operation allows"
 	RuleIdempotence  Rule = "P2: a repeated request gets the same result"
+	RuleDuplicate    Rule = "P2: a billing write is a duplicate exactly if an earlier call had the effect"
 	RuleUniqueness   Rule = "P2: chain and session IDs are unique"
 	RulePurchase     Rule = "P2: a quote buys once, and is refused only after another purchase"
 	RuleEntitlement  Rule = "P1, P6: an entitlement is signed and current"
@@ -57,6 +58,7 @@ func Check(history *History) []Violation {
 	for _, operation := range c.Operations {
 		c.checkOutcome(operation)
 		c.checkRepeats(operation)
+		c.checkDuplicates(operation)
 		c.checkCommitments(operation)
 	}
 	c.checkSessions()

@@ -134,6 +134,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"refused redemption is credited", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{Cash: 450, Earned: 450} }},
 		{"retried spend is debited twice", RuleBalance, func(e *example) { getLastAttempt(e.spend).Balance.Cash = 3600 }},
 		{"refund is reverted", RuleBalance, func(e *example) { *getLastAttempt(e.spend).Balance = protocol.Balance{Cash: 3600, Escrow: 1000} }},
+		{"first deposit is a duplicate", RuleDuplicate, func(e *example) { e.Operations[0].Attempts = []Attempt{{IsDuplicate: true}} }},
+		{"repeated deposit is no duplicate", RuleDuplicate, func(e *example) { e.Operations[0].Attempts[0].Code = protocol.CodeOK }},
 		{"repeated open gets another chain", RuleIdempotence, func(e *example) { getLastAttempt(e.open).Opened[0].Commitment.Terms.Chain.Sequence++ }},
 		{"refused spend succeeds when repeated", RuleIdempotence, func(e *example) { e.refusedSpend.Attempts = append(e.refusedSpend.Attempts, Attempt{}) }},
 		{"session is issued twice", RuleUniqueness, func(e *example) { e.otherSession.Attempts[0].Session.Number = 1 }},

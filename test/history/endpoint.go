@@ -187,6 +187,6 @@ func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, a
 	if err != nil {
 		return err
 	}
-	attempt.Amount = results[0].Amount
+	attempt.IsDuplicate, attempt.Amount = results[0].Duplicate, results[0].Amount
 	return results[0].Err()
 }

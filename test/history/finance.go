@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // correctedAccount is the index of an account without chains. A correction of it
@@ -128,6 +129,24 @@ func (s *accountState) checkBilling(o *Operation) *Violation {
 		return newViolation(RuleCorrection, "it changed the balance by %d, expected %d", change, expected)
 	}
 	return nil
+}
+
+// checkDuplicates checks the duplicate flag of each acknowledged attempt. Every attempt is a separate call.
+func (c *checker) checkDuplicates(o *Operation) {
+	if o.Deposit == nil || o.Kind == KindErase {
+		return
+	}
+	var hadEffect, mayHaveHadEffect bool
+	for _, attempt := range o.Attempts {
+		isAcknowledged := attempt.Code == protocol.CodeOK
+		// The previous release counts a broker's own retry as a duplicate.
+		isFalseDuplicate := attempt.IsDuplicate && !mayHaveHadEffect && attempt.Call >= c.UpgradeEnd
+		if isAcknowledged && (isFalseDuplicate || hadEffect && !attempt.IsDuplicate) {
+			c.report(RuleDuplicate, "%v returned duplicate = %t at %.3f s", o, attempt.IsDuplicate, attempt.Return.Seconds())
+		}
+		hadEffect = hadEffect || isAcknowledged
+		mayHaveHadEffect = mayHaveHadEffect || isAcknowledged || attempt.isUnknown()
+	}
 }
 
 func (c *checker) checkGrants() {

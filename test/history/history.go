@@ -63,6 +63,8 @@ type History struct {
 	IsRestored bool
 	// IsUpgraded is true if the cluster started on the previous release, whose leaders may lack history files.
 	IsUpgraded bool
+	// UpgradeEnd is the time from which every process and shard had the current release.
+	UpgradeEnd time.Duration
 	// FinalBalances, by account, and Audit are read after all escrow has settled.
 	FinalBalances []protocol.Balance
 	Audit         *admin.Audit
@@ -99,6 +101,8 @@ type Operation struct {
 	JoinPayee *int `json:",omitempty"`
 	// IsReleased sends an open as a protocol.ReleaseOpen, if the endpoint is a WebSocket.
 	IsReleased bool `json:",omitempty"`
+	// IsPacked sends a redemption as a protocol.PackedRedeem, if the endpoint is a WebSocket.
+	IsPacked bool `json:",omitempty"`
 	// Permission, if set, is the retirement that lets the payer send this final redemption.
 	Permission *protocol.RetireHandles `json:",omitempty"`
 
@@ -119,12 +123,13 @@ type Attempt struct {
 	// sent on a new or recently used connection, and its sender did not time out.
 	Delivered bool `json:",omitempty"`
 
-	// Amount is that of an admin.Result.
-	Amount   int64                   `json:",omitempty"`
-	Balance  *protocol.Balance       `json:",omitempty"`
-	Session  payword.SessionID       `json:",omitzero"`
-	Opened   []protocol.OpenResult   `json:",omitempty"`
-	Redeemed []protocol.RedeemResult `json:",omitempty"`
+	// IsDuplicate and Amount are those of an admin.Result.
+	IsDuplicate bool                    `json:",omitempty"`
+	Amount      int64                   `json:",omitempty"`
+	Balance     *protocol.Balance       `json:",omitempty"`
+	Session     payword.SessionID       `json:",omitzero"`
+	Opened      []protocol.OpenResult   `json:",omitempty"`
+	Redeemed    []protocol.RedeemResult `json:",omitempty"`
 	// Quote is the reply to a KindQuote. Of a spend, it has only the entitlement and its expiry.
 	Quote     *protocol.EntitlementState `json:",omitempty"`
 	Statement *Statement                 `json:",omitempty"`

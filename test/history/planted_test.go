@@ -103,6 +103,15 @@ var plantedBugs = []struct {
 		Name: "statement omits the closed files", File: "storage/history/durablerecorder.go",
 		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
 	}, []string{"spill"}},
+	{planted.Bug{
+		Name: "own retry is a duplicate", File: "ledger/deposit.go",
+		Original: "!s.isWriteRecorded(), record.credited", Replacement: "true, record.credited",
+	}, []string{"kill", "one-way"}},
+	{planted.Bug{
+		Name: "packed redemption loses its final flag", File: "broker/pipeline/request_redeem.go",
+		Original:    "(*protocol.PackedRedeem)(&redeem).Transcode(c)",
+		Replacement: "(*protocol.PackedRedeem)(&redeem).Transcode(c); for index := range redeem.Redemptions { redeem.Redemptions[index].Final = false }",
+	}, []string{"kill"}},
 }
 
 func TestPlantedBugsMatchTheSource(t *testing.T) {

@@ -44,7 +44,8 @@ func (n *injector) injectMixedFaults(options Options) {
 	n.killRepeatedly()
 	n.waitForLedgerVersion(op.LatestVersion)
 	n.waitUntilRepaired()
-	n.isMixed.Store(false)
+	n.isMixed.Store(n.err != nil)
+	n.history.UpgradeEnd = n.readClock()
 }
 
 func (n *injector) waitForLedgerVersion(expected uint16) {

@@ -14,6 +14,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+const socketSuffix = "/websocket"
+
 // socketEndpoint is the viewer protocol of a gateway. All requests of an account
 // share one WebSocket.
 type socketEndpoint struct {
@@ -37,12 +39,15 @@ type socket struct {
 	pending sync.Map
 }
 
-func (e *socketEndpoint) String() string { return fmt.Sprintf("gateway-%d/websocket", e.node.ID) }
+func (e *socketEndpoint) String() string { return fmt.Sprint("gateway-", e.node.ID, socketSuffix) }
 
 func (e *socketEndpoint) send(ctx context.Context, sender *login, o *Operation, attempt *Attempt) error {
 	s, exchange := e.getSocket(sender), buildExchange(o)
 	if o.IsReleased {
 		exchange.request = &protocol.ReleaseOpen{Open: *o.Open, Peers: make([]protocol.PeerID, len(o.Open.Chains))}
+	}
+	if o.IsPacked {
+		exchange.request = (*protocol.PackedRedeem)(o.Redeem)
 	}
 	requestID, replies := s.lastRequestID.Add(1), make(chan protocol.RawMessage, 1)
 	s.pending.Store(requestID, replies)
