@@ -96,7 +96,9 @@ export class Player {
     } catch (error) {
       const state = await this.page.evaluate(() => {
         const { statistics, errorCodes, connectionCounts, video, notice } = window;
-        return { statistics, errorCodes, connectionCounts, currentTime: video.currentTime, notice: notice.textContent };
+        const { currentTime, buffered } = video;
+        const bufferedRanges = Array.from(buffered, (_, index) => [buffered.start(index), buffered.end(index)]);
+        return { statistics, errorCodes, connectionCounts, currentTime, bufferedRanges, notice: notice.textContent };
       });
       throw new Error(`${error.message}\n${JSON.stringify({ ...state, exceptions: this.exceptions })}`, {
         cause: error,
@@ -150,7 +152,12 @@ export class Player {
     const defaultLength = await setBufferLength(endSeconds - startSeconds);
     await this.waitUntil(
       `it has buffered to ${endSeconds} s`,
-      (endSeconds) => window.hls.mainForwardBufferInfo?.end >= endSeconds - 0.5,
+      (startSeconds, endSeconds) => {
+        // hls.js halves this limit if it selects a fragment that it is still appending, as after a change of level.
+        window.hls.config.maxMaxBufferLength = endSeconds - startSeconds;
+        return window.hls.mainForwardBufferInfo?.end >= endSeconds - 0.5;
+      },
+      startSeconds,
       endSeconds,
     );
     await setBufferLength(defaultLength);
