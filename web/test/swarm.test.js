@@ -50,6 +50,9 @@ for (const browserNames of [["chrome"], ["firefox"], ["chrome", "firefox"]]) {
     });
 
     test("the native peer downloads from a page", async () => {
+      // Its earlier searches found no uploader, so the next waits for up to 55 s, unless the rendition changes.
+      await native.readSegment("240p", 70 / SEGMENT_SECONDS - 1);
+      await sleep(SEGMENT_SECONDS * 1000);
       for (let index = 70 / SEGMENT_SECONDS; native.getStatus().peer_bytes < 4 * CHUNK_BYTES; index++) {
         assert.ok(index < 100 / SEGMENT_SECONDS, "the native peer played the whole interval without peers");
         const expected = await readFile(cluster.resolveOriginPath("sample", "480p", `segment${index}.m4s`));
