@@ -232,7 +232,7 @@ func TestDataOfTheOldestReleaseOpensAfterAFullStop(t *testing.T) {
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the load of other clusters could delay a request beyond the gateway's timeout.
 	h := startCluster(t)
 	h.runUnderTraffic(func() {
 		h.restartInTurn(clustertest.BuildExecutable(t), slices.Concat(h.ListRole(config.RoleBroker), h.ListRole(config.RoleGateway)))
