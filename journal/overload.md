@@ -1,0 +1,62 @@
+# Making overload end
+
+## Problem
+
+With a packet budget of 1.5 times the demand, 30 s of congestion started a collapse. Five minutes after it, 1,970 of 8,350 viewers were
+connected behind a queue of 0.1 s, and 647 behind one of 2 s. [The earlier fixes](congestion.md) had only lengthened the timeouts that turn
+connections into handshakes.
+
+![Useful work against offered load](overload-goodput.svg)
+
+Each point is 10 s of the 310 s after the congestion, from one run for each queue and version.
+
+## Method
+
+`scripts/test-overload.sh` runs 8,000 viewers through one queue for both directions. The budget follows the demand that each run measures:
+3,680 packets a second before, and about 1,780 in the end. The protocol became lighter between the steps below, and each step made several
+changes. **So the gain of most single changes is not known.** Each cell is one run on a shared host.
+
+| Step: seconds until 95% are connected with a p99 of 500 ms | 0.1 s queue | 2 s queue | HAProxy, 0.1 s | HAProxy, 2 s |
+| --- | --- | --- | --- | --- |
+| Before | over 310 | over 310 | not run | not run |
+| Keep links, drop SYNs, back off by cost; stopped after 155 s | recovered | over 155 | over 155 | over 155 |
+| Single SYNs, rare speculative dials, no Pings, no guaranteed rate in saturation | 59 | 154 | 136 | over 310 |
+| Always pause the backlog; no proxy keep-alives in saturation | 77 | 122 | 110 | 201 |
+| Pause only while a probe is slow; no directory fetch after a timeout; fewer probes | 86 | 106 | 111 | 235 |
+| **Longest back-off from the second timeout (final)** | 77, 90, 80 | 126, 125, 117 | 102 | 272 |
+
+The last step is a trade-off behind HAProxy. After a restart of all gateways, 99% returned in 430 s; before it, they had not after the 395 s
+that were observed, so it may have gained nothing. With the short queue, 99% took over 300 s instead of 114 s.
+
+## Options that lost
+
+| Option | Outcome |
+| --- | --- |
+| TCP retransmissions as the signal | Not built. A proxy hides them, and a few viewers can cause most of them. WebSocket pings to random accounts have neither fault |
+| A guaranteed rate of accepted connections, always | With a round trip of 4 s no dial completes, so the gateway saw no accepts and opened the filter. SYNs, their answers and resets were 1,326 of 3,863 packets a second |
+| A speculative dial every 24 s, with two SYNs | Behind HAProxy, which answers every SYN, those three kinds were 3,315 of 4,473 packets a second |
+| Count an unanswered earlier probe as late again | Connections in TCP back-off seem to have kept the gateway throttling: 7,160 viewers and falling, at a p99 of 127 ms |
+| Always pause the backlog after a late reply | After a total cut, redemptions had a p99 of 50 s. With one small request to test the link first, 193 ms |
+| Fetch the directory after any failure | Under CPU overload, about 240 handshakes a second connected about 80 viewers. Abandoned dials were part of that |
+| Serve handshakes newest first, always | At set-up, the last of 24,000 viewers connected after 86 s, and nearly all others within 30 s. A queue under 1 s is now served in order |
+| Exempt only proven balancers from the SYN filter | Not built. A TCP health check that ends with a reset never reaches `accept` |
+| HAProxy with the kernel's default retransmission delays | After a cut, opens and redemptions had a p99 of 18 s, against 188 ms without the proxy |
+| [Start a shard's limit at 64 KiB](../experiments/initiallimit/README.md) | First commitments in a 5 s burst: p99 5.3 to 2.0 s short of bandwidth, 1.5 to 1.2 s short of CPU. Still a miss, and a healthy shard then refuses bursts |
+
+## Wrong guesses about the rig
+
+- Two rounds of runs were useless, because the host was saturated and set-up overran the start time.
+- A collapse under CPU overload was the generator's: with one source address, it spent 87% of its CPU searching for free ports. Its late
+  pongs then made the gateway throttle. Any starved generator has that effect.
+- Clients cannot count who is connected after a restart, since the full link drops most resets.
+- First commitments had outliers of 2 s without any overload. They vanished once every viewer could upload.
+
+## What remains
+
+[The documentation](../docs/overload.md#tests) has the final figures.
+
+- HAProxy accepts every SYN, so a waiting viewer costs about a dozen packets instead of one, and then backs off for minutes. A filter on the
+  proxy's own listener would need the gateways' share. Its health checks also count against the guaranteed join rate.
+- First commitments miss 500 ms in a burst of redemptions. The generator lagged by up to 10 s in those runs, so they do not show how much of that
+  is the brokers'. The figure of 35 s behind HAProxy is unexplained.
+- Browsers and nginx were not run under congestion, and no flash crowd was run at full size.
