@@ -58,6 +58,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [When a client changes its gateway](gateway-failover.md)
 - [Health means able to serve](gateway-health.md)
 - [Congested networks](congestion.md)
+- [Making overload end](overload.md)
 
 ## Joins and frames
 
