@@ -10,7 +10,7 @@ import (
 // redemptions and wallet saves against the in-memory service.
 func BenchmarkPayForChunk(b *testing.B) {
 	service := newFakeService()
-	service.balances[deriveAccount("downloader")] = &Balance{Allowance: 1 << 50}
+	service.Balances[deriveAccount("downloader")] = &Balance{Allowance: 1 << 50}
 	connectViewer := func(name string) *Client {
 		viewer, err := New(Config{Directory: StaticGateways("a:1"), Login: StaticLogin(name), Dialer: service})
 		if err == nil {

@@ -11,10 +11,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (f *fixture) setReplyDelay(delay time.Duration) { f.update(func() { f.replyDelay = delay }) }
+func (f *fixture) setReplyDelay(delay time.Duration) { f.Update(func() { f.ReplyDelay = delay }) }
 
 func (f *fixture) setDialDelay(delay time.Duration) {
-	f.update(func() { f.dialDelays = map[string]time.Duration{"a:1": delay, "b:1": delay} })
+	f.Update(func() { f.DialDelays = map[string]time.Duration{"a:1": delay, "b:1": delay} })
 }
 
 func requireBalanceRead(t *testing.T, client *Client) {
@@ -92,13 +92,13 @@ func TestLongRoundTripAndFirstPairAreNotPaused(t *testing.T) {
 
 func TestDialsBecomeRareWhileTheyTimeOut(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.dialDelays = map[string]time.Duration{"a:1": time.Hour, "b:1": time.Hour}
+		f.DialDelays = map[string]time.Duration{"a:1": time.Hour, "b:1": time.Hour}
 		client := f.startClient("alice")
 		advanceTime(time.Hour)
 		if dialCount := f.countDials(); dialCount > 30 {
 			t.Errorf("%d dials in an hour, expected at most 30", dialCount)
 		}
-		f.update(func() { f.dialDelays = nil })
+		f.Update(func() { f.DialDelays = nil })
 		advanceTime(dialTimeout + findRetryLimit(acceptedDialPackets))
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
@@ -116,8 +116,8 @@ func TestClientConnectsThroughALongQueue(t *testing.T) {
 func TestSilentGatewaysDoNotHideALiveOne(t *testing.T) {
 	for liveIndex := range 3 {
 		runSimulated(t, func(t *testing.T, f *fixture) {
-			f.dialDelays = map[string]time.Duration{"gateway:0": time.Hour, "gateway:1": time.Hour, "gateway:2": time.Hour}
-			delete(f.dialDelays, fmt.Sprint("gateway:", liveIndex))
+			f.DialDelays = map[string]time.Duration{"gateway:0": time.Hour, "gateway:1": time.Hour, "gateway:2": time.Hour}
+			delete(f.DialDelays, fmt.Sprint("gateway:", liveIndex))
 			client := f.startClient("alice", func(config *Config) { config.Directory = StaticGateways("gateway:0", "gateway:1", "gateway:2") })
 			advanceTime(40 * time.Second)
 			testutil.RequireEqual(t, fmt.Sprint("Connected with live gateway ", liveIndex), client.Connected(), true)
@@ -139,8 +139,8 @@ func TestBacklogWaitsOnlyWhileCongestionLasts(t *testing.T) {
 			advanceTime(30 * time.Second)
 			frames := f.takeFrames("alice")
 			testutil.RequireEqual(t, "frame count", len(frames), 2)
-			testutil.RequireEqual(t, "type after the probe", frames[1].listTypes()[0], protocol.TypeAnnounce)
-			testutil.RequireEqual(t, "delay", frames[1].at.Sub(start).Round(time.Second), expectedDelay)
+			testutil.RequireEqual(t, "type after the probe", frames[1].ListTypes()[0], protocol.TypeAnnounce)
+			testutil.RequireEqual(t, "delay", frames[1].At.Sub(start).Round(time.Second), expectedDelay)
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 func TestNewRefusesInvalidConfig(t *testing.T) {
@@ -88,7 +89,7 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 		f.requireFrames("alice")
 		advanceTime(time.Second)
 		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce, protocol.TypeReport})
-		published := f.findConn(client).announce
+		published := f.findConn(client).Announce
 		testutil.RequireEqual(t, "extrapolated position", published.Position, 5099)
 		testutil.RequireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)
 
@@ -109,7 +110,7 @@ func TestNewTitleKeepsTheConnection(t *testing.T) {
 			title := fmt.Sprint("title-", index)
 			testutil.RequireNoError(t, client.Announce(Announce{Title: title}))
 			completeExchange()
-			testutil.RequireEqual(t, "announced title", f.findConn(client).announce.Title, title)
+			testutil.RequireEqual(t, "announced title", f.findConn(client).Announce.Title, title)
 		}
 		testutil.RequireEqual(t, "dial count", f.countDials(), 1)
 	})
@@ -127,14 +128,14 @@ func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 		for index := range clients {
 			clients[index] = f.startClient(fmt.Sprint("viewer-", index))
 		}
-		f.update(func() {
-			f.refuseDial = func(string) bool { return true }
-			for _, conn := range f.conns {
+		f.Update(func() {
+			f.RefuseDial = func(string) bool { return true }
+			for _, conn := range f.Conns {
 				conn.Close()
 			}
 		})
 		advanceTime(time.Minute)
-		f.update(func() { f.refuseDial, f.dials = nil, nil })
+		f.Update(func() { f.RefuseDial, f.Dials = nil, nil })
 		advanceTime(time.Second)
 		if dialCount := f.countDials(); dialCount > len(clients)/2 {
 			t.Errorf("%d of %d clients returned in the first second", dialCount, len(clients))
@@ -154,7 +155,7 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 		}
 		// Only the last gateway that the client finds is live.
 		refused := map[string]bool{}
-		f.refuseDial = func(address string) bool {
+		f.RefuseDial = func(address string) bool {
 			refused[address] = refused[address] || len(refused) < len(directory.Gateways)-1
 			return refused[address]
 		}
@@ -170,8 +171,8 @@ func TestReconnectHonoursTheRetryTime(t *testing.T) {
 		f.interceptNext(1, protocol.TypeHello, &Error{Reason: protocol.CodeGatewayFull, RetryAfterMillis: 20_000}, false)
 		client := f.startClient("alice")
 		testutil.RequireNoError(t, client.WaitConnected(t.Context()))
-		if delay := f.dials[1].at.Sub(f.dials[0].at); delay < 20*time.Second || f.dials[1].address == f.dials[0].address {
-			t.Errorf("dials are %v, expected another gateway after at least 20 s", f.dials)
+		if delay := f.Dials[1].At.Sub(f.Dials[0].At); delay < 20*time.Second || f.Dials[1].Address == f.Dials[0].Address {
+			t.Errorf("dials are %v, expected another gateway after at least 20 s", f.Dials)
 		}
 	})
 }
@@ -189,9 +190,9 @@ func TestExpiredLoginIsRefreshedOnTheSameConnection(t *testing.T) {
 			config.Login = func(context.Context) (string, error) { loginCount++; return fmt.Sprint("alice/", loginCount), nil }
 		})
 		f.takeFrames("alice")
-		f.findConn(client).push(protocol.NewError(protocol.CodeLoginExpired))
+		f.findConn(client).Push(protocol.NewError(protocol.CodeLoginExpired))
 		completeExchange()
-		testutil.RequireEqual(t, "token", decodeMessage[protocol.Hello](f.takeFrames("alice")[0].messages[0]).LoginToken, "alice/2")
+		testutil.RequireEqual(t, "token", fakeservice.DecodeMessage[protocol.Hello](f.takeFrames("alice")[0].Messages[0]).LoginToken, "alice/2")
 		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 1)
 	})
 }
@@ -220,8 +221,8 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 
 				var bodies [][]byte
 				for _, frame := range f.takeFrames("downloader") {
-					if index := slices.Index(frame.listTypes(), protocol.TypeOpen); index >= 0 {
-						bodies = append(bodies, frame.messages[index].Body())
+					if index := slices.Index(frame.ListTypes(), protocol.TypeOpen); index >= 0 {
+						bodies = append(bodies, frame.Messages[index].Body())
 					}
 				}
 				if len(bodies) != 2 || !bytes.Equal(bodies[0], bodies[1]) {
@@ -230,7 +231,7 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 				if event.Code != CodeOK || event.AttemptCount != 2 || event.Latency() < testCase.expectedDelay {
 					t.Errorf("event is %+v, expected success in 2 attempts after at least %v", event, testCase.expectedDelay)
 				}
-				testutil.RequireEqual(t, "chain count", len(f.chains), 1)
+				testutil.RequireEqual(t, "chain count", len(f.Chains), 1)
 				testutil.RequireEqual(t, "Connections", downloader.Stats().Connections, testCase.expectedConnections)
 			})
 		})
@@ -267,7 +268,7 @@ func TestSignalsAreSplitAtTheFrameLimit(t *testing.T) {
 		receiver := f.startClient("receiver", func(config *Config) {
 			config.Handlers.Signal = func(signal Signal) { received = append(received, signal.Payload[0]) }
 		})
-		sender, peer := f.startClient("sender"), f.findConn(receiver).id
+		sender, peer := f.startClient("sender"), f.findConn(receiver).ID
 		for index := range byte(maxQueuedSignals) {
 			testutil.RequireNoError(t, sender.SendSignal(peer, SignalAnswer, bytes.Repeat([]byte{index}, protocol.MaxSignalSize)))
 		}
@@ -317,7 +318,7 @@ func FuzzGatewayFrame(fuzzer *testing.F) {
 			f.interceptNext(1, protocol.TypeOpen, nil, true)
 			client.NewPayer(f.buildCandidate(client), nil)
 			completeExchange()
-			f.findConn(client).output <- frame
+			f.findConn(client).Output <- frame
 			completeExchange()
 			if _, err := client.GetBalance(t.Context()); err != nil {
 				requireError(t, err, ErrWalletAccount)

@@ -107,7 +107,7 @@ func TestClosedStandbyPayerOpensNothing(t *testing.T) {
 		_, payers := f.startStandbyPayers(1)
 		payers[0].Close()
 		advanceTime(2 * ExchangeInterval)
-		testutil.RequireEqual(t, "chain count", len(f.chains), 0)
+		testutil.RequireEqual(t, "chain count", len(f.Chains), 0)
 	})
 }
 

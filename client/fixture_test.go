@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 const chunkSize = payword.ChunkSize
@@ -64,11 +65,11 @@ func withRedeemLog(events *[]RedeemEvent) func(*Config) {
 }
 
 // findConn returns the latest connection of client.
-func (f *fixture) findConn(client *Client) (found *fakeConn) {
+func (f *fixture) findConn(client *Client) (found *fakeservice.Conn) {
 	account := client.Account()
-	f.update(func() {
-		for _, conn := range f.conns {
-			if conn.account == account {
+	f.Update(func() {
+		for _, conn := range f.Conns {
+			if conn.Account == account {
 				found = conn
 			}
 		}
@@ -77,16 +78,16 @@ func (f *fixture) findConn(client *Client) (found *fakeConn) {
 }
 
 func (f *fixture) buildCandidate(client *Client) Candidate {
-	return Candidate{Peer: f.findConn(client).id, Handle: client.Handle()}
+	return Candidate{Peer: f.findConn(client).ID, Handle: client.Handle()}
 }
 
 func (f *fixture) readBalance(name string) (balance Balance) {
-	f.update(func() { balance = *f.findBalance(deriveAccount(name)) })
+	f.Update(func() { balance = *f.FindBalance(deriveAccount(name)) })
 	return balance
 }
 
 func (f *fixture) countDials() (dialCount int) {
-	f.update(func() { dialCount = len(f.dials) })
+	f.Update(func() { dialCount = len(f.Dials) })
 	return dialCount
 }
 
@@ -95,14 +96,14 @@ func (f *fixture) countCreditedTokens(name string) int {
 }
 
 // takeFrames returns and forgets the frames that the account name has sent.
-func (f *fixture) takeFrames(name string) (frames []sentFrame) {
+func (f *fixture) takeFrames(name string) (frames []fakeservice.Frame) {
 	account := deriveAccount(name)
-	f.update(func() {
-		f.frames = slices.DeleteFunc(f.frames, func(frame sentFrame) bool {
-			if frame.account == account {
+	f.Update(func() {
+		f.Frames = slices.DeleteFunc(f.Frames, func(frame fakeservice.Frame) bool {
+			if frame.Account == account {
 				frames = append(frames, frame)
 			}
-			return frame.account == account
+			return frame.Account == account
 		})
 	})
 	return frames
@@ -112,24 +113,17 @@ func (f *fixture) requireFrames(name string, expected ...[]protocol.Type) {
 	f.t.Helper()
 	var actual [][]protocol.Type
 	for _, frame := range f.takeFrames(name) {
-		actual = append(actual, frame.listTypes())
+		actual = append(actual, frame.ListTypes())
 	}
 	if !slices.EqualFunc(actual, expected, slices.Equal) {
 		f.t.Fatalf("%s sent frames with the types %v, expected %v", name, actual, expected)
 	}
 }
 
-func (s sentFrame) listTypes() (types []protocol.Type) {
-	for _, message := range s.messages {
-		types = append(types, message.Type())
-	}
-	return types
-}
-
 // interceptNext applies refusal or dropReply to the next count messages of a type.
 func (f *fixture) interceptNext(count int, messageType protocol.Type, refusal *Error, dropReply bool) {
-	f.update(func() {
-		f.intercept = func(message protocol.RawMessage) (*Error, bool) {
+	f.Update(func() {
+		f.Intercept = func(message protocol.RawMessage) (*Error, bool) {
 			if message.Type() != messageType || count == 0 {
 				return nil, false
 			}

@@ -6,41 +6,21 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
-
-// applyJoin funds the candidates that hold the next chunk. It treats every repeat as one from another connection.
-func (c *fakeConn) applyJoin(join *protocol.Join) Message {
-	s, open, isFirst := c.service, &join.Open, false
-	reply := s.applyOnce(open.Session, open.Sequence, protocol.AppendMessage(nil, 0, open), func() Message {
-		isFirst = true
-		joined := &protocol.Joined{Peers: protocol.Peers{Candidates: s.candidates}}
-		for _, candidate := range s.candidates {
-			if candidate.HoldsNext && len(joined.Payees) < len(open.Chains) {
-				open.Chains[len(joined.Payees)].Payee, joined.Payees = candidate.Handle, append(joined.Payees, candidate.Peer)
-			}
-		}
-		open.Chains = open.Chains[:len(joined.Payees)]
-		joined.Opened = *s.applyOpen(c.account, open).(*protocol.Opened)
-		return joined
-	})
-	if joined, isJoined := reply.(*protocol.Joined); isJoined {
-		joined.Recovered = !isFirst
-	}
-	return reply
-}
 
 // startJoiner has the tracker list a filler and then two holders, and asks to fund three.
 func (f *fixture) startJoiner() (joiner *Client, holders []Candidate) {
 	for _, name := range []string{"filler", "first", "second"} {
 		candidate := f.buildCandidate(f.startClient(name))
 		candidate.HoldsNext = name != "filler"
-		f.update(func() { f.candidates = append(f.candidates, candidate) })
+		f.Update(func() { f.Candidates = append(f.Candidates, candidate) })
 	}
 	joiner = f.startClient("joiner")
 	f.takeFrames("joiner")
 	testutil.RequireNoError(f.t, joiner.Announce(Announce{Title: "title"}))
 	joiner.FindAndFundPeers(12, 3)
-	return joiner, f.candidates[1:]
+	return joiner, f.Candidates[1:]
 }
 
 func TestSearchFundsTheFirstHoldersAndReleasesThoseWithoutAnOffer(t *testing.T) {
@@ -133,6 +113,6 @@ func TestSuspendReleasesAnUnansweredJoin(t *testing.T) {
 		completeExchange()
 		f.takeFrames("joiner")
 		joiner.Suspend()
-		testutil.RequireEqual(t, "release", decodeMessage[protocol.Join](f.takeFrames("joiner")[0].messages[0]).Release, true)
+		testutil.RequireEqual(t, "release", fakeservice.DecodeMessage[protocol.Join](f.takeFrames("joiner")[0].Messages[0]).Release, true)
 	})
 }

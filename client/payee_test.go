@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 func TestAcceptCommitmentRefusals(t *testing.T) {
@@ -69,7 +70,7 @@ func TestHandleExpiresByTheWallClock(t *testing.T) {
 		requireError(t, pair.payee.Reserve(chunkSize), ErrUnfunded)
 		testutil.RequireEqual(t, "handle is unchanged", uploader.Handle() == oldHandle, false)
 		advanceTime(time.Minute)
-		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 3, true})
+		testutil.RequireEqual(t, "chain", *f.Chains[0], fakeservice.Chain{Terms: f.Chains[0].Terms, RedeemedIndex: 3, Closed: true})
 	})
 }
 

@@ -47,7 +47,7 @@ func TestPaymentSpansTwoChains(t *testing.T) {
 		}
 		testutil.RequireNoError(t, uploader.Flush(t.Context()))
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 10)
-		testutil.RequireEqual(t, "exhausted chain is closed", f.chains[0].closed, true)
+		testutil.RequireEqual(t, "exhausted chain is closed", f.Chains[0].Closed, true)
 	})
 }
 
@@ -76,7 +76,7 @@ func TestPairSurvivesAnOutageAtAnyTime(t *testing.T) {
 func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
 	for availableTokens, expectedLength := range map[int64]uint16{100_000: 256, 1600: 100, 48: minChainLength, 3: 3} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
-			f.balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
+			f.Balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
 			downloader := f.startClient("downloader")
 			testutil.Must(downloader.GetBalance(t.Context()))
 			_, commitment := f.openChain(downloader, f.startClient("uploader"))
@@ -87,12 +87,12 @@ func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
 
 func TestRefusedOpenIsRequestedAgain(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.balances[deriveAccount("downloader")] = new(Balance)
+		f.Balances[deriveAccount("downloader")] = new(Balance)
 		notifyCount := 0
 		payer := f.startClient("downloader").NewPayer(f.buildCandidate(f.startClient("uploader")), func() { notifyCount++ })
 		advanceTime(time.Second)
 		requireCode(t, payer.Err(), CodeInsufficientFunds)
-		f.update(func() { f.findBalance(deriveAccount("downloader")).Allowance = testFunds })
+		f.Update(func() { f.FindBalance(deriveAccount("downloader")).Allowance = testFunds })
 		advanceTime(refusalBackoff.initial)
 		testutil.RequireNoError(t, payer.Err())
 		testutil.RequireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
@@ -102,7 +102,7 @@ func TestRefusedOpenIsRequestedAgain(t *testing.T) {
 
 func TestRefusedChainsShareTheirRetries(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.balances[deriveAccount("downloader")] = new(Balance)
+		f.Balances[deriveAccount("downloader")] = new(Balance)
 		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
 		for range 6 {
 			downloader.NewPayer(candidate, nil)
@@ -120,7 +120,7 @@ func TestRefusedChainsShareTheirRetries(t *testing.T) {
 
 func TestRefusedChainsDoNotDisplaceADueOne(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.balances[deriveAccount("downloader")] = new(Balance)
+		f.Balances[deriveAccount("downloader")] = new(Balance)
 		downloader, candidate := f.startClient("downloader"), f.buildCandidate(f.startClient("uploader"))
 		for range protocol.MaxChainsPerOpen + 1 {
 			payer := downloader.NewPayer(candidate, nil)
@@ -133,7 +133,7 @@ func TestRefusedChainsDoNotDisplaceADueOne(t *testing.T) {
 func TestExpiredSessionIsReplaced(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
-		f.update(func() { clear(f.sessions) })
+		f.Update(func() { clear(f.Sessions) })
 		f.startPair(downloader, uploader).transferChunks(1)
 	})
 }
@@ -147,7 +147,7 @@ func TestManyPairsOpenInConsecutiveRequests(t *testing.T) {
 		}
 		completeExchange()
 		f.requireFrames("downloader", []protocol.Type{protocol.TypeOpen}, []protocol.Type{protocol.TypeOpen})
-		testutil.RequireEqual(t, "chain count", len(f.chains), protocol.MaxChainsPerOpen+1)
+		testutil.RequireEqual(t, "chain count", len(f.Chains), protocol.MaxChainsPerOpen+1)
 	})
 }
 
@@ -175,7 +175,7 @@ func TestUnusedCommitmentIsReleased(t *testing.T) {
 				completeExchange()
 				endPair(t, downloader, payer)
 				advanceTime(ExchangeInterval + time.Minute)
-				testutil.RequireEqual(t, "chain count", len(f.chains), 1)
+				testutil.RequireEqual(t, "chain count", len(f.Chains), 1)
 				testutil.RequireEqual(t, "balance", f.readBalance("downloader"), Balance{Allowance: testFunds})
 			})
 		})
@@ -191,7 +191,7 @@ func TestPayerRedeemsForAVanishedPayee(t *testing.T) {
 		pair.payer.Abandon()
 		advanceTime(time.Minute)
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 20)
-		testutil.RequireEqual(t, "chain is closed", f.chains[0].closed, false)
+		testutil.RequireEqual(t, "chain is closed", f.Chains[0].Closed, false)
 
 		_, commitment := f.openChain(downloader, f.startClient("uploader"))
 		testutil.RequireEqual(t, "next chain length", commitment.Terms.Length, 256/abandonedPayeeDivisor)
@@ -209,8 +209,8 @@ func TestChangingHandlesReplacesOneChain(t *testing.T) {
 			pair.payer.TakeCommitments()
 			pair.revealTokens(chunkSize)
 		}
-		testutil.RequireEqual(t, "chain count", len(f.chains), 2)
-		testutil.RequireEqual(t, "payee", f.chains[1].terms.Payee.Account, deriveAccount("uploader"))
+		testutil.RequireEqual(t, "chain count", len(f.Chains), 2)
+		testutil.RequireEqual(t, "payee", f.Chains[1].Terms.Payee.Account, deriveAccount("uploader"))
 	})
 }
 

@@ -10,13 +10,14 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 func TestRedemptionsShareOtherFrames(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
 		first, second := f.startPair(downloader, uploader), f.startPair(downloader, uploader)
-		peer := f.findConn(downloader).id
+		peer := f.findConn(downloader).ID
 		f.takeFrames("uploader")
 		first.transferChunks(2)
 		advanceTime(10 * time.Second)
@@ -29,7 +30,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 		}
 		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypePackedRedeem})
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
-		testutil.RequireEqual(t, "second chain is closed", f.chains[1].closed, true)
+		testutil.RequireEqual(t, "second chain is closed", f.Chains[1].Closed, true)
 	})
 }
 
@@ -54,7 +55,7 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 				if drawEvent(1.0 / 120) {
 					pair.payer.Close()
 					pair.payee.Close()
-					testutil.RequireNoError(t, uploader.SendSignal(f.findConn(downloader).id, SignalAnswer, nil))
+					testutil.RequireNoError(t, uploader.SendSignal(f.findConn(downloader).ID, SignalAnswer, nil))
 					pairs[index] = f.startPair(downloader, uploader)
 				}
 			}
@@ -70,7 +71,7 @@ func TestSteadyUploaderSendsFewPeriodicFrames(t *testing.T) {
 
 		var periodicCount, withOpenCount, withAnswerCount float64
 		for _, frame := range f.takeFrames("uploader") {
-			switch types := frame.listTypes(); {
+			switch types := frame.ListTypes(); {
 			case !slices.Contains(types, protocol.TypePackedRedeem):
 			case slices.Contains(types, protocol.TypeOpen):
 				withOpenCount++
@@ -101,7 +102,7 @@ func TestReceiptBecomesTheNextAnchor(t *testing.T) {
 			f.takeFrames("uploader")
 			pair.transferChunks(5)
 			testutil.RequireNoError(t, uploader.Flush(t.Context()))
-			redeem := decodeMessage[protocol.PackedRedeem](f.takeFrames("uploader")[0].messages[0])
+			redeem := fakeservice.DecodeMessage[protocol.PackedRedeem](f.takeFrames("uploader")[0].Messages[0])
 			testutil.RequireEqual(t, "anchor index", redeem.Redemptions[0].Anchor.Index, expectedAnchorIndex)
 		}
 	})
@@ -130,7 +131,7 @@ func TestTokensAcceptedDuringARedemptionAreKept(t *testing.T) {
 		advanceTime(time.Minute)
 		pair.transferChunks(2)
 		testutil.RequireNoError(t, uploader.Close(t.Context()))
-		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 7, true})
+		testutil.RequireEqual(t, "chain", *f.Chains[0], fakeservice.Chain{Terms: f.Chains[0].Terms, RedeemedIndex: 7, Closed: true})
 	})
 }
 
@@ -175,7 +176,7 @@ func TestCloseWithoutAGatewayKeepsTheTokens(t *testing.T) {
 		requireError(t, uploader.Close(ctx), context.Canceled)
 		testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 5)
 		f.startClient("uploader", withWallet(wallet))
-		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 5, true})
+		testutil.RequireEqual(t, "chain", *f.Chains[0], fakeservice.Chain{Terms: f.Chains[0].Terms, RedeemedIndex: 5, Closed: true})
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 // failoverTarget is the time in which a request that meets a failed host completes elsewhere.
@@ -41,7 +42,7 @@ type faultyPool struct {
 }
 
 type faultyConn struct {
-	*fakeConn
+	*fakeservice.Conn
 	pool *faultyPool
 }
 
@@ -60,7 +61,7 @@ func (p *faultyPool) Dial(ctx context.Context, address string) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return faultyConn{conn.(*fakeConn), p}, nil
+	return faultyConn{conn.(*fakeservice.Conn), p}, nil
 }
 
 func (c faultyConn) WriteFrame(frame []byte) error {
@@ -68,7 +69,7 @@ func (c faultyConn) WriteFrame(frame []byte) error {
 		message, rest, _ := protocol.SplitMessage(frame)
 		refuse := func(refusal *Error, delay time.Duration) {
 			reply := protocol.AppendMessage(nil, message.RequestID(), refusal)
-			time.AfterFunc(delay, func() { c.output <- reply })
+			time.AfterFunc(delay, func() { c.Output <- reply })
 		}
 		switch fault := c.pool.fault.Load(); {
 		case fault == hostDead || fault == hostHung:
@@ -80,7 +81,7 @@ func (c faultyConn) WriteFrame(frame []byte) error {
 		case fault == hostBlackholed && message.Type() != protocol.TypeHello:
 			refuse(protocol.NewError(CodeUnknown), 1400*time.Millisecond)
 		default:
-			_ = c.fakeConn.WriteFrame(message)
+			_ = c.Conn.WriteFrame(message)
 		}
 		frame = rest
 	}
@@ -121,8 +122,8 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 			requireBalanceRead(t, client)
 			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), requestFailoverDelay)
 		}
-		if len(f.dials) != 3 || f.dials[0].address == f.dials[1].address || f.dials[1].address == f.dials[2].address {
-			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.dials)
+		if len(f.Dials) != 3 || f.Dials[0].Address == f.Dials[1].Address || f.Dials[1].Address == f.Dials[2].Address {
+			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.Dials)
 		}
 	})
 }
@@ -130,7 +131,7 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 func TestIdleClientLeavesAGatewayThatSendsNoPing(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
-		f.findConn(client).heartbeat.Stop()
+		f.findConn(client).Heartbeat.Stop()
 		f.takeFrames("alice")
 		advanceTime(protocol.IdleTimeout - time.Second)
 		f.requireFrames("alice")
@@ -186,7 +187,7 @@ func TestLedgerOutageMovesNobody(t *testing.T) {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
 			f.interceptNext(math.MaxInt, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
-			time.AfterFunc(outage, func() { f.update(func() { f.intercept = nil }) })
+			time.AfterFunc(outage, func() { f.Update(func() { f.Intercept = nil }) })
 			requireBalanceRead(t, client)
 			if dialCount := f.countDials(); dialCount > maxDialCount {
 				t.Errorf("an outage of %v caused %d dials, expected at most %d", outage, dialCount, maxDialCount)
@@ -211,21 +212,21 @@ func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
 		})
 		f.requireFrames("alice", []protocol.Type{protocol.TypeHello, protocol.TypeGetDirectory})
 		conn := f.findConn(client)
-		conn.push(&Directory{Version: protocol.Version, Gateways: []string{"b:1"}})
+		conn.Push(&Directory{Version: protocol.Version, Gateways: []string{"b:1"}})
 		completeExchange()
-		f.update(func() { f.refuseDial = func(address string) bool { return address == "a:1" } })
+		f.Update(func() { f.RefuseDial = func(address string) bool { return address == "a:1" } })
 		conn.Close()
 		advanceTime(time.Second)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
-		testutil.RequireEqual(t, "last address", f.dials[len(f.dials)-1].address, "b:1")
+		testutil.RequireEqual(t, "last address", f.Dials[len(f.Dials)-1].Address, "b:1")
 	})
 }
 
 func TestDirectoryIsFetchedAfterAFailure(t *testing.T) {
 	for dialDelay, maxDialCount := range map[time.Duration]int{0: 2, time.Hour: 8} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
-			f.dialDelays = map[string]time.Duration{"cdn:1": dialDelay}
-			f.refuseDial = func(address string) bool { return address == "cdn:1" }
+			f.DialDelays = map[string]time.Duration{"cdn:1": dialDelay}
+			f.RefuseDial = func(address string) bool { return address == "cdn:1" }
 			client := f.startClient("alice", func(config *Config) { config.Address = "cdn:1" })
 			testutil.RequireNoError(t, client.WaitConnected(t.Context()))
 			if dialCount := f.countDials(); dialCount > maxDialCount {

@@ -24,7 +24,7 @@ func TestSpendThatNeverLeftIsNotPending(t *testing.T) {
 	for name, offlineAtStart := range map[string]bool{"offline from the start": true, "offline after the session started": false} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
-				f.balances[deriveAccount("alice")] = &Balance{Cash: 100}
+				f.Balances[deriveAccount("alice")] = &Balance{Cash: 100}
 				wallet := new(interruptingStore)
 				client := f.startClient("alice", withWallet(wallet))
 				// The second save follows the start of the session.
@@ -50,7 +50,7 @@ func TestSpendThatNeverLeftIsNotPending(t *testing.T) {
 
 func TestPurchaseKeepsItsConditionAcrossARestart(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.balances[deriveAccount("alice")], f.billSpent = &Balance{Cash: 100}, 7
+		f.Balances[deriveAccount("alice")], f.BillSpent = &Balance{Cash: 100}, 7
 		wallet := new(MemoryStore)
 		phone, laptop := f.startClient("alice", withWallet(wallet)), f.startClient("alice")
 		shown := testutil.Must(phone.GetEntitlement(t.Context()))
@@ -75,7 +75,7 @@ func TestPurchaseKeepsItsConditionAcrossARestart(t *testing.T) {
 
 func TestSpendInterruptedBeforeItsSessionIsReported(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		f.balances[deriveAccount("alice")] = &Balance{Cash: 100}
+		f.Balances[deriveAccount("alice")] = &Balance{Cash: 100}
 		wallet := new(MemoryStore)
 		client := f.startClient("alice", withWallet(wallet))
 		client.Disconnect(time.Minute)

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 // closePage ends a client as a browser does: no timer fires after Suspend.
@@ -93,10 +94,10 @@ func TestRetiredHandleEarnsNothingMore(t *testing.T) {
 		_, unseen := f.openChain(downloader, uploader)
 		f.takeFrames("uploader")
 		uploader.Suspend()
-		messages := f.takeFrames("uploader")[0].messages
+		messages := f.takeFrames("uploader")[0].Messages
 		index := slices.IndexFunc(messages, func(message protocol.RawMessage) bool { return message.Type() == protocol.TypeRetireHandles })
-		expected := protocol.RetireHandles{Nonces: []payword.Nonce{unseen.Terms.Payee.Nonce}, Kept: []payword.ChainID{f.chains[0].terms.Chain}}
-		if retirement := decodeMessage[protocol.RetireHandles](messages[index]); !reflect.DeepEqual(*retirement, expected) {
+		expected := protocol.RetireHandles{Nonces: []payword.Nonce{unseen.Terms.Payee.Nonce}, Kept: []payword.ChainID{f.Chains[0].Terms.Chain}}
+		if retirement := fakeservice.DecodeMessage[protocol.RetireHandles](messages[index]); !reflect.DeepEqual(*retirement, expected) {
 			t.Errorf("the retirement is %+v, expected %+v", *retirement, expected)
 		}
 		// The payer may now finalize this chain, so its tokens would be worthless.

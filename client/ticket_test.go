@@ -76,7 +76,7 @@ func TestTicketRenewalJoinsThePeriodicFrame(t *testing.T) {
 			testutil.RequireEqual(t, "a ticket is valid", holder.isCovered("title", false), true)
 		}
 		for _, frame := range f.takeFrames("alice") {
-			if types := frame.listTypes(); slices.Contains(types, protocol.TypeIssueTicket) && !slices.Contains(types, protocol.TypeFindPeers) {
+			if types := frame.ListTypes(); slices.Contains(types, protocol.TypeIssueTicket) && !slices.Contains(types, protocol.TypeFindPeers) {
 				t.Errorf("a renewal took a frame of its own, with the types %v", types)
 			}
 		}
@@ -103,7 +103,7 @@ func TestTicketNamesTheCurrentConnection(t *testing.T) {
 		holder.Disconnect(time.Second)
 		advanceTime(2 * time.Second)
 		testutil.RequireEqual(t, "ticket count", len(holder.listTickets()), 2)
-		testutil.RequireEqual(t, "peer", holder.listTickets()[1].Peer, f.findConn(holder.Client).id)
+		testutil.RequireEqual(t, "peer", holder.listTickets()[1].Peer, f.findConn(holder.Client).ID)
 	})
 }
 

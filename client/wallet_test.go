@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 func TestCrashLosesAtMostOneSaveInterval(t *testing.T) {
@@ -31,7 +32,7 @@ func TestCrashLosesAtMostOneSaveInterval(t *testing.T) {
 		uploader.Abort()
 
 		f.startClient("uploader", withWallet(wallet))
-		testutil.RequireEqual(t, "chain", *f.chains[0], fakeChain{f.chains[0].terms, 10, false})
+		testutil.RequireEqual(t, "chain", *f.Chains[0], fakeservice.Chain{Terms: f.Chains[0].Terms, RedeemedIndex: 10, Closed: false})
 		// The payer supplies the tokens of the last interval.
 		pair.payer.Abandon()
 		testutil.RequireNoError(t, downloader.Flush(t.Context()))
@@ -114,7 +115,7 @@ func TestFailedSaveIsRepeated(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		wallet := new(failingStore)
 		wallet.failing.Store(true)
-		f.balances[deriveAccount("uploader")] = &Balance{Cash: 100}
+		f.Balances[deriveAccount("uploader")] = &Balance{Cash: 100}
 		uploader := f.startClient("uploader", withWallet(wallet))
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
 		_, err := uploader.Spend(t.Context(), PurposeBill, 10)
@@ -133,7 +134,7 @@ func TestFailedSaveIsRepeated(t *testing.T) {
 func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		wallet := new(MemoryStore)
-		f.balances[deriveAccount("alice")] = &Balance{Cash: 100}
+		f.Balances[deriveAccount("alice")] = &Balance{Cash: 100}
 		client := f.startClient("alice", withWallet(wallet))
 		_, err := client.Spend(t.Context(), PurposeBill, 101)
 		requireCode(t, err, CodeInsufficientFunds)
@@ -158,7 +159,7 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 		}
 
 		// Once the session has expired, the outcome is unknown rather than refused.
-		f.update(func() { clear(f.sessions) })
+		f.Update(func() { clear(f.Sessions) })
 		client = f.startClient("alice", withWallet(oldCopy))
 		_, err = client.ResumeSpend(t.Context())
 		requireCode(t, err, CodeUnknown)

@@ -90,7 +90,7 @@ func TestLimitsOnFetching(t *testing.T) {
 		"metered":          {func(s *Settings, _ *Premiere) { s.Metered = true }, 0},
 		"upload off":       {func(s *Settings, _ *Premiere) { s.UploadBitsPerSecond = 0 }, 0},
 		"small cache":      {func(s *Settings, _ *Premiere) { s.CacheSize = 10 * manifest.ChunkSize }, 10},
-		"not drawn":        {func(_ *Settings, p *Premiere) { p.Share = 0 }, 0},
+		"not sampled":      {func(_ *Settings, p *Premiere) { p.Share = 0 }, 0},
 		"released":         {func(_ *Settings, p *Premiere) { p.ReleaseAt = time.Now().Add(-time.Second) }, 0},
 		"next month":       {func(_ *Settings, p *Premiere) { p.ReleaseAt = time.Now().AddDate(0, 1, 0) }, 0},
 		"path as a title":  {func(_ *Settings, p *Premiere) { p.Title = "../other" }, 0},

@@ -80,8 +80,6 @@ type viewerOptions struct {
 	policy     peer.Policy
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
-	// observeOpen may be nil.
-	observeOpen func(client.OpenEvent)
 	// uplink defaults to a fixed rate. One that follows the link takes the scheduling delay
 	// of a loaded machine for a full link, and may become too slow to keep its pair.
 	uplink *peer.Uplink
@@ -136,7 +134,6 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	var clientConfig *client.Config
 	if options.connection == nil {
 		clientConfig = f.buildClientConfig(t, v.subject, amount)
-		clientConfig.Observer.Open = options.observeOpen
 	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: cmp.Or(options.swarm, formatSwarm(t)), Client: clientConfig, Connection: options.connection,

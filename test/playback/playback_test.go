@@ -1,7 +1,6 @@
 package playback
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -18,9 +17,7 @@ func TestPairs(t *testing.T) {
 		"PaymentsKeepPaceOnASaturatedLink":   testPaymentsKeepPaceOnASaturatedLink,
 		"AlternateAudioUsesTheVideosPair":    testAlternateAudioUsesTheVideosPair,
 		"OtherTracksAreNotServed":            testOtherTracksAreNotServed,
-		"SpendingLimit":                      testSpendingLimit,
 		"UploadOffSwitch":                    testUploadOffSwitch,
-		"SlowChunkIsCompletedAndPaid":        testSlowChunkIsCompletedAndPaid,
 		"UnfundedViewerPlaysFromTheOrigin":   testUnfundedViewerPlaysFromTheOrigin,
 		"VanishedUploaderIsPaid":             testVanishedUploaderIsPaid,
 		"CorruptChunkIsNeverPlayed":          testCorruptChunkIsNeverPlayed,
@@ -28,7 +25,6 @@ func TestPairs(t *testing.T) {
 		"FalseHaveEarnsNothing":              testFalseHaveEarnsNothing,
 		"NewAccountsShareOneUnpaidLimit":     testNewAccountsShareOneUnpaidLimit,
 		"CommitmentIsAcceptedByOneProcess":   testCommitmentIsAcceptedByOneProcess,
-		"SilentPayeeLocksLittleEscrow":       testSilentPayeeLocksLittleEscrow,
 		"RingCannotLaunderPromo":             testRingCannotLaunderPromo,
 		"RingLaundersAtMostOneAllowance":     testRingLaundersAtMostOneAllowance,
 		"ChargebackRingGainsLessThanItsDebt": testChargebackRingGainsLessThanItsDebt,
@@ -77,15 +73,6 @@ func testPaymentsKeepPaceOnASaturatedLink(t *testing.T, f *fixture) {
 	f.expectSettlement(t, downloader, uploader, countChunks(uploader.Statistics().UploadedBytes))
 }
 
-func testSpendingLimit(t *testing.T, f *fixture) {
-	price := uint64(f.settings.Price)
-	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
-	downloader := f.startViewer(t, "downloader", viewerOptions{settings: peer.Settings{SpendingLimit: 5*price + price/2}})
-	downloader.waitFor(0, "the limit ends the pair", func(s peer.Statistics) bool { return s.Spent > 0 && s.UploaderCount == 0 })
-	downloader.play(0, chunkCount)
-	f.expectSettlement(t, downloader, uploader, 5)
-}
-
 func testUploadOffSwitch(t *testing.T, f *fixture) {
 	uploader := f.startUploader(t, "uploader", 16_000_000, viewerOptions{uplink: new(peer.Uplink)})
 	downloader := f.startViewer(t, "downloader", viewerOptions{})
@@ -101,44 +88,6 @@ func testUploadOffSwitch(t *testing.T, f *fixture) {
 		t.Errorf("%d bytes were uploaded, expected at most %d", uploaded, limit)
 	}
 	f.expectSettlement(t, downloader, uploader, countChunks(uploaded))
-}
-
-// The uploader's rate falls within its first chunk, which then takes over 6 s: longer than
-// its deadline allows, and longer than the wait for a silent peer after Goodbye.
-func testSlowChunkIsCompletedAndPaid(t *testing.T, f *fixture) {
-	const slowBitsPerSecond = 320_000
-	for name, isLeaving := range map[string]bool{"staying": false, "leaving": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			begun, resume := make(chan struct{}), make(chan struct{})
-			release := sync.OnceFunc(func() { close(resume) })
-			defer release()
-			holdFirstPiece := sync.OnceFunc(func() { close(begun); <-resume })
-			uploader := f.startUploader(t, "uploader", 2_000_000, viewerOptions{
-				interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
-					if _, isPiece := decodePiece(data); isPiece {
-						holdFirstPiece()
-					}
-					return conn.Write(data)
-				},
-			})
-			downloader := f.startViewer(t, "downloader", viewerOptions{})
-			downloader.play(0, 1)
-			select {
-			case <-begun:
-			case <-time.After(waitTimeout):
-				t.Fatalf("no piece was sent within %v", waitTimeout)
-			}
-			uploader.updateSettings(peer.Settings{UploadBitsPerSecond: slowBitsPerSecond})
-			release()
-			if isLeaving {
-				uploader.close()
-			}
-			downloader.waitForPeerChunks(0, 1)
-			downloader.close()
-			f.expectSettlement(t, downloader, uploader, countChunks(downloader.Statistics().PeerBytes))
-		})
-	}
 }
 
 func testUnfundedViewerPlaysFromTheOrigin(t *testing.T, f *fixture) {

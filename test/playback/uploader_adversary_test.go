@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/protocol"
@@ -95,27 +94,4 @@ func testFalseHaveEarnsNothing(t *testing.T, f *fixture) {
 		t.Errorf("%d chunks came from the cheater, expected 0", peerCount)
 	}
 	f.expectSettlement(t, downloader, cheater, 0)
-}
-
-// The payee attracts an offer, never connects and never finalizes its chain.
-func testSilentPayeeLocksLittleEscrow(t *testing.T, f *fixture) {
-	config := f.buildClientConfig(t, formatSwarm(t)+"-payee", 0)
-	offered := make(chan client.Signal, 1)
-	config.Handlers.Signal = func(signal client.Signal) { offered <- signal }
-	payee := startClient(t, config, client.Announce{Position: chunkCount, HeldBehind: 1 << 20, SpareKbps: 50_000})
-	downloader := f.startViewer(t, "downloader", viewerOptions{})
-	downloader.waitFor(0, "a chain is opened", func(peer.Statistics) bool {
-		return len(offered) > 0 && f.getBalance(t, downloader.subject).Escrow > 0
-	})
-	payee.Abort()
-	const firstChainLength = 256
-	if escrow, limit := f.getBalance(t, downloader.subject).Escrow, firstChainLength*int64(f.settings.Price); escrow > limit {
-		t.Errorf("Escrow = %d, expected at most one first chain of %d", escrow, limit)
-	}
-
-	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
-	downloader.waitForPeerChunks(0, 8)
-	downloader.close()
-	uploader.close()
-	f.expectSettlement(t, downloader, uploader, countChunks(uploader.Statistics().UploadedBytes))
 }

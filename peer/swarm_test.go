@@ -1,0 +1,84 @@
+package peer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
+)
+
+func TestViewerPlaysFromSeveralUploadersAndSettlesExactly(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		const urgentCount = 13 // These start within Policy.UrgentWindow, or at its end.
+		var uploaders []*viewer
+		for index := range 3 {
+			uploaders = append(uploaders, s.startUploader(fmt.Sprint("uploader", index), heldCount, Config{}))
+		}
+		downloader, peerCount := s.startViewer("downloader", Config{}), 0
+		downloader.waitForPeerChunks(0, 24)
+		for index := range uint32(heldCount) {
+			peerCount += downloader.playChunks(index, index+1)
+			time.Sleep(synthetic.ChunkDuration)
+		}
+		if peerCount < heldCount-urgentCount {
+			t.Errorf("%d chunks came from peers, expected at least %d", peerCount, heldCount-urgentCount)
+		}
+		s.requireSettlement(append(uploaders, downloader)...)
+	})
+}
+
+func TestSpendingLimitEndsThePair(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		uploader := s.startUploader("uploader", heldCount, Config{})
+		downloader := s.startViewer("downloader", Config{Settings: Settings{SpendingLimit: 6*fakeservice.Price - 1}})
+		downloader.waitUntil(0, "the pair ends", func(s Statistics) bool { return s.Spent > 0 && s.UploaderCount == 0 })
+		s.requireSettlement(downloader, uploader)
+		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), 5)
+	})
+}
+
+// The uploader's rate falls within its first chunk, which then takes about 6 s: longer than
+// its deadline allows, and longer than drainTimeout.
+func TestSlowChunkIsCompletedAndPaid(t *testing.T) {
+	for name, isLeaving := range map[string]bool{"staying": false, "leaving": true} {
+		t.Run(name, func(t *testing.T) {
+			runSwarm(t, func(t *testing.T, s *swarm) {
+				link := new(Uplink)
+				uploader, downloader := s.startUploader("uploader", heldCount, Config{Uplink: link}), s.startViewer("downloader", Config{})
+				downloader.waitUntil(0, "a piece is sent", func(Statistics) bool {
+					rate, spareRate := link.MeasureRate(fastUpload)
+					return spareRate < rate
+				})
+				slowedAt := time.Now()
+				if uploader.setUploadCap(320_000); isLeaving {
+					uploader.closePeer()
+				}
+				downloader.waitForPeerChunks(0, 1)
+				if elapsed := time.Since(slowedAt); elapsed < 6*time.Second || elapsed > 7*time.Second {
+					t.Errorf("the chunk took %v, expected 6 to 7 s", elapsed)
+				}
+				s.requireSettlement(downloader, uploader)
+			})
+		})
+	}
+}
+
+func TestUploaderThatViolatesTheProtocolGetsNoFurtherOffer(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		s.startUploader("uploader", heldCount, s.rewriteMessages(peerwire.TypeHave, func(protocol.RawMessage) []byte {
+			return protocol.AppendMessage(nil, 0, &peerwire.NotHeld{Index: 1})
+		}))
+		downloader := s.startViewer("downloader", Config{})
+		downloader.waitUntil(0, "the uploader is banned", func(s Statistics) bool { return s.BanCount == 1 })
+		for range 3 * faultAvoidDuration / (pauseTimeout / 2) {
+			downloader.playChunks(0, 1)
+			time.Sleep(pauseTimeout / 2)
+		}
+		testutil.RequireEqual(t, "OfferCount", downloader.Statistics().OfferCount, 1)
+	})
+}
