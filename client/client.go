@@ -67,7 +67,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c.welcome.Account = contents.account
-	c.swarm = swarm{env: env, tickets: ticketKeeper{env: env}}
+	c.swarm = swarm{env: env, tickets: ticketRenewer{env: env}}
 	c.connection = connection{env: env, host: c, gateways: gatewayList{configuredAddress: config.Address, seed: rand.Uint64()}}
 	c.redeemer = newRedeemer(env, &c.wallet)
 	c.redeemer.addStoredClaims(contents.claims, contents.account, now)

@@ -81,7 +81,7 @@ func (n *connection) prepareAttempt(ctx context.Context, attempt *dialAttempt, f
 func (n *connection) fetchDirectory(ctx context.Context, attempt *dialAttempt) error {
 	timeout := fetchTimeout
 	if n.env.config.Address != "" {
-		timeout = attempt.tcpTimeout // The host that has just failed may be the one that serves it.
+		timeout = attempt.tcpTimeout // The host that has just failed may also serve the directory.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

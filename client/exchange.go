@@ -84,7 +84,7 @@ func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
 func (c *Client) startDeferredWork(now time.Time) {
 	c.swarm.startDeferredRequests(now)
 	c.opener.startOpen(now)
-	// Redemptions that are half due join the frame, which then replaces the periodic one.
+	// The frame takes the redemptions that are due within maxTokenAge/2, and replaces the periodic one.
 	horizon := c.redeemer.maxTokenAge / 2
 	if isDue(c.exchangeAt, now) {
 		horizon = ExchangeInterval

@@ -54,7 +54,7 @@ func (l *eventLoop) schedule(now time.Time) {
 		deadline = now
 	}
 	if deadline.After(now) && deadline.After(l.wakeAt) {
-		l.wakeAt = time.Time{} // The timeout of a request that has its reply would wake the client in vain.
+		l.wakeAt = time.Time{} // An answered request must not leave the timer set for its timeout.
 	}
 	l.scheduleAt(deadline, now)
 }

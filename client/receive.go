@@ -46,7 +46,7 @@ func (n *connection) handleFrame(frame []byte, now time.Time) error {
 		}
 		frame = rest
 	}
-	n.cancelNeedlessReplacement(now)
+	n.cancelSpeculativeReplacement(now)
 	return nil
 }
 

@@ -118,8 +118,8 @@ func (n *connection) findReplacementDeadline() time.Time {
 	return findLatest(deadline, n.replacer.notBefore)
 }
 
-// cancelNeedlessReplacement ends a speculative dial if the link works again.
-func (n *connection) cancelNeedlessReplacement(now time.Time) {
+// cancelSpeculativeReplacement ends a speculative dial if the link works again.
+func (n *connection) cancelSpeculativeReplacement(now time.Time) {
 	if n.replacer.cancel != nil && n.isLoggedIn() && !isDue(n.findFailoverDeadline(), now) {
 		n.replacer.cancel()
 	}

@@ -68,7 +68,7 @@ func (c *Client) retireHandles(now time.Time) {
 	}
 	if retirement := c.earner.retireHandles(); retirement != nil {
 		c.earner.retiring = true
-		// One attempt is enough for a message that only hastens a refund.
+		// One attempt is enough for a message whose loss only delays a refund.
 		c.requests.startRequest(now, retirement, new(protocol.HandlesRetired), func(Timing, *Error) { c.earner.retiring = false }).once = true
 	}
 }

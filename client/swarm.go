@@ -30,7 +30,7 @@ type swarm struct {
 	deferredRequests []func(now time.Time)
 	report           Report
 	outcomes         []protocol.Outcome
-	tickets          ticketKeeper
+	tickets          ticketRenewer
 	// signals and releases hold encoded messages. Only releases outlive a connection.
 	signals, releases [][]byte
 	// signalDeadline is zero if signals is empty.

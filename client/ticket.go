@@ -29,8 +29,8 @@ func (t *Ticket) Covers(title protocol.TitleDigest, isPremium bool, now time.Tim
 	return t != nil && t.Ticket.Title == title && (t.Ticket.Premium || !isPremium) && t.ServiceTime(now).Unix() < t.Ticket.ExpiresAt
 }
 
-// ticketKeeper keeps a ticket for the announced title, unless Config.PeerKey is zero.
-type ticketKeeper struct {
+// ticketRenewer keeps a ticket for the announced title, unless Config.PeerKey is zero.
+type ticketRenewer struct {
 	env *environment
 
 	current *Ticket
@@ -49,71 +49,71 @@ type ticketKeeper struct {
 func (c *Client) RenewTicket() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if k := &c.swarm.tickets; k.current != nil && k.refusalCount == 0 {
-		k.dueAt = findEarliest(k.dueAt, k.current.receivedAt.Add(time.Minute))
-		k.renewAt = findEarliest(k.renewAt, k.dueAt)
+	if r := &c.swarm.tickets; r.current != nil && r.refusalCount == 0 {
+		r.dueAt = findEarliest(r.dueAt, r.current.receivedAt.Add(time.Minute))
+		r.renewAt = findEarliest(r.renewAt, r.dueAt)
 		c.schedule(time.Now())
 	}
 }
 
 // recordAnnounce notes the announcement that is being sent.
-func (k *ticketKeeper) recordAnnounce(announce *Announce, isNewTitle bool, now time.Time) {
-	if k.isNeeded = announce.Title != "" && k.env.config.PeerKey != (protocol.PeerKey{}); !k.isNeeded {
+func (r *ticketRenewer) recordAnnounce(announce *Announce, isNewTitle bool, now time.Time) {
+	if r.isNeeded = announce.Title != "" && r.env.config.PeerKey != (protocol.PeerKey{}); !r.isNeeded {
 		return
 	}
 	if isNewTitle {
-		k.title, k.refusalCount = protocol.DigestTitle(announce.Title), 0
+		r.title, r.refusalCount = protocol.DigestTitle(announce.Title), 0
 	}
-	if k.isPremium = announce.Premium; k.refusalCount == 0 && !k.current.Covers(k.title, k.isPremium, now) {
-		k.renewAt, k.dueAt = now, now
+	if r.isPremium = announce.Premium; r.refusalCount == 0 && !r.current.Covers(r.title, r.isPremium, now) {
+		r.renewAt, r.dueAt = now, now
 	}
 }
 
 // recordConnection renews the ticket, since its reply names the connection's address.
-func (k *ticketKeeper) recordConnection(now time.Time) { k.renewAt, k.refusalCount = now, 0 }
+func (r *ticketRenewer) recordConnection(now time.Time) { r.renewAt, r.refusalCount = now, 0 }
 
-func (k *ticketKeeper) isRenewalDue(now time.Time) bool {
-	return k.isNeeded && !k.isRequested && isDue(k.renewAt, now)
+func (r *ticketRenewer) isRenewalDue(now time.Time) bool {
+	return r.isNeeded && !r.isRequested && isDue(r.renewAt, now)
 }
 
 // findDeadline returns when the lack of a ticket forces a frame, or zero.
-func (k *ticketKeeper) findDeadline() time.Time {
-	if !k.isNeeded || k.isRequested {
+func (r *ticketRenewer) findDeadline() time.Time {
+	if !r.isNeeded || r.isRequested {
 		return time.Time{}
 	}
-	return k.dueAt
+	return r.dueAt
 }
 
 // startDueRenewal adds a request to a frame that is being sent.
-func (k *ticketKeeper) startDueRenewal(now time.Time) {
-	if !k.isRenewalDue(now) {
+func (r *ticketRenewer) startDueRenewal(now time.Time) {
+	if !r.isRenewalDue(now) {
 		return
 	}
-	k.isRequested = true
+	r.isRequested = true
 	issued := new(Ticket)
-	k.env.requests.startRequest(now, &protocol.IssueTicket{Key: k.env.config.PeerKey, Batched: true}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
-		k.isRequested, issued.receivedAt = false, timing.DoneAt
+	r.env.requests.startRequest(now, &protocol.IssueTicket{Key: r.env.config.PeerKey, Batched: true}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
+		r.isRequested, issued.receivedAt = false, timing.DoneAt
 		if refusal != nil {
-			k.refusalCount++
-			k.renewAt = timing.DoneAt.Add(refusalBackoff.drawDelay(k.refusalCount, 0))
-			k.dueAt = k.renewAt.Add(ExchangeInterval)
+			r.refusalCount++
+			r.renewAt = timing.DoneAt.Add(refusalBackoff.drawDelay(r.refusalCount, 0))
+			r.dueAt = r.renewAt.Add(ExchangeInterval)
 			return
 		}
-		k.install(issued)
+		r.install(issued)
 	})
 }
 
-func (k *ticketKeeper) install(issued *Ticket) {
+func (r *ticketRenewer) install(issued *Ticket) {
 	now := issued.receivedAt
 	lifetime := max(time.Duration(issued.Ticket.ExpiresAt-issued.IssuedAt)*time.Second, time.Second)
 	delay := max(lifetime-ticketRenewalMargin, lifetime/2)
-	if k.current == nil {
+	if r.current == nil {
 		delay = rand.N(delay) // Viewers that join together would otherwise renew together.
 	}
-	k.current, k.refusalCount, k.renewAt, k.dueAt = issued, 0, now.Add(delay), now.Add(lifetime)
-	if !issued.Covers(k.title, k.isPremium, now) {
+	r.current, r.refusalCount, r.renewAt, r.dueAt = issued, 0, now.Add(delay), now.Add(lifetime)
+	if !issued.Covers(r.title, r.isPremium, now) {
 		// The announcement changed while the request was in flight, or was refused.
-		k.renewAt, k.dueAt = now, now.Add(time.Second)
+		r.renewAt, r.dueAt = now, now.Add(time.Second)
 	}
-	queueCallback(k.env, k.env.config.Handlers.Ticket, issued)
+	queueCallback(r.env, r.env.config.Handlers.Ticket, issued)
 }

@@ -130,7 +130,7 @@ func (w *webSocket) upgrade(frame []byte) (isSent bool, err error) {
 		// A gateway that selects no subprotocol has ignored the frame.
 		w.reader, w.upgradeErr, isSent = w.stream, err, isSent && handshake.Protocol == protocol.Subprotocol
 		if buffered != nil {
-			early, _ := buffered.Peek(buffered.Buffered()) // Buffered bytes cannot fail.
+			early, _ := buffered.Peek(buffered.Buffered()) // Reading buffered bytes cannot fail.
 			w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
 			ws.PutReader(buffered)
 		}

@@ -74,7 +74,7 @@ func (w *wallet) startDueSave(now time.Time) {
 		w.env.mutex.Lock()
 		defer w.env.mutex.Unlock()
 		w.saving = false
-		// After Suspend, the next save is due already and cannot count on the timer.
+		// After Suspend, the next save is already due, and the timer may never fire.
 		now := time.Now()
 		w.startDueSave(now)
 		w.env.schedule(now)

@@ -218,7 +218,7 @@ func (s *Session) Open(title *Title) (string, error) {
 	handoverCtx, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancelHandover()
 	_ = s.closeTitle(handoverCtx) // The connection redeems what is left.
-	s.handOverTitle(previous, title.Name)
+	s.transferTitleToSeeder(previous, title.Name)
 	options := watch.Options{
 		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
 		CacheDirectory: s.resolveTitleCache(), Seeder: s.getSeeder(),

@@ -46,9 +46,9 @@ func (s *Session) getSeeder() *watch.Seeder {
 	return s.seeder
 }
 
-// handOverTitle passes the cache of a closed viewer to the seeder, unless the title
+// transferTitleToSeeder passes the cache of a closed viewer to the seeder, unless the title
 // nextName will use it.
-func (s *Session) handOverTitle(closed *watch.Viewer, nextName string) {
+func (s *Session) transferTitleToSeeder(closed *watch.Viewer, nextName string) {
 	seeder := s.getSeeder()
 	if seeder == nil || closed == nil {
 		return

@@ -26,9 +26,9 @@ const (
 	// The interval between requests doubles while the tracker has no range.
 	minRequestInterval, maxRequestInterval = 30 * time.Second, 5 * time.Minute
 	requestTimeout                         = 20 * time.Second
-	// trialPeriod is the time that a range has for finding its downloaders. After
+	// minRetentionTime is the time that a range has for finding its downloaders. After
 	// it, one that uses less than replacedFraction of the link may be replaced.
-	trialPeriod      = 90 * time.Second
+	minRetentionTime = 90 * time.Second
 	replacedFraction = 0.15
 	// The expected time online is playingOnlineTime during playback. After it, it is
 	// the time since, and at least minOnlineTime. Without playback it is maxOnlineTime.
@@ -229,7 +229,7 @@ func (s *Seeder) startHolding(ctx context.Context, slot int, title string, size 
 		return nil, fmt.Errorf("start a peer for title %q: %w", title, err)
 	}
 	h := newHolding(p, slot, time.Now())
-	h.maxSize, h.keptUntil = cmp.Or(size, h.maxSize), time.Now().Add(trialPeriod)
+	h.maxSize, h.keptUntil = cmp.Or(size, h.maxSize), time.Now().Add(minRetentionTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.holdings = append(s.holdings, h)
@@ -238,7 +238,7 @@ func (s *Seeder) startHolding(ctx context.Context, slot int, title string, size 
 }
 
 // fetchRange fetches and announces a range, and protects it
-// from replacement until keptUntil or for trialPeriod. On failure it closes h.
+// from replacement until keptUntil or for minRetentionTime. On failure it closes h.
 func (s *Seeder) fetchRange(ctx context.Context, h *holding, chunks peer.Range, keptUntil time.Time) (fetchedSize int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -249,7 +249,7 @@ func (s *Seeder) fetchRange(ctx context.Context, h *holding, chunks peer.Range, 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics := h.peer.Statistics()
-	h.maxSize, h.keptUntil = statistics.CacheBytes, slices.MaxFunc([]time.Time{keptUntil, time.Now().Add(trialPeriod)}, time.Time.Compare)
+	h.maxSize, h.keptUntil = statistics.CacheBytes, slices.MaxFunc([]time.Time{keptUntil, time.Now().Add(minRetentionTime)}, time.Time.Compare)
 	if err != nil && ctx.Err() == nil {
 		s.closeHoldingLocked(h)
 		return statistics.OriginBytes, fmt.Errorf("fetch %d chunks of title %q: %w", chunks.Count, h.peer.Title().Name(), err)
@@ -258,7 +258,7 @@ func (s *Seeder) fetchRange(ctx context.Context, h *holding, chunks peer.Range, 
 }
 
 func (s *Seeder) fetchChunks(ctx context.Context, p *peer.Peer, chunks peer.Range) error {
-	// The swarm's rendition is the word of its viewers, so the manifest decides.
+	// The rendition comes from viewers' announcements, so it is checked against the manifest.
 	tracks, track := p.Title().Tracks(), chunks.First.Track
 	if int(track) >= len(tracks) || tracks[track].Premium {
 		return fmt.Errorf("track %d does not exist or is premium", track)

@@ -42,10 +42,10 @@ type Premiere struct {
 // premiereState belongs to the goroutine of runSeeding.
 type premiereState struct {
 	readAt time.Time
-	// pending holds the premieres that this device was drawn for and has not fetched.
+	// pending holds the premieres that this device was sampled for and has not fetched.
 	pending []pendingPremiere
-	// drawn holds the titles for which the draw was made, which bounds each to one fetch.
-	drawn []string
+	// sampled holds the titles for which the draw was made, which bounds each to one fetch.
+	sampled []string
 }
 
 type pendingPremiere struct {
@@ -62,7 +62,7 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 		return
 	}
 	if time.Since(state.readAt) >= premiereInterval {
-		s.drawPremieres(ctx, state)
+		s.selectPremieres(ctx, state)
 	}
 	state.pending = slices.DeleteFunc(state.pending, func(premiere pendingPremiere) bool { return time.Now().After(premiere.ReleaseAt) })
 	dueIndex := slices.IndexFunc(state.pending, func(premiere pendingPremiere) bool { return !time.Now().Before(premiere.fetchAt) })
@@ -102,7 +102,7 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 	}
 }
 
-func (s *Seeder) drawPremieres(ctx context.Context, state *premiereState) {
+func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	state.readAt = time.Now()
@@ -111,8 +111,8 @@ func (s *Seeder) drawPremieres(ctx context.Context, state *premiereState) {
 		s.logger.Debug("the premieres were not read", "error", err)
 	}
 	for _, premiere := range premieres[:min(len(premieres), MaxPremiereCount)] {
-		if time.Until(premiere.ReleaseAt) <= MaxPremiereLead && !slices.Contains(state.drawn, premiere.Title) {
-			state.drawn = append(state.drawn, premiere.Title)
+		if time.Until(premiere.ReleaseAt) <= MaxPremiereLead && !slices.Contains(state.sampled, premiere.Title) {
+			state.sampled = append(state.sampled, premiere.Title)
 			if rand.Float64() < premiere.Share {
 				delay := rand.Float64() * float64(min(time.Until(premiere.ReleaseAt)/4*3, maxPlacementSpread))
 				state.pending = append(state.pending, pendingPremiere{premiere, time.Now().Add(time.Duration(delay))})

@@ -141,7 +141,7 @@ func (t *Transport) dial(ctx context.Context, remote *answer) (peer.Conn, error)
 // Answer implements peer.Transport.
 func (t *Transport) Answer(ctx context.Context, payload []byte) ([]byte, func() (peer.Conn, error), error) {
 	if t.listener == nil {
-		return nil, nil, errors.New("the TLS transport has no listen address")
+		return nil, nil, errors.New("the TLS transport has no listen address: Config.ListenAddress is empty")
 	}
 	var remote offer
 	if err := codec.Decode(payload, &remote); err != nil {

@@ -84,7 +84,7 @@ export class Chunkpay {
     this.#publisherKeys = decodePublisherKeys(options.publisherKey);
     this.#settings = mergeSettings(DEFAULT_SETTINGS, options.settings);
     this.#swarm = options.swarm && convertSwarmOptions(options.swarm, (error) => this.#reportError(error));
-    this.#cache = new PeerCache(() => (this.#swarm ? this.#startIfAffordable() : undefined));
+    this.#cache = new PeerCache(() => (this.#swarm ? this.#startIfBuffered() : undefined));
     const loaderHost: LoaderHost = {
       cache: this.#cache,
       handlePlayheadChange: () => this.#followMedia(),
@@ -233,7 +233,7 @@ export class Chunkpay {
   }
 
   /** Starts the module unless its download could take the bandwidth that the buffer needs. */
-  #startIfAffordable(): Promise<unknown> | undefined {
+  #startIfBuffered(): Promise<unknown> | undefined {
     const { meter, timeline } = this.#loader;
     const downloadMs = meter.estimateDurationMs(MODULE_BYTES) ?? 0;
     return downloadMs <= 1000 * Math.max(timeline.bufferSeconds / 2, 1)
@@ -294,7 +294,7 @@ export class Chunkpay {
     if (media && media !== this.#monitor?.media) {
       this.#loader.timeline.media = media;
       this.#monitor = new PlaybackMonitor(media, signal);
-      addListener(media, "loadeddata", () => void this.#startIfAffordable(), signal);
+      addListener(media, "loadeddata", () => void this.#startIfBuffered(), signal);
       // Unlike a timer, these events are not throttled in a background tab.
       for (const type of ["timeupdate", "seeking"]) addListener(media, type, () => this.#sendPlayhead(), signal);
     }
@@ -320,7 +320,7 @@ export class Chunkpay {
       // A page may create the next title early. That one waits for the connection of the current title.
       if (!this.#player && this.#options.swarm && Connection.isInUse(this.#options.swarm)) return;
       if (meter.isIdle) void this.#startInBackground();
-      else if (timeline.bufferSeconds > 0) void this.#startIfAffordable();
+      else if (timeline.bufferSeconds > 0) void this.#startIfBuffered();
       return;
     }
     this.#runInBackground(session.addOriginBytes(meter.takeByteCount()));

@@ -16,10 +16,10 @@ const (
 	introductionTimeout = 700 * time.Millisecond
 	// MinIntroductionInterval is the least time between two requests to one neighbour.
 	MinIntroductionInterval = time.Second
-	// maxFruitlessRequests is the number of consecutive requests without an offer after
+	// maxUnusedRequests is the number of consecutive requests without an offer after
 	// which a slot no longer waits for neighbours, and requests slow down.
-	maxFruitlessRequests = 2
-	fruitlessInterval    = 3 * time.Second
+	maxUnusedRequests     = 2
+	unusedRequestInterval = 3 * time.Second
 )
 
 // candidateList holds candidates that have had no offer.
@@ -62,14 +62,14 @@ func (l *candidateList) takeBest(p *Planner, isStandby bool) (best Candidate, fo
 type introductions struct {
 	candidates  candidateList
 	requestedAt time.Time
-	// fruitlessCount is the number of requests since the last relayed offer.
-	fruitlessCount int
+	// unusedRequestCount is the number of requests since the last relayed offer.
+	unusedRequestCount int
 }
 
 func (p *Planner) isAwaitingIntroductions(now time.Time) bool {
 	state := &p.introductions
-	return state.fruitlessCount <= maxFruitlessRequests && now.Sub(state.requestedAt) < introductionTimeout &&
-		slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.isAsked && pair.askedAt.Equal(state.requestedAt) })
+	return state.unusedRequestCount <= maxUnusedRequests && now.Sub(state.requestedAt) < introductionTimeout &&
+		slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.hasPendingRequest && pair.requestedAt.Equal(state.requestedAt) })
 }
 
 // requestIntroductions asks the neighbours that were asked least recently, and reports
@@ -79,13 +79,13 @@ func (p *Planner) requestIntroductions(now time.Time) bool {
 	if p.isAwaitingIntroductions(now) {
 		return true
 	}
-	if state.fruitlessCount >= maxFruitlessRequests && now.Sub(state.requestedAt) < fruitlessInterval {
+	if state.unusedRequestCount >= maxUnusedRequests && now.Sub(state.requestedAt) < unusedRequestInterval {
 		return false
 	}
 	for count := range relaysPerRequest {
 		var relay *Pair
 		for _, pair := range p.pairs {
-			if pair.canRelay() && now.Sub(pair.askedAt) > MinIntroductionInterval && (relay == nil || pair.askedAt.Before(relay.askedAt)) {
+			if pair.canRelay() && now.Sub(pair.requestedAt) > MinIntroductionInterval && (relay == nil || pair.requestedAt.Before(relay.requestedAt)) {
 				relay = pair
 			}
 		}
@@ -95,9 +95,9 @@ func (p *Planner) requestIntroductions(now time.Time) bool {
 		if count == 0 {
 			state.candidates.candidates = state.candidates.candidates[:0]
 			state.requestedAt = now
-			state.fruitlessCount++
+			state.unusedRequestCount++
 		}
-		relay.askedAt, relay.isAsked = now, true
+		relay.requestedAt, relay.hasPendingRequest = now, true
 		p.host.RequestIntroductions(relay)
 	}
 	return p.isAwaitingIntroductions(now)
@@ -106,10 +106,10 @@ func (p *Planner) requestIntroductions(now time.Time) bool {
 // AddIntroductions reports the reply of relay to Host.RequestIntroductions. A reply that
 // was not requested is ignored.
 func (p *Planner) AddIntroductions(relay *Pair, candidates []Candidate, now time.Time) {
-	if !relay.isAsked {
+	if !relay.hasPendingRequest {
 		return
 	}
-	relay.isAsked = false
+	relay.hasPendingRequest = false
 	list := &p.introductions.candidates
 	candidates = candidates[:min(len(candidates), MaxIntroductions)]
 	list.candidates = slices.Grow(list.candidates, len(candidates))

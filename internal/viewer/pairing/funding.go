@@ -47,7 +47,7 @@ func (f *funds) extendPause(now time.Time) time.Time {
 func (f *funds) check(service Service, now time.Time) (canOpen, canReserve bool) {
 	balance := service.LastFunds()
 	if balance.IsKnown && balance.AvailableTokens == 0 {
-		// A read costs the service less than a pair that is refused.
+		// A balance read costs the service less than a pair that is refused.
 		if now.After(f.pausedUntil) && now.After(f.nextReadAt) {
 			f.nextReadAt = f.extendPause(now)
 			service.RefreshBalance()
@@ -55,7 +55,7 @@ func (f *funds) check(service Service, now time.Time) (canOpen, canReserve bool)
 		return false, false
 	}
 	canOpen = !now.Before(f.pausedUntil)
-	// Uploaders that never finalize could otherwise draw the whole balance into standby chains.
+	// Uploaders that never finalize could otherwise lock the whole balance in standby chains.
 	return canOpen, canOpen && balance.AvailableTokens >= max(minReserveTokens, balance.EscrowTokens)
 }
 

@@ -102,17 +102,17 @@ type Pair struct {
 	Payer *client.Payer
 
 	offeredAt time.Time
-	// askedAt is the time of the last request for introductions.
-	askedAt time.Time
+	// requestedAt is the time of the last request for introductions.
+	requestedAt time.Time
 	// relayBudget is the number of offers that the uploader will still relay.
 	relayBudget int
 	// failedRelayCount counts consecutive offers through this pair that did not connect.
 	failedRelayCount int
 
 	hasSlot, isConnected, isFunded bool
-	// isAsked is set while a request for introductions is unanswered.
-	isAsked      bool
-	hasDelivered bool
+	// hasPendingRequest is set while a request for introductions is unanswered.
+	hasPendingRequest bool
+	hasDelivered      bool
 }
 
 // HasSlot reports whether the viewer downloads from the pair, or will once it connects.

@@ -17,9 +17,9 @@ const (
 	// maxConnectingCount limits the unconnected pairs, overdue ones included.
 	maxConnectingCount = 16
 	// maxFailedRelays is the number of consecutive failures that ends the use of one relay,
-	// and maxUselessPairs the number after which the next uploader comes from the tracker.
+	// and maxUnusedPairs the number after which the next uploader comes from the tracker.
 	maxFailedRelays = 3
-	maxUselessPairs = 3
+	maxUnusedPairs  = 3
 )
 
 // Planner holds the pairs in which one viewer downloads. It is not safe for
@@ -30,9 +30,9 @@ type Planner struct {
 	demand  Demand
 	// pairs is in order of the offers.
 	pairs []*Pair
-	// uselessCount is the number of relayed pairs that have held a slot in vain
+	// unusedPairCount is the number of relayed pairs that have held a slot without delivering
 	// since one last delivered.
-	uselessCount int
+	unusedPairCount int
 
 	introductions introductions
 	tracker       trackerSearch
@@ -101,7 +101,7 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	p.introductions.candidates.dropExpired(now)
 	p.tracker.candidates.dropExpired(now)
 	for _, pair := range p.pairs {
-		// Another offer takes the slot of an overdue pair, which may still join the reserve.
+		// Another offer takes the slot of an overdue pair, which may still become a standby pair.
 		pair.hasSlot = pair.hasSlot && !pair.isOverdue(now)
 	}
 	if demand.SlotCount == 0 {
@@ -164,7 +164,7 @@ func (p *Planner) replaceConnectingSlot() bool {
 // rankStandby returns 0 for a pair that cannot take a slot.
 func (p *Planner) rankStandby(pair *Pair) int {
 	switch {
-	case pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.uselessCount >= maxUselessPairs:
+	case pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.unusedPairCount >= maxUnusedPairs:
 		return 0
 	case pair.isFunded:
 		return 2
@@ -178,7 +178,7 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 		return false
 	}
 	// Neighbours that introduce only each other must not keep the viewer from the rest.
-	prefersTracker := p.demand.IsStarved || p.uselessCount >= maxUselessPairs
+	prefersTracker := p.demand.IsStarved || p.unusedPairCount >= maxUnusedPairs
 	if !prefersTracker {
 		if p.offerToIntroduced(false, now) {
 			return true
@@ -188,14 +188,14 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 		}
 	}
 	if candidate, found := p.tracker.candidates.takeBest(p, false); found {
-		p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
+		p.unusedPairCount = min(p.unusedPairCount, maxUnusedPairs-1)
 		p.startPair(&Pair{Candidate: candidate, hasSlot: true}, now)
 		return true
 	}
 	if p.search(now); !prefersTracker || p.tracker.isPending(now) {
 		return false
 	}
-	p.uselessCount = min(p.uselessCount, maxUselessPairs-1)
+	p.unusedPairCount = min(p.unusedPairCount, maxUnusedPairs-1)
 	if p.offerToIntroduced(false, now) {
 		return true
 	}
@@ -222,7 +222,7 @@ func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
 	candidate, found := p.introductions.candidates.takeBest(p, isStandby)
 	if found {
 		candidate.Relay.relayBudget--
-		p.introductions.fruitlessCount = 0
+		p.introductions.unusedRequestCount = 0
 		p.startPair(&Pair{Candidate: candidate, hasSlot: !isStandby}, now)
 	}
 	return found
@@ -264,38 +264,38 @@ func (p *Planner) MarkConnected(pair *Pair, handle payword.Handle, peer client.P
 // MarkDelivered reports that the uploader of pair has delivered a verified chunk.
 func (p *Planner) MarkDelivered(pair *Pair) {
 	if !pair.hasDelivered && pair.IsRelayed() {
-		p.uselessCount = 0
+		p.unusedPairCount = 0
 	}
 	pair.hasDelivered = true
 }
 
 // Remove reports that pair has ended, or is about to. Repeated calls have no effect.
 func (p *Planner) Remove(pair *Pair, now time.Time) {
-	if !p.forget(pair) {
+	if !p.deletePair(pair) {
 		return
 	}
 	if pair.Relay != nil {
 		pair.Relay.failedRelayCount++
 	}
 	if pair.IsRelayed() && !pair.hasDelivered && pair.hasSlot {
-		p.uselessCount++
+		p.unusedPairCount++
 	}
 	if pair.hasSlot && pair.isConnected {
 		p.churn.recordEnd(now)
 	}
 }
 
-func (p *Planner) forget(pair *Pair) bool {
+func (p *Planner) deletePair(pair *Pair) bool {
 	index := slices.Index(p.pairs, pair)
 	if index >= 0 {
-		p.pairs, pair.relayBudget, pair.isAsked = slices.Delete(p.pairs, index, index+1), 0, false
+		p.pairs, pair.relayBudget, pair.hasPendingRequest = slices.Delete(p.pairs, index, index+1), 0, false
 	}
 	return index >= 0
 }
 
 // disconnect gives up pair, which says nothing of churn.
 func (p *Planner) disconnect(pair *Pair) {
-	if p.forget(pair) {
+	if p.deletePair(pair) {
 		p.host.Disconnect(pair)
 	}
 }
@@ -306,5 +306,5 @@ func (p *Planner) Restart() {
 	for _, pair := range slices.Clone(p.pairs) {
 		p.disconnect(pair)
 	}
-	p.introductions, p.tracker, p.uselessCount = introductions{}, trackerSearch{}, 0
+	p.introductions, p.tracker, p.unusedPairCount = introductions{}, trackerSearch{}, 0
 }

@@ -25,8 +25,8 @@ type trackerSearch struct {
 	// least time from then to the next.
 	searchedAt time.Time
 	interval   time.Duration
-	// lackedAt is when a required slot last lacked a candidate.
-	lackedAt    time.Time
+	// shortageAt is when a required slot last lacked a candidate.
+	shortageAt  time.Time
 	isSearching bool
 	// isExhausted is set by a reply which shows that another would name nobody new.
 	isExhausted bool
@@ -43,10 +43,10 @@ func (p *Planner) search(now time.Time) {
 	if t.searchedAt.IsZero() {
 		chainCount = min(p.demand.SlotCount, firstPairCount)
 	}
-	if now.Sub(t.lackedAt) > client.ExchangeInterval {
+	if now.Sub(t.shortageAt) > client.ExchangeInterval {
 		t.interval = 0
 	}
-	t.lackedAt = now
+	t.shortageAt = now
 	// A relay whose offers all fail may be keeping the viewer from other uploaders.
 	isExhausted := t.isExhausted && !slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.failedRelayCount >= maxFailedRelays })
 	switch {
@@ -70,7 +70,7 @@ func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, hasCrowd b
 			usableCount++
 		}
 	}
-	// A swarm that is only forming deserves a second search.
+	// A new swarm gains uploaders quickly, so a second search may succeed.
 	isForming := len(candidates) < trackerCandidateCount && t.interval <= searchTimeout
 	t.isExhausted = usableCount < ampleCandidateCount && !hasCrowd && !isForming
 }

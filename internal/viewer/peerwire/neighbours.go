@@ -21,7 +21,7 @@ const (
 	// maxBoxSize holds an Offer with the largest transport payload.
 	maxBoxSize = protocol.MaxSignalSize + 352
 	// minLeadChunks is how far ahead an uploader must play to be expected to fetch
-	// chunks before the asker does.
+	// chunks before the requester does.
 	minLeadChunks = 2
 )
 
@@ -62,12 +62,12 @@ func (m Status) Extrapolate(elapsed time.Duration) Status {
 	return m
 }
 
-// HoldsNext reports whether the viewer holds the first chunk that asker lacks, or plays
+// HoldsNext reports whether the viewer holds the first chunk that requester lacks, or plays
 // just ahead of it.
-func (m *Status) HoldsNext(asker FindNeighbours) bool {
-	position, next := int64(m.Position), int64(asker.NextChunk)
+func (m *Status) HoldsNext(requester FindNeighbours) bool {
+	position, next := int64(m.Position), int64(requester.NextChunk)
 	return position-int64(m.HeldBehind) <= next &&
-		(next < position+int64(m.HeldAhead) || position >= int64(asker.Position)+minLeadChunks)
+		(next < position+int64(m.HeldAhead) || position >= int64(requester.Position)+minLeadChunks)
 }
 
 // FindNeighbours asks an uploader for those of its other neighbours that can upload to a

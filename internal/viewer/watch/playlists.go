@@ -92,19 +92,19 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 	uris, fileURLs := map[*playlist.Reference]string{}, map[string]*url.URL{}
 	isChanged := len(served.Variables) > 0
 	name := httpsource.DescribeURL(served.finalURL)
-	isUnmoved := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
+	hasPublishedLocation := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
 		name == httpsource.DescribeURL(served.requested) && name == httpsource.DescribeURL(served.logicalURL)
 	for index := range served.References {
 		reference := &served.References[index]
-		if !playlist.IsHTTP(reference.URL) || isUnmoved && isPlainSegment(reference) {
+		if !playlist.IsHTTP(reference.URL) || hasPublishedLocation && isPlainSegment(reference) {
 			continue
 		}
 		for _, alternative := range reference.Alternatives {
-			if _, err := v.learnReference(served, alternative, reference.Role); err != nil {
+			if _, err := v.recordReference(served, alternative, reference.Role); err != nil {
 				return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 			}
 		}
-		titlePath, err := v.learnReference(served, reference.URL, reference.Role)
+		titlePath, err := v.recordReference(served, reference.URL, reference.Role)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 		}
@@ -147,8 +147,8 @@ func isPlainSegment(reference *playlist.Reference) bool {
 		target.RawQuery == "" && target.RawPath == "" && !strings.Contains(target.Path, "..")
 }
 
-// learnReference records what a URI of served is, and returns its manifest path or "".
-func (v *Viewer) learnReference(served *servedPlaylist, reference *url.URL, role playlist.Role) (titlePath string, err error) {
+// recordReference records what a URI of served is, and returns its manifest path or "".
+func (v *Viewer) recordReference(served *servedPlaylist, reference *url.URL, role playlist.Role) (titlePath string, err error) {
 	target := served.finalURL.ResolveReference(reference)
 	learned := resource{role: role, logicalURL: served.logicalURL.ResolveReference(reference), mayBeUnlisted: served.isSigned || role == playlist.Key}
 	if v.stitching != nil {

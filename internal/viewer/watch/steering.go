@@ -66,7 +66,7 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string
 		for id, uri := range uris {
 			text, _ := uri.(string)
 			// Without its entry, the player keeps the playlist of the original pathway.
-			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.learnClonedPlaylist(target) {
+			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.recordClonedPlaylist(target) {
 				uris[id] = localRoot + v.routes.formatLocalURI(target)
 			} else {
 				delete(uris, id)
@@ -75,8 +75,8 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string
 	}
 }
 
-// learnClonedPlaylist reports whether target ends with the path of a media playlist, and records it as a copy.
-func (v *Viewer) learnClonedPlaylist(target *url.URL) bool {
+// recordClonedPlaylist reports whether target ends with the path of a media playlist, and records it as a copy.
+func (v *Viewer) recordClonedPlaylist(target *url.URL) bool {
 	if v.stitching != nil {
 		v.routes.addResource(target, resource{role: playlist.Rendition, logicalURL: target})
 		return true

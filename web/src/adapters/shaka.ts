@@ -76,15 +76,15 @@ function limitBandwidth(manager: shaka.extern.AbrManager, getMaxBandwidth: () =>
 }
 
 function createPlugin({ net, util }: Shaka): Plugin {
-  const usualPlugin = net.HttpFetchPlugin.isSupported() ? net.HttpFetchPlugin : net.HttpXHRPlugin;
-  const sendAsUsual: Plugin = (...all) => usualPlugin.parse(...all) as ReturnType<Plugin>;
+  const defaultPlugin = net.HttpFetchPlugin.isSupported() ? net.HttpFetchPlugin : net.HttpXHRPlugin;
+  const sendWithDefault: Plugin = (...all) => defaultPlugin.parse(...all) as ReturnType<Plugin>;
   const { Code, Category, Severity } = util.Error;
   const createError = (code: shaka.util.Error.Code, ...data: unknown[]) =>
     new util.Error(Severity.RECOVERABLE, Category.NETWORK, code, ...data);
 
   return (uri, request, type, reportProgress, reportHeaders, config) => {
     const route = routes.get(request);
-    if (!route) return sendAsUsual(uri, request, type, reportProgress, reportHeaders, config);
+    if (!route) return sendWithDefault(uri, request, type, reportProgress, reportHeaders, config);
     const controller = new AbortController();
     /** The result of the last request to the origin. */
     let last: { response: shaka.extern.Response; durationMs: number } | { error: unknown };
@@ -103,7 +103,7 @@ function createPlugin({ net, util }: Shaka): Plugin {
         restartTimer(route.stallTimeoutMs);
         reportProgress(...progress);
       };
-      const operation = sendAsUsual(url, inner, type, handleProgress, reportHeaders, config);
+      const operation = sendWithDefault(url, inner, type, handleProgress, reportHeaders, config);
       controller.signal.addEventListener("abort", () => void operation.abort());
       restartTimer(route.connectionTimeoutMs);
       try {
