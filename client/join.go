@@ -75,6 +75,10 @@ func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timin
 		order.payee = result.Commitment.Terms.Payee
 		order.payer = o.newPayer(Candidate{Peer: reply.Payees[index], Handle: order.payee}, nil)
 		if isUsable && result.Code == CodeOK {
+			// An Offer takes one chain, so an earlier one for the same payee is released with the next frame.
+			if earlierIndex := o.join.findUnadopted(Candidate{Handle: order.payee}); earlierIndex >= 0 {
+				o.join.unadopted[earlierIndex].close(now, false)
+			}
 			o.join.unadopted, o.join.abandonAt = append(o.join.unadopted, order.payer), now.Add(adoptionTimeout)
 		} else {
 			order.payer.close(now, false)
