@@ -117,6 +117,9 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
       // The second tab starts with the switch that the first one set.
       if (tabs.length === 0) await tab.page.click("#upload");
       await tab.bufferInterval(startSeconds, startSeconds + 40);
+      // This request carries the announcement. A payer whose join finds no holder funds the other tab, and that chain
+      // stays in escrow until the seal once the payer is killed.
+      await tab.page.evaluate(() => window.chunkpay.getBalance());
       tabs.push({ tab, startSeconds });
     }
     const earnings = await Promise.all(
