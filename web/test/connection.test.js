@@ -120,6 +120,35 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
     assert.deepEqual([cash, uploader.state.statisticsByTitle.outage.earned], [0.9 * spent, 0.9 * spent]);
   });
 
+  test("another account gets neither the connection nor the balance, and a destroyed player keeps none", async (t) => {
+    const { proxy, viewer } = await createProxiedViewer(t, { title: "alone", isFunded: true });
+    await viewer.open(browser);
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    const { token } = await site.cluster.run("login-token", "successor");
+    await site.cluster.run("deposit", "successor", 700, "--class", "allowance");
+    const allowances = await viewer.page.evaluate(
+      async ({ options, url }, token) => {
+        const { Chunkpay } = await import("/dist/index.js");
+        const createTitle = (account, token) =>
+          new Chunkpay({ ...options, titleUrl: url, swarm: { ...options.swarm, account, login: () => token } });
+        const readAllowance = async (chunkpay) => (await chunkpay.getBalance()).allowance;
+        window.player.destroy();
+        const interrupted = createTitle("successor", token);
+        const rejection = interrupted.getBalance().catch(({ code }) => code);
+        await interrupted.close();
+        const titles = [createTitle("successor", token), createTitle("successor", token)];
+        const results = [await rejection, ...(await Promise.all(titles.map(readAllowance)))];
+        await Promise.all(titles.map((chunkpay) => chunkpay.close()));
+        return [...results, await readAllowance(createTitle(options.swarm.account, options.swarm.token))];
+      },
+      viewer.config,
+      token,
+    );
+    assert.deepEqual(allowances, ["closed", 700, 700, ALLOWANCE]);
+    await waitUntil("one connection remains", () => proxy.sockets.size === 1);
+    assert.deepEqual([proxy.requests, viewer.state.errors], [Array(4).fill("/v1/connect"), []]);
+  });
+
   test("the upload cap limits the bytes that a page sends", async (t) => {
     const capBitsPerSecond = 1_000_000;
     const uploader = await openViewer(t, describeUploader("capped", { uploadBitsPerSecond: capBitsPerSecond }));
