@@ -58,7 +58,7 @@ export class Cluster {
   /** Starts a cluster with the title "sample", whose 720p rendition is premium. */
   static async start() {
     const cluster = new Cluster();
-    const [sampleDirectory] = await Promise.all([
+    await Promise.all([
       makeSampleTitle(),
       runProgram("go", ["build", "-o", EXECUTABLE, "../cmd/chunkpay"], { cwd: WEB_DIRECTORY }),
     ]);
@@ -75,7 +75,7 @@ export class Cluster {
       cluster.processIds = Object.fromEntries(
         ["broker", "gateway", "origin"].map((role) => [role, listProcessIds(role)]),
       );
-      cluster.publisherKey = await cluster.publish(sampleDirectory, "sample", "--premium", "720p/index.m3u8");
+      cluster.publisherKey = await cluster.publishSample("sample");
       return cluster;
     } catch (error) {
       await cluster.stop();
@@ -98,6 +98,10 @@ export class Cluster {
   async publish(titleDirectory, name, ...flags) {
     await cp(titleDirectory, this.resolveOriginPath(name), { recursive: true });
     return (await this.run("publish", this.resolveOriginPath(name), "--name", name, ...flags)).publisher_key;
+  }
+
+  async publishSample(name) {
+    return this.publish(await makeSampleTitle(), name, "--premium", "720p/index.m3u8");
   }
 
   resolveOriginPath(...names) {
@@ -129,16 +133,12 @@ export class Cluster {
   }
 
   /** Starts `chunkpay watch` on the sample title. */
-  async startNativePeer(account, ...flags) {
-    const { child, lines } = this.#spawn(
-      "watch",
-      "sample",
-      "--account",
-      account,
-      "--loopback-peers",
-      "--json",
-      ...flags,
-    );
+  startNativePeer(account, ...flags) {
+    return this.watchTitle("sample", account, ...flags);
+  }
+
+  async watchTitle(title, account, ...flags) {
+    const { child, lines } = this.#spawn("watch", title, "--account", account, "--loopback-peers", "--json", ...flags);
     const getStatus = () => JSON.parse(lines.at(-1) ?? "{}");
     await waitUntil(`${account} is connected`, () => getStatus().connected);
     return {

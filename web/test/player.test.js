@@ -112,20 +112,21 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
 
   test("two tabs of one account earn, and a later tab redeems what both left in their wallets", async (t) => {
     const tabs = [];
-    for (const startSeconds of [40, 120]) {
-      const tab = await Player.open(context, cluster, "twin");
+    // In a shared swarm, a payer's join may also fund the other tab, and a killed payer cannot release that chain.
+    for (const title of ["first", "second"]) {
+      await cluster.publishSample(title);
+      const tab = await Player.open(context, cluster, "twin", { title });
       // The second tab starts with the switch that the first one set.
       if (tabs.length === 0) await tab.page.click("#upload");
-      await tab.bufferInterval(startSeconds, startSeconds + 40);
-      // This request carries the announcement. A payer whose join finds no holder funds the other tab, and that chain
-      // stays in escrow until the seal once the payer is killed.
+      await tab.bufferInterval(40, 100);
+      // This request carries the announcement, which would otherwise wait for the periodic frame.
       await tab.page.evaluate(() => window.chunkpay.getBalance());
-      tabs.push({ tab, startSeconds });
+      tabs.push({ tab, title });
     }
     const earnings = await Promise.all(
-      tabs.map(async ({ tab, startSeconds }) => {
-        await cluster.grantAllowance(`payer${startSeconds}`);
-        const payer = await cluster.startNativePeer(`payer${startSeconds}`);
+      tabs.map(async ({ tab, title }) => {
+        await cluster.grantAllowance(`payer-${title}`);
+        const payer = await cluster.watchTitle(title, `payer-${title}`);
         t.after(() => payer.stop());
         // Once the pair is open, the tab loses its gateway, and so cannot redeem.
         await tab.page.evaluate(() => {
@@ -135,7 +136,8 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
             send.call(this, data);
           };
         });
-        for (let index = startSeconds / SEGMENT_SECONDS; payer.getStatus().spent === 0; index++) {
+        // The tracker moves the start of an announced interval forward in real time.
+        for (let index = 60 / SEGMENT_SECONDS; payer.getStatus().spent === 0; index++) {
           await payer.readSegment("480p", index);
           await sleep(SEGMENT_SECONDS * 1000); // The pace of a player.
         }
@@ -155,7 +157,7 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
       `twin has ${expectedCash}`,
       async () => (await cluster.run("balance", "twin")).cash === expectedCash,
     );
-    for (const { startSeconds } of tabs) await cluster.waitForSettlement(`payer${startSeconds}`);
+    for (const { title } of tabs) await cluster.waitForSettlement(`payer-${title}`);
     await laterTab.waitUntil("one wallet remains", async () => {
       const waitForResult = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
       const database = await waitForResult(indexedDB.open("chunkpay"));
