@@ -112,6 +112,8 @@ func (r *Report) evaluateGateways(o *observation) {
 	case len(o.hosts) == 0 && o.status != nil:
 		// A cluster that is being set up has brokers first.
 		r.addProblem(Warning, "No gateway has registered with the brokers.", strings.Join(unreachable.details, "; "), "Start `chunkpay gateway` on the gateway hosts.")
+	case o.status == nil && len(o.hosts) == 0 && o.pool != nil && o.pool.err == nil:
+		r.addComponent(config.RoleGateway, "gateway hosts", "", Unknown, "not checked: only a broker can list the hosts of the pool")
 	default:
 		details := slices.Concat(unreachable.details, dead.details)
 		r.addProblem(Critical, "No gateway is serving.", strings.Join(details[:min(len(details), maxListedNames)], "; "),

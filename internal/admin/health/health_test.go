@@ -2,6 +2,7 @@ package health
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -103,6 +104,16 @@ func TestMissingBrokersAreNoReasonToAddOne(t *testing.T) {
 		if text := fmt.Sprint(report.Problems); strings.Contains(text, "add broker") || strings.Contains(text, "add a broker") {
 			t.Errorf("with a broker down, the problems are %s", text)
 		}
+	}
+}
+
+func TestPoolWithoutAHostListIsJudgedByItsPublicAddress(t *testing.T) {
+	refused := errors.New("connection refused")
+	for _, poolErr := range []error{nil, refused} {
+		var report Report
+		report.evaluateCluster(&observation{statusErr: refused, pool: &probe{err: poolErr}}, nil)
+		testutil.RequireEqual(t, "an outage of the gateways is reported", strings.Contains(fmt.Sprint(report.Problems), "No gateway is serving"), poolErr != nil)
+		testutil.RequireEqual(t, "the hosts are shown as not checked", strings.Contains(fmt.Sprint(report.Components), "only a broker can list"), poolErr == nil)
 	}
 }
 
