@@ -10,6 +10,10 @@ import (
 func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var request op.Request
 	request.Transcode(c)
+	return p.acceptServiceRequest(r, c, request)
+}
+
+func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.Request) (demand, *protocol.Error) {
 	if request.Operation == nil {
 		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "broker %d does not know the operation", p.pipeline.BrokerID)
 	}

@@ -5,8 +5,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Types of the messages that only brokers may send. Type 64 is retired.
+// Types of the messages that only brokers may send.
 const (
+	// TypeCommand is an earlier form of a Request, which only brokers of release 0.3.0 send.
+	TypeCommand protocol.Type = 64
 	TypeOutcome protocol.Type = 65
 	TypeRequest protocol.Type = 66
 )
