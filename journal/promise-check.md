@@ -132,3 +132,70 @@ gateway rest on reading and on the tests of `client`.
 | A slow dial before a slow reply; a pause before a search without holders | The same assertions. The setup avoids new behaviour that has its own tests |
 | Flipped commitments, repeated redemptions | Stricter |
 | Observers, scratch memory, the polled socket, the listener's options, the Java peer's start | Renames and setup only |
+
+# Checking the promises of 0.4.0
+
+A model that had written none of the release's code listed its new promises, extended the checker, and ran it.
+
+| Promise, besides P1 to P9 | In the history checker |
+| --- | --- |
+| A `Join` that is repeated through any gateway strands no escrow | A repeat gets the same chains. Their prompt release rests on `test/process`, since seals refund everything within seconds here |
+| `PackedRedeem` equals `Redeem` | Added. The client sends nothing else, but no campaign had sent one |
+| `duplicate` marks exactly the repeats | Added, for separate calls. Retries with one call ID rest on `test/process` |
+| A restored cluster keeps every promise | Added to campaigns as `-restored`. The backup is of an empty ledger |
+| Statements are complete while replicas are rebuilt | Yes, unless the run starts on 0.3.0 |
+| 0.3.0 upgrades under load | Yes |
+| A gateway that cannot serve withdraws | Partly: `-gateway-processes` was added, but the gateways are listed. Pools and load balancers rest on `test/fleet` |
+| The kill switch; frozen accounts | No. They rest on their authors' tests |
+
+## Faults of the system
+
+Both came from deleting what seemed to serve only 0.2.0.
+
+| Fault | Found by | Change |
+| --- | --- | --- |
+| The command could not change settings or rotate a key through a broker of 0.3.0, which requires `title_widths` | Seed 3102 at 7276353 | It sends an empty list |
+| A broker of 0.3.0 that restarts while a member is down sends message type 64 until it has read the settings. Current leaders answered `malformed`. Billing then got a final refusal for writes whose earlier attempt had taken effect | Seed 3203 at 7159497, on 4 brokers. Reading had predicted only a stall, and seed 3102 on 3 brokers missed it | Leaders answer that form's read of the settings, and refuse the rest as `unavailable`. Restoring the whole form would have added a second way to deposit |
+
+An earlier mixed run, at a load average above 200, had 23 failed requests in a rolling restart. All had retryable codes, and all fell into the first restart,
+which took 28 s. The second took 6 s and failed none. Restarts exceeded the checker's 1.5 s before replicas move, and requests also failed while only gateways restarted.
+That fits CPU starvation but does not prove it. None of the five later mixed campaigns broke that rule, as far as their printed violations show.
+
+## Results
+
+| Code | Run | Seed | Operations | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| 7276353 | 3 replicas | 3101 | 52,717 | 29 | Passed |
+| 7276353 | Upgrade from 4105654 | 3102 | 85,784 | 7 | The first fault |
+| With the first fix | The same | 3102 | 126,119 | 58 | Passed |
+| With the first fix | Restored, 2 processes for each gateway | 3103 | 55,898 | 29 | Passed |
+| 7159497 | 5 replicas, slow disk | 3201 | 62,621 | 29 | Passed |
+| 7159497 | Restored, direct, 2 processes for each gateway | 3202 | 43,360 | 21 | Passed |
+| 7159497 | Upgrade, 4 brokers | 3203 | 146,556 | 58 | The second fault |
+| 680878e | The same | 3203 | 151,327 | 58 | Passed |
+| 680878e | 2 processes for each gateway | 3301 | 59,543 | 29 | Passed |
+| 680878e | Restored | 3302 | 58,144 | 29 | Passed |
+| 680878e | Upgrade, 4 brokers, seven kinds of fault | 3303 | 61,554 | 26 | Passed |
+
+The last four ran on the work tree that became 680878e, before its rebase. At 7159497, 1,500 simulation seeds from 9,200,000 passed, the checker caught all 20
+planted bugs within 4 seeds each, and the simulation all 11. Restores of uneven archives were not repeated.
+
+## Changed tests
+
+A script listed each Go test of 4105654 that is gone or has lost a comparison, a number or a code. Those, and the differences of the browser tests and the checker, were read.
+
+| Change | Verdict |
+| --- | --- |
+| An idle viewer leaves a silent host after 90 s instead of 15 | The target was withdrawn. The new test bounds the time on both sides, within 1 s |
+| A request or login completes elsewhere in 6 s | Stricter than the earlier minute, for five faults with and without a load balancer, but on a simulated clock. `test/fleet` requires completion and only logs the times |
+| A congested link; a gateway without the ledger | They had lost consecutive slow replies, the dial count and the least time before a move. These are restored. Five replies of 29 s now cost two or three speculative dials instead of one, as the new back-off intends |
+| A short outage of the ledger may cost a dial | Changed design, and stricter in that no viewer moves |
+| The checker accepts `not_found` for a join | Too loose: every join could have been empty. A run now fails if such replies exceed both 10 and the successful ones |
+| Old and new viewers share a swarm but do not pair | The replaced cases were not in 0.3.0. It is a limit of the product |
+| Each process of a host has metrics, where each had viewers | Changed design: spare processes stay empty. The acceptors have their own tests |
+| A tampering relay: one payee instead of a limit on escrow | It still excludes a second funded pair, but not further chains to the first. Left |
+| Playback with peers off; the model test; the upgrade test; the checker's gaps, expiries and rolling restarts | Stricter |
+| First opens, tickets, token cursors, stored logs, a foreign host name, HTTP leases | Replaced or moved. Some successors were only matched by name |
+| Standby escrow, poll states, process counts, rows of further titles, the periodic frame, jitter in status polls | They follow the product's new values |
+| The tracker's refresh, unfunded offers, host silence, pongs during a request, the unlisted gateway, title widths | Removed with their features |
+| A command from a gateway is forbidden | Removed with the message, and restored with it |
