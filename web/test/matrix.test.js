@@ -14,7 +14,7 @@ const UPLOADER = { bufferSeconds: 80, options: { settings: { upload: true } } };
 
 describe(
   "players and platforms",
-  { skip: findSkipReason("chrome"), concurrency: Math.max(3, availableParallelism() >> 2) },
+  { skip: findSkipReason("chrome"), concurrency: Math.max(3, availableParallelism() >> 3) },
   () => {
     let site, chromium;
     let titleCount = 0;
