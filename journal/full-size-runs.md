@@ -176,3 +176,37 @@ together, so their effects are not known apart.
 
 **Set-up is harder than the finale.** It pairs up to 50,000 viewers a second, ten times the finale's joins, and filled the tunnels on 64 and 88 cores. On 88 the service recovered within two minutes. On 64 it had not after seven, although
 some generators had given up. The guess that only set-up ruled out 64 cores was not borne out, since a quarter of that rate collapsed too. Keep-alive probes are about half of the steady packets, are repeated every 2 s while unanswered, and are not shed, so they probably prolong such an overload.
+
+## With one connection and one frame a period
+
+All runs had the real-network flags, three zones 2 ms apart, brokers of 7 cores, gateway hosts of 2 cores with their default of 9 processes, and 40 generator hosts of 8 cores.
+Funding 20 million accounts from one generator host took 94 s. `docs/performance.md` has the results; these are the attempts.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| Rehearsal at 0.1, two gateway hosts | 42a557a | One generator host of five gave up: the newest-first handshake queue had starved a viewer for two minutes. The others saw p99 values of 348, 256 and 220 ms |
+| The same with windows of 25 ms | | Invalid: set-up ended 35 s late |
+| 63 cores, pairing 50,000 viewers a second | 7276353 | Invalid: set-up ended 208 s late, but it did end, where the previous release had collapsed |
+| 63 cores, pairing 8,500 a second | 98e48b5 | All load carried, nothing pending |
+| 93 cores, with the loss of a zone | 1cc9b48 | Set-up ended up to 7 s late. The fault was meant for second 85, and came at 122 through a mistake in its schedule |
+| 93 cores, `flash-failover.json` | 1cc9b48 | 18% of joiners had no commitment after 5 s. After one host with about 64,000 viewers was killed and restarted, 369,000 viewers reconnected. That was not traced; the rebalancing towards a restarted host is the suspect |
+| 93 cores, `redemption-burst.json` | 1cc9b48 | Up to 1.7 million redemptions a second in the sampled seconds, and 87% of pairs formed. The previous release met 1 s, but on 136 cores |
+
+The brokers' links were not capped in the rehearsals, and the full-size runs began although no rehearsal had met 250 ms.
+
+**Set-up is more work than it looks.** A host of 2 cores completes about 1,150 handshakes a second. An initial viewer then needs about 12 frames to pair, and the host saturated at
+about 10,000 frames a second, twice its steady load. So pairing 100,000 viewers takes a host 200 s, whatever rate is asked for. `--set-up-rate` now asks for less.
+
+**A wrong reading.** The hosts' TCP counters showed 7 segments for each frame, which looked like a storm of retries. The generators' own sockets counted about a third of that.
+The likely reason is that the counters include the tunnel's own connections.
+
+**Where the latency goes** was not traced request by request. In the 63-core finale, gateway hosts were 63% busy on average, other tenants took another 11%, and the gateway processes were
+under a third of the busy time. The brokers' hosts were 31% busy. Adding 70% more gateway hosts lowered the first commitments' p99 only from 696 to 434 ms. A joiner's packets cross the tunnel six times,
+and each crossing needs a core on a host whose two are shared with nine gateway processes. Hosts with more cores were not tried.
+
+**The slowest requests** of that finale coincide with one host that lost up to 185% of a core to other tenants from second 100. Its connections fell from 121,000 to 26,000 within a minute, and in those seconds
+the p99 of all redemptions was 3.3 s, which is the client's 3 s before it dials another host. That failover worked without any injected fault.
+
+**The loss of a zone** cost the other zones' viewers one slow second. From 4 s after it, the returning viewers' handshakes, about 14,000 a second on 24 hosts, raised their p99 to about 1 s. When a million viewers
+also left, the hosts saturated, and retransmitted up to 30,000 segments a second. Admission control did not prevent that, and cannot shed departures. Its CPU signal also needs waiting connections
+from 64 addresses, and the generators had 40. The report counts reconnections from the planned second, so 37 s were subtracted.

@@ -73,3 +73,9 @@ Ignoring delays on paths below 1 ms would have hidden both faults from the tests
 
 `sim` has no queue to measure: a class's rate is what its link has to spare. It sets `Uplink.FixedRate`, so its figures leave out the
 controller's ramp and the part of a link that the table above shows unused.
+
+## With the rule for stalled uploaders
+
+The controller takes scheduling delay for queueing. Once viewers dropped an uploader that stalls for 4 s, a busy machine made them drop honest ones too, and avoid them for minutes:
+eight browser tests and two playback tests timed out in one run. In the browser test that was examined, the only uploader had served four chunks. A viewer now keeps its only uploader if that has served.
+The liars' figures were measured before this change, and the controller's own fault remains.
