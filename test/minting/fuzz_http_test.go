@@ -18,8 +18,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// maxHTTPBodySize is the limit of the gateway's HTTP API.
-const maxHTTPBodySize = 128 << 10
+// The limits of the gateway's HTTP API, and of its route for rollout orders.
+const maxHTTPBodySize, maxOrderBodySize = 128 << 10, 1 << 10
 
 var jsonScalarPattern = regexp.MustCompile(`:("[^"]*"|\w+)`)
 
@@ -44,6 +44,10 @@ func (f *fuzzer) mutateJSON(body []byte) []byte {
 
 // callHTTP returns the body of the response, and whether it succeeded. It fails the test unless a refusal has a defined code.
 func (f *fuzzer) callHTTP(client *http.Client, method, path, token string, body []byte) (reply []byte, succeeded bool) {
+	if strings.HasPrefix(path, registry.OrderPath) {
+		// A body exceeds its route's limit by at most one byte, so that the refusal follows the whole upload.
+		body = body[:min(len(body), maxOrderBodySize+1)]
+	}
 	request := testutil.Must(http.NewRequestWithContext(f.ctx, method, "https://"+f.Config.Gateways[0].Address+path, bytes.NewReader(body)))
 	// With Expect, a refusal that closes the connection cannot race with the upload of the body.
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Expect": {"100-continue"}, "X-Forwarded-For": {url.QueryEscape(f.generateTitle())}}
