@@ -12,6 +12,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 const (
@@ -48,6 +50,7 @@ type election struct {
 	processCount, primaryIndex atomic.Int64
 	// helperCount is the number of processes that accept beside the primary.
 	helperCount, helpersNeededAt atomic.Int64
+	pacer                        admission.Pacer
 	processes                    [MaxProcessCount]processState
 }
 

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 // These descriptors hold Group.ListFiles in a child process.
@@ -54,7 +56,7 @@ func (m *Member) Review(load Load) error {
 	if m.closed {
 		load.ConnectionLimit = 0
 	}
-	if !m.election.review(m.index, load, readHostClock()) || m.closed {
+	if !m.election.review(m.index, load, ReadHostClock()) || m.closed {
 		return m.stopAcceptingLocked()
 	}
 	err := m.startAcceptingLocked()
@@ -97,7 +99,10 @@ func (m *Member) IsAccepting() bool {
 }
 
 // GetHostLoad returns the sum of the last reviews.
-func (m *Member) GetHostLoad() HostLoad { return m.election.sumLoads(readHostClock()) }
+func (m *Member) GetHostLoad() HostLoad { return m.election.sumLoads(ReadHostClock()) }
+
+// GetPacer returns the pacer that all processes of the host share.
+func (m *Member) GetPacer() *admission.Pacer { return &m.election.pacer }
 
 // ConfigureSocket calls configure with the listening socket, if the process is elected.
 func (m *Member) ConfigureSocket(configure func(syscall.Conn) error) error {

@@ -73,6 +73,8 @@ type Table struct {
 	// unconnected holds the accounts without a WebSocket.
 	unconnected map[*Account]struct{}
 	now         time.Duration
+	// CreatedCount counts new entries. An account that keeps reconnecting adds one in several seconds at most.
+	CreatedCount int
 }
 
 // NewTable returns an empty table with the limits of settings.
@@ -98,6 +100,7 @@ func (t *Table) FindAccount(id payword.AccountID) *Account {
 	if entry == nil {
 		entry = &Account{ID: id}
 		t.accounts[id] = entry
+		t.CreatedCount++
 		t.unconnected[entry] = struct{}{}
 	}
 	return entry

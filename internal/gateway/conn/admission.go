@@ -12,7 +12,7 @@ import (
 
 const (
 	// minBacklogSourceCount is the number of quiet sources from which waiting handshakes count.
-	// A flood from fewer is confined by the lease pools.
+	// A flood from fewer is confined by the lease pools, unless it logs in to as many accounts.
 	minBacklogSourceCount = 64
 	// throttledHandshakeTimeout lets an admitted handshake complete through heavy loss.
 	throttledHandshakeTimeout = 30 * time.Second
@@ -20,12 +20,13 @@ const (
 
 // admissionControl applies the share of a Controller. Its zero value admits everything.
 type admissionControl struct {
-	// Only AdjustAdmission uses applyShare and controller.
+	// Only AdjustAdmission uses applyShare, controller and crowd.
 	applyShare func(share float64) error
 	controller admission.Controller
+	crowd      admission.CrowdDetector
 
-	droppedShareBits              atomic.Uint64
-	admittedCount, handshakeCount atomic.Int64
+	droppedShareBits                                  atomic.Uint64
+	admittedCount, handshakeCount, busyHandshakeCount atomic.Int64
 }
 
 func (a *admissionControl) getShare() float64 {
@@ -56,6 +57,14 @@ func (s *Server) AdjustAdmission() error {
 		AdmittedCount: int(a.admittedCount.Swap(0)), HandshakeCount: int(a.handshakeCount.Swap(0)),
 		WaitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
 	}
+	s.hub.Lock()
+	newAccountCount := s.hub.Accounts.CreatedCount
+	s.hub.Accounts.CreatedCount = 0
+	s.hub.Unlock()
+	if a.crowd.Update(sample.HandshakeCount, int(a.busyHandshakeCount.Swap(0)), newAccountCount) {
+		sample.WaitingCount = l.quietPool.countWaiters(1) + l.busyPool.countWaiters(1)
+	}
+	s.sampleCPU()
 	sample.Path, sample.ViewerCount = s.hub.ProbeLatency(a.getShare() < 1)
 	if s.member != nil {
 		return s.adjustHostAdmission(sample)

@@ -32,7 +32,7 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 	localHeader := testutil.Must((&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).Format())
 	for _, header := range []string{"", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
 		sendRequest(header)
-		testutil.RequireEqual(t, "admitted health checks", limited.admission.admittedCount.Swap(0), 1)
+		testutil.RequireEqual(t, "health checks that count as joins", limited.admission.admittedCount.Load(), 0)
 		(<-served).Close()
 	}
 	sendRequest("PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")

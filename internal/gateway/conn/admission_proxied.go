@@ -3,6 +3,7 @@ package conn
 import (
 	"bytes"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"sync"
 	"time"
@@ -62,6 +63,15 @@ func (l *limitListener) isPrivateViewer(c *acceptedConn) bool {
 	var recordType [1]byte
 	peekInput(c.Conn, recordType[:], false, func(int, []byte) bool { return true })
 	return recordType[0] == tlsHandshakeRecord
+}
+
+// isHealthCheck reports whether a proxy has sent a plain HEAD request, or so far only a PROXY header
+// of its own. It follows a readProxyHeader that has named no viewer.
+func (l *limitListener) isHealthCheck(c *acceptedConn) bool {
+	const requestStart = http.MethodHead + " "
+	return c.isFromProxy && !c.mayHaveProxyHeader && peekInput(c.Conn, make([]byte, len(requestStart)), false, func(_ int, input []byte) bool {
+		return string(input) == requestStart || len(input) == 0 && !l.sources.passThroughProxies.contains(c.source)
+	})
 }
 
 // admitProxied applies the admitted share to a viewer whose SYN has passed the filter.

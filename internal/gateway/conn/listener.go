@@ -60,6 +60,10 @@ type limitListener struct {
 	// address. No source is refused, since a proxy is a busy source too. In helloPool,
 	// their connections wait for a complete ClientHello, with no buffer.
 	quietPool, busyPool, helloPool *leasePool
+	// healthCheckPool is neither paced nor counted, since an overloaded host must stay in its balancer.
+	healthCheckPool *leasePool
+	// paceHandshake returns when the next handshake may start.
+	paceHandshake func()
 
 	// onFull, if set, is called before a connection is accepted at the limit.
 	onFull         func()
@@ -74,11 +78,14 @@ func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metri
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
 		Listener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
-		handshakePermits: make(chan struct{}, threadCount),
+		handshakePermits: make(chan struct{}, threadCount), paceHandshake: func() {},
 	}
 	// A handshake starts once those before it have released their permits.
 	startHandshake := func(c *acceptedConn) {
-		l.admission.handshakeCount.Add(1)
+		l.paceHandshake()
+		if l.admission.handshakeCount.Add(1); c.pool.Load() == l.busyPool {
+			l.admission.busyHandshakeCount.Add(1)
+		}
 		l.workers.start(c)
 		l.acquirePermit()
 		l.releasePermit()
@@ -86,6 +93,7 @@ func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metri
 	l.quietPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
 	l.busyPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
 	l.helloPool = newLeasePool(leaseCount*threadCount, minHelloTime, func(c *acceptedConn) { go l.awaitHello(c) })
+	l.healthCheckPool = newLeasePool(leaseCount*threadCount, minLoginTime, l.workers.start)
 	return l
 }
 
@@ -137,6 +145,10 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 		// A health check names no viewer, or the proxy itself.
 		c.source = findSource(viewer)
 		l.admitProxied(c, maxProxiedDrawCount)
+	} else if l.isHealthCheck(c) {
+		c.stopPolling()
+		l.sources.addConnection(c.source)
+		l.healthCheckPool.enqueue(c)
 	} else {
 		l.queueHandshake(c)
 	}

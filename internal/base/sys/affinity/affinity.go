@@ -22,6 +22,12 @@ type usage struct {
 	runTime, waitTime time.Duration
 }
 
+// ReadSchedulerTimes returns how long the threads of this process have run, and waited for a CPU.
+func ReadSchedulerTimes() (runTime, waitTime time.Duration, err error) {
+	total, err := readUsage()
+	return total.runTime, total.waitTime, err
+}
+
 // Packer moves the threads of this process. The zero value is ready, and does nothing
 // except on Linux with at least twice packedCPUCount CPUs.
 type Packer struct {

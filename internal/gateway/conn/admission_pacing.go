@@ -1,0 +1,63 @@
+package conn
+
+import (
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
+	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
+)
+
+// pacingProbeCount is the number of probes that a host sends in an admission.PacingPeriod of a surge.
+const pacingProbeCount = 12
+
+// cpuSampler feeds the host's admission.Pacer. Handshakes drive it, so it adds no wake-up.
+type cpuSampler struct {
+	mutex sync.Mutex
+	// runTime and waitTime are the totals of the process at sampledAt.
+	sampledAt, runTime, waitTime time.Duration
+	// probesUntil keeps the samples of a process regular between two reviews by others.
+	probesUntil time.Duration
+}
+
+// paceHandshake returns when the next handshake may start.
+func (s *Server) paceHandshake() {
+	s.sampleCPU()
+	time.Sleep(s.pacer.ReserveHandshake(acceptors.ReadHostClock()))
+}
+
+// sampleCPU has an effect once in admission.PacingPeriod.
+func (s *Server) sampleCPU() {
+	c := &s.cpuSampler
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := acceptors.ReadHostClock()
+	if now-c.sampledAt < admission.PacingPeriod {
+		return
+	}
+	c.sampledAt = now
+	host := acceptors.HostLoad{ConnectionCount: s.CountConnections(), AcceptorCount: 1}
+	if s.member != nil {
+		host = s.member.GetHostLoad()
+	}
+	wasProbing := now < c.probesUntil
+	if s.pacer.NeedsProbes(host.ConnectionCount, now) {
+		c.probesUntil = now + 8*admission.PacingPeriod
+	}
+	var sample admission.CPUSample
+	var probeCount int
+	if now < c.probesUntil {
+		probeCount = max(pacingProbeCount/host.AcceptorCount, 2)
+		// Without scheduler statistics, the host never counts as short of CPU.
+		runTime, waitTime, err := affinity.ReadSchedulerTimes()
+		if err == nil && wasProbing && c.runTime > 0 {
+			sample.RunTime, sample.WaitTime = runTime-c.runTime, waitTime-c.waitTime
+		}
+		if err == nil {
+			c.runTime, c.waitTime = runTime, waitTime
+		}
+	}
+	sample.ProbeCount, sample.DelaySum = s.hub.MeasureProbeDelay(probeCount)
+	s.pacer.AddSample(sample, host.ConnectionCount, now)
+}
