@@ -103,7 +103,7 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 	for _, offeredRate := range []int{overloadRate / 3, overloadRate * 2 / 3} {
 		t.Run(fmt.Sprint("rate-", offeredRate), func(t *testing.T) {
 			t.Parallel()
-			runJoins(startService(t, false), offeredRate)
+			runJoins(startService(t, noProxy), offeredRate)
 		})
 	}
 	runVariants(t, func(_ *testing.T, f *fixture) { runJoins(f, overloadRate) })

@@ -48,7 +48,7 @@ func (f *fixture) runCongestion(queueTime time.Duration, startSecond, recoverySe
 func TestShortCongestion(t *testing.T) {
 	t.Parallel()
 	const startSecond, recoverySeconds = 25, 50
-	line, faultEnd := startService(t, false).runCongestion(shortQueueTime, startSecond, recoverySeconds)
+	line, faultEnd := startService(t, noProxy).runCongestion(shortQueueTime, startSecond, recoverySeconds)
 	end := faultEnd + recoverySeconds + windowSeconds
 	share := line.findConnectedShare(end - 1)
 	countBefore := line.sumSeconds(0, startSecond).Counters[measure.RedemptionsAcknowledged]

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,15 +33,13 @@ const (
 	setUpTimeout            = 5 * time.Minute
 	// baseNice keeps other work on the host out of the latencies. The runs mostly wait.
 	baseNice = -19
-	// haproxyDefaults holds the timeouts of Debian's haproxy.cfg.
-	haproxyDefaults = "global\n nbthread 2\ndefaults\n timeout connect 5000\n timeout client 50000\n timeout server 50000\n"
 )
 
 // fixture is three brokers, a gateway pool and one run of bench.
 type fixture struct {
 	*network
 	directory     string
-	isBehindProxy bool
+	proxy proxyName
 	brokers       []*exec.Cmd
 	gatewayHosts  []*exec.Cmd
 	bench         *exec.Cmd
@@ -50,42 +49,28 @@ type fixture struct {
 	queueHistory []queueCounts
 }
 
-// runVariants runs test several times without a proxy and once behind HAProxy, all in parallel.
+// runVariants runs test several times without a proxy and once behind each, all in parallel.
 func runVariants(t *testing.T, test func(*testing.T, *fixture)) {
-	for index := range *runCount + 1 {
-		name, isBehindProxy := fmt.Sprint("direct-", index+1), index == *runCount
-		if isBehindProxy {
-			name = "haproxy"
-		}
-		t.Run(name, func(t *testing.T) {
+	for index, proxy := range append(slices.Repeat([]proxyName{noProxy}, *runCount), haproxy, nginx) {
+		t.Run(cmp.Or(string(proxy), fmt.Sprint("direct-", index+1)), func(t *testing.T) {
 			t.Parallel()
-			test(t, startService(t, isBehindProxy))
+			test(t, startService(t, proxy))
 		})
 	}
 }
 
-func startService(t *testing.T, isBehindProxy bool) *fixture {
+func startService(t *testing.T, proxy proxyName) *fixture {
 	if *executable == "" {
 		t.Skip("run scripts/test-overload.sh as root")
 	}
-	f := &fixture{network: createNetwork(t), directory: t.TempDir(), isBehindProxy: isBehindProxy}
+	f := &fixture{network: createNetwork(t), directory: t.TempDir(), proxy: proxy}
 	f.runCommand("%s init --dir %s --brokers %[3]s,%[3]s,%[3]s --pool 127.0.0.1:%[4]d --origin %[3]s:7080", *executable, f.getClusterDirectory(), serviceHost, publicPort)
 	for id := 1; id <= 3; id++ {
 		f.brokers = append(f.brokers, f.startChunkpay(f.service, "broker --id %d", id))
 	}
 	f.startGateways()
 	f.waitForLog("gateway", "gateway is listening", 2)
-	if isBehindProxy {
-		f.runCommand("ip netns exec %s sysctl --ignore net.ipv4.tcp_rto_max_ms=4000", f.service)
-		path := filepath.Join(f.directory, "haproxy.cfg")
-		recipe := strings.NewReplacer("edge1:443", "127.0.0.1:7210", "edge2:443", "127.0.0.1:7220").
-			Replace(string(testutil.Must(os.ReadFile("../../deploy/haproxy.cfg"))))
-		testutil.RequireNoError(t, os.WriteFile(path, []byte(haproxyDefaults+recipe), 0o600))
-		// Each viewer takes two of a process's open files. The processes share the port.
-		for range 4 {
-			f.startProcess(f.service, "haproxy", "haproxy -f "+path)
-		}
-	}
+	f.startProxy()
 	return f
 }
 
@@ -94,7 +79,7 @@ func (f *fixture) getClusterDirectory() string { return filepath.Join(f.director
 // startGateways starts two processes: as two hosts behind the proxy, and otherwise as one.
 func (f *fixture) startGateways() {
 	hostFlags := []string{"--processes 2"}
-	if f.isBehindProxy {
+	if f.proxy != noProxy {
 		hostFlags = []string{"--processes 1 --listen 127.0.0.1:7210", "--processes 1 --listen 127.0.0.1:7220 --admin-listen :7221"}
 	}
 	f.gatewayHosts = nil
