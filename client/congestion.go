@@ -48,6 +48,10 @@ func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 	link := n.link
 	link.minReplyTime = min(link.minReplyTime, replyTime)
 	n.paceBacklog(replyTime, now)
+	if replyTime >= requestFailoverDelay && link.outage.lastRequest == nil {
+		// The host is alive, so until the next timely reply, a silence is probably congestion too.
+		n.replacer.notBefore = findLatest(n.replacer.notBefore, now.Add(drawJitteredDelay(replacementBackoff.limit, 0)))
+	}
 	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && now.Sub(link.openedAt) >= stableConnectionAge {
 		n.resetBackoff()
 	}

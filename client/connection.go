@@ -32,9 +32,9 @@ type Conn interface {
 
 // link is the state that ends with one connection.
 type link struct {
-	conn     Conn
-	address  string
-	openedAt time.Time
+	conn                    Conn
+	address                 string
+	openedAt, loginDeadline time.Time
 	// receivedAt and sentAt are the times of the last frame in each direction.
 	receivedAt, sentAt time.Time
 	// earlyInput holds the messages that were read before the link was installed.
@@ -177,7 +177,8 @@ func (n *connection) connect(attempt *dialAttempt) *link {
 		n.lastErr = err
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(n.env.lifetime, dialTimeout)
+	attempt.timeout = n.dialPacer.findDialTimeout(len(n.gateways.listAddresses()))
+	ctx, cancel := context.WithTimeout(n.env.lifetime, attempt.timeout)
 	defer cancel()
 	if n.cancelDial = cancel; n.dialPacer.allowsFallback() {
 		n.loginFailoverAt = attempt.startedAt.Add(loginFailoverDelay)
@@ -246,7 +247,7 @@ func (n *connection) findLinkDeadline() time.Time {
 		return time.Time{}
 	}
 	if !n.link.loggedIn {
-		return n.link.openedAt.Add(dialTimeout)
+		return n.link.loginDeadline
 	}
 	return n.link.receivedAt.Add(protocol.CongestedIdleTimeout)
 }

@@ -24,7 +24,9 @@ type dialAttempt struct {
 	// TLSDialer uses it and tcpTimeout, and leaves the address that has accepted in address.
 	address, fallbackAddress string
 	tcpTimeout               time.Duration
-	startedAt                time.Time
+	// timeout limits the dial and its login.
+	timeout   time.Duration
+	startedAt time.Time
 	// The remaining fields are those of dialFailure.
 	isAccepted, hasFetchFailed bool
 }
@@ -38,7 +40,7 @@ func (a *dialAttempt) describeFailure(err error, now time.Time) dialFailure {
 	isTimeout := duration >= dialTimeout/2 || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
 	return dialFailure{
 		err: err, isAccepted: a.isAccepted, hasFetchFailed: a.hasFetchFailed,
-		isSlow: isTimeout || duration >= slowFailureTime, isTimeout: isTimeout,
+		isSlow: isTimeout || duration >= slowFailureTime, isTimeout: isTimeout, admissionWait: max(duration-dialTimeout, 0),
 	}
 }
 
@@ -95,7 +97,7 @@ func (n *connection) fetchDirectory(ctx context.Context, attempt *dialAttempt) e
 
 // openLink dials, and passes the link to start, with mutex released. The end of ctx interrupts both.
 func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start func(*link) error) (*link, error) {
-	opened := &link{minReplyTime: replyTimeout}
+	opened := &link{minReplyTime: replyTimeout, loginDeadline: attempt.startedAt.Add(max(attempt.timeout, dialTimeout))}
 	err := n.runUnlocked(func() (err error) {
 		if opened.conn, err = dialGateway(ctx, n.env.config.Dialer, attempt); err != nil {
 			return err

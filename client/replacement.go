@@ -137,7 +137,7 @@ func (n *connection) startDueReplacement(now time.Time) {
 		n.env.mutex.Lock()
 		defer n.env.mutex.Unlock()
 		delay := n.replaceLink(ctx, checksLedger)
-		n.replacer.cancel, n.replacer.notBefore = nil, time.Now().Add(delay)
+		n.replacer.cancel, n.replacer.notBefore = nil, findLatest(n.replacer.notBefore, time.Now().Add(delay))
 		n.env.dispatch()
 	}()
 }
@@ -179,7 +179,10 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		failure.isSlow, failure.isTimeout = true, true
 	}
 	delay := n.replacer.pacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
-	if failure.isSlow {
+	if failure.isSlow && !n.isLoggedIn() {
+		// The other dial is still waiting, so the cause is overload rather than one host.
+		return drawJitteredDelay(replacementBackoff.limit, 0)
+	} else if failure.isSlow {
 		return max(delay, replacementBackoff.drawDelay(n.replacer.pacer.failureCount, 0))
 	}
 	return delay

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // The load of failing dials is bounded. Once its back-off has reached the limit, a dial of
@@ -41,6 +43,8 @@ type dialFailure struct {
 	isAccepted bool
 	// isTimeout implies isSlow.
 	isSlow, isTimeout bool
+	// admissionWait is the time for which the dial has outlasted dialTimeout. It counts as back-off.
+	admissionWait time.Duration
 	// hasFetchFailed is set if a fetch of the directory has failed before the dial, at a like cost.
 	hasFetchFailed bool
 	// wasLoggedIn is set for the end of a link, which a whole audience may see at once.
@@ -52,6 +56,8 @@ type dialPacer struct {
 	failingSince                                   time.Time
 	failureCount                                   int
 	unacceptedDoublingCount, acceptedDoublingCount int
+	// hasAdmissionTimedOut is set if the last dial has failed after minutes.
+	hasAdmissionTimedOut bool
 }
 
 func (p *dialPacer) hasSlowFailure() bool {
@@ -72,6 +78,15 @@ func (p *dialPacer) findTCPTimeout() time.Duration {
 	return tcpHandshakeTimeout
 }
 
+// findDialTimeout lets a dial wait for its admission, which costs no packet, once the dials so far
+// and a speculative one cover the addressCount addresses.
+func (p *dialPacer) findDialTimeout(addressCount int) time.Duration {
+	if p.failureCount < min(addressCount-2, maxImmediateRetries) {
+		return dialTimeout
+	}
+	return protocol.AdmissionTimeout
+}
+
 // recordFailure returns the delay before the next dial to one of addressCount addresses.
 func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now time.Time) time.Duration {
 	if p.failureCount++; p.failureCount == 1 {
@@ -85,10 +100,15 @@ func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now tim
 		packetCount *= 2
 	}
 	limit := findRetryLimit(packetCount)
+	p.hasAdmissionTimedOut = failure.admissionWait > dialTimeout
 	if failure.isSlow {
 		ceiling := backoff{initial: firstSlowFailureDelay, limit: limit}.findCeiling(*doublingCount + 1)
 		if *doublingCount++; failure.isTimeout {
 			*doublingCount += timeoutDoublingCount - 1
+		}
+		if p.hasAdmissionTimedOut {
+			// A whole audience may have begun to wait at once.
+			return max(drawJitteredDelay(limit, 0)-failure.admissionWait, drawJitteredDelay(dialTimeout, 0))
 		}
 		return drawJitteredDelay(ceiling, 0)
 	}

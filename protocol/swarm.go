@@ -36,6 +36,8 @@ const (
 	// CongestedIdleTimeout replaces IdleTimeout at a congested gateway. A client closes the
 	// connection only then.
 	CongestedIdleTimeout = 10 * time.Minute
+	// AdmissionTimeout is the longest that a connection waits for an overloaded gateway to begin its handshake.
+	AdmissionTimeout = 4 * time.Minute
 )
 
 // Limits on the fields of gateway messages.

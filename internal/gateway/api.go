@@ -147,6 +147,12 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 	if request.Method == http.MethodHead && !s.readOwnState().IsReady {
 		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is not ready; /readyz at its admin address names the cause")
 	}
+	if request.Method == http.MethodHead && request.URL.Query().Has("backlog") && s.connections.IsBacklogged() {
+		// 404 is the only status on which HAProxy sends a host no new viewers without marking it as down.
+		writer.Header().Set("Retry-After", "2")
+		writer.WriteHeader(http.StatusNotFound)
+		return nil
+	}
 	directory := metadata.Directory
 	directory.Version = protocol.Version
 	writer.Header().Set("Cache-Control", "public, max-age=30, stale-if-error=86400")

@@ -27,6 +27,8 @@ type admissionControl struct {
 
 	droppedShareBits                                  atomic.Uint64
 	admittedCount, handshakeCount, busyHandshakeCount atomic.Int64
+	// handshakeRate is the handshakeCount of the last second.
+	handshakeRate atomic.Int64
 }
 
 func (a *admissionControl) getShare() float64 {
@@ -57,6 +59,7 @@ func (s *Server) AdjustAdmission() error {
 		AdmittedCount: int(a.admittedCount.Swap(0)), HandshakeCount: int(a.handshakeCount.Swap(0)),
 		WaitingCount: l.quietPool.countWaiters(minBacklogSourceCount),
 	}
+	a.handshakeRate.Store(int64(sample.HandshakeCount))
 	s.hub.Lock()
 	newAccountCount := s.hub.Accounts.CreatedCount
 	s.hub.Accounts.CreatedCount = 0

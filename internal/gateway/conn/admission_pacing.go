@@ -2,6 +2,7 @@ package conn
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/affinity"
@@ -9,8 +10,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
-// pacingProbeCount is the number of probes that a host sends in an admission.PacingPeriod of a surge.
-const pacingProbeCount = 12
+const (
+	// pacingProbeCount is the number of probes that a host sends in an admission.PacingPeriod of a surge.
+	pacingProbeCount = 12
+	// maxBacklogSeconds is the work in the admissionQueue from which a busy process is backlogged.
+	maxBacklogSeconds = 15
+	busyMemory        = 3 * time.Second
+)
 
 // cpuSampler feeds the host's admission.Pacer. Handshakes drive it, so it adds no wake-up.
 type cpuSampler struct {
@@ -19,6 +25,8 @@ type cpuSampler struct {
 	sampledAt, runTime, waitTime time.Duration
 	// probesUntil keeps the samples of a process regular between two reviews by others.
 	probesUntil time.Duration
+	// busyUntil is busyMemory after the last sample in which the process was mostly runnable.
+	busyUntil atomic.Int64
 }
 
 // paceHandshake returns when the next handshake may start.
@@ -27,13 +35,22 @@ func (s *Server) paceHandshake() {
 	time.Sleep(s.pacer.ReserveHandshake(acceptors.ReadHostClock()))
 }
 
+// IsBacklogged reports whether a proxy should keep new viewers away, because even accepting
+// their connections would take CPU from the handshakes that already wait.
+func (s *Server) IsBacklogged() bool {
+	l := s.listener
+	return int64(acceptors.ReadHostClock()) < s.cpuSampler.busyUntil.Load() &&
+		int64(l.proxiedQueue.countWaiters()) > maxBacklogSeconds*l.admission.handshakeRate.Load()
+}
+
 // sampleCPU has an effect once in admission.PacingPeriod.
 func (s *Server) sampleCPU() {
 	c := &s.cpuSampler
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := acceptors.ReadHostClock()
-	if now-c.sampledAt < admission.PacingPeriod {
+	elapsed := now - c.sampledAt
+	if elapsed < admission.PacingPeriod {
 		return
 	}
 	c.sampledAt = now
@@ -57,6 +74,9 @@ func (s *Server) sampleCPU() {
 		if err == nil {
 			c.runTime, c.waitTime = runTime, waitTime
 		}
+	}
+	if sample.RunTime+sample.WaitTime > elapsed/2 {
+		c.busyUntil.Store(int64(now + busyMemory))
 	}
 	sample.ProbeCount, sample.DelaySum = s.hub.MeasureProbeDelay(probeCount)
 	s.pacer.AddSample(sample, host.ConnectionCount, now)

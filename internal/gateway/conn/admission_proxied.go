@@ -2,23 +2,19 @@ package conn
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"sync"
-	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // No SYN from a trusted proxy is dropped, since it may be a health check, and one that ends
-// with a reset never even reaches accept. The viewers among those connections wait before their
-// handshake instead. Refusing them would waste the packets that they have already spent.
+// with a reset never even reaches accept. The viewers among those connections wait in an
+// admissionQueue instead.
 const (
-	proxiedDrawInterval = time.Second
-	maxProxiedDrawCount = 25
-	maxHealthCheckers   = 4096
-	tlsHandshakeRecord  = 22
+	maxHealthCheckers  = 4096
+	tlsHandshakeRecord = 22
 )
 
 // sourceSet holds up to maxHealthCheckers addresses. It is safe for concurrent use.
@@ -74,16 +70,9 @@ func (l *limitListener) isHealthCheck(c *acceptedConn) bool {
 	})
 }
 
-// admitProxied applies the admitted share to a viewer whose SYN has passed the filter.
-func (l *limitListener) admitProxied(c *acceptedConn, remainingDrawCount int) {
-	switch {
-	case rand.Float64() < l.admission.getShare():
-		l.queueHandshake(c)
-	case remainingDrawCount > 1:
-		time.AfterFunc(proxiedDrawInterval, func() { l.admitProxied(c, remainingDrawCount-1) })
-	default:
-		l.metrics.RefusedConnections.Inc()
-		c.Conn.Close()
-		l.releaseSlot()
-	}
+// refuseWaiter closes a connection that is in no lease pool.
+func (l *limitListener) refuseWaiter(c *acceptedConn) {
+	l.metrics.RefusedConnections.Inc()
+	c.Conn.Close()
+	l.releaseSlot()
 }

@@ -70,6 +70,7 @@ type limitListener struct {
 	workers        workerPool
 	sources        sourceTable
 	admission      admissionControl
+	proxiedQueue   admissionQueue
 	healthCheckers sourceSet
 }
 
@@ -94,6 +95,7 @@ func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metri
 	l.busyPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
 	l.helloPool = newLeasePool(leaseCount*threadCount, minHelloTime, func(c *acceptedConn) { go l.awaitHello(c) })
 	l.healthCheckPool = newLeasePool(leaseCount*threadCount, minLoginTime, l.workers.start)
+	l.proxiedQueue = admissionQueue{getShare: l.admission.getShare, admit: l.queueHandshake, refuse: l.refuseWaiter}
 	return l
 }
 
@@ -123,9 +125,9 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 }
 
 // admitConnection queues connection for its handshake. At the limit, it replaces a
-// waiting connection of a busy source, or is reset so that its viewer tries again at once.
+// waiting connection of a busy source or a proxy, or is reset so that its viewer tries again at once.
 func (l *limitListener) admitConnection(connection net.Conn) {
-	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() {
+	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() && !l.proxiedQueue.evictOldestWaiter(0) {
 		l.metrics.RefusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
 		_ = connection.(interface{ SetLinger(seconds int) error }).SetLinger(0)
@@ -137,14 +139,14 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
 	c.mayHaveProxyHeader = c.isFromProxy
 	if l.isPrivateViewer(c) {
-		l.admitProxied(c, maxProxiedDrawCount)
+		l.proxiedQueue.enqueue(c)
 		return
 	}
 	// A header that arrives late leaves its connection counted under the proxy.
 	if viewer := c.readProxyHeader(false); viewer != nil && findSource(viewer) != c.source {
 		// A health check names no viewer, or the proxy itself.
 		c.source = findSource(viewer)
-		l.admitProxied(c, maxProxiedDrawCount)
+		l.proxiedQueue.enqueue(c)
 	} else if l.isHealthCheck(c) {
 		c.stopPolling()
 		l.sources.addConnection(c.source)

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func TestDialWaitsForItsAdmission(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.setDialDelay(protocol.AdmissionTimeout - 10*time.Second)
+		client := f.startClient("alice")
+		advanceTime(protocol.AdmissionTimeout)
+		testutil.RequireEqual(t, "Connected", client.Connected(), true)
+		// Speculative dials are at least 85 s apart.
+		if dialCount := f.countDials(); dialCount > 4 {
+			t.Errorf("dial count is %d, expected at most 4", dialCount)
+		}
+	})
+}
+
+func TestLateRepliesSuppressSpeculativeDials(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		requireBalanceRead(t, client)
+		f.setDialDelay(time.Hour)
+		f.setReplyDelay(20 * time.Second)
+		for range 30 {
+			requireBalanceRead(t, client)
+		}
+		testutil.RequireEqual(t, "dial count", f.countDials(), 2)
+	})
+}
