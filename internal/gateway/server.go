@@ -95,6 +95,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
 		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey,
+		FrozenPageTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())
 	s.connections, err = conn.NewServer(conn.Options{Cluster: cluster, Listener: listener, TicketSecret: ticketSecret, Hub: s.hub, Logger: logger, IsReady: s.isReady})

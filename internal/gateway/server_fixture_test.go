@@ -54,6 +54,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		testutil.WaitUntil(t, gatewaytest.Timeout, "the gateway has a leader", func() bool {
 			server.hub.Lock()
 			defer server.hub.Unlock()
+			server.hub.FrozenPageTimeout = 0 // The fake broker publishes no frozen accounts.
 			return server.router.CountServedShards() > 0 && server.hub.CountTrackers() > 0
 		})
 	}

@@ -8,16 +8,24 @@ import (
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
 
-const frozenPollInterval = 2 * time.Second
+const (
+	// frozenPollInterval is short because a gateway that has just started defers tickets until it has the pages.
+	frozenPollInterval = 200 * time.Millisecond
+	// pollsPerRevisionCheck limits how often a series of freezes causes the accounts to be listed.
+	pollsPerRevisionCheck = 10
+)
 
 // publishFrozenAccounts passes the frozen accounts of the shards that the broker leads to the
 // gateways, until ctx ends.
 func (c *Service) publishFrozenAccounts(ctx context.Context) {
 	type version struct{ servingChanges, revision uint64 }
 	publisher, published := tracker.NewFrozenPublisher(c.Tracker), make([]version, len(c.Shards))
-	for pacing.WaitForAlignedTime(ctx, frozenPollInterval) {
+	for pollCount := 0; pacing.WaitForAlignedTime(ctx, frozenPollInterval); pollCount++ {
 		for _, s := range c.Shards {
 			previous, current := published[s.ID], version{s.GetServingChanges(), s.Ledger.FrozenRevision()}
+			if current.servingChanges == previous.servingChanges && pollCount%pollsPerRevisionCheck != 0 {
+				continue
+			}
 			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
 				// Another leader may have published since, so equal pages must be sent again too.
 				publisher.WithdrawShard(s.ID)

@@ -23,7 +23,9 @@ type accessPolicy struct {
 	hub *Hub
 	// frozenPages is keyed by wire.FrozenPage.Number.
 	frozenPages map[uint32]frozenPage
-	hostState   hoststate.State
+	// firstMetadataAt is on the clock of Hub.now.
+	firstMetadataAt time.Duration
+	hostState       hoststate.State
 	// rolloutPercent is that of metadata, or lower under an order in hostState.
 	rolloutPercent uint8
 }
@@ -39,13 +41,23 @@ func (a *accessPolicy) isFrozen(id payword.AccountID) bool {
 	return isFrozen
 }
 
+func (a *accessPolicy) hasFrozenPage(id payword.AccountID) bool {
+	_, hasPage := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)]
+	return hasPage
+}
+
+// awaitsFrozenPage reports whether the gateway has just started, and cannot tell yet whether id is frozen.
+func (a *accessPolicy) awaitsFrozenPage(id payword.AccountID) bool {
+	return a.hub.now-a.firstMetadataAt < a.hub.FrozenPageTimeout && !a.hasFrozenPage(id)
+}
+
 // provisionalTicketLifetime is about the shortest that a client renews without an additional frame.
 const provisionalTicketLifetime = 2 * time.Minute
 
 // getTicketLifetime returns a short lifetime until the gateway has the page that tells whether id
 // is frozen. A refusal would instead stop all pairing while a shard has no leader.
 func (a *accessPolicy) getTicketLifetime(id payword.AccountID) time.Duration {
-	if _, hasPage := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)]; !hasPage {
+	if !a.hasFrozenPage(id) {
 		return provisionalTicketLifetime
 	}
 	return protocol.MaxTicketLifetime
@@ -76,6 +88,10 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 	}
 	if a.frozenPages[received.Number] = page; affectsViewer && a.hub.metadata != nil {
 		a.updateWelcomes(false)
+	}
+	// A leader sends all pages of its shard together.
+	if len(a.frozenPages)%wire.FrozenPagesPerShard == 0 {
+		a.hub.tickets.retryDeferredRequests()
 	}
 	return nil
 }
@@ -123,6 +139,9 @@ func (h *Hub) ApplyMetadata(metadata *wire.Metadata) {
 	h.Update(func() {
 		parametersChanged := h.metadata == nil ||
 			!bytes.Equal(codec.Append(nil, &h.metadata.Parameters), codec.Append(nil, &metadata.Parameters))
+		if h.metadata == nil {
+			h.access.firstMetadataAt = h.now
+		}
 		h.metadata = metadata
 		h.access.updateRollout()
 		h.access.updateWelcomes(parametersChanged)

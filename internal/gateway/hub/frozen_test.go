@@ -2,6 +2,7 @@ package hub
 
 import (
 	"encoding/binary"
+	"strconv"
 	"testing"
 	"time"
 
@@ -66,5 +67,38 @@ func TestFrozenAccountIsExcludedFromSwarms(t *testing.T) {
 		alice.expectPeersEnabled(true)
 		alice.send(gatewaytest.NewAnnounce("finale"))
 		bob.expectCandidateCount(1)
+	})
+}
+
+func TestStartingGatewayDefersTicketsUntilItKnowsTheFrozenAccounts(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		f.FrozenPageTimeout = 3 * time.Second
+		frozenID := deriveTestAccount("frozen")
+		shard := frozenID.Shard(f.ShardCount)
+		joinOnShard := func(isSameShard bool) *fakeViewer {
+			for index := 0; ; index++ {
+				if name := strconv.Itoa(index); (deriveTestAccount(name).Shard(f.ShardCount) == shard) == isSameShard {
+					return f.joinSwarm(name)
+				}
+			}
+		}
+		frozen, honest, withoutLeader := f.joinSwarm("frozen"), joinOnShard(true), joinOnShard(false)
+		for _, v := range []*fakeViewer{frozen, honest, withoutLeader} {
+			v.send(&protocol.IssueTicket{Batched: true})
+		}
+		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+		publisher.PublishShard(shard, f.ShardCount, []payword.AccountID{frozenID}, time.Now())
+		publisher.SendPages()
+		f.fleet.deliverItems()
+		frozen.expectPeersEnabled(false)
+		frozen.expectRefusal(protocol.CodeDisabled)
+		var issued protocol.TicketIssued
+		honest.expect(&issued)
+		testutil.RequireEqual(t, "lifetime", time.Duration(issued.Ticket.ExpiresAt-issued.IssuedAt)*time.Second, protocol.MaxTicketLifetime)
+
+		time.Sleep(f.FrozenPageTimeout)
+		f.sweeper.sweepViewers()
+		withoutLeader.expect(&issued)
+		testutil.RequireEqual(t, "lifetime without a leader", time.Duration(issued.Ticket.ExpiresAt-issued.IssuedAt)*time.Second, provisionalTicketLifetime)
 	})
 }

@@ -46,6 +46,8 @@ type Options struct {
 	// HoldTime is how long output may wait for other replies to the same viewer. If
 	// it is not 0, the I/O layer repeats FlushOutput while HasOutput is true.
 	HoldTime time.Duration
+	// FrozenPageTimeout is how long after the first metadata a ticket waits for the list of frozen accounts.
+	FrozenPageTimeout time.Duration
 }
 
 // Hub is the message logic of a gateway. It performs no I/O of its own.

@@ -36,6 +36,7 @@ func (s *sweeper) sweepViewers() (viewerCount int) {
 		phase := s.sweepCount % sweepsPerCycle
 		s.sweepCount++
 		s.hub.requestTimer.adjustSampling()
+		s.hub.tickets.retryDeferredRequests()
 		for slot := phase; slot < len(s.hub.viewers.slots); slot += sweepsPerCycle {
 			if v := s.hub.viewers.slots[slot]; v != nil {
 				s.checkViewer(v)

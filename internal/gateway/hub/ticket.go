@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -24,14 +23,47 @@ func DerivePeerTicketKey(ticketSecret []byte) (ed25519.PrivateKey, error) {
 type ticketIssuer struct {
 	hub             *Hub
 	unsignedTickets []unsignedTicket
+	// deferredRequests wait for accessPolicy.awaitsFrozenPage to become false.
+	deferredRequests []ticketRequest
 }
 
-// handleIssueTicket signs what the gateway has checked of v. The ticket expires no later
-// than the login or the entitlement on which it rests.
+type ticketRequest struct {
+	protocol.IssueTicket
+	viewer *viewer
+	id     uint32
+}
+
 func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.IssueTicket
-	if refusal := cmp.Or(message.Decode(&request), v.checkMembership()); refusal != nil {
+	if refusal := message.Decode(&request); refusal != nil {
 		return refusal
+	}
+	return t.issueTicket(ticketRequest{request, v, message.RequestID()})
+}
+
+func (t *ticketIssuer) retryDeferredRequests() {
+	requests := t.deferredRequests
+	t.deferredRequests = nil
+	for _, request := range requests {
+		if request.viewer.closed {
+			continue
+		}
+		if refusal := t.issueTicket(request); refusal != nil {
+			t.hub.refuseRequest(request.viewer, request.id, refusal)
+		}
+	}
+}
+
+// issueTicket signs what the gateway has checked of the viewer. The ticket expires no later
+// than the viewer's login or entitlement.
+func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
+	v := request.viewer
+	if refusal := v.checkMembership(); refusal != nil {
+		return refusal
+	}
+	if t.hub.access.awaitsFrozenPage(v.account.ID) {
+		t.deferredRequests = append(t.deferredRequests, request)
+		return nil
 	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
@@ -43,7 +75,7 @@ func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage)
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
-	unsigned := unsignedTicket{v, message.RequestID(), ticket}
+	unsigned := unsignedTicket{v, request.id, ticket}
 	if !request.Batched {
 		t.sendTickets([]unsignedTicket{unsigned})
 		return nil
