@@ -42,6 +42,11 @@ func readRecipe(name string) string {
 	return string(testutil.Must(os.ReadFile("../../deploy/" + name)))
 }
 
+// readCaddyRecipe returns deploy/Caddyfile without Caddy's listeners on fixed ports.
+func readCaddyRecipe() string {
+	return strings.Replace(readRecipe("Caddyfile"), "\n{\n", "\n{\nadmin off\nauto_https disable_redirects\ndefault_bind 127.0.0.1\n", 1)
+}
+
 func wrapNginxHTTP(configuration string) string {
 	configuration = "access_log off;\n" + configuration
 	for _, name := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
@@ -54,6 +59,7 @@ func wrapNginxHTTP(configuration string) string {
 func listProxies() map[string]string {
 	const haproxyServers = " server edge1 edge1:443\n server edge2 edge2:443\n"
 	return map[string]string{
+		"caddy terminating":          readCaddyRecipe(),
 		"nginx terminating":          wrapNginxHTTP(readRecipe("nginx.conf")),
 		"nginx encrypting again":     wrapNginxHTTP(strings.Replace(readRecipe("nginx.conf"), "http://chunkpay", "https://chunkpay", 1)),
 		"nginx passing":              nginxMain + nginxStream + "server { listen 443; proxy_pass pool; } }",
@@ -71,8 +77,13 @@ func (p *pool) startProxy(program, configuration string, first, second *host) {
 	chain := append(testutil.Must(os.ReadFile(keys+"/public.crt")), testutil.Must(os.ReadFile(keys+"/public.key"))...)
 	testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(directory, "public.pem"), chain, 0o600))
 	testutil.RequireNoError(p.t, os.WriteFile(path, []byte(strings.NewReplacer("edge1:443", first.address, "edge2:443", second.address,
+		"https://:443", "https://"+address[strings.LastIndex(address, ":"):],
 		"listen 443", "listen "+address, "bind :443", "bind "+address, "/etc/ssl/chunkpay", keys, "DIRECTORY", directory).Replace(configuration)), 0o600))
-	startDaemon(p.t, exec.Command(program, map[string][]string{"nginx": {"-e", "stderr", "-c", path}, "haproxy": {"-q", "-f", path}}[filepath.Base(program)]...))
+	command := exec.Command(program, map[string][]string{
+		"nginx": {"-e", "stderr", "-c", path}, "haproxy": {"-q", "-f", path}, "caddy": {"run", "--adapter", "caddyfile", "--config", path},
+	}[filepath.Base(program)]...)
+	command.Env = append(os.Environ(), "XDG_CONFIG_HOME="+directory, "XDG_DATA_HOME="+directory)
+	startDaemon(p.t, command)
 	waitForPort(p.t, address)
 }
 
@@ -116,6 +127,28 @@ func TestViewersWorkBehindEachProxy(t *testing.T) {
 			p.waitForStatus(fmt.Sprintf("%d viewers in 2 processes", len(viewers)))
 			p.waitForStatus("Everything is serving")
 		})
+	}
+}
+
+func TestCaddyLogsNoLoginToken(t *testing.T) {
+	t.Parallel()
+	program, logPath := publishtest.RequireProgram(t, "caddy"), filepath.Join(t.TempDir(), "log")
+	p := startPool(t)
+	stopped := &host{address: p.reserveAddress()}
+	configuration := regexp.MustCompile(`\tlog.*\{\n`).ReplaceAllString(readCaddyRecipe(), "${0}output file "+logPath+"\n")
+	p.startProxy(program, configuration, stopped, stopped)
+	dialer := ws.Dialer{TLSConfig: testutil.Must(p.Config.LoadViewerTLS()), Protocols: protocol.EncodeUpgradeFrame([]byte("login token"))}
+	dialer.TLSConfig.NextProtos = nil
+	if _, _, _, err := dialer.Dial(t.Context(), "wss://"+p.Config.GatewayPool.Address+protocol.ConnectPath); !errors.Is(err, ws.StatusError(http.StatusBadGateway)) {
+		t.Fatalf("Dial returned %v, expected status 502", err)
+	}
+	var log string
+	testutil.WaitUntil(t, testTimeout, "the access log and the error log have the request", func() bool {
+		log = string(testutil.Must(os.ReadFile(logPath)))
+		return strings.Contains(log, `"http.log.access`) && strings.Contains(log, `"http.log.error`)
+	})
+	if strings.Contains(log, dialer.Protocols[1]) {
+		t.Errorf("the log contains the login frame:\n%s", log)
 	}
 }
 
