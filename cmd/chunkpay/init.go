@@ -42,6 +42,13 @@ func newInitCommand() *cobra.Command {
 			if settings.GatewayPool.Address != "" && !command.Flags().Changed("gateways") {
 				gatewayHosts = nil
 			}
+			for name, hosts := range map[string][]string{"brokers": brokerHosts, "gateways": gatewayHosts, "listen-host": {listenHost}} {
+				for _, host := range hosts {
+					if err := config.ValidateHost(host); err != nil {
+						return fmt.Errorf("--%s: %w; init assigns the ports, which you can change in %s", name, err, config.FileName)
+					}
+				}
+			}
 			settings.Brokers = assignPorts(brokerHosts, firstBrokerPort, listenHost)
 			settings.Gateways = assignPorts(gatewayHosts, firstGatewayPort, listenHost)
 			for index, host := range brokerHosts {

@@ -1,10 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -105,5 +108,13 @@ func parseAddress(address string) (host string, err error) {
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	return host, err
+	return host, cmp.Or(err, ValidateHost(host))
+}
+
+// ValidateHost refuses a host that includes a port, a scheme, brackets or spaces. It accepts an empty one.
+func ValidateHost(host string) error {
+	if _, err := netip.ParseAddr(host); err != nil && strings.ContainsAny(host, ":/[] ") {
+		return fmt.Errorf("%q is not a host name or an IP address without a port", host)
+	}
+	return nil
 }

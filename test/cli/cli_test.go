@@ -211,6 +211,10 @@ func TestCommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
 func TestInitRefusesAnExistingCluster(t *testing.T) {
 	s := shell{t, t.TempDir()}
 	s.expectFailure("init --brokers a,b", "only 2 brokers")
+	for _, flag := range []string{"--brokers", "--gateways", "--listen-host"} {
+		s.expectFailure("init "+flag+" a:7100", flag+`: "a:7100" is not a host name`)
+	}
+	s.expectFailure("init --pool [a:443]:443", "expected host:port")
 	s.expectSuccess("init --brokers a,b,c --gateways d,d", "3 brokers, 2 gateways")
 	s.expectFailure("init", "file exists")
 }
