@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,7 @@ func configureAdminCommand(command *cobra.Command, run func(client *adminclient.
 		if err != nil {
 			return err
 		}
+		client.FirstContactTimeout = 2 * time.Second
 		return run(client, arguments)
 	}
 	return command

@@ -34,10 +34,12 @@ func newSettingsCommand() *cobra.Command {
 	price, fee := flags.Uint32("price", 0, "price of one token"), flags.Uint32("fee", 0, "part of the price that the uploader does not receive")
 	qualityPrice := flags.Uint32("quality-price", 0, "price of one hour of premium quality")
 	rollout := flags.Uint8("rollout", 0, "`percent` of accounts that may use peers")
-	retiredKey := flags.Uint16("retire-key", 0, "stop publishing the ledger key with this `ID`")
+	retiredKey := flags.Uint16("retire-key", 0, "stop publishing the ledger key with this `ID`, once its chains are sealed")
+	force := flags.Bool("force", false, "with --retire-key, retire a leaked key before its chains are sealed")
 	spendWindow := flags.Duration("spend-window", 0, "time in which a chain can pay for chunks")
 	redemptionWindow := flags.Duration("redemption-window", 0, "further time in which its tokens can be redeemed")
 	epochLength := flags.Duration("epoch-length", 0, "interval in which the chains that are sealed together are opened")
+	command.MarkFlagsMutuallyExclusive("force", "rollout")
 	// In the API, 0 keeps the current value.
 	convertWindow := func(window *time.Duration) uint32 { return max(1, admin.NewWindows(*window, 0, 0).SpendWindowSeconds) }
 	changes := map[string]func(*admin.Settings){
@@ -65,6 +67,8 @@ func newSettingsCommand() *cobra.Command {
 			return setRollout(command, client, *rollout, applyChanges)
 		case applyChanges == nil:
 			settings, err = client.GetSettings(command.Context())
+		case *force:
+			settings, err = client.ForceSettings(command.Context(), applyChanges)
 		default:
 			settings, err = client.UpdateSettings(command.Context(), applyChanges)
 		}

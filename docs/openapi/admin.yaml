@@ -775,6 +775,7 @@ components:
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
         redemption_window_s: {type: integer, format: int64, description: At least 3600.}
         epoch_length_s: {type: integer, format: int64}
+        force: {type: boolean, writeOnly: true, description: Allows the removal of a key from public_keys before its chains are sealed.}
     BrokerAddress:
       type: object
       additionalProperties: false

@@ -48,6 +48,8 @@ type Settings struct {
 // SettingsRequest is the body of a request that replaces the Settings.
 type SettingsRequest struct {
 	Settings
+	// Force allows the removal of a key from PublicKeys before its chains are sealed.
+	Force bool `json:"force,omitzero"`
 	// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
 	// no request without it suits every broker.
 	TitleWidths []any `json:"title_widths,omitzero"`
@@ -100,8 +102,7 @@ func (s *Settings) Validate() error {
 	require(s.Fee < s.Price, "fee %d is not less than price %d", s.Fee, s.Price)
 	require(s.RolloutPercent <= 100, "rollout_percent %d exceeds 100", s.RolloutPercent)
 	require(len(s.PublicKeys) <= protocol.MaxPublicKeys, "public_keys has %d keys, maximum %d", len(s.PublicKeys), protocol.MaxPublicKeys)
-	require(slices.ContainsFunc(s.PublicKeys, func(key protocol.PublicKey) bool { return key.ID == s.KeyID }),
-		"key_id %d is not in public_keys", s.KeyID)
+	require(s.HasKey(s.KeyID), "key_id %d is not in public_keys", s.KeyID)
 	require(len(s.Gateways) <= protocol.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), protocol.MaxDirectoryGateways)
 	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
 	for _, address := range s.Gateways {
@@ -112,6 +113,11 @@ func (s *Settings) Validate() error {
 		requireAddress("broker address", broker.Address)
 	}
 	return errors.Join(errs...)
+}
+
+// HasKey reports whether PublicKeys has a key with the given ID.
+func (s *Settings) HasKey(id uint16) bool {
+	return slices.ContainsFunc(s.PublicKeys, func(key protocol.PublicKey) bool { return key.ID == id })
 }
 
 // RemoveKey stops publishing a key. Brokers redeem its chains for as long as

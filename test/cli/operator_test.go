@@ -32,6 +32,9 @@ func TestKeyRotationSucceedsInTwoSteps(t *testing.T) {
 	key := testutil.Must(os.ReadFile(operator.KeyFiles().ResolvePath("ledger-2.key")))
 	testutil.RequireNoError(t, production.KeyFiles().CreateFile("ledger-2.key", key))
 	s.expectSuccess("rotate-key --delay 0s", "Key 2 signs")
+
+	s.expectFailure("settings --retire-key 1", "key 1 can have redeemable chains until")
+	s.expectSuccess("settings --retire-key 1 --force", "signing key    2 of [2]")
 }
 
 func TestRestoreDrillLeavesProductionRunning(t *testing.T) {

@@ -55,12 +55,16 @@ type Client struct {
 	// RetryTimeout is the time after which no further attempt starts, once each
 	// broker has been tried. Set it before the first call.
 	RetryTimeout time.Duration
+	// FirstContactTimeout, if positive, ends the attempts of a GET request sooner, unless
+	// a broker has ever accepted a connection of the Client.
+	FirstContactTimeout time.Duration
 
 	addresses []string
 	getToken  func() (string, error)
 	http      *http.Client
 	// preferred is the index of the address that answered last.
-	preferred atomic.Int64
+	preferred    atomic.Int64
+	hasConnected atomic.Bool
 }
 
 // New returns a Client for the brokers of cluster. If token is empty, it
@@ -146,12 +150,21 @@ func (c *Client) GetSettings(ctx context.Context) (*admin.Settings, error) {
 // UpdateSettings applies change to the current settings and returns the result.
 // It fails with protocol.CodeConflict if they are changed concurrently.
 func (c *Client) UpdateSettings(ctx context.Context, change func(*admin.Settings)) (*admin.Settings, error) {
+	return c.updateSettings(ctx, change, false)
+}
+
+// ForceSettings is UpdateSettings with admin.SettingsRequest.Force.
+func (c *Client) ForceSettings(ctx context.Context, change func(*admin.Settings)) (*admin.Settings, error) {
+	return c.updateSettings(ctx, change, true)
+}
+
+func (c *Client) updateSettings(ctx context.Context, change func(*admin.Settings), force bool) (*admin.Settings, error) {
 	settings, err := c.GetSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
 	change(settings)
-	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, admin.SettingsRequest{Settings: *settings, TitleWidths: []any{}})
+	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, admin.SettingsRequest{Settings: *settings, Force: force, TitleWidths: []any{}})
 }
 
 // GetAccount reads one account.
@@ -258,7 +271,7 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 	policy := retry.Policy{InitialDelay: retryDelay, MaxDelay: 2 * retryDelay, Timeout: c.RetryTimeout}
 	// lastRefusal is from a broker that answered, and says more than another's connection error.
 	var failure, lastRefusal *protocol.Error
-	outcomeUnknown, callID := false, cryptorand.Text()
+	outcomeUnknown, callID, startTime := false, cryptorand.Text(), time.Now()
 	// One attempt of the policy asks each broker once.
 	response, err := retry.Do(ctx, policy, func() (*Response, error) {
 		first := int(c.preferred.Load())
@@ -279,6 +292,9 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 			}
 		}
 		failure = cmp.Or(lastRefusal, failure)
+		if method == http.MethodGet && c.FirstContactTimeout > 0 && !c.hasConnected.Load() && time.Since(startTime) > c.FirstContactTimeout {
+			return nil, retry.Permanent(protocol.Errorf(failure.Reason, "none of %d brokers accepts a connection: %s", len(c.addresses), failure.Message))
+		}
 		return nil, failure
 	})
 	if err != nil && outcomeUnknown {
@@ -298,6 +314,7 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return false, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}
+	c.hasConnected.Store(true)
 	if err != nil {
 		return false, protocol.Errorf(protocol.CodeUnknown, "%v", err)
 	}

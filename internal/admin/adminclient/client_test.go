@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,5 +61,17 @@ func TestCallPrefersARefusalToAConnectionError(t *testing.T) {
 	_, err := Call[struct{}](t.Context(), client, http.MethodPost, admin.PathAudit, nil)
 	if failure, isFailure := errors.AsType[*protocol.Error](err); !isFailure || failure.Message != "the cause" {
 		t.Errorf("Call returned %v, expected the refusal of the first broker", err)
+	}
+}
+
+func TestReadEndsAtTheFirstContactTimeout(t *testing.T) {
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	client := &Client{
+		RetryTimeout: DefaultRetryTimeout, FirstContactTimeout: time.Millisecond, addresses: []string{stopped.Listener.Addr().String()}, http: stopped.Client(),
+		getToken: func() (string, error) { return "token", nil },
+	}
+	if _, err := client.GetSettings(t.Context()); err == nil || !strings.Contains(err.Error(), "none of 1 brokers accepts a connection") {
+		t.Errorf("GetSettings returned %v, expected the error of FirstContactTimeout", err)
 	}
 }

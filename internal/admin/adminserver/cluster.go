@@ -28,10 +28,10 @@ func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *
 	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &body); failure != nil {
 		return nil, failure
 	}
-	settings := body.Settings
-	log.recordStart("settings", settings)
+	body.TitleWidths = nil
+	log.recordStart("settings", body)
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, settings) })
+	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, body) })
 }
 
 func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {

@@ -51,8 +51,8 @@ type Backend interface {
 	ListSuspects(ctx context.Context) *admin.SuspectList
 	RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error)
 	GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error)
-	// ReplaceSettings stores settings if settings.Revision is the current revision.
-	ReplaceSettings(ctx context.Context, settings admin.Settings) (*admin.Settings, *protocol.Error)
+	// ReplaceSettings stores request if request.Revision is the current revision.
+	ReplaceSettings(ctx context.Context, request admin.SettingsRequest) (*admin.Settings, *protocol.Error)
 	SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error
 	RemoveBroker(ctx context.Context, id uint16) *protocol.Error
 	RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error

@@ -31,7 +31,7 @@ func (c *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerC
 	}
 	if change.Address != "" && (current.Revision == 0 || !slices.Contains(current.Brokers, address)) {
 		current.Brokers = append(others, address)
-		if _, failure := c.ReplaceSettings(ctx, *current); failure != nil {
+		if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
 			return failure
 		}
 	}
@@ -55,7 +55,7 @@ func (c *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
 	}
 	if others := removeBrokerAddress(current.Brokers, id); len(others) < len(current.Brokers) {
 		current.Brokers = others
-		_, failure = c.ReplaceSettings(ctx, *current)
+		_, failure = c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current})
 	}
 	return failure
 }

@@ -20,7 +20,7 @@ func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.E
 }
 
 // ReplaceSettings implements adminserver.Backend.
-func (c *Service) ReplaceSettings(ctx context.Context, next admin.Settings) (*admin.Settings, *protocol.Error) {
+func (c *Service) ReplaceSettings(ctx context.Context, next admin.SettingsRequest) (*admin.Settings, *protocol.Error) {
 	next.RolloutLimit = nil
 	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkKeyChange)
 	if stored != nil {
@@ -32,7 +32,7 @@ func (c *Service) ReplaceSettings(ctx context.Context, next admin.Settings) (*ad
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
 // viewers have not been told about.
 func (c *Service) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
-	if !containsKeyID(current.PublicKeys, next.KeyID) {
+	if !current.HasKey(next.KeyID) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
 	}
 	for _, key := range next.PublicKeys {
@@ -49,10 +49,6 @@ func (c *Service) checkKeyChange(ctx context.Context, current, next *admin.Setti
 		}
 	}
 	return nil
-}
-
-func containsKeyID(keys []protocol.PublicKey, id uint16) bool {
-	return slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return key.ID == id })
 }
 
 func containsKey(keys []protocol.PublicKey, expected protocol.PublicKey) bool {

@@ -45,6 +45,8 @@ const (
 type storedSettings struct {
 	admin.Settings
 	Transition windowTransition `json:"window_transition,omitzero"`
+	// SealTimes has, by key ID, the time by which the key's chains are sealed if the ledger has no outage.
+	SealTimes map[uint16]time.Time `json:"seal_times,omitempty"`
 }
 
 // Active is an immutable version of the settings.
@@ -277,8 +279,9 @@ func (s *Store) storeSettings(ctx context.Context, current *Active, next *stored
 // KeyCheck returns the reason to refuse the keys of next, or nil.
 type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol.Error
 
-// Replace stores settings as the revision after settings.Revision. A new RolloutPercent supersedes the order that getOrder returns.
-func (s *Store) Replace(ctx context.Context, settings admin.Settings, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
+// Replace stores request as the revision after request.Revision. A new RolloutPercent supersedes the order that getOrder returns.
+func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
+	settings := request.Settings
 	settings.Revision++
 	for {
 		current, failure := s.Read(ctx)
@@ -291,6 +294,9 @@ func (s *Store) Replace(ctx context.Context, settings admin.Settings, getOrder f
 			return &settings, nil // An earlier attempt has made this change.
 		}
 		next, failure := s.buildNextSettings(current, &settings, getOrder())
+		if failure == nil && !request.Force {
+			failure = current.checkRetirement(&settings, s.Clock.Now())
+		}
 		if failure == nil {
 			failure = checkKeys(ctx, &current.Settings, &settings)
 		}
@@ -315,7 +321,7 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
 		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis)
 	}
-	next := &storedSettings{Settings: *settings}
+	next := &storedSettings{Settings: *settings, SealTimes: current.computeSealTimes(s.Clock.Now())}
 	next.Windows = admin.Windows{}
 	now, isTimeAgreed := s.Clock.Read()
 	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestTransitionCoversEverySpendWindowThatMayBeInUse(t *testing.T) {
@@ -29,4 +30,20 @@ func TestRecordOfAnotherFormatIsRefused(t *testing.T) {
 	if record[0]++; decoded.decode(record) == nil {
 		t.Errorf("decode accepted format %d, expected an error", record[0])
 	}
+}
+
+func TestKeyIsRetiredOnlyAfterItsLongestLivedChain(t *testing.T) {
+	stored, start := storedSettings{Settings: admin.Settings{
+		KeyID: 1, PublicKeys: []protocol.PublicKey{{ID: 1}, {ID: 2}}, Windows: admin.NewWindows(time.Hour, 24*time.Hour, time.Hour),
+	}}, time.Now()
+	next := admin.Settings{KeyID: 2, PublicKeys: stored.PublicKeys[1:]}
+	isRefusedAfter := func(elapsed time.Duration) bool { return stored.checkRetirement(&next, start.Add(elapsed)) != nil }
+	testutil.RequireEqual(t, "refusal together with the rotation", isRefusedAfter(100*time.Hour), true)
+
+	stored.SealTimes = stored.computeSealTimes(start)
+	stored.Windows = admin.NewWindows(time.Hour, time.Hour, time.Hour)
+	stored.SealTimes = stored.computeSealTimes(start.Add(time.Hour))
+	stored.KeyID = 2
+	testutil.RequireEqual(t, "refusal within the earlier windows", isRefusedAfter(26*time.Hour-time.Second), true)
+	testutil.RequireEqual(t, "refusal after them", isRefusedAfter(26*time.Hour), false)
 }
