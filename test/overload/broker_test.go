@@ -3,61 +3,132 @@
 package overload
 
 import (
+	"errors"
+	"runtime"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-// limitBrokerBandwidth caps all traffic of the brokers, replication included, at 2.5 times
-// its mean up to second.
-func (f *fixture) limitBrokerBandwidth(second int) (removeLimit func()) {
+// brokerResource is something that all brokers share.
+type brokerResource struct {
+	// readUsage returns the total so far.
+	readUsage func() float64
+	// setLimit allows rate in each second.
+	setLimit func(rate float64) (removeLimit func())
+}
+
+// prepareBrokerBandwidth returns the bytes of all the brokers' traffic, replication included.
+func (f *fixture) prepareBrokerBandwidth() brokerResource {
 	f.addQueue(f.service)
 	f.redirectToQueue(f.service, "lo", "sport 7100", "dport 7100", "sport 7102", "dport 7102", "sport 7104", "dport 7104")
-	f.waitForSecond(second)
-	byteRate := f.readQueueCounts(f.service).Bytes / second * 5 / 2
-	f.t.Logf("the brokers have %d kB/s", byteRate/1000)
-	f.runCommand("tc -n %s qdisc change dev queue root handle 1: tbf rate %dbps burst %d latency 50ms", f.service, byteRate, byteRate/50)
-	return func() {
-		f.runCommand("tc -n %s qdisc change dev queue root handle 1: tbf rate 10gbit burst 10m latency 1s", f.service)
+	return brokerResource{
+		readUsage: func() float64 { return float64(f.readQueueCounts(f.service).Bytes) },
+		setLimit: func(rate float64) func() {
+			f.runCommand("tc -n %s qdisc change dev queue root handle 1: tbf rate %.0fbps burst %.0f latency 50ms", f.service, rate, rate/50)
+			return func() {
+				f.runCommand("tc -n %s qdisc change dev queue root handle 1: tbf rate 10gbit burst 10m latency 1s", f.service)
+			}
+		},
 	}
+}
+
+// prepareBrokerCPU returns the seconds of one CPU, to which it moves all brokers.
+func (f *fixture) prepareBrokerCPU() brokerResource {
+	cpu, pids := testutil.Must(strconv.Atoi(f.pinToCPU(f.brokers))), f.listProcesses(f.brokers)
+	return brokerResource{
+		readUsage: func() (seconds float64) {
+			for _, pid := range pids {
+				// This is the clock that clock_getcpuclockid(3) returns.
+				seconds += readCPUClock(^int32(testutil.Must(strconv.Atoi(pid)))<<3 | 2).Seconds()
+			}
+			return seconds
+		},
+		setLimit: func(rate float64) func() { return f.throttleCPU(cpu, rate) },
+	}
+}
+
+func readCPUClock(clockID int32) time.Duration {
+	var value unix.Timespec
+	return time.Duration(testutil.Must(&value, unix.ClockGettime(clockID, &value)).Nano())
+}
+
+// throttleCPU emulates a slower processor: a real-time thread leaves only share of each millisecond
+// to others. A busy loop at a normal priority would instead stop them for tens of milliseconds.
+func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
+	var isStopped atomic.Bool
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		var cpus unix.CPUSet
+		cpus.Set(cpu)
+		started <- errors.Join(unix.SchedSetaffinity(0, &cpus), unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
+		pause := unix.NsecToTimespec(int64(share * float64(time.Millisecond)))
+		for !isStopped.Load() {
+			start, cpuTime := time.Now(), readCPUClock(unix.CLOCK_THREAD_CPUTIME_ID)
+			_ = unix.Nanosleep(&pause, nil) // An interrupted pause shortens its period.
+			for time.Since(start) < 3*time.Millisecond && float64(readCPUClock(unix.CLOCK_THREAD_CPUTIME_ID)-cpuTime) < (1-share)*float64(time.Since(start)) {
+				continue
+			}
+		}
+	}()
+	removeLimit = func() { isStopped.Store(true) }
+	f.t.Cleanup(removeLimit)
+	testutil.RequireNoError(f.t, <-started)
+	return removeLimit
 }
 
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 	t.Parallel()
-	const burstStart, burstSeconds, secondCount = 15, 8, 75
-	for _, resource := range []string{"cpu", "bandwidth"} {
-		t.Run(resource, func(t *testing.T) {
+	for name, prepareResource := range map[string]func(*fixture) brokerResource{"cpu": (*fixture).prepareBrokerCPU, "bandwidth": (*fixture).prepareBrokerBandwidth} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runVariants(t, func(t *testing.T, f *fixture) {
-				var cpu string
-				if resource == "cpu" {
-					cpu = f.pinToCPU(f.brokers)
-				}
-				audience := buildWorkload(secondCount,
-					workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
-					workload.Event{At: burstStart, Type: workload.Leave, Count: 5 * viewerCount / 2, Over: burstSeconds})
-				// With one title and ample upload, no joiner waits for an uploader to appear.
-				audience.Viewers.InitialCount, audience.Catalog.TitleCount = 3*viewerCount, 1
-				audience.UploadClasses = []workload.UploadClass{{Fraction: 1, UploadMbps: 200, CacheMiB: 1024}}
-				f.startBench(audience)
-				var removeLimit func()
-				if resource == "cpu" {
-					busyLoop := f.limitCPU(f.brokers, cpu, 10)
-					removeLimit = func() { killGroup(busyLoop) }
-				} else {
-					removeLimit = f.limitBrokerBandwidth(burstStart - 2)
-				}
-				f.waitForSecond(secondCount)
-				removeLimit()
-				line := f.finishBench()
-				line.checkP99(measure.FirstCommitmentLatency, burstStart, burstStart+30)
-				redeemP99 := line.findP99(measure.RedeemLatency, burstStart, burstStart+30)
-				if t.Logf("the p99 of the redemptions is %v", redeemP99); redeemP99 < 4*time.Second {
-					t.Error("the brokers were not overloaded: expected a p99 of at least 4s")
-				}
-			})
+			runVariants(t, func(_ *testing.T, f *fixture) { f.runRedemptionBurst(prepareResource(f)) })
 		})
+	}
+}
+
+// runRedemptionBurst gives the brokers twice their steady use of resource, and then lets most viewers leave.
+func (f *fixture) runRedemptionBurst(resource brokerResource) {
+	const steadyStart, limitStart, burstStart, burstEnd, secondCount = 4, 12, 15, 23, 60
+	audience := buildWorkload(secondCount,
+		workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
+		workload.Event{At: burstStart, Type: workload.Leave, Count: viewerCount, Over: burstEnd - burstStart})
+	// With one title and ample upload, no joiner waits for an uploader to appear.
+	audience.Viewers.InitialCount, audience.Catalog.TitleCount = viewerCount*6/5, 1
+	audience.UploadClasses = []workload.UploadClass{{Fraction: 1, UploadMbps: 200, CacheMiB: 1024}}
+	f.startBench(audience)
+	measureRate := func(from, to int) float64 {
+		f.waitForSecond(from)
+		usage := resource.readUsage()
+		f.waitForSecond(to)
+		return (resource.readUsage() - usage) / float64(to-from)
+	}
+	capacity := 2 * measureRate(steadyStart, limitStart)
+	removeLimit := resource.setLimit(capacity)
+	utilization := measureRate(burstStart+1, burstEnd) / capacity
+	f.waitForSecond(secondCount)
+	removeLimit()
+	line := f.finishBench()
+
+	counters := line.sumSeconds(burstStart+1, burstEnd).Counters
+	f.t.Logf("the brokers use %.0f%% of %.3g a second, for %d redemptions and %d opens a second", 100*utilization, capacity,
+		counters[measure.RedemptionsAcknowledged]/(burstEnd-burstStart-1), counters[measure.ChainsOpened]/(burstEnd-burstStart-1))
+	if utilization < 0.8 {
+		f.t.Error("expected a use of at least 80%")
+	}
+	line.checkP99(measure.FirstCommitmentLatency, burstStart, burstEnd)
+	line.checkP99(measure.FirstCommitmentLatency, burstStart, burstStart+30)
+	redeemP99 := line.findP99(measure.RedeemLatency, burstStart, burstStart+30)
+	f.t.Logf("the p99 of the redemptions is %v, and that of the generator's lag %v", redeemP99, line.findP99(measure.GeneratorLag, burstStart, burstEnd))
+	if redeemP99 < 4*time.Second {
+		f.t.Error("the brokers were not overloaded: expected a p99 of at least 4s")
 	}
 }
