@@ -45,13 +45,16 @@ func measureHeadroom(hosts []*probe, movingResources ...string) (headroom Headro
 	type usage struct{ used, capacity float64 }
 	for _, resource := range []string{"connections", "cpu", "disk", "memory"} {
 		var total usage
-		zones := map[string]usage{}
+		zones := map[string]float64{} // The capacity of each.
 		for _, host := range hosts {
 			ratio, exists := host.metrics[host.address].values[series{utilization.MetricName, resource}]
 			if !exists {
 				continue
 			}
 			keepHigher(&headroom.Tightest, Utilization{resource, ratio, host.name})
+			if lacksKeys, _ := host.metrics.sumValues("chunkpay_gateway_lacks_login_keys"); lacksKeys > 0 {
+				continue // It keeps its own viewers, and takes no others.
+			}
 			// A gateway host's connection limit follows its cores.
 			size, _ := host.metrics.sumValues("chunkpay_gateway_connection_limit")
 			size = max(size, 1)
@@ -59,12 +62,15 @@ func measureHeadroom(hosts []*probe, movingResources ...string) (headroom Headro
 			if host.zone != "" {
 				zone = "zone " + host.zone
 			}
-			zones[zone] = usage{zones[zone].used + ratio*size, zones[zone].capacity + size}
-			total = usage{total.used + ratio*size, total.capacity + size}
+			total.used += ratio * size
+			// A host without the ledger passes its viewers to the others.
+			if lacksLedger, _ := host.metrics.sumValues("chunkpay_gateway_lacks_ledger"); lacksLedger == 0 {
+				zones[zone], total.capacity = zones[zone]+size, total.capacity+size
+			}
 		}
 		if len(zones) > 1 && slices.Contains(movingResources, resource) {
 			for _, zone := range slices.Sorted(maps.Keys(zones)) {
-				keepHigher(&headroom.AfterLoss, Utilization{resource, total.used / (total.capacity - zones[zone].capacity), zone})
+				keepHigher(&headroom.AfterLoss, Utilization{resource, total.used / (total.capacity - zones[zone]), zone})
 			}
 		}
 	}

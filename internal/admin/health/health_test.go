@@ -95,6 +95,12 @@ func TestLossOfAZoneIsProjectedFromTheTightestResource(t *testing.T) {
 	report, hosts[0].zone = &Report{Level: OK}, "d"
 	report.checkHeadroom(config.RoleGateway, measureHeadroom(hosts, "cpu", "memory"), "")
 	testutil.RequireEqual(t, "level with four zones", report.Level, OK)
+
+	report = &Report{Level: OK}
+	hosts[1].metrics = parseAt(0, "# TYPE chunkpay_utilization_ratio gauge\nchunkpay_utilization_ratio{resource=\"cpu\"} 0\n"+
+		"# TYPE chunkpay_gateway_lacks_login_keys gauge\nchunkpay_gateway_lacks_login_keys 1")
+	report.checkHeadroom(config.RoleGateway, measureHeadroom(hosts[1:], "cpu"), "")
+	testutil.RequireEqual(t, "summary with a host without login keys", report.Summary(), "The loss of zone b would not fit: the other gateways would need 120% of CPU.")
 }
 
 func TestMissingBrokersAreNoReasonToAddOne(t *testing.T) {
