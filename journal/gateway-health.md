@@ -55,6 +55,19 @@ replacement. Closing the stalled one first gave 3.7 s. The cost is that a browse
 Without a balancer, a page cannot choose among the addresses of a name. With a hung host, its logins took 17 s and its requests failed after 20 s.
 A second name in the directory brought requests to 3.2 and 6.1 s in two runs. First logins remain open.
 
+A later run of the whole matrix on four cores gave these times, in seconds: the p99 of 200 native clients, and the maximum of 10 browsers.
+
+| Fault | Native requests | Native logins | Chromium requests | Chromium logins |
+| --- | --- | --- | --- | --- |
+| Cut off | 3.3 | 3.1 | 5.0 | 5.0 |
+| Cut off, HAProxy | 4.3 | 4.3 | 4.7 | 5.0 |
+| Dead | 0.4 | 0.3 | 0.6 | 0.3 |
+| Dead, HAProxy | 0.3 | 0.1 | 0.3 | 0.3 |
+| Hung | 3.1 | 2.1 | 3.1 | not run |
+| Hung, HAProxy | 3.1 | 2.1 | 3.1 | 2.3 |
+| Without login keys | 0.7 | 0.8 | 2.9 | 0.9 |
+| Without login keys, HAProxy | 1.2 | 0.6 | 1.4 | 0.7 |
+
 ## A flood behind nginx
 
 We expected `X-Forwarded-For` to be enough. With it, nearly all of 40 logins still failed beside 2,000 idle connections, and 34 did in 0.3.0. nginx counts each connection that

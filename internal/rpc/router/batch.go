@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -23,7 +22,6 @@ const (
 type batch struct {
 	id    uint32
 	shard uint16
-	lane  lane
 	// packet is the encoded wire.PacketRequests.
 	packet     []byte
 	recipients []recipient
@@ -31,7 +29,6 @@ type batch struct {
 	deadline time.Time
 	// sentAt is when the batch was last passed to a broker.
 	sentAt time.Time
-	flight flightState
 	// urgent is true if a joiner waits for one of the replies.
 	urgent bool
 	// adminToken is that of all its requests, or "".
@@ -48,13 +45,13 @@ type recipient struct {
 	requestID uint32
 }
 
-func (r *Router) newBatchLocked(shard uint16, lane lane) *batch {
+func (r *Router) newBatchLocked(shard uint16) *batch {
 	b, _ := r.batchPool.Get().(*batch)
 	if b == nil {
 		b = new(batch)
 	}
 	r.lastBatchID++
-	b.id, b.shard, b.lane, b.deadline, b.urgent = r.lastBatchID, shard, lane, time.Now().Add(r.options.Timeout), false
+	b.id, b.shard, b.deadline, b.urgent = r.lastBatchID, shard, time.Now().Add(r.options.Timeout), false
 	b.packet = wire.BeginRequests(b.packet[:0], b.id, shard)
 	return b
 }
@@ -67,27 +64,6 @@ func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to r
 	to.requestID, b.urgent = message.RequestID(), b.urgent || isUrgent(message)
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
-}
-
-// splitBatchLocked moves the fewest first requests of the complete batch b that have minBytes
-// to a new batch. If those are all requests, it returns b.
-func (r *Router) splitBatchLocked(b *batch, minBytes int) *batch {
-	if b.requestBytes() <= minBytes {
-		return b
-	}
-	rest, count := b.packet[batchHeaderSize:], 0
-	for ; b.requestBytes()-len(rest) < minBytes; count++ {
-		_, _, rest, _ = wire.SplitRequest(rest) // enqueue has checked each message.
-	}
-	if len(rest) == 0 {
-		return b
-	}
-	head := r.newBatchLocked(b.shard, b.lane)
-	head.deadline, head.urgent = b.deadline, b.urgent
-	head.packet = wire.FinishPacket(append(head.packet, b.packet[batchHeaderSize:len(b.packet)-len(rest)]...), 0)
-	head.recipients = append(head.recipients, b.recipients[:count]...)
-	b.packet, b.recipients = wire.FinishPacket(append(b.packet[:batchHeaderSize], rest...), 0), slices.Delete(b.recipients, 0, count)
-	return head
 }
 
 // requestBytes returns the batch's share of Router.queuedBytes.

@@ -70,7 +70,7 @@ func (r *Router) sweep(now time.Time) bool {
 		}
 		unanswered = l.removeInFlightLocked(unanswered, func(b *batch) bool {
 			if now.After(b.deadline) {
-				l.recordReplyLocked(b, now)
+				r.shards[b.shard].admission.recordOutcome(b, true, now)
 				return true
 			}
 			return unresponsive && r.findLeaderLocked(b.shard) != nil
@@ -79,15 +79,11 @@ func (r *Router) sweep(now time.Time) bool {
 	for shard := range r.options.ShardCount {
 		r.sendHeldLocked(shard)
 	}
-	excess := r.removeUnsentLocked(nil, func(b *batch) bool {
-		return r.options.ShedLoad && b.deadline.Sub(now) < minReplyTime && r.findLeaderLocked(b.shard) != nil
-	})
 	r.sweeping = r.queuedBytes > 0 || anySuspected
 	sweeping := r.sweeping
 	r.mutex.Unlock()
 
 	r.failBatches(unsent, protocol.CodeUnavailable)
-	r.failBatches(excess, protocol.CodeOverloaded)
 	r.failBatches(unanswered, protocol.CodeUnknown)
 	for _, tracker := range lostTrackers {
 		tracker.markUnavailable()
@@ -101,18 +97,16 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 		if !matches(b) {
 			return false
 		}
-		r.queuedBytes -= b.requestBytes()
+		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
 		removed = append(removed, b)
 		return true
 	}
 	for shard := range r.shards {
-		for lane := range laneCount {
-			queue := &r.shards[shard].queues[lane]
-			queue.held = slices.DeleteFunc(queue.held, remove)
-			if queue.open != nil && remove(queue.open) {
-				r.openBytes -= queue.open.requestBytes()
-				queue.open = nil
-			}
+		state := &r.shards[shard]
+		state.held = slices.DeleteFunc(state.held, remove)
+		if state.open != nil && remove(state.open) {
+			r.openBytes -= state.open.requestBytes()
+			state.open = nil
 		}
 	}
 	return removed

@@ -40,9 +40,6 @@ type link struct {
 	// A later claim, by any broker, has a higher value.
 	claims   []uint64
 	inFlight map[uint32]*batch
-	// inFlightBytes is the size of each lane's part of inFlight.
-	inFlightBytes [laneCount]int
-	limit         inFlightLimit
 	// output holds the packets that the writer has not taken yet.
 	output []byte
 	// silentSince is when the broker last sent a packet, or began to owe one.
@@ -65,7 +62,7 @@ func (r *Router) startLink(address string) *link {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	l := &link{
 		router: r, address: address, cancel: cancel, writeSignal: make(chan struct{}, 1),
-		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch), limit: newInFlightLimit(),
+		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch),
 	}
 	r.goroutines.Go(func() { l.maintainConnection(ctx) })
 	return l
@@ -165,8 +162,6 @@ func (l *link) sendLocked(b *batch) {
 		l.silentSince = b.sentAt
 	}
 	l.inFlight[b.id] = b
-	l.inFlightBytes[b.lane] += b.requestBytes()
-	b.flight = flightState{float64(l.inFlightBytes[laneUrgent] + l.inFlightBytes[laneOrdinary]), l.limit.maxBytes}
 	l.output = append(l.output, b.packet...)
 	l.wakeWriter()
 }
@@ -188,33 +183,12 @@ func (l *link) suspectLocked(now time.Time) {
 	}
 }
 
-// takeInFlightLocked removes and returns the batch with id, or returns nil.
-func (l *link) takeInFlightLocked(id uint32) *batch {
-	b := l.inFlight[id]
-	if b != nil {
-		delete(l.inFlight, id)
-		l.inFlightBytes[b.lane] -= b.requestBytes()
-	}
-	return b
-}
-
-// recordReplyLocked adjusts the limit when b has been answered or has timed out.
-func (l *link) recordReplyLocked(b *batch, now time.Time) {
-	answeredAt := now
-	if r := l.router; r.options.UsesSlowLane {
-		// The caller polls the sockets, handles all their input, and then flushes. If it is busy, only the
-		// poll before the last shows that the reply had not arrived, and the rest is not the broker's delay.
-		answeredAt = r.flushTimes[0]
-	}
-	l.limit.recordReply(b.flight, max(answeredAt.Sub(b.sentAt), 0), now)
-}
-
 // removeInFlightLocked moves the batches that match to removed.
 func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool) []*batch {
 	for id, b := range l.inFlight {
 		if matches(b) {
-			l.takeInFlightLocked(id)
-			l.router.queuedBytes -= b.requestBytes()
+			delete(l.inFlight, id)
+			l.router.addQueuedBytesLocked(b.shard, -b.requestBytes())
 			removed = append(removed, b)
 		}
 	}
@@ -312,21 +286,18 @@ func (l *link) handleReplies(payload []byte) error {
 	}
 	r.mutex.Lock()
 	l.silentSince = time.Now()
-	b := l.takeInFlightLocked(batchID)
+	b := l.inFlight[batchID]
+	delete(l.inFlight, batchID)
 	if b != nil && code == protocol.CodeNotLeader {
-		state := &r.shards[b.shard]
-		state.queues[b.lane].held, state.redirectedBy = append(state.queues[b.lane].held, b), l
+		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
 		if r.findLeaderLocked(b.shard) != l {
 			r.sendHeldLocked(b.shard)
 		}
 		b = nil
 	}
 	if b != nil {
-		l.recordReplyLocked(b, l.silentSince)
-		r.queuedBytes -= b.requestBytes()
-	}
-	if r.options.ShedLoad {
-		l.sendWithinLimitLocked()
+		r.shards[b.shard].admission.recordOutcome(b, code == protocol.CodeOverloaded, l.silentSince)
+		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
 	}
 	r.mutex.Unlock()
 

@@ -61,9 +61,8 @@ type Options struct {
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
 	MaxQueuedBytes int
-	// ShedLoad holds back, and after a second refuses, the requests that a broker would not answer
-	// promptly, and lets those of joiners pass them. It suits a caller that cannot limit its own
-	// concurrency, and that uses no admin token.
+	// ShedLoad refuses requests for a shard whose replies are slow. It suits a caller
+	// that cannot limit its own concurrency.
 	ShedLoad bool
 	Logger   *slog.Logger
 
@@ -120,40 +119,18 @@ type Router struct {
 	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
-	// precedence is nil without Options.ShedLoad.
-	precedence *precedenceTable
-	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
-	flushTimes [2]time.Time
 }
 
-// shardState holds the batches of one shard that no broker has.
+// shardState holds the batches of one shard that no broker has, and the shard's limit.
 type shardState struct {
-	queues [laneCount]laneQueue
-	// redirectedBy has redirected a held batch, so its other replies do not cause that to be sent again.
-	redirectedBy *link
-}
-
-type laneQueue struct {
 	// open accepts further requests, or is nil.
 	open *batch
-	// held batches are complete and wait for a leader or for its limit, oldest first.
-	held []*batch
+	// held batches are complete and wait for a leader, oldest first.
+	held      []*batch
+	admission admissionLimit
 }
 
-func (q *laneQueue) popHeld() *batch {
-	b := q.held[0]
-	q.held = slices.Delete(q.held, 0, 1)
-	return b
-}
-
-func (s *shardState) hasUrgentRequest() bool {
-	ordinary := s.queues[laneOrdinary].open
-	return s.queues[laneUrgent].open != nil || ordinary != nil && ordinary.urgent
-}
-
-func (s *shardState) hasHeldBatch() bool {
-	return len(s.queues[laneUrgent].held)+len(s.queues[laneOrdinary].held) > 0
-}
+func (s *shardState) hasUrgentRequest() bool { return s.open != nil && s.open.urgent }
 
 // New starts a Router. It connects in the background.
 func New(options Options) *Router {
@@ -167,9 +144,6 @@ func New(options Options) *Router {
 	if options.UsesSlowLane {
 		r.slowLane.Windows = pacing.Windows{BatchWindow: options.Window, Phase: options.SlowLanePhase}
 		r.options.HelloFlags |= wire.HelloDividesWindow
-	}
-	if options.ShedLoad {
-		r.precedence = newPrecedenceTable()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
@@ -233,7 +207,7 @@ type Backlog struct {
 	Held bool
 	// Urgent is true if a broker has a request that a joiner waits for.
 	Urgent bool
-	// NeedsNextWindow is true if an urgent request is unsent, or a batch is held.
+	// NeedsNextWindow is true if an urgent request is unsent, or a batch waits for a leader.
 	NeedsNextWindow bool
 	// LongestWait is the longest time for which a broker has had a request.
 	LongestWait time.Duration
@@ -245,7 +219,7 @@ func (r *Router) InspectBacklog() Backlog {
 	defer r.mutex.Unlock()
 	now := time.Now()
 	backlog := Backlog{Unanswered: r.queuedBytes > 0, Paced: !r.pacer.IsLight(now), Held: r.isWindowDue}
-	backlog.NeedsNextWindow = slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() || s.hasHeldBatch() })
+	backlog.NeedsNextWindow = slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() || len(s.held) > 0 })
 	for _, l := range r.links {
 		for _, b := range l.inFlight {
 			backlog.Urgent, backlog.LongestWait = backlog.Urgent || b.urgent, max(backlog.LongestWait, now.Sub(b.sentAt))
@@ -273,25 +247,21 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 	if r.closed {
 		return newFailure(protocol.CodeUnavailable)
 	}
-	lane, maxQueuedBytes := laneOrdinary, r.options.MaxQueuedBytes
-	if r.precedence != nil && isUrgent(message) && r.precedence.chargeRequest(account, size) {
-		lane, maxQueuedBytes = laneUrgent, maxQueuedBytes+maxQueuedBytes/8
-	}
-	if r.queuedBytes+size > maxQueuedBytes {
+	state := &r.shards[shard]
+	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && !state.admission.admits(message) {
 		return newFailure(protocol.CodeOverloaded)
 	}
-	queue := &r.shards[shard].queues[lane]
-	if queue.open != nil && (!queue.open.hasCapacity(size) || queue.open.adminToken != to.getAdminToken()) {
+	if state.open != nil && (!state.open.hasCapacity(size) || state.open.adminToken != to.getAdminToken()) {
 		r.dispatchLocked(shard)
 	}
-	if queue.open == nil {
-		queue.open = r.newBatchLocked(shard, lane)
-		r.addCredentialLocked(queue.open, to.getAdminToken())
+	if state.open == nil {
+		state.open = r.newBatchLocked(shard)
+		r.addCredentialLocked(state.open, to.getAdminToken())
 		r.startSweepingLocked()
 		r.scheduleFlushLocked(false)
 	}
-	queue.open.add(account, message, to)
-	r.queuedBytes += size
+	state.open.add(account, message, to)
+	r.addQueuedBytesLocked(shard, size)
 	r.openBytes += size
 	return nil
 }
@@ -303,17 +273,36 @@ func (r *Router) scheduleFlushLocked(isUrgent bool) {
 	}
 }
 
-// dispatchLocked completes the open batches of shard, if any, and sends them if it can.
+func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
+	r.queuedBytes += size
+	r.shards[shard].admission.queuedBytes += size
+}
+
+// dispatchLocked completes the open batch of shard, and sends it if it can.
 func (r *Router) dispatchLocked(shard uint16) {
-	for lane := range laneCount {
-		if queue := &r.shards[shard].queues[lane]; queue.open != nil {
-			wire.FinishPacket(queue.open.packet, 0)
-			r.openBytes -= queue.open.requestBytes()
-			r.pacer.RecordRequests(time.Now(), len(queue.open.recipients))
-			queue.held, queue.open = append(queue.held, queue.open), nil
-			r.sendHeldLocked(shard)
-		}
+	state := &r.shards[shard]
+	wire.FinishPacket(state.open.packet, 0)
+	r.openBytes -= state.open.requestBytes()
+	r.pacer.RecordRequests(time.Now(), len(state.open.recipients))
+	state.held, state.open = append(state.held, state.open), nil
+	r.sendHeldLocked(shard)
+}
+
+// sendHeldLocked passes the held batches of shard to its leader, if it has one.
+func (r *Router) sendHeldLocked(shard uint16) {
+	state := &r.shards[shard]
+	if len(state.held) == 0 {
+		return
 	}
+	leader := r.findLeaderLocked(shard)
+	if leader == nil {
+		return
+	}
+	for _, held := range state.held {
+		leader.sendLocked(held)
+	}
+	clear(state.held)
+	state.held = state.held[:0]
 }
 
 // findLeaderLocked returns the broker with the most recent claim to serve shard,

@@ -61,11 +61,11 @@ type FlushOptions struct {
 func (r *Router) FlushWith(options FlushOptions) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
-	r.flushScheduled, r.flushTimes = false, [2]time.Time{r.flushTimes[1], now}
+	r.flushScheduled = false
 	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch {
 		return
 	}
+	now := time.Now()
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
 	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
 	isLateUrgent := isUrgent && (slack > 0 && slack < 2*r.pacer.Tolerance || now.Before(r.lateSearchDeadline))
@@ -115,7 +115,7 @@ func (r *Router) sendAtWindow() {
 // dispatchWindowLocked sends the urgent batches now, and the others after slowDelay.
 func (r *Router) dispatchWindowLocked(now time.Time, slowDelay time.Duration) {
 	for shard := range r.options.ShardCount {
-		if slowDelay == 0 || r.shards[shard].hasUrgentRequest() {
+		if state := &r.shards[shard]; state.hasUrgentRequest() || state.open != nil && slowDelay == 0 {
 			r.dispatchLocked(shard)
 		}
 	}

@@ -40,6 +40,19 @@ func countRedemptions(header protocol.RawMessage) int {
 	return size / redemptionSize
 }
 
+// HasFinalRedemption reports whether message is a redemption request that closes a chain.
+func HasFinalRedemption(message protocol.RawMessage) bool {
+	if body := message.Body(); message.Type() == protocol.TypePackedRedeem {
+		return len(body) > 2 && body[2] != 0
+	}
+	for index := range countRedemptions(message) {
+		if message[redeemPrefixSize+index*redemptionSize+finalOffset] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // prediction is the expected encoding of the next redemption.
 type prediction [redemptionSize]byte
 

@@ -64,6 +64,15 @@ func TestPackingSavesAQuarterOfABurst(t *testing.T) {
 	}
 }
 
+func TestHasFinalRedemption(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		redeem := &protocol.Redeem{Redemptions: []payword.Redemption{{}, {Final: expected}, {}}}
+		for _, message := range []protocol.Message{redeem, (*protocol.PackedRedeem)(redeem)} {
+			testutil.RequireEqual(t, "result", HasFinalRedemption(protocol.AppendMessage(nil, 1, message)), expected)
+		}
+	}
+}
+
 func FuzzPackRequests(f *testing.F) {
 	f.Add(byte(protocol.TypeRedeem), bytes.Repeat([]byte{1, 2, 3}, 1+2*redemptionSize/3))
 	f.Add(byte(protocol.TypeRedeem), []byte{1})
