@@ -59,6 +59,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Health means able to serve](gateway-health.md)
 - [Congested networks](congestion.md)
 - [Making overload end](overload.md)
+- [First commitments while brokers are overloaded](broker-overload.md)
 
 ## Joins and frames
 

@@ -26,7 +26,7 @@ The generator's lag had a p99 of at most 10 ms, except when bandwidth was short:
 With healthy brokers, two pairs of `redemption-burst.json --scale 0.01` had first commitments of 199 to 203 ms and nothing pending.
 
 It was rejected because of the CPU runs. Throughput fell to 56 and 63%, probably because shorter queues mean more rounds, each with a fixed cost. The run behind HAProxy also ended with 40,430 redemptions
-pending, which was not traced. No run had a violation. The next thing to try is to release held requests only with a window, and one shard at a time.
+pending, and in a later direct run `bench` ended without a report. Neither was traced. No report had a violation. The next thing to try is to release held requests only with a window, and one shard at a time.
 
 ## Wrong guesses
 
