@@ -69,6 +69,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [When a viewer sends a frame](frame-coalescing.md)
 - [Making a frame fit one segment](frame-size.md)
 - [One frame a period](periodic-frame.md)
+- [Recovering the offload that the periodic frame cost](upcoming-ranges.md)
 - [Why real peers sent twice the frames of `bench`](real-peer-frames.md)
 
 ## Trackers and swarms

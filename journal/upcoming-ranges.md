@@ -1,0 +1,69 @@
+# Recovering the offload that the periodic frame cost
+
+## Problem
+
+Against the baseline b235986, offload had fallen by 1.4 points on `finale.json` and 2.3 on `realistic.json`. **No remedy was shipped:** the best one has a single short run behind it.
+
+## Method
+
+Commit c043009, with the `sim` of [the periodic frame](periodic-frame.md) that moves no chunk bytes, at scale 0.0005, seed 1, with `--connect-delay 700ms --unreachable-pairs 0.2`.
+`realistic.json` was cut to 360 s. Each figure is one run, mostly with three runs on 8 cores. The spread of equal runs was not measured, and is probably near a point.
+Seventeen more runs had a generator lag of 0.27 to 17 s and were discarded. They included every variant for `finale.json`, and the only run of short ranges without upcoming ones.
+
+## Where the loss is
+
+Idle upload on `realistic.json`, in percent of what all connected devices would play:
+
+| Uploader | Baseline | c043009 |
+| --- | --- | --- |
+| Plays the largest title | 0.4 | 0.5 |
+| Plays another, with no seeded range | 1.4 | 2.4 |
+| Plays another, and seeds | 1.5 | 2.0 |
+
+So the larger part is devices that have no range, and not ranges that nobody finds. I had guessed the opposite, and first built upcoming ranges: the tracker names a range
+up to a minute before the viewer reaches it, so that the viewer buys all of it.
+
+## Variants
+
+Every row after the second has upcoming ranges. "Tail" omits a range with under 32 chunks left, and "short" is tail with a usual length of 128 chunks.
+
+| Variant | Frames per 1,000 viewer-seconds | Share | Offload | Return of seeded bytes |
+| --- | --- | --- | --- | --- |
+| Baseline | 93.9 | 56.8 | 54.9 | 3.1 |
+| c043009 | 49.8 | 54.9 | 52.6 | 1.9 |
+| Demand is origin bytes less 0.3 of peer bytes | 48.8 | 54.8 | 52.6 | 2.0 |
+| Demand only from viewers whose search found under 3 holders | 50.1 | 54.9 | 52.7 | 2.0 |
+| Every seed request is sent at once | 50.6 | 55.5 | 53.3 | 2.3 |
+| Usual length 160, not 256 | 49.1 | 55.7 | 53.8 | 2.6 |
+| Usual length 400 | 49.9 | 55.1 | 52.9 | 2.1 |
+| Tail | 49.9 | 55.3 | 53.3 | 2.3 |
+| Short, and demand recorded 110 chunks earlier | 48.6 | 54.8 | 53.2 | 2.4 |
+| Short, and no back-off between deferred seed requests | 49.2 | 54.4 | 52.6 | 2.0 |
+| **Short, and a seed request at once from 15 Mbit/s** | 50.3 | 56.2 | 54.4 | 2.8 |
+| The last two together, and demand recorded earlier (lag 69 ms) | 50.6 | 55.3 | 53.6 | 2.8 |
+| Those two, and both filters on demand (lag 61 ms) | 50.6 | 54.9 | 52.9 | 2.2 |
+| Those two, and `demandMargin` 1.5 (lag 182 ms) | 53.2 | 55.4 | 54.2 | 3.5 |
+| Those two, and `ampleCandidateCount` 2 | 49.3 | 55.3 | 53.3 | 2.4 |
+| Those two, and `urgentSpareKbps` 2,000 | 50.6 | 55.6 | 53.8 | 2.5 |
+| Those two, and every frame takes all redemptions | 50.6 | 55.9 | 54.4 | 3.1 |
+
+The bold row is within a point of the baseline, but it is the best of 15 noisy runs. The seven runs with its prompt seed request average 53.8, which is the better estimate:
+about half of the loss. No row shows a gain from upcoming ranges themselves, so the next attempt should try the constants without them. `experiments/upcomingranges` has the bold row.
+
+## What the frames are
+
+Per 1,000 viewer-seconds, on c043009:
+
+| Cause | `finale.json` | `realistic.json` |
+| --- | --- | --- |
+| Periodic frames and redemptions | 13.9 | 15.4 |
+| Answers | 10.6 | 8.0 |
+| Clients that are not peers, mostly cheaters | 7.4 | 7.8 |
+| Offers | 4.8 | 5.8 |
+| Opens alone | 4.3 | 3.3 |
+| First frames, and a `Join` in a later one | 3.1 | 2.2 |
+| Searches and announcements | 2.4 | 5.4 |
+| All, with the rest | 50.6 | 49.8 |
+
+Offers inside the `Join` would save at most one frame for each join, so at most 3.1 and 2.2, which does not reach 45. They were not built.
+Scale 0.0005 had two cheaters of each kind among 1,000 viewers, where the workload asks for one, so scale 0.001 may show fewer frames.
