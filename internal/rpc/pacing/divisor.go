@@ -28,7 +28,8 @@ type Windows struct {
 	// Divisor is a result of FindWindowDivisor, or 0 for 1.
 	Divisor int
 	// Phase is the number of windows by which the periods of the SlowLane are shifted. The processes
-	// of a host use different ones, so that joiners never wait behind the requests of all.
+	// of a host use different ones, so that joiners never wait behind the requests of all. It is
+	// ignored unless Divisor exceeds 1, since in a small cluster one full round costs less than two.
 	Phase int
 }
 
@@ -44,6 +45,9 @@ func (w Windows) findWriteLead() time.Duration {
 // findNextPeriodEnd returns the first end of a period of the SlowLane after the end of a window
 // that is nearest to now.
 func (w Windows) findNextPeriodEnd(now time.Time) time.Time {
+	if w.Divisor <= 1 {
+		w.Phase = 0
+	}
 	start := now.Add(w.GetLength() / 2)
 	return start.Add(FindAlignedDelay(start.Add(time.Duration(w.Phase)*w.GetLength()), SlowWindowCount*w.BatchWindow))
 }

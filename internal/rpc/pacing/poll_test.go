@@ -116,7 +116,7 @@ func TestSlackEndsBeforeTheRound(t *testing.T) {
 
 func TestEachLaneReadsViewersAtItsOwnInterval(t *testing.T) {
 	const period, periodCount = SlowWindowCount * testWindow, 100
-	for divisor := 1; divisor <= MaxWindowDivisor; divisor *= 2 {
+	for divisor, expectedPhaseCount := range map[int]int{1: 1, 2: 4, MaxWindowDivisor: 8} {
 		usedOffsets := map[time.Duration]bool{}
 		for phase := range SlowWindowCount * divisor {
 			for isInSlowLane, expectedCount := range map[bool]int{true: periodCount, false: periodCount * SlowWindowCount * divisor} {
@@ -135,7 +135,7 @@ func TestEachLaneReadsViewersAtItsOwnInterval(t *testing.T) {
 				testutil.RequireEqual(t, "reads", count, expectedCount)
 			}
 		}
-		testutil.RequireEqual(t, "distinct times of the slow lanes", len(usedOffsets), SlowWindowCount*divisor)
+		testutil.RequireEqual(t, "distinct times of the slow lanes", len(usedOffsets), expectedPhaseCount)
 	}
 }
 
