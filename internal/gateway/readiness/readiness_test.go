@@ -111,3 +111,26 @@ func TestRebalancingEvensOutARestartAndEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartOfOneHostMovesOnlyItsShareOfAFleet(t *testing.T) {
+	const hostCount, viewerCount = 36, 64_000
+	synctest.Test(t, func(t *testing.T) {
+		// Without a balancer, few of the moved viewers reach the new host.
+		rebalancer := Rebalancer{FetchState: func(context.Context, string) (State, error) {
+			return State{IsReady: true, ServedShardCount: shardCount}, nil
+		}}
+		peers := make([]registry.Peer, hostCount)
+		for index := range peers {
+			peers[index].StartedAtMillis = int64(index)
+		}
+		moveCount := 0
+		for range 1000 {
+			moveCount += rebalancer.CountMoves(t.Context(), peers, Audience{viewerCount, viewerCount, 0.5}, shardCount)
+			time.Sleep(RebalanceInterval)
+			peers[1].StartedAtMillis = hostCount
+		}
+		if share := viewerCount / hostCount; moveCount < share || moveCount > 2*share {
+			t.Errorf("%d viewers have moved, expected %d to %d", moveCount, share, 2*share)
+		}
+	})
+}

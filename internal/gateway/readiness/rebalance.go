@@ -11,7 +11,7 @@ import (
 const (
 	// RebalanceInterval is the period of Rebalancer.CountMoves.
 	RebalanceInterval = time.Second
-	// movedShare of the viewers move in each interval, which is about the rate at which an audience joins.
+	// At most movedShare of the viewers move in each interval, which is about the rate at which an audience joins.
 	movedShare = 0.003
 	// rebalanceTime lets half of the viewers move. It ends the attempt if a balancer sends them back.
 	rebalanceTime = 4 * time.Minute
@@ -78,7 +78,9 @@ func (r *Rebalancer) CountMoves(ctx context.Context, peers []registry.Peer, audi
 	if r.newcomers = append(r.newcomers, target); !isServing {
 		return 0
 	}
-	r.dueCount += movedShare * float64(audience.ViewerCount)
+	// Within rebalanceTime, about as many viewers move as the new hosts should get.
+	newHostShare := float64(len(r.newcomers)) / float64(max(len(peers), 1))
+	r.dueCount += movedShare * min(2*newHostShare, 1) * float64(audience.ViewerCount)
 	count := int(r.dueCount)
 	r.dueCount -= float64(count)
 	return count
