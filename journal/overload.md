@@ -23,7 +23,7 @@ changes. **So the gain of most single changes is not known.** Each cell is one r
 | Single SYNs, rare speculative dials, no Pings, no guaranteed rate in saturation | 59 | 154 | 136 | over 310 |
 | Always pause the backlog; no proxy keep-alives in saturation | 77 | 122 | 110 | 201 |
 | Pause only while a probe is slow; no directory fetch after a timeout; fewer probes | 86 | 106 | 111 | 235 |
-| **Longest back-off from the second timeout (final)** | 77, 90, 80 | 126, 125, 117 | 102 | 272 |
+| **Longest back-off from the second timeout** | 77, 90, 80 | 126, 125, 117 | 102 | 272 |
 
 The last step is a trade-off behind HAProxy. After a restart of all gateways, 99% returned in 430 s; before it, they had not after the 395 s
 that were observed, so it may have gained nothing. With the short queue, 99% took over 300 s instead of 114 s.
@@ -51,12 +51,41 @@ that were observed, so it may have gained nothing. With the short queue, 99% too
 - Clients cannot count who is connected after a restart, since the full link drops most resets.
 - First commitments had outliers of 2 s without any overload. They vanished once every viewer could upload.
 
+## Proxies, and hosts that are short of CPU
+
+At full size, handshakes from 40 addresses saturated hosts whose CPU went mostly to other programs, and no signal acted. These steps followed, on 8-core machines with up to four runs each.
+The plot above precedes them. Each cell gives the seconds until 95% and 99% are served; "never" means not within 310 s, with redemptions pending.
+
+| Step | Direct, 0.1 s | Direct, 2 s | HAProxy, 0.1 s | HAProxy, 2 s | nginx, 0.1 s | nginx, 2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| A: pace handshakes by the probes' delay, count crowds by accounts, exempt health checks | 94, 96 | 147, 155 | 102, 275 | 201, never | 204, never | 248, never |
+| B: gateway and client wait 4 minutes; a late reply suppresses speculative dials | not run | 151, 156 | 92, 92 | 152, 156 | 149, 149 | 166, 166 |
+| B with pauses of pairing three times as long (not kept: still a miss) | not run | 133, 147 | not run | 156, 156 | 137, 137 | 156, 156 |
+| **B again, final; the worst direct run** | 91, 102 | 150, 160 | 107, 107 | 152, 173 | 151, 151 | 134, 134 |
+
+Waiting is what helped behind a proxy: an open connection costs no packet, and needs no back-off. **The direct runs became slower**: 139 to 150 s with the long queue against 117 to 126 s, and 340 to 350 s after
+a restart against 230 to 300 s. The cause was not isolated, as the machines differ too. The pacer did act during those recoveries, because the runs share their CPUs.
+With B, the restart's count fell once by 3 viewers behind HAProxy, and by 94 behind nginx. The final runs had no dip, but no change was aimed at it.
+
+| 540 joins a second: admitted, and the redemptions' p99 | Direct | HAProxy | nginx |
+| --- | --- | --- | --- |
+| Before, on another machine | 101, 385 ms | 74, 1.8 s | not run |
+| A | 128 and 137, 393 ms | 63, 7.6 s | 118, 9.8 s |
+| B, whose queue has no timer for each connection | not run | 100, 1.7 s | 210, 8.4 s |
+| **HAProxy holds viewers while all hosts report a backlog** | 121 to 123, 422 ms | 101 and 118, 401 ms | not run |
+
+Behind a proxy each joiner dials twice, and the waiting connections filled the gateways' limit, whose resets caused prompt retries. The first backlog check had no effect: HAProxy takes a check's state
+from its last rule, which was a `set-var`. Two options were not built. An agent check that sets `maxconn` cannot know one proxy's part of a host's connections, and a short listen backlog would also drop a flash crowd.
+
+The pacer's own gain is shown only by a model in its unit test. In the traced direct run it never acted, since the backlog signal came first. The rig has 8,192 source addresses, so counting by accounts has only a unit test too.
+
 ## What remains
 
 [The documentation](../docs/overload.md#tests) has the final figures.
 
-- HAProxy accepts every SYN, so a waiting viewer costs about a dozen packets instead of one, and then backs off for minutes. A filter on the
-  proxy's own listener would need the gateways' share. Its health checks also count against the guaranteed join rate.
+- Behind a queue of 2 s, retransmissions fill the link for about 65 s after the fault. The 700 joiners who have waited then take 80 s more, since the controller fills the link with them.
+- nginx has no backlog check. Its gateways admitted all 540 joins a second at first, and were saturated once the audience had grown to about 20,000. Nothing limits the audience to what the CPU can keep serving.
+- The pending redemptions behind HAProxy in the join overload were not traced. The suspect is the long back-off after its refusals.
 - First commitments miss 500 ms in a burst of redemptions. The generator lagged by up to 10 s in those runs, so they do not show how much of that
   is the brokers'. The figure of 35 s behind HAProxy is unexplained.
-- Browsers and nginx were not run under congestion, and no flash crowd was run at full size.
+- Browsers were not run under congestion, and no flash crowd was run at full size.

@@ -89,7 +89,11 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if capacity = max(capacity, admittedRate); offeredRate == overloadRate {
+		// Behind nginx, a join costs a gateway no TLS handshake.
+		if f.proxy != nginx {
+			capacity = max(capacity, admittedRate)
+		}
+		if offeredRate == overloadRate {
 			overloadResults[f.t.Name()] = admittedRate
 		}
 	}

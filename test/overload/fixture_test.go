@@ -38,13 +38,13 @@ const (
 // fixture is three brokers, a gateway pool and one run of bench.
 type fixture struct {
 	*network
-	directory     string
-	proxy proxyName
-	brokers       []*exec.Cmd
-	gatewayHosts  []*exec.Cmd
-	bench         *exec.Cmd
-	startTime     time.Time
-	secondCount   int
+	directory    string
+	proxy        proxyName
+	brokers      []*exec.Cmd
+	gatewayHosts []*exec.Cmd
+	bench        *exec.Cmd
+	startTime    time.Time
+	secondCount  int
 	// queueHistory holds the counts of the router's queue at the start of each second so far.
 	queueHistory []queueCounts
 }
