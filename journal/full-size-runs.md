@@ -210,3 +210,12 @@ the p99 of all redemptions was 3.3 s, which is the client's 3 s before it dials 
 **The loss of a zone** cost the other zones' viewers one slow second. From 4 s after it, the returning viewers' handshakes, about 14,000 a second on 24 hosts, raised their p99 to about 1 s. When a million viewers
 also left, the hosts saturated, and retransmitted up to 30,000 segments a second. Admission control did not prevent that, and cannot shed departures. Its CPU signal also needs waiting connections
 from 64 addresses, and the generators had 40. The report counts reconnections from the planned second, so 37 s were subtracted.
+
+## The 369,000 reconnections, and the network's own tail
+
+Every host shed 0.3% of its viewers a second towards a restarted one, whatever the size of the fleet. For 2.3 million viewers that is 6,900 a second, or 369,000 in 54 s, and without a balancer
+only one in 36 reaches the new host. The rate now follows the share of hosts that are new. The cause is inferred from that arithmetic; no full-size run has the change.
+
+A later rehearsal of c043009 at scale 0.15, with three gateway hosts, was invalid: set-up ended 29 s late, and ten generator hosts had too few ephemeral ports for the join wave.
+In seconds 30 to 90, ICMP round trips from one generator host had a median of 2 ms, and a p99 of 109 and 85 ms to the 2-core gateway hosts, 175 ms to the 4-core one, 55 ms to a broker
+and 76 ms to another generator (about 2,950 each). So much of the tail may arise outside the service. A valid run should repeat that measurement.
