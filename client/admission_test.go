@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -32,4 +33,22 @@ func TestLateRepliesSuppressSpeculativeDials(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 	})
+}
+
+func TestCloseEndsALongBackoff(t *testing.T) {
+	// The back-off is random, and may end early by chance.
+	for range 8 {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			uploader := f.startClient("uploader")
+			f.startPair(f.startClient("downloader"), uploader).transferChunks(10)
+			f.Update(func() { f.RefuseDial = func(string) bool { return true } })
+			uploader.Disconnect(0)
+			advanceTime(30 * time.Minute)
+			f.Update(func() { f.RefuseDial = nil })
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			testutil.RequireNoError(t, uploader.Close(ctx))
+			testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 10)
+		})
+	}
 }

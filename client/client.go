@@ -141,7 +141,10 @@ func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
 	now := time.Now()
 	c.suspended = false
-	c.closePairs(now, false)
+	if c.closePairs(now, false); !c.connection.isLoggedIn() && !c.redeemer.isEmpty() {
+		// A back-off of minutes would outlast ctx. The next process would dial for these tokens anyway.
+		c.connection.restartDials(now)
+	}
 	c.schedule(now)
 	err := errors.Join(c.connection.waitUntil(ctx, c.isDrained), c.redeemer.takeLoss())
 	c.stop(ErrClosed)

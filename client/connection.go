@@ -83,6 +83,8 @@ type connection struct {
 	loginToken string
 	// connectNotBefore follows from the back-off, from Disconnect or from a gateway's retry time.
 	connectNotBefore time.Time
+	// disconnectedUntil is the end of the last Disconnect.
+	disconnectedUntil time.Time
 }
 
 // Disconnect simulates the loss of the service: it drops the connection and
@@ -91,7 +93,7 @@ func (c *Client) Disconnect(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	c.connection.connectNotBefore = now.Add(duration)
+	c.connection.connectNotBefore, c.connection.disconnectedUntil = now.Add(duration), now.Add(duration)
 	c.scheduleAt(now, now) // The timer wakes maintainLink.
 	c.connection.dropLink(errDisconnectCalled)
 	if cancel := c.connection.replacer.cancel; cancel != nil {
@@ -161,6 +163,15 @@ func (n *connection) serveLinks() dialFailure {
 
 func (n *connection) resetBackoff() {
 	n.dialPacer, n.replacer.pacer, n.replacer.notBefore = dialPacer{}, dialPacer{}, time.Time{}
+}
+
+// restartDials lets a client without a link dial as a new one would, within reconnectBackoff.limit.
+func (n *connection) restartDials(now time.Time) {
+	n.dialPacer = dialPacer{}
+	if dialAt := findLatest(n.disconnectedUntil, now.Add(drawJitteredDelay(reconnectBackoff.limit, 0))); dialAt.Before(n.connectNotBefore) {
+		n.connectNotBefore = dialAt
+		n.env.wakeWaiters()
+	}
 }
 
 // sleep releases mutex for duration, or until isInterrupted holds or the client stops.

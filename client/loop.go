@@ -135,6 +135,11 @@ func (l *eventLoop) dispatch() {
 		l.dispatching = false
 	}
 	l.schedule(time.Now())
+	l.wakeWaiters()
+}
+
+// wakeWaiters makes each call of waitUntil test its condition.
+func (l *eventLoop) wakeWaiters() {
 	if l.changed != nil {
 		close(l.changed)
 		l.changed = nil
