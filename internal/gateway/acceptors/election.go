@@ -12,8 +12,6 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
-
-	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 const (
@@ -50,7 +48,6 @@ type election struct {
 	processCount, primaryIndex atomic.Int64
 	// helperCount is the number of processes that accept beside the primary.
 	helperCount, helpersNeededAt atomic.Int64
-	pacer                        admission.Pacer
 	processes                    [MaxProcessCount]processState
 }
 

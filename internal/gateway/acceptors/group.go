@@ -31,7 +31,7 @@ func NewGroup(listener *net.TCPListener, processCount int) (*Group, error) {
 func (g *Group) ListFiles() []*os.File { return []*os.File{g.socket, g.memory} }
 
 // IsLive reports whether the process at index has recently called Member.Review.
-func (g *Group) IsLive(index int) bool { return g.election.processes[index].isLive(ReadHostClock()) }
+func (g *Group) IsLive(index int) bool { return g.election.processes[index].isLive(readHostClock()) }
 
 // RecordExit spares the others the timeout of the process at index, which has ended.
 func (g *Group) RecordExit(index int) { g.election.processes[index].expiresAt.Store(0) }

@@ -5,8 +5,6 @@ import (
 	"net"
 	"sync"
 	"syscall"
-
-	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 // These descriptors hold Group.ListFiles in a child process.
@@ -56,7 +54,7 @@ func (m *Member) Review(load Load) error {
 	if m.closed {
 		load.ConnectionLimit = 0
 	}
-	if !m.election.review(m.index, load, ReadHostClock()) || m.closed {
+	if !m.election.review(m.index, load, readHostClock()) || m.closed {
 		return m.stopAcceptingLocked()
 	}
 	err := m.startAcceptingLocked()
@@ -99,10 +97,7 @@ func (m *Member) IsAccepting() bool {
 }
 
 // GetHostLoad returns the sum of the last reviews.
-func (m *Member) GetHostLoad() HostLoad { return m.election.sumLoads(ReadHostClock()) }
-
-// GetPacer returns the pacer that all processes of the host share.
-func (m *Member) GetPacer() *admission.Pacer { return &m.election.pacer }
+func (m *Member) GetHostLoad() HostLoad { return m.election.sumLoads(readHostClock()) }
 
 // ConfigureSocket calls configure with the listening socket, if the process is elected.
 func (m *Member) ConfigureSocket(configure func(syscall.Conn) error) error {

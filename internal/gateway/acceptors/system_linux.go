@@ -18,8 +18,8 @@ var hostClockOrigin = func() time.Time {
 	return time.Now().Add(-time.Duration(elapsed.Nano()))
 }()
 
-// ReadHostClock returns the same value in every process, without a system call.
-func ReadHostClock() time.Duration { return time.Since(hostClockOrigin) }
+// readHostClock returns the same value in every process, without a system call.
+func readHostClock() time.Duration { return time.Since(hostClockOrigin) }
 
 func createElection() (*os.File, *election, error) {
 	fd, err := unix.MemfdCreate("acceptors", unix.MFD_CLOEXEC)

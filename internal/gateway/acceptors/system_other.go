@@ -11,11 +11,7 @@ import (
 
 var errUnsupported = errors.New("only Linux divides one port among processes")
 
-var hostClockOrigin = time.Now()
-
-// ReadHostClock returns the monotonic time of the only process.
-func ReadHostClock() time.Duration { return time.Since(hostClockOrigin) }
-
+func readHostClock() time.Duration                         { return 0 }
 func createElection() (*os.File, *election, error)         { return nil, nil, errUnsupported }
 func mapElection(int) (*election, error)                   { return nil, errUnsupported }
 func duplicateListener(*net.TCPListener) (*os.File, error) { return nil, errUnsupported }

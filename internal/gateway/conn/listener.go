@@ -60,10 +60,8 @@ type limitListener struct {
 	// address. No source is refused, since a proxy is a busy source too. In helloPool,
 	// their connections wait for a complete ClientHello, with no buffer.
 	quietPool, busyPool, helloPool *leasePool
-	// healthCheckPool is neither paced nor counted, since an overloaded host must stay in its balancer.
+	// healthCheckPool is not counted, since an overloaded host must stay in its balancer.
 	healthCheckPool *leasePool
-	// paceHandshake returns when the next handshake may start.
-	paceHandshake func()
 
 	// onFull, if set, is called before a connection is accepted at the limit.
 	onFull         func()
@@ -79,11 +77,10 @@ func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metri
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
 		Listener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
-		handshakePermits: make(chan struct{}, threadCount), paceHandshake: func() {},
+		handshakePermits: make(chan struct{}, threadCount),
 	}
 	// A handshake starts once those before it have released their permits.
 	startHandshake := func(c *acceptedConn) {
-		l.paceHandshake()
 		if l.admission.handshakeCount.Add(1); c.pool.Load() == l.busyPool {
 			l.admission.busyHandshakeCount.Add(1)
 		}

@@ -68,9 +68,7 @@ type Server struct {
 	logger  *slog.Logger
 	isReady func() bool
 	// member is the source of listener if the host has several processes, and otherwise nil.
-	member *acceptors.Member
-	// pacer is shared with the other processes of the host.
-	pacer      *admission.Pacer
+	member     *acceptors.Member
 	cpuSampler cpuSampler
 	driver     driver
 	// legacyDriver serves the connections with TLS 1.2.
@@ -102,10 +100,6 @@ func NewServer(options Options) (*Server, error) {
 	} else if s.listener.Listener, err = s.driver.wrapListener(listener.(*net.TCPListener)); err != nil {
 		return nil, err
 	}
-	if s.pacer = new(admission.Pacer); s.member != nil {
-		s.pacer = s.member.GetPacer()
-	}
-	s.listener.paceHandshake = s.paceHandshake
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	s.listener.admission.applyShare = func(share float64) error {
 		return admission.FilterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
@@ -133,7 +127,6 @@ func (s *Server) addGauges() {
 	s.metrics.AddGauge("connections", "Open connections of all kinds.", s.CountConnections)
 	s.metrics.AddGauge("connection_limit", "Connections at which the gateway is full.", s.GetConnectionLimit)
 	s.metrics.AddGauge("admitted_percent", "Share of new connections that admission control lets in.", s.listener.admission.getPercent)
-	s.metrics.AddGauge("handshake_rate_limit", "Handshakes a second for which the host has CPU, or 0 without a limit.", s.pacer.GetRateLimit)
 	s.metrics.AddGauge("certificate_is_rsa", "1 if the public certificate has an RSA key, which makes handshakes costly.", func() int {
 		if _, isRSA := s.credentials.certificate.Load().PrivateKey.(*rsa.PrivateKey); isRSA {
 			return 1
@@ -182,7 +175,5 @@ func (s *Server) GetConnectionLimit() int { return int(s.listener.limit) }
 // HasHandshakes reports whether any connection has no login yet.
 func (s *Server) HasHandshakes() bool { return s.listener.sources.hasConnections() }
 
-// IsThrottling reports whether admission control drops or delays new connections.
-func (s *Server) IsThrottling() bool {
-	return s.listener.admission.getShare() < 1 || s.pacer.GetRateLimit() > 0
-}
+// IsThrottling reports whether admission control drops any new connections.
+func (s *Server) IsThrottling() bool { return s.listener.admission.getShare() < 1 }

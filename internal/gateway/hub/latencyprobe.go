@@ -47,7 +47,6 @@ type latencyProber struct {
 	lastState admission.PathState
 	// congestedUntil is congestionMemory after the last congested sample.
 	congestedUntil time.Duration
-	delays         delaySampler
 }
 
 // probeLatency ends the last round of probes and starts the next. It is called once in
@@ -65,9 +64,7 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
 		}
-		p.round, p.sentAt = p.sendProbes(probeCount), p.hub.now
-		// A probe for which no viewer is found counts as late.
-		p.probeCount += probeCount
+		p.sendProbes(probeCount)
 	})
 	return state, viewerCount
 }
@@ -92,29 +89,27 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	return state
 }
 
-// sendProbes returns the viewers that it has probed.
-func (p *latencyProber) sendProbes(probeCount int) map[*viewer]struct{} {
+func (p *latencyProber) sendProbes(probeCount int) {
 	maxDrawsPerProbe := 32 * len(p.hub.viewers.slots) / p.hub.viewers.countViewers()
-	probed := make(map[*viewer]struct{}, probeCount)
-	for drawCount := probeCount * maxDrawsPerProbe; len(probed) < probeCount && drawCount > 0; drawCount-- {
+	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
+	// A probe for which no viewer is found counts as late.
+	p.probeCount += probeCount
+	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
 		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
-		p.delays.startProbe(v, p.hub.now)
-		if v.probed, probed[v] = true, struct{}{}; !v.link.sendProbe() {
+		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
 			p.hub.removeViewer(v, CauseWriteFailed)
 		}
 	}
-	return probed
 }
 
 func (p *latencyProber) receiveProbeReply(v *viewer) {
 	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
 		p.timelyCount++
 	}
-	p.delays.finishProbe(v, p.hub.now)
 	v.probed = false
 	delete(p.round, v)
 }
