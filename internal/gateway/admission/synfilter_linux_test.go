@@ -24,13 +24,15 @@ func isSYNAccepted(listener net.Listener) bool {
 
 func listenOnHost(t *testing.T, host string) *net.TCPListener {
 	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(host)})
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false) // As in a gateway, since an MPTCP socket takes no filter.
+	listener, err := settings.Listen(t.Context(), "tcp", net.JoinHostPort(host, "0"))
 	if err != nil && strings.Contains(host, ":") {
 		t.Skipf("the host has no IPv6: %v", err)
 	}
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	return listener
+	return listener.(*net.TCPListener)
 }
 
 func TestSYNFilterExemptsTrustedProxies(t *testing.T) {
