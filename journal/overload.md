@@ -79,6 +79,22 @@ from its last rule, which was a `set-var`. Two options were not built. An agent 
 
 The pacer's own gain is shown only by a model in its unit test. In the traced direct run it never acted, since the backlog signal came first. The rig has 8,192 source addresses, so counting by accounts has only a unit test too.
 
+## The handshake pacer
+
+[The pacer](../experiments/handshakepacer/README.md) was built for a crowd behind few addresses, on a host whose CPU goes to other programs. The join scenario with 40 source addresses is that case. Each pair ran side by side on a shared host.
+
+| 540 joins a second: admitted, and the redemptions' p99 | With the pacer | Without |
+| --- | --- | --- |
+| First pair, on a nearly saturated host; without only its limit | 82, 582 ms | 111, 590 ms |
+| Second pair; without its probes too | 114, 406 ms | 129, 385 ms |
+
+It was removed. Counting a crowd by its accounts stays, and is the only signal that can have acted on the backlog in those runs. The pacer's limit was not the cause of the slower recoveries either: 130 s with it, and 132 s without.
+
+## Redemptions left pending behind HAProxy
+
+The join overload ended with 19 to 59 of them. A trace in `Close` showed four viewers who had returned with a wallet, and whom HAProxy had held and closed twice. Each had 42 to 198 s of back-off left when the generator gave up. `Close` now restarts the back-off if it has tokens to
+redeem, which costs what the next process would spend anyway.
+
 ## What remains
 
 [The documentation](../docs/overload.md#tests) has the final figures.
