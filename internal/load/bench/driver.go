@@ -53,11 +53,19 @@ type Options struct {
 	SetUpRate uint
 }
 
+// findSetUpRate returns the part of SetUpRate that each of partCount generators has.
+func (o Options) findSetUpRate(partCount int) float64 {
+	return min(maxSetUpRate, float64(cmp.Or(o.SetUpRate, DefaultSetUpRate))/float64(partCount))
+}
+
 // NewDefinition returns the bench driver. It reads options when a run starts.
 func NewDefinition(options *Options) harness.Definition {
 	return harness.Definition{
 		Name: "bench", FilesPerViewer: 1, GCPercent: gcPercent,
 		NewDriver: func(_ context.Context, environment *harness.Environment) (harness.Driver, error) {
+			// A gateway whose queue exceeds a second serves the newest login first, and
+			// the logins that replace the finished ones would starve the oldest.
+			environment.MaxPendingLogins = int(math.Ceil(options.findSetUpRate(environment.PartCount)))
 			return newDriver(environment, *options)
 		},
 	}
@@ -121,7 +129,7 @@ func (d *driver) WaitReady(ctx context.Context) error {
 	slices.SortFunc(viewers, func(a, b *viewer) int { return cmp.Compare(a.session.Index, b.session.Index) })
 	// Slots in swarms with too few uploaders stay empty.
 	toleratedCount := int64(len(viewers) * d.Workload.Peering.UploadersPerViewer / 100)
-	limiter := rate.NewLimiter(min(maxSetUpRate, rate.Limit(cmp.Or(d.options.SetUpRate, DefaultSetUpRate))/rate.Limit(d.PartCount)), maxSetUpRate/100)
+	limiter := rate.NewLimiter(rate.Limit(d.options.findSetUpRate(d.PartCount)), maxSetUpRate/100)
 	phases := startPhaseSpreading(viewers)
 	defer phases.stop()
 	for _, initial := range viewers {

@@ -52,6 +52,8 @@ type Environment struct {
 	FormatSwarm func(title int32) string
 	// RoundTrip is added to the gateway connection of every session. NewDriver may set it.
 	RoundTrip time.Duration
+	// MaxPendingLogins, if NewDriver sets it, bounds the initial viewers that log in at the same time.
+	MaxPendingLogins int
 }
 
 // Driver runs the viewers of one generator. The harness calls StartViewer for

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -100,7 +101,7 @@ func newAdminClient(settings *config.Cluster) (*adminclient.Client, error) {
 // connectInitialViewers starts the initial actions and waits for their logins.
 func (g *generator) connectInitialViewers(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(connectConcurrency)
+	group.SetLimit(min(cmp.Or(g.MaxPendingLogins, connectConcurrency), connectConcurrency))
 	for _, action := range g.Part.Actions {
 		if !action.Kind.IsInitial() || ctx.Err() != nil {
 			continue
