@@ -45,10 +45,12 @@ func (s *Server) isReady() bool {
 func (s *Server) readOwnState() readiness.OwnState {
 	keys, servedCount, hasKeys := s.logins.DescribeKeys(), s.router.CountServedShards(), s.logins.CheckLoaded() == nil
 	_, occupancy := s.connections.ReadHostConnections()
+	isCongested := s.hub.IsCongested() || s.connections.IsThrottling()
 	return readiness.OwnState{
 		State: readiness.State{
 			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.router.Metadata() != nil,
-			ServedShardCount: servedCount, Occupancy: occupancy, KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
+			ServedShardCount: servedCount, Occupancy: occupancy, IsCongested: isCongested,
+			KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
 		},
 		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
 	}
@@ -109,7 +111,7 @@ func (s *Server) followReadiness(ctx context.Context) {
 		// The other processes have the same old keys, and each would fail logins before it noticed.
 		hasOldKeys := withdrawal.Cause == readiness.CauseLoginKeys && s.logins.CheckLoaded() == nil
 		s.setListening(!hasOldKeys && s.member != nil && s.member.GetHostLoad().FreeConnectionCount > 0)
-		if withdrawal.Cause == readiness.CauseLedger {
+		if withdrawal.ShedsViewers {
 			s.hub.Update(func() { s.hub.ShedViewers(remainingRounds) })
 			remainingRounds = max(remainingRounds-1, 1)
 		}

@@ -118,3 +118,10 @@ func (p *latencyProber) receiveProbeReply(v *viewer) {
 func (h *Hub) ProbeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	return h.prober.probeLatency(isThrottling)
 }
+
+// IsCongested reports whether the probes have shown congestion within congestionMemory. It takes the mutex.
+func (h *Hub) IsCongested() bool {
+	h.Lock()
+	defer h.Unlock()
+	return h.now < h.prober.congestedUntil
+}

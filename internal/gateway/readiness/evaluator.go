@@ -35,6 +35,8 @@ type State struct {
 	ServedShardCount int  `json:"served_shards"`
 	// Occupancy is the share of the host's connections that is in use.
 	Occupancy float64 `json:"occupancy"`
+	// IsCongested is true if the gateway has recently been slow to answer, or turns new viewers away.
+	IsCongested bool `json:"congested"`
 	// KeysDigest identifies the login keys, and KeysAge is the time since they were fetched.
 	KeysDigest string        `json:"keys_digest"`
 	KeysAge    time.Duration `json:"keys_age_ns"`
@@ -49,7 +51,7 @@ type OwnState struct {
 // Cause is the reason for a withdrawal, and the label of its metric.
 type Cause string
 
-// The causes. Without the ledger, a gateway also disconnects its viewers.
+// The causes.
 const (
 	NoCause        Cause = ""
 	CauseLedger    Cause = "ledger"
@@ -73,6 +75,10 @@ type Withdrawal struct {
 	Cause Cause
 	// AlternateHost is the address of a host that does better.
 	AlternateHost string
+	// ShedsViewers is true if the gateway also disconnects its viewers. It does so only without the
+	// ledger, and while neither host is congested: an overloaded process misses its brokers' replies
+	// too, and the handshakes of its viewers would overload the next host.
+	ShedsViewers bool
 }
 
 // Evaluator follows one gateway process. One goroutine uses it.
@@ -155,7 +161,7 @@ func (j *Evaluator) findEvidence(ctx context.Context, own OwnState) (evidence Wi
 		other := <-answers
 		// This gateway may have recovered while it waited.
 		if cause := own.findCause(other.state); cause != NoCause && j.ReadOwnState().findCause(other.state) == cause {
-			return Withdrawal{cause, other.address}, true
+			return Withdrawal{cause, other.address, cause == CauseLedger && !own.IsCongested && !other.state.IsCongested}, true
 		}
 		hasAnswer = hasAnswer || other.state.IsReady
 	}

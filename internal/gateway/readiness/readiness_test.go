@@ -82,6 +82,26 @@ func TestGatewayWithdrawsOnlyIfAnotherDoesBetter(t *testing.T) {
 	}
 }
 
+func TestViewersAreShedOnlyWithoutCongestion(t *testing.T) {
+	for _, testCase := range []struct{ isOwnCongested, isOtherCongested, shedsViewers bool }{
+		{shedsViewers: true}, {isOwnCongested: true}, {isOtherCongested: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			own, other := buildState(0), buildState(shardCount)
+			own.IsCongested, other.IsCongested = testCase.isOwnCongested, testCase.isOtherCongested
+			evaluator := Evaluator{
+				ReadOwnState: func() OwnState { return own }, ListAddresses: func() []string { return []string{"other"} },
+				FetchState: func(context.Context, string) (State, error) { return other.State, nil },
+			}
+			evaluator.Review(t.Context())
+			time.Sleep(staleStateTime)
+			if actual, expected := evaluator.Review(t.Context()), (Withdrawal{CauseLedger, "other", testCase.shedsViewers}); actual != expected {
+				t.Errorf("%+v: the withdrawal is %+v, expected %+v", testCase, actual, expected)
+			}
+		})
+	}
+}
+
 func TestRebalancingEvensOutARestartAndEnds(t *testing.T) {
 	const capacity = 10_000.0
 	for name, testCase := range map[string]struct {
