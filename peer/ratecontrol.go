@@ -3,7 +3,6 @@ package peer
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -23,8 +22,6 @@ const (
 	slowGrowthPeriod       = 10 * time.Second
 	// detectionDelay is about the time from exceeding the capacity to a cut.
 	detectionDelay = 400 * time.Millisecond
-	// filterLength is the number of samples of which the lowest counts, so that jitter does not.
-	filterLength = 3
 	// At a rate far below retryRate, every request would miss its deadline, so no chunk is
 	// sent and no sample raises the rate. An idle link therefore returns to retryRate, after
 	// minRetryDelay. That delay doubles, at most maxRetryDoublings times, until the link
@@ -39,18 +36,31 @@ const (
 // lowest round trip of a pair stays a true baseline. journal/upload-rate.md has its
 // measurements.
 type rateController struct {
-	// rate is 0 before the first sample.
-	rate      float64
-	delays    [filterLength]time.Duration
+	rateState
+	filter    delayFilter
 	sampledAt time.Time
-	hasCut    bool
-	// growthTime is the time for which the rate has grown since the last cut.
-	growthTime time.Duration
+	// lastCut is zero once a sample has been within targetDelay.
+	lastCut rateCut
 	// The effect of a cut is evaluated at evaluateAt, against the earlier evaluatedDelay.
 	evaluateAt     time.Time
 	evaluatedDelay time.Duration
 	// retryCount is the number of returns to retryRate since the rate was well above it.
 	retryCount int
+}
+
+type rateState struct {
+	// rate is 0 before the first sample.
+	rate   float64
+	hasCut bool
+	// growthTime is the time for which the rate has grown since the last cut.
+	growthTime time.Duration
+}
+
+// rateCut is the last of a series of cuts, with the state before the first.
+type rateCut struct {
+	previous   rateState
+	delay      time.Duration
+	drainsFrom time.Time
 }
 
 type delaySample struct {
@@ -72,7 +82,7 @@ func (c *rateController) getGrowth() float64 {
 // recordIdleTime reports that nothing has been sent for idleTime.
 func (c *rateController) recordIdleTime(idleTime time.Duration) {
 	if c.getRate() < retryRate && idleTime > minRetryDelay<<min(c.retryCount, maxRetryDoublings) {
-		c.rate, c.delays, c.evaluatedDelay = retryRate, [filterLength]time.Duration{}, 0
+		c.rate, c.filter, c.lastCut, c.evaluatedDelay = retryRate, delayFilter{}, rateCut{}, 0
 		c.retryCount++
 	}
 }
@@ -81,9 +91,10 @@ func (c *rateController) recordIdleTime(idleTime time.Duration) {
 func (c *rateController) addSample(sample delaySample, limit float64, now time.Time) {
 	elapsed := min(now.Sub(c.sampledAt), 2*probeInterval)
 	c.rate, c.sampledAt = min(c.getRate(), max(limit, minRate)), now
-	copy(c.delays[:], c.delays[1:])
-	c.delays[filterLength-1] = sample.queueDelay
-	switch delay := slices.Min(c.delays[:]); {
+	if sample.queueDelay <= targetDelay {
+		c.undoSpuriousCuts(sample, now)
+	}
+	switch delay := c.filter.addSample(sample.queueDelay, now); {
 	case delay <= targetDelay:
 		c.evaluatedDelay = 0
 		if sample.isSaturated && sample.queueDelay <= 2*targetDelay {
@@ -93,14 +104,36 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 				c.retryCount = 0
 			}
 		}
+	case delay <= targetDelay+c.filter.estimateNoise(now):
+		// The cause is ambiguous, so the rate stays. If it exceeds the capacity, the delay keeps rising.
 	case now.Before(c.evaluateAt):
 	default:
 		// A queue that is draining needs no further cut.
 		if delay >= c.evaluatedDelay {
 			factor := min(max(math.Exp2(-float64(delay)/float64(halvingDelay)), minCutFactor), maxCutFactor)
 			overshoot := math.Exp(c.getGrowth() * detectionDelay.Seconds())
-			c.rate, c.hasCut, c.growthTime = max(c.rate*factor/overshoot, minRate), true, 0
+			if c.lastCut.drainsFrom.IsZero() {
+				c.lastCut = rateCut{c.rateState, delay, now}
+			} else {
+				// An earlier cut was already draining the queue while this probe was in flight.
+				c.lastCut.delay, c.lastCut.drainsFrom = delay, now.Add(-sample.roundTrip)
+			}
+			c.rateState = rateState{rate: max(c.rate*factor/overshoot, minRate), hasCut: true}
 		}
 		c.evaluateAt, c.evaluatedDelay = now.Add(sample.roundTrip+filterLength*probeInterval), delay
+	}
+}
+
+// undoSpuriousCuts restores the rate if the delay has fallen to that of sample faster than
+// the cuts could have drained a queue.
+func (c *rateController) undoSpuriousCuts(sample delaySample, now time.Time) {
+	cut := c.lastCut
+	if c.lastCut = (rateCut{}); cut.drainsFrom.IsZero() {
+		return
+	}
+	drainTime := max(now.Sub(cut.drainsFrom)-sample.roundTrip, 0)
+	expectedDelay := cut.delay - time.Duration(float64(drainTime)*(1-c.rate/cut.previous.rate))
+	if expectedDelay-sample.queueDelay > targetDelay {
+		c.rateState = cut.previous
 	}
 }

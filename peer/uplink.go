@@ -16,9 +16,10 @@ const (
 	pieceDuration   = 8 * time.Millisecond
 	pacingTolerance = 10 * time.Millisecond
 	minPieceSize    = 1 << 10
-	// A fixed rate has longer pieces and a larger tolerance, which cost fewer wake-ups.
-	fixedPieceDuration   = 100 * time.Millisecond
-	fixedPacingTolerance = 60 * time.Millisecond
+	// A fixed rate has longer pieces, which cost fewer wake-ups.
+	fixedPieceDuration = 100 * time.Millisecond
+	// maxPacingTolerance applies to a fixed rate, and limits the tolerance of a host whose timers are late.
+	maxPacingTolerance = 60 * time.Millisecond
 	// usageTimeConstant is the averaging time of the link's usage.
 	usageTimeConstant = 2 * time.Second
 	// The link is saturated if it was busy for saturatedFraction of the last busyTimeConstant.
@@ -89,9 +90,9 @@ func (u *Uplink) MeasureRate(limit int64) (rate, spareRate int64) {
 func (u *Uplink) reservePiece(remainingSize int, limit int64, readyAt, now time.Time) (size int, endAt time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, pacingTolerance
+	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, min(pacingTolerance+u.controller.filter.timerLateness.getValue(now), maxPacingTolerance)
 	if u.FixedRate {
-		duration, tolerance = fixedPieceDuration, fixedPacingTolerance
+		duration, tolerance = fixedPieceDuration, maxPacingTolerance
 	}
 	maxSize := int(min(max(rate/8/int64(time.Second/duration), minPieceSize), manifest.ChunkSize))
 	size = remainingSize / ((remainingSize + maxSize - 1) / maxSize)
@@ -108,4 +109,11 @@ func (u *Uplink) recordDelay(queueDelay, roundTrip time.Duration, limit int64, n
 	defer u.mutex.Unlock()
 	isSaturated := u.busySeconds.add(0, busyTimeConstant, now) >= saturatedFraction
 	u.controller.addSample(delaySample{queueDelay, roundTrip, isSaturated}, float64(limit), now)
+}
+
+// recordLateness reports that the timer of a piece has fired late.
+func (u *Uplink) recordLateness(lateness time.Duration, now time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.controller.filter.timerLateness.record(lateness, now)
 }

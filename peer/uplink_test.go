@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,14 +14,39 @@ import (
 // simulatedLink is a bottleneck with an unbounded queue, in simulated time. An
 // Uplink always has chunks to send through it.
 type simulatedLink struct {
-	uplink       Uplink
-	capacity     int64
-	roundTrip    time.Duration
-	jitter       time.Duration
-	random       *rand.Rand
-	now, emptyAt time.Time
-	probedAt     time.Time
-	echoes       []simulatedEcho
+	uplink               Uplink
+	capacity             int64
+	roundTrip            time.Duration
+	jitter               time.Duration
+	random               *rand.Rand
+	now, emptyAt         time.Time
+	probedAt             time.Time
+	echoes               []simulatedEcho
+	uploader, downloader simulatedHost
+}
+
+// simulatedHost alternates between running and pausing. The zero value never pauses.
+type simulatedHost struct {
+	runTime, pauseTime time.Duration
+	// random, if set, makes both times the means of exponential distributions.
+	random              *rand.Rand
+	resumesAt, pausesAt time.Time
+}
+
+// findRunTime returns when the host handles an event that is due at dueAt. Calls must be in order of time.
+func (h *simulatedHost) findRunTime(dueAt time.Time) time.Time {
+	drawDuration := func(mean time.Duration) time.Duration {
+		if h.random == nil {
+			return mean
+		}
+		return time.Duration(h.random.ExpFloat64() * float64(mean))
+	}
+	h.pausesAt = cmp.Or(h.pausesAt, dueAt)
+	for h.pauseTime > 0 && dueAt.After(h.pausesAt) {
+		h.resumesAt = h.pausesAt.Add(drawDuration(h.pauseTime))
+		h.pausesAt = h.resumesAt.Add(drawDuration(h.runTime))
+	}
+	return dueAt.Add(max(h.resumesAt.Sub(dueAt), 0))
 }
 
 type simulatedEcho struct {
@@ -34,7 +60,10 @@ func (l *simulatedLink) run(duration time.Duration, limit, otherRate int64) (rat
 	var delays []time.Duration
 	for end := l.now.Add(duration); l.now.Before(end); {
 		size, endAt := l.uplink.reservePiece(manifest.ChunkSize, limit, time.Time{}, l.now)
-		elapsed := max(endAt.Sub(l.now), 0)
+		dueAt := l.now.Add(max(endAt.Sub(l.now), 0))
+		wakesAt := l.uploader.findRunTime(dueAt)
+		l.uplink.recordLateness(wakesAt.Sub(dueAt), wakesAt)
+		elapsed := wakesAt.Sub(l.now)
 		otherLinkTime := elapsed * time.Duration(otherRate) / time.Duration(l.capacity)
 		l.now = l.now.Add(elapsed)
 		l.emptyAt = l.now.Add(max(l.emptyAt.Sub(l.now)+otherLinkTime, 0) + computeLinkTime(size, l.capacity))
@@ -42,10 +71,12 @@ func (l *simulatedLink) run(duration time.Duration, limit, otherRate int64) (rat
 		rate, delays = rate+float64(8*size)/duration.Seconds(), append(delays, delay)
 		if l.now.Sub(l.probedAt) >= probeInterval {
 			delay += time.Duration(l.random.ExpFloat64() * float64(l.jitter))
+			delay = l.downloader.findRunTime(l.now.Add(delay)).Sub(l.now)
 			l.probedAt, l.echoes = l.now, append(l.echoes, simulatedEcho{l.now.Add(delay + l.roundTrip), max(delay-pieceDuration/2, 0)})
 		}
 		for ; len(l.echoes) > 0 && !l.echoes[0].arrivesAt.After(l.now); l.echoes = l.echoes[1:] {
-			l.uplink.recordDelay(l.echoes[0].queueDelay, l.echoes[0].queueDelay+l.roundTrip, limit, l.now)
+			measuredDelay := l.echoes[0].queueDelay + min(l.now.Sub(dueAt), l.now.Sub(l.echoes[0].arrivesAt))
+			l.uplink.recordDelay(measuredDelay, measuredDelay+l.roundTrip, limit, l.now)
 		}
 	}
 	slices.Sort(delays)
@@ -76,6 +107,71 @@ func TestUplinkUsesSpareCapacityWithShortQueue(t *testing.T) {
 			})
 		}
 	}
+}
+
+// runWithPauses runs test for several patterns of pauses, at either end of a link and at both.
+func runWithPauses(t *testing.T, capacity int64, test func(*testing.T, *simulatedLink)) {
+	for pattern, host := range map[string]simulatedHost{
+		"throttled":   {runTime: 20 * time.Millisecond, pauseTime: 80 * time.Millisecond},
+		"long pauses": {runTime: time.Second, pauseTime: 400 * time.Millisecond},
+		"contended":   {runTime: 10 * time.Millisecond, pauseTime: 40 * time.Millisecond},
+	} {
+		for _, end := range []string{"uploader", "downloader", "both"} {
+			t.Run(pattern+"/"+end, func(t *testing.T) {
+				link := newSimulatedLink(capacity, 40*time.Millisecond)
+				if pattern == "contended" {
+					host.random = link.random
+				}
+				if end != "downloader" {
+					link.uploader = host
+				}
+				if end != "uploader" {
+					link.downloader = host
+				}
+				test(t, link)
+			})
+		}
+	}
+}
+
+func TestPausesDoNotCollapseTheRate(t *testing.T) {
+	runWithPauses(t, 100e6, func(t *testing.T, link *simulatedLink) {
+		link.run(20*time.Second, 10e6, 0)
+		rate, _ := link.run(2*time.Minute, 10e6, 0)
+		if t.Logf("%.2f Mbit/s", rate/1e6); rate < 0.7*initialRate {
+			t.Error("expected at least 70% of initialRate")
+		}
+	})
+}
+
+func TestUplinkYieldsToAQueueDespitePauses(t *testing.T) {
+	const capacity = 3e6
+	runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
+		// The other flow leaves less than initialRate.
+		for _, otherRate := range []int64{0, capacity * 2 / 3} {
+			link.run(20*time.Second, 1e9, otherRate)
+			rate, delay := link.run(time.Minute, 1e9, otherRate)
+			usage := rate / float64(capacity-otherRate)
+			if t.Logf("beside %d bit/s: %.0f%% of the rest, delay p95 %v", otherRate, 100*usage, delay); usage < 0.3 || usage > 1 || delay > 300*time.Millisecond {
+				t.Error("expected 30 to 100% and at most 300ms")
+			}
+		}
+	})
+}
+
+func TestUplinkYieldsToAStandingQueueDespitePauses(t *testing.T) {
+	const capacity = 10e6
+	runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
+		link.run(20*time.Second, 1e9, 0)
+		// A bulk transfer keeps a buffer of one second full.
+		for end := link.now.Add(30 * time.Second); link.now.Before(end); {
+			link.emptyAt = link.now.Add(time.Second)
+			link.run(time.Millisecond, 1e9, capacity)
+		}
+		if rate, _ := link.uplink.getState(1e9, link.now); rate > 2*minRate {
+			t.Errorf("rate is %d, expected about %v", rate, minRate)
+		}
+	})
 }
 
 func TestUplinkStaysAtItsCap(t *testing.T) {

@@ -242,8 +242,7 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 	_, found := p.cache.loadChunk(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
 	for offset := 0; found && offset < current.size; {
 		size, endAt := s.reservePiece(current)
-		timer.Reset(time.Until(endAt))
-		if err := s.flushUntil(conn, timer.C); err != nil {
+		if err := s.flushUntil(conn, timer, endAt); err != nil {
 			return err
 		}
 		current.hasBegun = true
@@ -276,13 +275,17 @@ func (s *sink) reservePiece(current *transfer) (size int, endAt time.Time) {
 	return size, endAt
 }
 
-// flushUntil writes the sink's messages as they are queued, until deadline delivers.
-func (s *sink) flushUntil(conn Conn, deadline <-chan time.Time) error {
+// flushUntil writes the sink's messages as they are queued, until deadline.
+func (s *sink) flushUntil(conn Conn, timer *time.Timer, deadline time.Time) error {
+	timer.Reset(time.Until(deadline))
 	for {
+		waitingSince := time.Now() // A blocked write is no scheduling delay.
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
-		case <-deadline:
+		case <-timer.C:
+			now := time.Now()
+			s.peer.uploader.link.recordLateness(min(now.Sub(deadline), now.Sub(waitingSince)), now)
 			return nil
 		case <-s.wakeWriter:
 		}

@@ -80,9 +80,6 @@ type viewerOptions struct {
 	policy     peer.Policy
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
-	// uplink defaults to a fixed rate. One that follows the link takes the scheduling delay
-	// of a loaded machine for a full link, and may become too slow to keep its pair.
-	uplink *peer.Uplink
 }
 
 func formatSwarm(t *testing.T) string { return strings.ReplaceAll(t.Name(), "/", "-") }
@@ -128,16 +125,13 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.title == nil {
 		options.title = f.openTitle(t)
 	}
-	if options.uplink == nil {
-		options.uplink = &peer.Uplink{FixedRate: true}
-	}
 	var clientConfig *client.Config
 	if options.connection == nil {
 		clientConfig = f.buildClientConfig(t, v.subject, amount)
 	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: cmp.Or(options.swarm, formatSwarm(t)), Client: clientConfig, Connection: options.connection,
-		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy, Uplink: options.uplink,
+		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,
 	}))
 	t.Cleanup(v.Abort)
 	return v

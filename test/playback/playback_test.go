@@ -74,7 +74,7 @@ func testPaymentsKeepPaceOnASaturatedLink(t *testing.T, f *fixture) {
 }
 
 func testUploadOffSwitch(t *testing.T, f *fixture) {
-	uploader := f.startUploader(t, "uploader", 16_000_000, viewerOptions{uplink: new(peer.Uplink)})
+	uploader := f.startUploader(t, "uploader", 16_000_000, viewerOptions{})
 	downloader := f.startViewer(t, "downloader", viewerOptions{})
 	downloader.waitForPeerChunks(0, 2)
 	uploader.updateSettings(peer.Settings{})

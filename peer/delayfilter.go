@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// filterLength is the number of samples of which the lowest counts, so that jitter does not.
+	filterLength = 3
+	// noiseTimeConstant is the time in which an observed scheduling delay decays to 1/e.
+	noiseTimeConstant = 2 * time.Second
+	// noiseFactor allows for a round trip's several waits for a CPU.
+	noiseFactor = 3
+	// maxNoise limits the scheduling delay that one long pause suggests.
+	maxNoise = 250 * time.Millisecond
+	// timerResolution is the lateness that a browser's timer has on an idle device.
+	timerResolution = 4 * time.Millisecond
+)
+
+// delayFilter separates queueing delay from the scheduling delay of either host. A queue delays
+// every probe and drains gradually, whereas scheduling delay falls at once.
+type delayFilter struct {
+	delays [filterLength]time.Duration
+	// shiftedAt is when the last element of delays was added.
+	shiftedAt time.Time
+	// largestDrop follows the decreases of the filtered delay, and timerLateness this host's pacing timer.
+	largestDrop, timerLateness decayingPeak
+}
+
+// addSample returns the filtered delay.
+func (f *delayFilter) addSample(delay time.Duration, now time.Time) time.Duration {
+	previous, last := slices.Min(f.delays[:]), &f.delays[filterLength-1]
+	// Echoes that arrive together have waited for the end of one pause, so they are one sample.
+	if now.Sub(f.shiftedAt) < probeInterval/2 {
+		*last = min(*last, delay)
+	} else {
+		copy(f.delays[:], f.delays[1:])
+		*last, f.shiftedAt = delay, now
+	}
+	filtered := slices.Min(f.delays[:])
+	f.largestDrop.record(previous-filtered, now)
+	return filtered
+}
+
+// estimateNoise returns the part of the filtered delay that scheduling may have caused.
+func (f *delayFilter) estimateNoise(now time.Time) time.Duration {
+	return noiseFactor * max(f.largestDrop.getValue(now), f.timerLateness.getValue(now))
+}
+
+// decayingPeak is a maximum that decays with noiseTimeConstant.
+type decayingPeak struct {
+	value      time.Duration
+	recordedAt time.Time
+}
+
+func (p *decayingPeak) getValue(now time.Time) time.Duration {
+	return time.Duration(float64(p.value) * math.Exp(-float64(now.Sub(p.recordedAt))/float64(noiseTimeConstant)))
+}
+
+func (p *decayingPeak) record(value time.Duration, now time.Time) {
+	p.value, p.recordedAt = max(p.getValue(now), min(value-timerResolution, maxNoise)), now
+}
