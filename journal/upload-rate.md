@@ -85,9 +85,9 @@ The liars' figures were measured before this change.
 A queue delays every probe and drains gradually, whereas scheduling delay falls at once. Four changes followed. Their separate gains were not measured.
 
 - Echoes that arrive within 20 ms are one sample. One pause of the downloader used to fill the whole filter.
-- The rate holds while the delay is within three times the largest recent drop or timer lateness.
+- The rate holds while the delay is within three times the largest recent drop or timer lateness, of which at most 40 ms count.
 - A cut is undone if the delay falls faster than the cut could have drained a queue.
-- The pacer makes up for late timers, up to 60 ms.
+- The pacer makes up for late timers, up to 50 ms.
 
 A downloader could report its own delay instead, but it can lie, and older ones report nothing. That was not built.
 
@@ -95,14 +95,31 @@ Mbit/s in the model of `peer/uplink_test.go`, on an idle 100 Mbit/s link with a 
 
 | Pauses | Uploader | Downloader | Both |
 | --- | --- | --- | --- |
-| 80 of every 100 ms | 0.08 / 1.75 | 0.26 / 1.47 | 0.08 / 1.75 |
-| 400 ms after each second | 7.29 / 7.63 | 0.25 / 10.00 | 7.29 / 7.63 |
-| Random, 40 ms after 10 ms | 0.14 / 8.28 | 0.25 / 9.29 | 0.15 / 8.47 |
+| 80 of every 100 ms | 0.08 / 1.43 | 0.26 / 1.47 | 0.08 / 1.43 |
+| 400 ms after each second | 7.29 / 7.57 | 0.25 / 10.00 | 7.29 / 7.57 |
+| Random, 40 ms after 10 ms | 0.14 / 7.85 | 0.25 / 9.29 | 0.15 / 7.80 |
 
 In the two periodic rows, both ends pause together. Without pauses, usage is 89 to 96% of what is spare (91 to 96% before), at a p95 delay under 20 ms.
-On a 3 Mbit/s link with pauses, usage is 33 to 93% (3 to 66% before), and the cost is a p95 delay of up to 267 ms when the uploader pauses (16 ms before).
+On a 3 Mbit/s link with pauses, usage is 41 to 93% (3 to 66% before), and the cost is a p95 delay of up to 86 ms when the uploader pauses (16 ms before).
 The new tests' first limits were guesses that the controller missed: 50% usage, 250 ms, and 15 s to yield to a standing queue of 1 s, which the old controller
-also missed. They are now 30%, 300 ms and 30 s.
+also missed. Their author changed them to 30%, 300 ms and 30 s. They are now 30%, 100 ms and 20 s, the last also for a standing queue of 200 ms.
+
+A review by a model that had not written the change found why the delay was so high. Up to 250 ms of a pause counted, so the rate held up to 765 ms of delay,
+on the assumption that a real queue keeps growing. A full buffer does not, and the only tested one had 1 s. Worst of the nine cases with pauses, on the tests' seed:
+
+| Factor × limit | Idle link, Mbit/s | Usage of 3 Mbit/s | p95 delay | Cases that did not yield in 2 minutes to 100 / 200 / 300 ms |
+| --- | --- | --- | --- | --- |
+| 3 × 250 ms | 1.47 | 33% | 267 ms | 6 / 2 / 2 |
+| 3 × 100 ms | 1.47 | 33% | 182 ms | 6 / 2 / 0 |
+| 3 × 60 ms | 1.47 | 33% | 156 ms | 6 / 0 / 0 |
+| **3 × 40 ms** | 1.43 | 41% | 86 ms | 0 / 0 / 0 |
+| 2 × 40 ms | 1.43 | 40% | 55 ms | 0 / 0 / 0 |
+| 3 × 30 ms | 0.69 | 25% | 58 ms | 0 / 0 / 0 |
+
+On four more seeds, 2 × 40 ms once fell to 0.31 Mbit/s on the idle link. 3 × 40 ms kept 1.43, with usage down to 28%, delays up to 94 ms, and up to 61 s to yield to 100 ms.
+
+The exception for a viewer's only uploader stays, because a real queue also reduces an honest uploader to a rate at which a chunk takes 8 s.
+`TestOnlyUploaderKeepsItsPairThroughAStall` fails without it.
 
 The first version counted the drain from the last of several cuts. It took a real drain for a pause, and had a p95 delay of 266 ms on an unpaused 1 Mbit/s link.
 

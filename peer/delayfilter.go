@@ -13,8 +13,9 @@ const (
 	noiseTimeConstant = 2 * time.Second
 	// noiseFactor allows for a round trip's several waits for a CPU.
 	noiseFactor = 3
-	// maxNoise limits the scheduling delay that one long pause suggests.
-	maxNoise = 250 * time.Millisecond
+	// maxNoise limits the scheduling delay that a pause suggests, so that the rate still yields to a full
+	// buffer, whose delay cannot rise.
+	maxNoise = 40 * time.Millisecond
 	// timerResolution is the lateness that a browser's timer has on an idle device.
 	timerResolution = 4 * time.Millisecond
 )

@@ -128,7 +128,8 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 // the cuts could have drained a queue.
 func (c *rateController) undoSpuriousCuts(sample delaySample, now time.Time) {
 	cut := c.lastCut
-	if c.lastCut = (rateCut{}); cut.drainsFrom.IsZero() {
+	c.lastCut = rateCut{}
+	if cut.drainsFrom.IsZero() {
 		return
 	}
 	drainTime := max(now.Sub(cut.drainsFrom)-sample.roundTrip, 0)

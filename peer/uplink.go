@@ -16,10 +16,9 @@ const (
 	pieceDuration   = 8 * time.Millisecond
 	pacingTolerance = 10 * time.Millisecond
 	minPieceSize    = 1 << 10
-	// A fixed rate has longer pieces, which cost fewer wake-ups.
-	fixedPieceDuration = 100 * time.Millisecond
-	// maxPacingTolerance applies to a fixed rate, and limits the tolerance of a host whose timers are late.
-	maxPacingTolerance = 60 * time.Millisecond
+	// A fixed rate has longer pieces and a larger tolerance, which cost fewer wake-ups.
+	fixedPieceDuration   = 100 * time.Millisecond
+	fixedPacingTolerance = 60 * time.Millisecond
 	// usageTimeConstant is the averaging time of the link's usage.
 	usageTimeConstant = 2 * time.Second
 	// The link is saturated if it was busy for saturatedFraction of the last busyTimeConstant.
@@ -90,9 +89,9 @@ func (u *Uplink) MeasureRate(limit int64) (rate, spareRate int64) {
 func (u *Uplink) reservePiece(remainingSize int, limit int64, readyAt, now time.Time) (size int, endAt time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, min(pacingTolerance+u.controller.filter.timerLateness.getValue(now), maxPacingTolerance)
+	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, pacingTolerance+u.controller.filter.timerLateness.getValue(now)
 	if u.FixedRate {
-		duration, tolerance = fixedPieceDuration, maxPacingTolerance
+		duration, tolerance = fixedPieceDuration, fixedPacingTolerance
 	}
 	maxSize := int(min(max(rate/8/int64(time.Second/duration), minPieceSize), manifest.ChunkSize))
 	size = remainingSize / ((remainingSize + maxSize - 1) / maxSize)
@@ -111,7 +110,7 @@ func (u *Uplink) recordDelay(queueDelay, roundTrip time.Duration, limit int64, n
 	u.controller.addSample(delaySample{queueDelay, roundTrip, isSaturated}, float64(limit), now)
 }
 
-// recordLateness reports that the timer of a piece has fired late.
+// recordLateness reports how late the timer of a piece has fired. The pacing tolerance grows by as much.
 func (u *Uplink) recordLateness(lateness time.Duration, now time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -152,26 +152,30 @@ func TestUplinkYieldsToAQueueDespitePauses(t *testing.T) {
 			link.run(20*time.Second, 1e9, otherRate)
 			rate, delay := link.run(time.Minute, 1e9, otherRate)
 			usage := rate / float64(capacity-otherRate)
-			if t.Logf("beside %d bit/s: %.0f%% of the rest, delay p95 %v", otherRate, 100*usage, delay); usage < 0.3 || usage > 1 || delay > 300*time.Millisecond {
-				t.Error("expected 30 to 100% and at most 300ms")
+			if t.Logf("beside %d bit/s: %.0f%% of the rest, delay p95 %v", otherRate, 100*usage, delay); usage < 0.3 || usage > 1 || delay > 100*time.Millisecond {
+				t.Error("expected 30 to 100% and at most 100ms")
 			}
 		}
 	})
 }
 
+// A bulk transfer keeps the link's buffer full, so the delay cannot rise any further.
 func TestUplinkYieldsToAStandingQueueDespitePauses(t *testing.T) {
 	const capacity = 10e6
-	runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
-		link.run(20*time.Second, 1e9, 0)
-		// A bulk transfer keeps a buffer of one second full.
-		for end := link.now.Add(30 * time.Second); link.now.Before(end); {
-			link.emptyAt = link.now.Add(time.Second)
-			link.run(time.Millisecond, 1e9, capacity)
-		}
-		if rate, _ := link.uplink.getState(1e9, link.now); rate > 2*minRate {
-			t.Errorf("rate is %d, expected about %v", rate, minRate)
-		}
-	})
+	for _, queueDelay := range []time.Duration{200 * time.Millisecond, time.Second} {
+		t.Run(queueDelay.String(), func(t *testing.T) {
+			runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
+				link.run(20*time.Second, 1e9, 0)
+				for end := link.now.Add(20 * time.Second); link.now.Before(end); {
+					link.emptyAt = link.now.Add(queueDelay)
+					link.run(time.Millisecond, 1e9, capacity)
+				}
+				if rate, _ := link.uplink.getState(1e9, link.now); rate > 2*minRate {
+					t.Errorf("rate is %d, expected about %v", rate, minRate)
+				}
+			})
+		})
+	}
 }
 
 func TestUplinkStaysAtItsCap(t *testing.T) {
