@@ -97,7 +97,7 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 	threshold := now.Add(-s.peer.policy.MaxQueueDelay - stallMargin)
 	holdsRequest := len(s.requests) > 0 && s.requests[0].sentAt.Before(threshold) && s.deliveredAt.Before(threshold)
 	refusesRequests := s.refusalRun.count >= minStallRefusalCount && s.refusalRun.startedAt.Before(threshold)
-	// An honest uploader stalls too while its device is busy. If it has served and is the only one, ending its
+	// An honest uploader stalls too while its uplink or CPU is busy. If it has served and is the only one, ending its
 	// pair frees no slot that another could use, and would exclude it for minutes.
 	isOnlyUploader := s.tradedCount > 0 && len(s.peer.downloader.planner.Pairs()) == 1
 	if !bufferLow || isOnlyUploader || !holdsRequest && !refusesRequests {

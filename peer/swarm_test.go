@@ -37,6 +37,10 @@ func TestSpendingLimitEndsThePair(t *testing.T) {
 		uploader := s.startUploader("uploader", heldCount, Config{})
 		downloader := s.startViewer("downloader", Config{Settings: Settings{SpendingLimit: 6*fakeservice.Price - 1}})
 		downloader.waitUntil(0, "the pair ends", func(s Statistics) bool { return s.Spent > 0 && s.UploaderCount == 0 })
+		for index := range uint32(heldCount) {
+			downloader.playChunks(index, index+1)
+			time.Sleep(synthetic.ChunkDuration)
+		}
 		s.requireSettlement(downloader, uploader)
 		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), 5)
 	})
@@ -66,6 +70,20 @@ func TestSlowChunkIsCompletedAndPaid(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A bulk transfer on an honest uploader's link reduces its rate to minRate, at which a chunk takes 8 s.
+func TestOnlyUploaderKeepsItsPairThroughAStall(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		uploader, downloader := s.startUploader("uploader", heldCount, Config{}), s.startViewer("downloader", Config{})
+		uploader.setUploadCap(initialRate)
+		downloader.waitForPeerChunks(0, 2)
+		uploader.setUploadCap(minRate)
+		time.Sleep(7 * time.Second)
+		uploader.setUploadCap(fastUpload)
+		downloader.waitForPeerChunks(0, 12)
+		testutil.RequireEqual(t, "PairCount", downloader.Statistics().PairCount, 1)
+	})
 }
 
 func TestUploaderThatViolatesTheProtocolGetsNoFurtherOffer(t *testing.T) {
