@@ -11,7 +11,7 @@ import (
 const (
 	// frozenPollInterval is short because a gateway that has just started defers tickets until it has the pages.
 	frozenPollInterval = 200 * time.Millisecond
-	// pollsPerRevisionCheck limits how often a series of freezes causes the accounts to be listed.
+	// pollsPerRevisionCheck limits how often a ledger is locked, and how often a series of freezes causes its accounts to be listed.
 	pollsPerRevisionCheck = 10
 )
 
@@ -22,10 +22,11 @@ func (c *Service) publishFrozenAccounts(ctx context.Context) {
 	publisher, published := tracker.NewFrozenPublisher(c.Tracker), make([]version, len(c.Shards))
 	for pollCount := 0; pacing.WaitForAlignedTime(ctx, frozenPollInterval); pollCount++ {
 		for _, s := range c.Shards {
-			previous, current := published[s.ID], version{s.GetServingChanges(), s.Ledger.FrozenRevision()}
-			if current.servingChanges == previous.servingChanges && pollCount%pollsPerRevisionCheck != 0 {
+			previous, servingChanges := published[s.ID], s.GetServingChanges()
+			if servingChanges == previous.servingChanges && pollCount%pollsPerRevisionCheck != 0 {
 				continue
 			}
+			current := version{servingChanges, s.Ledger.FrozenRevision()}
 			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
 				// Another leader may have published since, so equal pages must be sent again too.
 				publisher.WithdrawShard(s.ID)
