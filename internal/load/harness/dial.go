@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/protocol"
@@ -42,12 +41,10 @@ func checkCertificate(ctx context.Context, address string, settings *tls.Config)
 
 // sampleSegments records the segments that viewers have sent, in each scrapeSeconds from start.
 func (g *generator) sampleSegments(ctx context.Context, start time.Time) {
-	secondCount := g.Workload.SecondCount()
-	for second := 0; network.CanCountSegments && second < secondCount+scrapeSeconds; second += scrapeSeconds {
-		boundary := start.Add(time.Duration(min(second, secondCount)) * time.Second)
-		if sleep.Until(ctx, boundary) != nil {
-			return
-		}
+	if !network.CanCountSegments {
+		return
+	}
+	for boundary := range iterateScrapeTimes(ctx, start, g.Workload.SecondCount()) {
 		g.Recorder.AddCountAt(boundary.Add(-time.Second), measure.ViewerPackets, g.segments.TakeCount())
 	}
 }

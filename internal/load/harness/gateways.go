@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
 	"slices"
 	"sync"
@@ -23,6 +24,19 @@ const (
 	scrapeSeconds = 10
 	scrapeTimeout = 2 * time.Second
 )
+
+// iterateScrapeTimes waits for and yields start, each scrapeSeconds after it, and the end of
+// secondCount seconds. It stops early if ctx ends.
+func iterateScrapeTimes(ctx context.Context, start time.Time, secondCount int) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		for second := 0; second < secondCount+scrapeSeconds; second += scrapeSeconds {
+			boundary := start.Add(time.Duration(min(second, secondCount)) * time.Second)
+			if sleep.Until(ctx, boundary) != nil || !yield(boundary) {
+				return
+			}
+		}
+	}
+}
 
 // gatewaySample is what one scrape tells of a gateway.
 type gatewaySample struct{ receivedFrameCount, connectionCount int64 }
@@ -55,11 +69,7 @@ func sampleGateways(ctx context.Context, recorder *measure.Recorder, settings *c
 // One that is killed loses the frames since its last sample.
 func sampleGateway(ctx context.Context, recorder *measure.Recorder, scraper *http.Client, name, address string, start time.Time, secondCount int) {
 	var previous *gatewaySample
-	for second := 0; second < secondCount+scrapeSeconds; second += scrapeSeconds {
-		boundary := start.Add(time.Duration(min(second, secondCount)) * time.Second)
-		if sleep.Until(ctx, boundary) != nil {
-			return
-		}
+	for boundary := range iterateScrapeTimes(ctx, start, secondCount) {
 		current, err := scrapeGateway(ctx, scraper, address)
 		if err != nil {
 			continue
