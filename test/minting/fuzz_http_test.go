@@ -13,13 +13,12 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-// The limits of the gateway's HTTP API, and of its route for rollout orders.
-const maxHTTPBodySize, maxOrderBodySize = 128 << 10, 1 << 10
 
 var jsonScalarPattern = regexp.MustCompile(`:("[^"]*"|\w+)`)
 
@@ -31,7 +30,7 @@ func (f *fuzzer) mutateJSON(body []byte) []byte {
 	case 1:
 		return bytes.Replace(body, []byte("["), []byte("["+strings.Repeat("{},", selectElement(f, 1, 400, 1200, 25_000))), 1)
 	case 2:
-		return append(body, bytes.Repeat([]byte(" "), maxHTTPBodySize-len(body)+f.random.IntN(2))...)
+		return append(body, bytes.Repeat([]byte(" "), conn.MaxBodySize-len(body)+f.random.IntN(2))...)
 	case 3, 4, 5, 6:
 		if len(scalars) > 0 {
 			span := selectElement(f, scalars...)
@@ -46,7 +45,7 @@ func (f *fuzzer) mutateJSON(body []byte) []byte {
 func (f *fuzzer) callHTTP(client *http.Client, method, path, token string, body []byte) (reply []byte, succeeded bool) {
 	if strings.HasPrefix(path, registry.OrderPath) {
 		// A body exceeds its route's limit by at most one byte, so that the refusal follows the whole upload.
-		body = body[:min(len(body), maxOrderBodySize+1)]
+		body = body[:min(len(body), hoststate.MaxOrderRequestSize+1)]
 	}
 	request := testutil.Must(http.NewRequestWithContext(f.ctx, method, "https://"+f.Config.Gateways[0].Address+path, bytes.NewReader(body)))
 	// With Expect, a refusal that closes the connection cannot race with the upload of the body.

@@ -22,7 +22,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const maxOrderRequestSize = 1 << 10
+// MaxOrderRequestSize limits the body of a request to registry.OrderPath.
+const MaxOrderRequestSize = 1 << 10
 
 // State is the content of a Store. Callers do not modify it.
 type State struct {
@@ -159,7 +160,7 @@ func (s *Store) storeOrder(token string) *protocol.Error {
 // ServeOrder answers a request for registry.OrderPath.
 func (s *Store) ServeOrder(writer http.ResponseWriter, request *http.Request) {
 	var body registry.OrderRequest
-	refusal := httpjson.ReadBody(request, maxOrderRequestSize, &body)
+	refusal := httpjson.ReadBody(request, MaxOrderRequestSize, &body)
 	if refusal == nil {
 		refusal = s.storeOrder(body.Order)
 	}
