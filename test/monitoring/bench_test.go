@@ -53,7 +53,8 @@ func TestFiguresAgreeWithABenchReport(t *testing.T) {
 	bench.Stderr = progress
 	ended := make(chan error, 1)
 	go func() { ended <- bench.Run() }()
-	for hasPaused := false; len(ended) == 0; reports = append(reports, testutil.Must(monitor.Observe(t.Context()))) {
+	hasPaused := false
+	for ; len(ended) == 0; reports = append(reports, testutil.Must(monitor.Observe(t.Context()))) {
 		if !hasPaused && strings.Contains(readProgress(), " 10 s  ") {
 			hasPaused = true
 			testutil.RequireNoError(t, running.Pause(cluster.Gateway(1)))
@@ -63,6 +64,7 @@ func TestFiguresAgreeWithABenchReport(t *testing.T) {
 		time.Sleep(250 * time.Millisecond)
 	}
 	testutil.RequireNoError(t, <-ended)
+	testutil.RequireEqual(t, "the gateway was paused at second 10 of the progress log", hasPaused, true)
 	var measured report.Report
 	testutil.RequireNoError(t, json.Unmarshal(testutil.Must(os.ReadFile(reportPath)), &measured))
 
