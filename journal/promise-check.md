@@ -199,3 +199,27 @@ A script listed each Go test of 4105654 that is gone or has lost a comparison, a
 | Standby escrow, poll states, process counts, rows of further titles, the periodic frame, jitter in status polls | They follow the product's new values |
 | The tracker's refresh, unfunded offers, host silence, pongs during a request, the unlisted gateway, title widths | Removed with their features |
 | A command from a gateway is forbidden | Removed with the message, and restored with it |
+
+## Tests changed after that check
+
+A model that had written none of these changes compared each test with its predecessor. The overload scenarios were read, not run.
+
+| Change | Verdict |
+| --- | --- |
+| On a simulated clock: standby replacement, tampering relays, a closed neighbourhood, the standby escrow limit, a silent payee, a slow chunk | As strict or stricter: exact escrow, a bound on both sides of the chunk's time, a case below the limit, proof that a relay tampered. Their ledger is now a model; `test/playback` still settles other pairs on the real one |
+| On a simulated clock: the spending limit | It no longer played on after the limit, so a later purchase would have passed. Restored |
+| Playback tests use the default uplink | Stricter. The test of standby slots follows the initial rate, with 3 slots instead of 5 |
+| Two earning tabs have a swarm each | The same assertions. Two tabs of one account in one swarm are no longer tested in a browser |
+| The native peer changes its rendition before it downloads from a page | The same assertions. It avoids the [documented](../docs/pairing.md) wait for the periodic frame |
+| A page restores the buffer limit that hls.js halves | Set-up only |
+| The authorization test repeats a request with an unknown outcome | As strict: the final code is still compared |
+| The status figures' test follows the progress log | A change of that log's text would have dropped the pause silently. It now fails |
+| The statement test deposits in requests of 2,000 | The same assertions. It no longer sends 300,000 items in one call, which was set-up |
+| Failover cases skip without IPv6; the rolling restart is sequential again | As strict in CI, where nothing is skipped |
+| The fuzz test cuts a rollout order one byte after its limit | As strict at the limit. Larger bodies still go to the other routes. Both limits now come from the gateway's constants |
+| Health checks under throttling count 0 joins instead of 1 | As strict: each must still be served at a share of 0 |
+| Joins: 540 a second instead of 600, with more CPU | As strict, since the test fails unless the load is 3 times the capacity. No run offers less than that capacity, so a loss that all runs share would pass |
+| Joins: the run behind nginx does not set the capacity | Right for the others. That run itself need not be at 3 times its capacity, nor admit 80% of it |
+| A restart of all gateways is observed for 540 s instead of 400 | **Less strict.** The run behind HAProxy then needed 430 s. The goal names no time, and the latest runs need at most 350 s, so 400 s can return |
+| The burst of redemptions lasts 8 s instead of 5, and then has 8,000 viewers instead of 20,000 | A lighter load on brokers that are limited in proportion. It still requires redemptions to take 4 s, and adds a use of 80% and the p99 within the burst. It [still fails](broker-overload.md) |
+| After a total cut, only redemptions have a bound on their p99 | Less strict: opens on surviving connections are unchecked, because the figure mixes them with joiners' |
