@@ -223,3 +223,7 @@ A model that had written none of these changes compared each test with its prede
 | A restart of all gateways is observed for 540 s instead of 400 | **Less strict.** The run behind HAProxy then needed 430 s. The goal names no time, and the latest runs need at most 350 s, so 400 s can return |
 | The burst of redemptions lasts 8 s instead of 5, and then has 8,000 viewers instead of 20,000 | A lighter load on brokers that are limited in proportion. It still requires redemptions to take 4 s, and adds a use of 80% and the p99 within the burst. It [still fails](broker-overload.md) |
 | After a total cut, only redemptions have a bound on their p99 | Less strict: opens on surviving connections are unchecked, because the figure mixes them with joiners' |
+
+The browser test of the installed package failed 7 of 7 times during this review, and its page did not pair at c043009 either. Its native peer read 60 segments in 0.5 s, and their announcement
+waited for the periodic frame, by which time the page had the whole title. It paired only if the reads took about 4 s, probably because an unfunded peer's balance read then carried
+the announcement. The peer is now funded and seeks, and the page paired at all five speeds that were tried. The assertions are the same. Nobody else has checked this change.

@@ -188,9 +188,12 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
   });
 
   test("pays a peer over a direct gateway connection, renews TURN credentials, and sends its CDN credentials nowhere else", async () => {
-    await cluster.grantAllowance("customer");
+    for (const account of ["customer", "native"]) await cluster.grantAllowance(account);
     const native = await cluster.startNativePeer("native");
     for (let index = 0; index < 60; index++) await native.readSegment("480p", index);
+    // A funded peer searches after a seek, and that frame announces these segments. The periodic
+    // frame would come after the page has buffered the whole title from the origin.
+    for (const index of [0, 59]) await native.readSegment("480p", index);
     const { token } = await cluster.run("login-token", "customer");
     const page = await playTitle("sample", { gatewayUrl: cluster.gatewayUrls[0], account: "customer", token });
     await waitUntil("the native peer is paid", () => native.getStatus().earned > 0);
