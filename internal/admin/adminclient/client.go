@@ -42,6 +42,8 @@ const (
 	retryDelay         = 200 * time.Millisecond
 	bulkConcurrency    = 6
 	localTokenLifetime = 24 * time.Hour
+	// minBodyRate, in bytes a second, extends attemptTimeout for the items of a bulk request.
+	minBodyRate = 20_000
 	// maxResponseSize covers an account's history whose items all have the longest note and operator.
 	maxResponseSize = 64 << 20
 )
@@ -81,7 +83,6 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 		}
 	}
 	client := &Client{RetryTimeout: DefaultRetryTimeout, getToken: getToken, http: &http.Client{
-		Timeout: attemptTimeout,
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			DialContext: dialBroker,
@@ -304,6 +305,8 @@ func Call[Response any](ctx context.Context, c *Client, method, path string, req
 }
 
 func (c *Client) send(ctx context.Context, method, target, callID string, body []byte, output any) (isAnswered bool, failure *protocol.Error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(len(body))*time.Second/minBodyRate)
+	defer cancel()
 	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return false, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)

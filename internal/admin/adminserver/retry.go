@@ -25,32 +25,54 @@ func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *p
 }
 
 // callUntilFinal repeats each of the idempotent requests until its reply is an
-// acknowledgement or a final refusal.
+// acknowledgement or a final refusal. It sends one window at a time, and each has
+// its own ledgerRetryTimeout.
 func (s *Server) callUntilFinal(ctx context.Context, requests []router.Request) ([]protocol.RawMessage, *protocol.Error) {
-	replies, positions := make([]protocol.RawMessage, len(requests)), make([]int, len(requests))
-	for index := range positions {
-		positions[index] = index
+	replies, pending := make([]protocol.RawMessage, len(requests)), make([]int, len(requests))
+	for index := range pending {
+		pending[index] = index
 	}
-	return retryUntilFinal(ctx, func() (_ []protocol.RawMessage, failure *protocol.Error) {
-		if failure := s.options.Backend.LookUpReferences(ctx, requests); failure != nil {
+	for len(pending) > 0 {
+		if _, failure := retryUntilFinal(ctx, func() (_ struct{}, failure *protocol.Error) {
+			pending, failure = s.callWindow(ctx, requests, replies, pending)
+			return struct{}{}, failure
+		}); failure != nil {
 			return nil, failure
 		}
-		var retries []router.Request
-		var retryPositions []int
-		for index, reply := range s.options.Router.CallAll(ctx, requests) {
-			if replies[positions[index]] = reply; reply.Type() != protocol.TypeError {
-				continue
-			}
-			if refusal := reply.Decode(new(op.Outcome)); refusal.Reason.Retryable() {
-				retries, retryPositions, failure = append(retries, requests[index]), append(retryPositions, positions[index]), refusal
-			}
+		if len(pending) > 0 && ctx.Err() != nil {
+			return nil, protocol.Errorf(protocol.CodeUnknown, "the request was cancelled with %d operations unsent", len(pending))
 		}
-		if requests, positions = retries, retryPositions; failure != nil {
-			failure.Message = fmt.Sprintf("shard %d: %s", retries[len(retries)-1].Shard, failure.Message)
-			return nil, failure
+	}
+	return replies, nil
+}
+
+// callWindow sends the first of the requests whose indexes are in pending, and sets their replies.
+// It returns the indexes that still lack a final reply, in order, and any retryable failure.
+func (s *Server) callWindow(ctx context.Context, requests []router.Request, replies []protocol.RawMessage, pending []int) (_ []int, failure *protocol.Error) {
+	window := make([]router.Request, min(len(pending), s.window.getSize()))
+	for offset := range window {
+		window[offset] = requests[pending[offset]]
+	}
+	if failure := s.options.Backend.LookUpReferences(ctx, window); failure != nil {
+		return pending, failure
+	}
+	startTime := time.Now()
+	var retries []int
+	for offset, reply := range s.options.Router.CallAll(ctx, window) {
+		if replies[pending[offset]] = reply; reply.Type() != protocol.TypeError {
+			continue
 		}
-		return replies, nil
-	})
+		if refusal := reply.Decode(new(op.Outcome)); refusal.Reason.Retryable() {
+			retries, failure = append(retries, pending[offset]), refusal
+		}
+	}
+	s.window.recordCall(len(window), time.Since(startTime), failure != nil)
+	if failure != nil {
+		failure.Message = fmt.Sprintf("shard %d: %s", requests[retries[len(retries)-1]].Shard, failure.Message)
+	}
+	pending = pending[len(window)-len(retries):]
+	copy(pending, retries)
+	return pending, failure
 }
 
 // shardRequest is an operation with the shard that serves it.

@@ -59,11 +59,16 @@ type Backend interface {
 	OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error)
 }
 
+// Router is the part of router.Router that a Server uses.
+type Router interface {
+	CallAll(ctx context.Context, requests []router.Request) []protocol.RawMessage
+}
+
 // Options configures a Server.
 type Options struct {
 	Cluster *config.Cluster
 	// Router must hold a broker's certificate, and send wire.HelloPrivileged.
-	Router *router.Router
+	Router Router
 	// Verifier checks admin tokens.
 	Verifier *auth.Verifier
 	Backend  Backend
@@ -78,7 +83,8 @@ type Server struct {
 	accountKey []byte
 	mux        *http.ServeMux
 	// slots holds one element for each request in progress.
-	slots chan struct{}
+	slots  chan struct{}
+	window sendWindow
 }
 
 // handler answers an authorized request. It passes the attributes of its write,
