@@ -237,8 +237,8 @@ func (b *broker) startReplicas(directory string) (err error) {
 		Dial: func(ctx context.Context, peer replica.NodeID) (net.Conn, error) {
 			return b.dialBroker(ctx, uint16(peer), raftProtocol)
 		},
-		OnLeaderChange: func(group replica.GroupID, leader replica.NodeID) {
-			b.pipeline.SetServing(uint16(group), uint16(leader) == b.id)
+		OnLeaderChange: func(group replica.GroupID, leader replica.NodeID, isHandover bool) {
+			b.pipeline.SetServing(uint16(group), uint16(leader) == b.id, isHandover)
 		},
 	})
 	b.pipeline.Node = b.node

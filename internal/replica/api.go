@@ -70,7 +70,8 @@ type Config struct {
 	// OnLeaderChange, if set, reports the node that serves a group, or 0, for
 	// all groups, hosted here or not. It reports this node only once Propose
 	// and Read work. It must not block.
-	OnLeaderChange func(group GroupID, leader NodeID)
+	// isHandover is true if that is this node, at the request of the previous leader.
+	OnLeaderChange func(group GroupID, leader NodeID, isHandover bool)
 	Logger         *slog.Logger
 
 	// RoundInterval, unless 0, is the period of wall time at which all leaders

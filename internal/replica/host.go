@@ -131,6 +131,7 @@ func (h host) Complete(done func(error), err error) { h.callbacks.add(func() { d
 func (h host) SetLeader(group GroupID, leader NodeID) {
 	h.groups[group].leader.Store(uint32(leader))
 	if h.config.OnLeaderChange != nil {
-		h.callbacks.add(func() { h.config.OnLeaderChange(group, leader) })
+		isHandover := leader == h.config.ID && h.core.WasHandedOver(group)
+		h.callbacks.add(func() { h.config.OnLeaderChange(group, leader, isHandover) })
 	}
 }

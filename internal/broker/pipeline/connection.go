@@ -97,8 +97,8 @@ func (p *Pipeline) AcceptGateways() {
 }
 
 // SetServing records whether the broker leads shard, and tells the routers. Calls for one shard must not be concurrent.
-func (p *Pipeline) SetServing(shard uint16, isServing bool) {
-	if isServing {
+func (p *Pipeline) SetServing(shard uint16, isServing, isHandover bool) {
+	if p.shards[shard].isHandover.Store(isHandover); isServing {
 		p.OfferTracker()
 	}
 	if p.shards[shard].SetServing(isServing) {
@@ -243,7 +243,9 @@ func (c *connection) sendLeadership() {
 	serving := make([]byte, len(c.pipeline.shards))
 	for id, s := range c.pipeline.shards {
 		if s.IsServing() && (c.trusted || c.pipeline.acceptsGateways.Load()) {
-			serving[id] = 1
+			if serving[id] = wire.ClaimElected; s.isHandover.Load() {
+				serving[id] = wire.ClaimHandedOver
+			}
 		}
 	}
 	c.queueLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))

@@ -124,6 +124,8 @@ type leaderState struct {
 	*shardstate.Shard
 	retirements retirementTable
 	quotes      quoteTable
+	// isHandover is true if the previous leader has handed the shard over.
+	isHandover atomic.Bool
 }
 
 // shardQueue holds the work of one shard that is in no proposal yet.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -192,14 +193,21 @@ func (c *Core) Flush() {
 // BeginShutdown makes the node hand over its groups and seek no more leadership.
 func (c *Core) BeginShutdown() { c.stopping, c.reportDue = true, true }
 
-// IsHandingOver reports whether the node leads a group that a peer could take over.
+// IsHandingOver reports whether the node leads a group that a peer could take over, now or
+// once it has caught up.
 func (c *Core) IsHandingOver() bool {
 	for _, g := range c.groups {
-		if l := g.getLeadership(); l != nil && (l.transferTarget != 0 || l.chooseSuccessor() != 0) {
+		if l := g.getLeadership(); l != nil && (l.transferTarget != 0 || slices.ContainsFunc(g.membership.Replicas, l.isLiveVoter)) {
 			return true
 		}
 	}
 	return false
+}
+
+// WasHandedOver reports whether the node leads group at the request of the previous leader.
+func (c *Core) WasHandedOver(group GroupID) bool {
+	l := c.groups[group].getLeadership()
+	return l != nil && l.election.isHandover
 }
 
 // Stop fails all outstanding requests. No method may be called afterwards.

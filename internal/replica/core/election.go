@@ -38,6 +38,8 @@ type electionTimer struct {
 	voteCount int
 	// lostLeader is the leader that has become silent, or 0. No campaign waits for its rank.
 	lostLeader NodeID
+	// isHandover is true if the last campaign was at the request of the leader.
+	isHandover bool
 }
 
 // postponeCampaign gives the candidate that just received this replica's vote
@@ -86,6 +88,7 @@ func (r *replica) tickElection() {
 	}
 	if timer.silentTicks >= delayTicks {
 		timer.holdTicks = campaignRetryTicks + r.core.config.Random.IntN(campaignRetryTicks)
+		timer.isHandover = false
 		_ = r.node.Campaign() // never fails
 	}
 }

@@ -145,6 +145,7 @@ func (r *replica) receiveRaftMessage(message *raftMessage) {
 		if !r.canCampaign() {
 			return
 		}
+		r.election.isHandover = true
 	case pb.MsgHeartbeat:
 		r.recordLeaderContact(message.term)
 		message = r.match.limitCommitIndex(message)

@@ -54,6 +54,15 @@ func (c *Core) isCatchingUp(node NodeID, received *report) bool {
 // that it should host.
 func (c *Core) IsCatchingUp() bool { return c.isCatchingUp(c.config.ID, c.buildReport()) }
 
+// isLiveVoter reports whether other is a voter on another node, which is reachable and has not failed.
+func (l *leadership) isLiveVoter(other Replica) bool {
+	if other.Learner || other.ID == l.state.ID {
+		return false
+	}
+	report := l.core.getLiveReport(other.ID.Node())
+	return report != nil && report.health != failed
+}
+
 // chooseSuccessor returns the voter that is fitter to lead than this replica,
 // by health and then by placement rank, or 0.
 func (l *leadership) chooseSuccessor() ReplicaID {
@@ -66,13 +75,10 @@ func (l *leadership) chooseSuccessor() ReplicaID {
 		bestHealth = max(bestHealth, degraded)
 	}
 	for _, other := range l.group.membership.Replicas {
-		if other.Learner || other.ID == l.state.ID {
+		if !l.isLiveVoter(other) {
 			continue
 		}
 		report := l.core.getLiveReport(other.ID.Node())
-		if report == nil || report.health == failed {
-			continue
-		}
 		rank := getRank(targets, other.ID.Node())
 		// A node that is catching up needs its disk and its cores for that, so
 		// preference alone moves no leadership to it.

@@ -29,6 +29,9 @@ type batch struct {
 	deadline time.Time
 	// sentAt is when the batch was last passed to a broker.
 	sentAt time.Time
+	// isHandedOver is true if that broker has since handed the shard over. Its silence
+	// then means a lack of CPU time rather than a fault, so the batch waits until deadline.
+	isHandedOver bool
 	// urgent is true if a joiner waits for one of the replies.
 	urgent bool
 	// adminToken is that of all its requests, or "".

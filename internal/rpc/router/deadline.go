@@ -73,7 +73,7 @@ func (r *Router) sweep(now time.Time) bool {
 				r.shards[b.shard].admission.recordOutcome(b, true, now)
 				return true
 			}
-			return unresponsive && r.findLeaderLocked(b.shard) != nil
+			return unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
 		})
 	}
 	for shard := range r.options.ShardCount {

@@ -157,7 +157,7 @@ func (l *link) writePackets(ctx context.Context, connection net.Conn) {
 }
 
 func (l *link) sendLocked(b *batch) {
-	b.sentAt = time.Now()
+	b.sentAt, b.isHandedOver = time.Now(), false
 	if len(l.inFlight) == 0 {
 		l.silentSince = b.sentAt
 	}
@@ -261,7 +261,11 @@ func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) 
 		}
 		if isNewClaim {
 			for _, other := range r.links {
-				if other.claims[shard] != 0 {
+				if serving[shard] == wire.ClaimHandedOver {
+					for _, b := range other.inFlight {
+						b.isHandedOver = b.isHandedOver || b.shard == shard
+					}
+				} else if other.claims[shard] != 0 {
 					other.suspectLocked(now)
 					other.superseded, hasSuperseded = true, true
 				}

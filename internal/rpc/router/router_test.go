@@ -27,8 +27,8 @@ type fakeBroker struct {
 	mutex      sync.Mutex
 	connection net.Conn
 	// claiming is what the broker says about the shard, and code how it answers batches.
-	claiming bool
-	code     protocol.Code
+	claiming, isHandover bool
+	code                 protocol.Code
 	// paused brokers read packets but send none.
 	paused, down bool
 	// dropsBatches answers only pings.
@@ -65,7 +65,7 @@ func (f *fakeBroker) sendLeadershipLocked() {
 	}
 	serving := []byte{0}
 	if f.claiming {
-		serving[0] = 1
+		serving[0] = map[bool]byte{false: wire.ClaimElected, true: wire.ClaimHandedOver}[f.isHandover]
 	}
 	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))
 }
@@ -236,6 +236,21 @@ func TestPausedLeaderLeavesOnlyItsOwnBatchUnknown(t *testing.T) {
 		if first, second := f.first.countBatches(), f.second.countBatches(); first != 1 || second != 1 {
 			f.Errorf("brokers received %d and %d batches, expected one each", first, second)
 		}
+	})
+}
+
+func TestSlowBrokerStillAnswersAfterItsHandover(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		f.first.update(func() { f.first.dropsBatches = true })
+		f.send(1)
+		f.first.update(func() { f.first.paused = true })
+		f.second.update(func() { f.second.claiming, f.second.isHandover = true, true })
+		time.Sleep(pingDelay + 4*sweepInterval)
+		f.first.update(func() {
+			f.first.paused, f.first.claiming = false, false
+			f.first.sendLocked(wire.FinishPacket(wire.BeginReplies(nil, 1, protocol.CodeNotLeader), 0))
+		})
+		f.expectReply(1, protocol.CodeOK, 0)
 	})
 }
 

@@ -34,8 +34,8 @@ const (
 	PacketRefusal
 	// PacketPing has no payload, and asks for a PacketLeadership.
 	PacketPing
-	// PacketLeadership has one byte per shard: 1 if the broker serves the
-	// shard, otherwise 0. A broker sends it after every change.
+	// PacketLeadership has one byte per shard: ClaimElected or ClaimHandedOver if the broker
+	// serves the shard, otherwise 0. A broker sends it after every change.
 	PacketLeadership
 	// PacketMetadata holds a Metadata. A broker sends it after every change.
 	PacketMetadata
@@ -55,6 +55,13 @@ const (
 	// PacketPackedRequests is a shorter form of PacketRequests; see pack.go. A broker that
 	// has sent PacketTrackerReady accepts it.
 	PacketPackedRequests
+)
+
+// Claims of a PacketLeadership. Release 0.3 sends only the first, and treats both alike.
+const (
+	ClaimElected byte = iota + 1
+	// ClaimHandedOver says that the previous leader was running, and will answer its batches.
+	ClaimHandedOver
 )
 
 // HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
