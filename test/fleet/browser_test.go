@@ -5,44 +5,41 @@ package fleet_test
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 var failoverPageCount = flag.Int("pages", 2, "connected browsers, and logins, in each case of the browser's failover test")
 
 const (
 	libraryDirectory = "../../web/dist"
-	// failoverPage takes the publisher's key, the gateways' address and a login token.
+	// failoverPage takes the publisher's key, the gateways' URLs in JSON and a login token.
 	failoverPage = `<!doctype html><script type="module">
 import { Chunkpay } from "/dist/index.js";
 await Chunkpay.preload();
 let viewer;
 window.readBalance = () => {
   window.outcome = "pending";
-  viewer ??= new Chunkpay({ title: "title", titleUrl: "/title/", publisherKey: %q, swarm: { gatewayUrl: "https://%s", account: "viewer", login: () => %q } });
+  viewer ??= new Chunkpay({ title: "title", titleUrl: "/title/", publisherKey: %q, swarm: { gatewayUrl: %s, account: "viewer", login: () => %q } });
   viewer.getBalance().then(() => (window.outcome = "served"), (error) => (window.outcome = String(error)));
 };
 </script>`
 )
 
 // serveSite returns the URL of a page that logs in with a new account each time that it is loaded.
-func (p *hostPair) serveSite() string {
+func (p *hostPair) serveSite(gatewayURLs []string) string {
 	originDirectory := p.t.TempDir()
 	publishtest.Publish(p.t, publishtest.WriteFiles(p.t, map[string]string{
 		"index.m3u8": "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n#EXT-X-ENDLIST\n", "0.ts": publishtest.GenerateBytes(1, 1000),
@@ -51,7 +48,7 @@ func (p *hostPair) serveSite() string {
 	mux.Handle("/title/", http.FileServer(http.Dir(originDirectory)))
 	mux.Handle("/dist/", http.StripPrefix("/dist/", http.FileServer(http.Dir(libraryDirectory))))
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, failoverPage, base64.StdEncoding.EncodeToString(publishtest.PublicKeys[0]), p.getPublicAddress(), p.issueLoginToken())
+		fmt.Fprintf(writer, failoverPage, base64.StdEncoding.EncodeToString(publishtest.PublicKeys[0]), testutil.Must(json.Marshal(gatewayURLs)), p.issueLoginToken())
 	})
 	site := httptest.NewServer(mux)
 	p.t.Cleanup(site.Close)
@@ -92,19 +89,13 @@ func TestOtherHostsServeABrowser(t *testing.T) {
 	}
 	runForEachFault(t, func(t *testing.T, faultName string, hasBalancer bool) {
 		p := startHostPair(t, hasBalancer)
-		url, loginCount := p.serveSite(), *failoverPageCount
+		gatewayURLs := []string{"https://" + p.getPublicAddress()}
 		if faultName == "hung" && !hasBalancer {
 			// A page cannot choose among the addresses of a name, and a hung host accepts connections.
-			// So it needs a second name in the directory, which it learns at its first login.
-			loginCount = 0
-			testutil.Must(testutil.Must(adminclient.New(p.Config, "")).UpdateSettings(t.Context(), func(settings *admin.Settings) {
-				settings.SetGatewayListed(p.getPublicAddress(), true)
-			}))
-			testutil.WaitUntil(t, testTimeout, "the faulty host lists both names", func() bool {
-				directory, _ := testutil.FetchText(nil, "http://"+p.faulty.address+protocol.DirectoryPath) // A failure leaves it empty.
-				return strings.Contains(directory, p.getPublicAddress())
-			})
+			// So it needs URLs that share no host.
+			gatewayURLs = []string{"https://" + p.faulty.address, "https://" + p.healthy.address}
 		}
-		p.measureFailover(hostFaults[faultName], *failoverPageCount, loginCount, func() requester { return newBrowserRequester(t, url) })
+		url := p.serveSite(gatewayURLs)
+		p.measureFailover(hostFaults[faultName], *failoverPageCount, *failoverPageCount, func() requester { return newBrowserRequester(t, url) })
 	})
 }

@@ -113,12 +113,14 @@ func (p *hostPair) newNativeRequester() requester {
 }
 
 func (p *hostPair) connectRequesters(count int, create func() requester) (requesters []requester) {
-	for index := range count {
+	// A page with several URLs dials one at random.
+	const maxExtraCount = 20
+	for index := 0; index < count || p.sumMetric(p.faulty, "viewers") == 0; index++ {
+		if index == count+maxExtraCount {
+			p.t.Fatal("no viewer has reached the host that is to fail")
+		}
 		requesters = append(requesters, create())
 		testutil.RequireNoError(p.t, requesters[index]())
-	}
-	if p.sumMetric(p.faulty, "viewers") == 0 {
-		p.t.Fatal("no viewer has reached the host that is to fail")
 	}
 	return requesters
 }

@@ -3,7 +3,7 @@
 import { type Core, type CoreConnection, type CoreSwarm, loadCore } from "./core.js";
 import { convertError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
-import { convertSwarmOptions } from "./settings.js";
+import { convertSwarmOptions, resolveGatewayUrls } from "./settings.js";
 import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
 import { AccountStorage, applyStorageTimeout, createMemoryWallet, type Wallet } from "./storage.js";
 import type { ChunkpayError, ConnectOptions, SwarmOptions } from "./types.js";
@@ -28,8 +28,8 @@ export interface StartedConnection {
 const connections = new Set<Connection>();
 
 /** Connections with equal keys are interchangeable. */
-function formatKey({ account, gatewayUrl, useCash }: SwarmOptions): string {
-  return JSON.stringify([account, new URL(gatewayUrl, document.baseURI).href, useCash === true]);
+function formatKey(options: SwarmOptions): string {
+  return JSON.stringify([options.account, resolveGatewayUrls(options), options.useCash === true]);
 }
 
 export class Connection {

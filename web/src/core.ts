@@ -33,8 +33,8 @@ export interface CoreSwarm {
   getIceServers(): Promise<{ urls: string[]; username: string; credential: string }[]>;
   relayOnly: boolean;
   useCash: boolean;
-  /** The host:port to dial before any fetch of the directory, or empty. */
-  gatewayAddress: string;
+  /** Each is a host:port. A single one is dialed before any fetch of the directory, and several replace it. */
+  gatewayAddresses: string[];
   fetchDirectory(signal: AbortSignal): Promise<Uint8Array>;
   login(): Promise<string>;
   /** Must not throw. */

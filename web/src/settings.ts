@@ -66,7 +66,7 @@ export function convertSettings(settings: Settings): Settings {
 }
 
 /** Array.flat needs Chromium 69. */
-function listValues(values: string | string[]): string[] {
+function listValues<Value>(values: Value | Value[]): Value[] {
   return Array.isArray(values) ? values : [values];
 }
 
@@ -77,10 +77,18 @@ export function decodePublisherKeys(keys: string | string[]): Uint8Array<ArrayBu
   });
 }
 
+export function resolveGatewayUrls({ gatewayUrl }: SwarmOptions): URL[] {
+  return listValues(gatewayUrl).map((url) => new URL(url, document.baseURI));
+}
+
 export function convertSwarmOptions(options: SwarmOptions, reportError: (error: CoreError) => void): CoreSwarm {
-  const directoryUrl = new URL(options.gatewayUrl, document.baseURI);
+  const urls = resolveGatewayUrls(options);
   // Any other URL serves only the directory.
-  const canDial = options.formatSocketUrl ?? (directoryUrl.protocol === "https:" && directoryUrl.pathname === "/");
+  const canDial = (url: URL) => options.formatSocketUrl ?? (url.protocol === "https:" && url.pathname === "/");
+  if (urls.length === 0 || (urls.length > 1 && !urls.every(canDial))) {
+    throw new TypeError(`gatewayUrl is [${urls.join(", ")}], expected one URL, or several HTTPS URLs without a path`);
+  }
+  const directoryUrl = new URL(String(urls[0]));
   directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
   directoryUrl.searchParams.set("format", "binary");
   return {
@@ -97,7 +105,7 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
     useCash: options.useCash === true,
     reportError,
     login: async () => options.login(),
-    gatewayAddress: canDial ? `${directoryUrl.hostname}:${directoryUrl.port || "443"}` : "",
+    gatewayAddresses: urls.filter(canDial).map(({ hostname, port }) => `${hostname}:${port || "443"}`),
     async fetchDirectory(signal) {
       const response = await fetch(directoryUrl, { signal });
       if (!response.ok) throw new Error(`${directoryUrl.href} returned HTTP status ${response.status}`);

@@ -42,8 +42,11 @@ export interface RewrittenPlaylists {
 
 /** How a viewer reaches the gateways and other viewers. */
 export interface SwarmOptions {
-  /** The base URL of any gateway, or of a cache of the gateway directory. */
-  gatewayUrl: string | URL;
+  /**
+   * The base URL of any gateway, or of a cache of the gateway directory. Several gateways' URLs replace the directory:
+   * the page dials one at random, and another if that does not serve.
+   */
+  gatewayUrl: string | URL | (string | URL)[];
   /** A stable name of the account, which selects its wallets in this browser. It is not sent anywhere. */
   account: string;
   /** Returns a login token. It is called again when the token expires, or does not allow the next title. */

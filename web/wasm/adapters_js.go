@@ -85,8 +85,7 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		}
 		return err
 	}
-	return client.Config{
-		Address: swarm.Get("gatewayAddress").String(),
+	config := client.Config{
 		Directory: func(ctx context.Context) (*client.Directory, error) {
 			data, err := awaitWithSignal(ctx, swarm, "fetchDirectory")
 			if err != nil {
@@ -109,4 +108,10 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		UseCash:  swarm.Get("useCash").Bool(),
 		Handlers: client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
 	}
+	if addresses := convertArray(swarm.Get("gatewayAddresses"), js.Value.String); len(addresses) == 1 {
+		config.Address = addresses[0]
+	} else if len(addresses) > 1 {
+		config.Directory = client.StaticGateways(addresses...)
+	}
+	return config
 }
