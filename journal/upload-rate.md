@@ -123,5 +123,5 @@ The exception for a viewer's only uploader stays, because a real queue also redu
 
 The first version counted the drain from the last of several cuts. It took a real drain for a pause, and had a p95 delay of 266 ms on an unpaused 1 Mbit/s link.
 
-`TestPairs` with the default uplink, under the race detector beside 24 busy loops on 4 cores, failed 6 of 15 cases before and none with that first version (one run each).
+`TestPairs` with the default uplink, under the race detector beside 24 busy loops on 4 cores, failed 6 of 15 cases before and none with that first version or the final one (one run each).
 The shaped link above was not measured again.
