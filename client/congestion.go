@@ -58,14 +58,29 @@ func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 }
 
 // paceBacklog skips the period that a very late reply has made the client miss, since catching
-// up would prolong the congestion. One small request shows whether that has already ended.
+// up would prolong the congestion. Unless TCP has measured a long queue, one small request shows
+// whether that has already ended.
 func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
 	if replyTime < uncongestedReplyTime {
 		n.env.backlogNotBefore = time.Time{}
 	} else if replyTime >= requestFailoverDelay && !n.env.isBacklogPaused(now) && !n.env.closing {
 		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
-		n.link.needsProbe = true
+		n.link.needsProbe = !n.link.hasQueueDelay()
 	}
+}
+
+// queueDelayReader is implemented by a Conn that can read the statistics of its TCP.
+type queueDelayReader interface {
+	// readQueueDelay returns the excess of the smoothed round trip over the shortest, or 0.
+	readQueueDelay() time.Duration
+}
+
+// hasQueueDelay reports whether TCP has just measured a round trip that would fail a probe. It
+// times the copy of a segment that has arrived, so an outage that has ended leaves no such sample.
+func (l *link) hasQueueDelay() bool {
+	const smoothingDivisor = 8 // RFC 6298
+	reader, ok := l.conn.(queueDelayReader)
+	return ok && reader.readQueueDelay() >= uncongestedReplyTime/smoothingDivisor
 }
 
 func (e *environment) isBacklogPaused(now time.Time) bool {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -141,6 +142,39 @@ func TestBacklogWaitsOnlyWhileCongestionLasts(t *testing.T) {
 			testutil.RequireEqual(t, "frame count", len(frames), 2)
 			testutil.RequireEqual(t, "type after the probe", frames[1].ListTypes()[0], protocol.TypeAnnounce)
 			testutil.RequireEqual(t, "delay", frames[1].At.Sub(start).Round(time.Second), expectedDelay)
+		})
+	}
+}
+
+// queuedDialer returns connections whose TCP reports queueDelay.
+type queuedDialer struct {
+	Dialer
+	queueDelay time.Duration
+}
+
+type queuedConn struct {
+	Conn
+	queueDelay time.Duration
+}
+
+func (d queuedDialer) Dial(ctx context.Context, address string) (Conn, error) {
+	conn, err := d.Dialer.Dial(ctx, address)
+	return queuedConn{conn, d.queueDelay}, err
+}
+
+func (c queuedConn) readQueueDelay() time.Duration { return c.queueDelay }
+
+func TestLongRoundTripOfTCPReplacesTheProbe(t *testing.T) {
+	for queueDelay, expectedType := range map[time.Duration]protocol.Type{20 * time.Millisecond: protocol.TypeGetBalance, 500 * time.Millisecond: protocol.TypeAnnounce} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice", func(config *Config) { config.Dialer = queuedDialer{config.Dialer, queueDelay} })
+			f.setDialDelay(time.Hour)
+			f.setReplyDelay(10 * time.Second)
+			requireBalanceRead(t, client)
+			f.takeFrames("alice")
+			testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
+			advanceTime(30 * time.Second)
+			testutil.RequireEqual(t, "type after the late reply", f.takeFrames("alice")[0].ListTypes()[0], expectedType)
 		})
 	}
 }
