@@ -7,7 +7,7 @@ import "math"
 
 const (
 	minAdmittedShare = 1.0 / 256
-	// Only saturation lowers the admitted rate below one connection a second for
+	// Only saturation and its recovery lower the admitted rate below one connection a second for
 	// viewersPerGuaranteedJoin viewers, or minGuaranteedJoinRate. That is several times the
 	// normal rate, so late probes whose cause is elsewhere do not keep viewers out.
 	viewersPerGuaranteedJoin = 500
@@ -23,6 +23,8 @@ const (
 	PathClear
 	PathLoaded
 	PathCongested
+	// PathQueued means that a queue has formed again, soon after saturation.
+	PathQueued
 	// PathSaturated means that nearly every probe is late.
 	PathSaturated
 )
@@ -50,6 +52,9 @@ func (c *Controller) findPathFactor(sample Sample) float64 {
 	switch {
 	case sample.Path == PathClear:
 		factor = 1.25
+	case sample.Path == PathQueued:
+		// Connected viewers are catching up too, so the network has less capacity for joiners.
+		factor, guaranteedRate = 0.7, guaranteedRate/2
 	case sample.Path >= PathCongested && (c.lastPath >= PathCongested || c.DroppedShare > 0):
 		// A single sample may be congested by chance, and so cannot start the throttling.
 		factor = 0.5

@@ -31,3 +31,15 @@ func TestAdmittedRateFollowsTheCPU(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueAfterSaturationHalvesTheGuaranteedRate(t *testing.T) {
+	var controller Controller
+	const offeredCount, viewerCount = 1000, 50_000
+	sample := Sample{Path: PathQueued, ViewerCount: viewerCount, AdmittedCount: offeredCount}
+	for range 100 {
+		sample.AdmittedCount = int(offeredCount * controller.Update(sample))
+	}
+	if expected := viewerCount / viewersPerGuaranteedJoin / 2; sample.AdmittedCount < expected-2 || sample.AdmittedCount > expected {
+		t.Errorf("AdmittedCount is %d, expected about %d", sample.AdmittedCount, expected)
+	}
+}

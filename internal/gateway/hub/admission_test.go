@@ -55,6 +55,22 @@ func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
 	})
 }
 
+func TestShortQueueThrottlesOnlySoonAfterSaturation(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		const queueDelay = (slowProbeDelay + lateProbeDelay) / 2
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admission.Controller)
+		f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers)
+		_, share := f.runProbes(controller, time.Minute, 0, viewers)
+		testutil.RequireEqual(t, "share after the congestion", share, 1)
+		if _, share = f.runProbes(controller, 20*time.Second, queueDelay, viewers); share > 0.1 {
+			t.Errorf("the share is %v after 20 s behind a queue, expected at most 0.1", share)
+		}
+		f.runProbes(controller, congestionMemory, 0, viewers)
+		minShare, _ := f.runProbes(controller, time.Minute, queueDelay, viewers)
+		testutil.RequireEqual(t, "lowest share without recent saturation", minShare, 1)
+	})
+}
+
 func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		// These 3% of the accounts hold every connection that they may, and answer no probe.

@@ -14,6 +14,10 @@ import (
 const (
 	// lateProbeDelay exceeds a long round trip plus the longest tick of the event loop.
 	lateProbeDelay = 350 * time.Millisecond
+	// slowProbeDelay also shows the short queue of a network that has become full again, as when
+	// the joiners return who have waited through congestion. It counts only for congestionMemory
+	// after saturation, since a busy gateway causes such delays too.
+	slowProbeDelay = 150 * time.Millisecond
 	// minProbedViewerCount is the audience below which a few viewers would be a large share.
 	minProbedViewerCount = 64
 	// minSampleSize is the number of probes that a verdict needs.
@@ -33,20 +37,40 @@ const (
 	congestionMemory = 2 * time.Minute
 )
 
+// delayCounter compares the probes that exceed a delay with their normal share.
+type delayCounter struct {
+	// timelyCount probes of the sample have not exceeded it.
+	timelyCount int
+	normalShare float64
+}
+
+func (c *delayCounter) findExcess(probeCount int) float64 {
+	return 1 - float64(c.timelyCount)/float64(probeCount) - c.normalShare
+}
+
+// endSample adds a sample of probeCount probes to the normal share.
+func (c *delayCounter) endSample(probeCount int) {
+	excess, weight := c.findExcess(probeCount), float64(probeCount)/normalSampleSize
+	if excess >= congestedLateShare {
+		weight *= congestedWeight
+	}
+	*c = delayCounter{normalShare: c.normalShare + excess*weight}
+}
+
 // latencyProber is the state of the probes. The hub's mutex guards it.
 type latencyProber struct {
 	hub *Hub
 	// round holds the viewers that were probed at sentAt and have not answered.
 	round  map[*viewer]struct{}
 	sentAt time.Duration
-	// probeCount and timelyCount describe the sample so far.
-	probeCount, timelyCount int
-	normalLateShare         float64
-	// isAlert is true from a late probe until the next verdict of PathClear.
+	// probeCount is the size of the sample so far. late uses lateProbeDelay, and slow slowProbeDelay.
+	probeCount int
+	late, slow delayCounter
+	// isAlert is true from a late probe, and while recovering, until the next verdict of PathClear.
 	isAlert   bool
 	lastState admission.PathState
-	// congestedUntil is congestionMemory after the last congested sample.
-	congestedUntil time.Duration
+	// congestedUntil is congestionMemory after the last congested sample, and recoveringUntil after the last saturated one.
+	congestedUntil, recoveringUntil time.Duration
 }
 
 // probeLatency ends the last round of probes and starts the next. It is called once in
@@ -54,7 +78,8 @@ type latencyProber struct {
 func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	p.hub.Update(func() {
 		if viewerCount = p.hub.viewers.countViewers(); viewerCount < minProbedViewerCount {
-			state, *p = admission.PathClear, latencyProber{hub: p.hub, normalLateShare: p.normalLateShare, congestedUntil: p.congestedUntil}
+			p.late.timelyCount, p.slow.timelyCount = 0, 0
+			state, *p = admission.PathClear, latencyProber{hub: p.hub, late: p.late, slow: p.slow, congestedUntil: p.congestedUntil}
 			return
 		}
 		state = p.evaluateSample(p.hub.now)
@@ -70,22 +95,27 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 }
 
 func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
-	if p.isAlert = p.isAlert || p.timelyCount < p.probeCount; p.probeCount < minSampleSize {
+	isRecovering := now < p.recoveringUntil
+	if p.isAlert = p.isAlert || p.late.timelyCount < p.probeCount || isRecovering; p.probeCount < minSampleSize {
 		return admission.PathUnknown
 	}
-	excess := 1 - float64(p.timelyCount)/float64(p.probeCount) - p.normalLateShare
-	state, weight := admission.PathLoaded, float64(p.probeCount)/normalSampleSize
-	switch {
+	state := admission.PathLoaded
+	switch excess := p.late.findExcess(p.probeCount); {
+	case excess >= saturatedLateShare:
+		state, p.recoveringUntil = admission.PathSaturated, now+congestionMemory
+	case isRecovering && max(excess, p.slow.findExcess(p.probeCount)) >= congestedLateShare:
+		state = admission.PathQueued
 	case excess >= congestedLateShare:
-		state, weight, p.congestedUntil = admission.PathCongested, weight*congestedWeight, now+congestionMemory
-		if excess >= saturatedLateShare {
-			state = admission.PathSaturated
-		}
+		state = admission.PathCongested
 	case excess < clearLateShare:
-		state, p.isAlert = admission.PathClear, false
+		state, p.isAlert = admission.PathClear, isRecovering
 	}
-	p.normalLateShare += excess * weight
-	p.probeCount, p.timelyCount, p.lastState = 0, 0, state
+	if state >= admission.PathCongested {
+		p.congestedUntil = now + congestionMemory
+	}
+	p.late.endSample(p.probeCount)
+	p.slow.endSample(p.probeCount)
+	p.probeCount, p.lastState = 0, state
 	return state
 }
 
@@ -108,7 +138,9 @@ func (p *latencyProber) sendProbes(probeCount int) {
 
 func (p *latencyProber) receiveProbeReply(v *viewer) {
 	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
-		p.timelyCount++
+		if p.late.timelyCount++; p.hub.now-p.sentAt <= slowProbeDelay {
+			p.slow.timelyCount++
+		}
 	}
 	v.probed = false
 	delete(p.round, v)
