@@ -114,6 +114,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Faults of a deployment](deployment-faults.md)
 - [Judging a cluster](status-page.md)
 - [Commands at 20 million accounts](command-times.md)
+- [Bulk writes on a slow ledger](bulk-writes.md)
 - [A restore drill that cannot reach production](restore-drill.md)
 
 ## Tests and code structure

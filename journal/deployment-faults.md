@@ -22,6 +22,11 @@ would let the leak lock out readiness probes and operators. So a new connection 
 
 `status` skipped the public certificate, where a fixed 30 days would warn before each automatic renewal. The last sixth of the lifetime comes after those issuers' third.
 
+## The load generator
+
+With 100 ephemeral ports in a network namespace, `bench` of 0.3.0 waited for two minutes and then reported a timeout. The test needs a gateway on `[::1]`, since viewers
+have 250 source addresses on IPv4's loopback. Its failure to fund 20 million accounts was a fault of the [brokers](bulk-writes.md).
+
 ## Kubernetes
 
 | Option for upgrades | Result |

@@ -53,7 +53,7 @@ A killed host answers with a reset. One that has lost power, and answers nothing
 In Chromium, one login of 8 behind HAProxy failed after 20 s when a host hung. A browser connects one WebSocket at a time to an address, so the stalled dial blocked its
 replacement. Closing the stalled one first gave 3.7 s. The cost is that a browser on a very slow network wastes its first handshake.
 Without a balancer, a page cannot choose among the addresses of a name. With a hung host, its logins took 17 s and its requests failed after 20 s.
-A second name in the directory brought requests to 3.2 and 6.1 s in two runs. First logins remain open.
+A second name in the directory brought requests to 3.2 and 6.1 s in two runs.
 
 A later run of the whole matrix on four cores gave these times, in seconds: the p99 of 200 native clients, and the maximum of 10 browsers.
 
@@ -67,6 +67,36 @@ A later run of the whole matrix on four cores gave these times, in seconds: the 
 | Hung, HAProxy | 3.1 | 2.1 | 3.1 | 2.3 |
 | Without login keys | 0.7 | 0.8 | 2.9 | 0.9 |
 | Without login keys, HAProxy | 1.2 | 0.6 | 1.4 | 0.7 |
+
+## A browser's first login at a hung host
+
+We guessed that the client's order of dials caused the 17 s. A page without our client showed otherwise. Its name had two IPv4 addresses, of which the first accepted connections and
+never answered, and it made a new attempt every 2 s. In 50 s, Chromium 156 never tried the second address:
+
+| Attempts | Connections at the hung address |
+| --- | --- |
+| WebSockets, each closed before the next | 16 |
+| WebSockets, all kept | 2 |
+| `fetch` | 12 |
+
+So one name cannot work, and the earlier 17 s probably came from the test's hosts being in different address families. A hung host cannot refuse connections either, since that takes a running process.
+`gatewayUrl` now takes several URLs. With one for each host, the slowest of 8 logins took 2.2 s and the slowest of 8 requests 3.1 to 3.2 s, in three runs.
+A directory on the site's own server would do the same with no new option, but costs each page a round trip.
+
+## A hung host behind HAProxy, while the other is slow
+
+On 8 cores that 14 other clusters saturated, four runs of 200 requests had a p99 of 3.5 to 5.4 s. The unserved requests above came back when the healthy host was also paused for 2.2 s, and so failed its check.
+Their one speculative dial timed out, for two reasons. Whenever no host passed its check, HAProxy 2.6 held every connection for 20 s, backlog or not: it waits on a false ACL that reads `date`.
+And the backend without checks sends half of the dials to the hung host.
+
+| `haproxy.cfg`, three runs of 100 requests | Unserved after 60 s | p99 |
+| --- | --- | --- |
+| With both faults | 4, 6, 2 | |
+| A backend with a check of 2.5 s before the one without checks | 2, 3, 3 | |
+| The date read into a variable | 2, 2, 2 | |
+| Both changes | 0, 0, 0 | 5.3 s |
+
+Neither change is in the shipped file, since the congestion scenarios were measured with the 20 s hold.
 
 ## A flood behind nginx
 

@@ -26,6 +26,23 @@ The third was chosen, by this argument and not by measurement.
 
 The batch, not the request, is the unit of retry and timeout, so a request costs no timer, map entry or allocation.
 
+## A handover is not an election
+
+On a busy host, one open ended as `unknown` after 362 ms while a broker restarted. The suspects were the replicas' tick at the start of a round and the slow lane's single phase.
+To get more cases, a test restarted brokers nine times under HTTP traffic, ten clusters at once on 8 cores under the race detector. It failed in 11 of 29 runs, and in 7 of 30 with both
+changes reverted, in the same ways. So they stay. The 14 unknown outcomes had these causes:
+
+| Cause | Count | Change |
+| --- | --- | --- |
+| After a planned handover, the router had heard nothing from the previous leader for 300 ms, and gave its batches up | 10 | The successor's claim says that it was a handover, and those batches wait for their 1.4 s |
+| A stopping broker had no successor at that moment, and exited with entries in flight | 2 | It waits up to 1 s while a voter is alive |
+| A leader had no CPU time for 300 to 750 ms, and lost an election | 2 | None |
+
+The first idea was to wait if the previous leader had withdrawn its claim. In eight of the ten cases the withdrawal had not arrived either.
+
+With five clusters of each build running together, 14 of 32 runs failed before and 7 of 32 after. Those with `unknown` fell from 9 to 3, and the others were refused with 503.
+Two of the three followed elections, and in one the stopping broker closed its connection before the batch was answered. With seven of each and further load, both builds failed alike, in 20 of 23 and 18 of 22 runs.
+
 ## Overload
 
 Queue age decides what is refused: 200, 400 and 700 ms for the three priorities. Limits on queue length would need to know
