@@ -43,6 +43,9 @@ The first idea was to wait if the previous leader had withdrawn its claim. In ei
 With five clusters of each build running together, 14 of 32 runs failed before and 7 of 32 after. Those with `unknown` fell from 9 to 3, and the others were refused with 503.
 Two of the three followed elections, and in one the stopping broker closed its connection before the batch was answered. With seven of each and further load, both builds failed alike, in 20 of 23 and 18 of 22 runs.
 
+The test that had failed restarts one broker. With 16 copies on 8 cores, it failed in 1 of 56 runs before and 2 of 59 after. Two were elections after a leader's stall of 450 ms or more, and one was
+a refusal for overload. It requires that no request fails, which no broker that gets so little CPU time can meet.
+
 ## Overload
 
 Queue age decides what is refused: 200, 400 and 700 ms for the three priorities. Limits on queue length would need to know
