@@ -96,7 +96,7 @@ And the backend without checks sends half of the dials to the hung host.
 | The date read into a variable | 2, 2, 2 | |
 | Both changes | 0, 0, 0 | 5.3 s |
 
-Neither change is in the shipped file, since the congestion scenarios were measured with the 20 s hold.
+The shipped file has both.
 
 ## A flood behind nginx
 
