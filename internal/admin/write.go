@@ -87,7 +87,7 @@ type Result struct {
 	// Amount is what the write credited or took. For an Adjustment, it has the sign of the change.
 	Amount int64 `json:"amount,omitempty"`
 	op.Reclaim
-	// Duplicate reports that an earlier call, or an earlier item of this one, already had the effect.
+	// Duplicate reports that an earlier call, or another item of this one, already had the effect.
 	Duplicate bool `json:"duplicate,omitempty"`
 }
 
