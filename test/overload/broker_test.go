@@ -66,7 +66,7 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 	var isStopped atomic.Bool
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // The thread ends with the goroutine.
+		runtime.LockOSThread()
 		var cpus unix.CPUSet
 		cpus.Set(cpu)
 		started <- errors.Join(unix.SchedSetaffinity(0, &cpus), unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
@@ -78,6 +78,8 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 				continue
 			}
 		}
+		// A return would end the thread, and Pdeathsig would kill any process that it had started earlier.
+		select {}
 	}()
 	removeLimit = func() { isStopped.Store(true) }
 	f.t.Cleanup(removeLimit)
