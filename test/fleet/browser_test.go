@@ -12,13 +12,17 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 var failoverPageCount = flag.Int("pages", 2, "connected browsers, and logins, in each case of the browser's failover test")
@@ -82,11 +86,15 @@ func newBrowserRequester(t *testing.T, url string) requester {
 	}
 }
 
-func TestOtherHostsServeABrowser(t *testing.T) {
-	t.Parallel()
+func requireBrowserLibrary(t *testing.T) {
 	if _, err := os.Stat(libraryDirectory); err != nil && os.Getenv("CI") != "true" {
 		t.Skip("web/dist is not built")
 	}
+}
+
+func TestOtherHostsServeABrowser(t *testing.T) {
+	t.Parallel()
+	requireBrowserLibrary(t)
 	runForEachFault(t, func(t *testing.T, faultName string, hasBalancer bool) {
 		p := startHostPair(t, hasBalancer)
 		gatewayURLs := []string{"https://" + p.getPublicAddress()}
@@ -98,4 +106,20 @@ func TestOtherHostsServeABrowser(t *testing.T) {
 		url := p.serveSite(gatewayURLs)
 		p.measureFailover(hostFaults[faultName], *failoverPageCount, *failoverPageCount, func() requester { return newBrowserRequester(t, url) })
 	})
+}
+
+// A page with one URL learns a second name from the directory at its first login.
+func TestBrowserLeavesAHungHostForANameInTheDirectory(t *testing.T) {
+	t.Parallel()
+	requireBrowserLibrary(t)
+	p := startHostPair(t, false)
+	testutil.Must(testutil.Must(adminclient.New(p.Config, "")).UpdateSettings(t.Context(), func(settings *admin.Settings) {
+		settings.SetGatewayListed(p.getPublicAddress(), true)
+	}))
+	testutil.WaitUntil(t, testTimeout, "the faulty host lists both names", func() bool {
+		directory, _ := testutil.FetchText(nil, "http://"+p.faulty.address+protocol.DirectoryPath) // A failure leaves it empty.
+		return strings.Contains(directory, p.getPublicAddress())
+	})
+	url := p.serveSite([]string{"https://" + p.getPublicAddress()})
+	p.measureFailover(hostFaults["hung"], *failoverPageCount, 0, func() requester { return newBrowserRequester(t, url) })
 }
