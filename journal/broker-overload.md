@@ -26,10 +26,28 @@ The generator's lag had a p99 of at most 10 ms, except when bandwidth was short:
 With healthy brokers, two pairs of `redemption-burst.json --scale 0.01` had first commitments of 199 to 203 ms and nothing pending.
 
 It was rejected because of the CPU runs. Throughput fell to 56 and 63%, probably because shorter queues mean more rounds, each with a fixed cost. The run behind HAProxy also ended with 40,430 redemptions
-pending, and in a later direct run `bench` ended without a report. Neither was traced. No report had a violation. The next thing to try is to release held requests only with a window, and one shard at a time.
+pending, and in a later direct run `bench` ended without a report. No report had a violation.
+
+## Releasing held requests only with a window
+
+The experiment sent held requests after each reply, and so caused rounds. A variant leaves that to the next window or sweep. These runs shared 16 cores, three at a time.
+
+| Short of | Router | First commitment p99, direct | HAProxy | Redemptions a second, direct | HAProxy |
+| --- | --- | --- | --- | --- | --- |
+| Bandwidth | Present | 1,540, 5,308, 1,606 ms | 2,851 ms | 5,584, 4,042, 5,424 | 5,373 |
+| | With a window | 631 ms | 565 ms | 5,625 | 5,141 |
+| CPU | Present | 1,671, 811, 1,229 ms | 3,899 ms | 12,728, 16,652, 14,995 | 7,198 |
+| | With a window | 614 ms | 410 ms | 13,931 | 14,119 |
+
+An earlier direct pair on a loaded host had 1,098 against 508 ms, and 14,872 against 12,115 redemptions. The generator lagged by over a second in that pair, and by 2.3 and 0.8 s in the present router's last two CPU runs. Nothing was left pending.
+
+**This is the most promising option**: it keeps over 80% of the throughput, and at least halves the latency of most runs. It is not in the product, because four of its five runs still miss 500 ms, and it has not run at full size, where it would be on every request's
+path. It also delays a burst after silence by up to 100 ms, which fails one of the experiment's tests.
 
 ## Wrong guesses
 
 - The test takes the use of the resource for useful work. The brokers used 92 to 96% of their CPU with either router, so only the comparison shows the loss.
 - The first pair of runs, with a burst of 4 s and 2.5 times the steady CPU, showed no cost: 3.1 s against 0.4 s, and a backlog that ended sooner.
 - The 35 s behind HAProxy need not be the proxy's. Without it, and with 1.5 times the steady bandwidth, the present router had a p99 of 18 s, and two seconds without any redemption.
+- The runs without a report were suspected of a fault in the router. The same happened twice with the present router: all brokers were killed when the throttle ended. `Pdeathsig` follows the thread that has started a process, and the
+  throttle's goroutine had locked that thread. That may also explain the 40,430 pending redemptions.

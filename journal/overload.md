@@ -64,7 +64,7 @@ The plot above precedes them. Each cell gives the seconds until 95% and 99% are 
 | **B again, final; the worst direct run** | 91, 102 | 150, 160 | 107, 107 | 152, 173 | 151, 151 | 134, 134 |
 
 Waiting is what helped behind a proxy: an open connection costs no packet, and needs no back-off. **The direct runs became slower**: 139 to 150 s with the long queue against 117 to 126 s, and 340 to 350 s after
-a restart against 230 to 300 s. The cause was not isolated, as the machines differ too. The pacer did act during those recoveries, because the runs share their CPUs.
+a restart against 230 to 300 s. [The cause](#recovery-behind-a-long-queue) was not the pacer.
 With B, the restart's count fell once by 3 viewers behind HAProxy, and by 94 behind nginx. The final runs had no dip, but no change was aimed at it.
 
 | 540 joins a second: admitted, and the redemptions' p99 | Direct | HAProxy | nginx |
@@ -77,8 +77,6 @@ With B, the restart's count fell once by 3 viewers behind HAProxy, and by 94 beh
 Behind a proxy each joiner dials twice, and the waiting connections filled the gateways' limit, whose resets caused prompt retries. The first backlog check had no effect: HAProxy takes a check's state
 from its last rule, which was a `set-var`. Two options were not built. An agent check that sets `maxconn` cannot know one proxy's part of a host's connections, and a short listen backlog would also drop a flash crowd.
 
-The pacer's own gain is shown only by a model in its unit test. In the traced direct run it never acted, since the backlog signal came first. The rig has 8,192 source addresses, so counting by accounts has only a unit test too.
-
 ## The handshake pacer
 
 [The pacer](../experiments/handshakepacer/README.md) was built for a crowd behind few addresses, on a host whose CPU goes to other programs. The join scenario with 40 source addresses is that case. Each pair ran side by side on a shared host.
@@ -88,20 +86,51 @@ The pacer's own gain is shown only by a model in its unit test. In the traced di
 | First pair, on a nearly saturated host; without only its limit | 82, 582 ms | 111, 590 ms |
 | Second pair; without its probes too | 114, 406 ms | 129, 385 ms |
 
-It was removed. Counting a crowd by its accounts stays, and is the only signal that can have acted on the backlog in those runs. The pacer's limit was not the cause of the slower recoveries either: 130 s with it, and 132 s without.
+It was removed, and counting a crowd by its accounts stays. The full-size case that it was built for was not repeated with it.
 
 ## Redemptions left pending behind HAProxy
 
 The join overload ended with 19 to 59 of them. A trace in `Close` showed four viewers who had returned with a wallet, and whom HAProxy had held and closed twice. Each had 42 to 198 s of back-off left when the generator gave up. `Close` now restarts the back-off if it has tokens to
-redeem, which costs what the next process would spend anyway.
+redeem, which costs what the next process would spend anyway. The next run ended with none pending.
+
+## Recovery behind a long queue
+
+Side by side, the build before step A took 110 s, step B 130 s, and step B without the pacer's limit 132 s. The first two had nearly the same count of viewers in every second. They differed in the queue while the joiners
+returned: a p99 of about 0.4 s against 0.9 s. The controller filled the network until a ping took 350 ms, so either outcome was chance.
+
+A capture at the router showed the 60 s before that. Of 2,700 packets a second, about 550 were duplicates and 1,200 acknowledgements. A first segment on a quiet connection is sent several times, since its timeout starts at 200 ms and the round
+trip is 4 s. The clients' probes, which ask whether congestion has ended, were up to 170 of 370 new frames a second. Behind HAProxy, SYNs, their answers and resets took up to 1,000 packets a second.
+
+| Seconds until 95% are served; one figure for each run | Direct | HAProxy |
+| --- | --- | --- |
+| Step B | 130 | 157 |
+| Pause pairing for up to 90 s instead of 30 | 135 | |
+| Retransmit at least every 5 s instead of 4 | 133 | |
+| No probe, which fails the total cut | 105 | |
+| All three | 138 | |
+| Without the pacer; lower the share at a ping of 175 ms, if it is below 1 | 143 | |
+| The same, with the second speculative dial after 77 to 307 s | 112 | 148 |
+| The same, and no probe | | 142 |
+| C: no probe if TCP has measured a queue; lower any share at a ping of 150 ms, for 2 minutes after congestion | 95, 104, 123 | 108 |
+| C, with a backlog's pause of at most 40 s instead of 55 | 130 | |
+| C, with pauses of pairing of up to 55 s | 102 | |
+| C, with `tcp_synack_retries=1`; and with those longer pauses too | | 110; 99 |
+| C, with `tcp_syncookies=2`; and with those longer pauses too | | 94; 95 |
+| **C, only after saturation, and with half the guaranteed rate** | 96, 96, 102, 98, 109, 101, 110 | 118, 110, 115, 112 |
+
+Single runs vary by 20 s, so only the last row is a firm result. In the captures, omitting the probe ended the saturation about 15 s sooner. TCP can replace it because timestamps time the copy that arrived: after a total cut that
+round trip is short, and the probe is still sent. A shorter pause lost, because the backlogs returned together and saturated the network again. C's run of 123 s admitted about the guaranteed rate while its queue grew.
+
+The stricter delay applies only after saturation, so that a busy gateway does not throttle a flash crowd. Unconditional SYN cookies end the retransmission of SYN-ACKs and gain about 15 s behind a proxy. They are not in the recipe, since they
+affect every service on the host, and the goal is met without them.
 
 ## What remains
 
 [The documentation](../docs/overload.md#tests) has the final figures.
 
-- Behind a queue of 2 s, retransmissions fill the link for about 65 s after the fault. The 700 joiners who have waited then take 80 s more, since the controller fills the link with them.
-- nginx has no backlog check. Its gateways admitted all 540 joins a second at first, and were saturated once the audience had grown to about 20,000. Nothing limits the audience to what the CPU can keep serving.
-- The pending redemptions behind HAProxy in the join overload were not traced. The suspect is the long back-off after its refusals.
-- First commitments miss 500 ms in a burst of redemptions. The generator lagged by up to 10 s in those runs, so they do not show how much of that
-  is the brokers'. The figure of 35 s behind HAProxy is unexplained.
-- Browsers were not run under congestion, and no flash crowd was run at full size.
+- Behind a proxy and a queue of 2 s, the margin is 2 to 10 s.
+- Behind nginx and a queue of 0.1 s, some redemptions waited for minutes. That was not traced.
+- nginx has no backlog check, and nothing limits the audience to what the CPU can keep serving.
+- One direct join overload had a p99 of 532 ms, with four such runs sharing the host.
+- [First commitments](broker-overload.md) miss 500 ms in a burst of redemptions.
+- Browsers were not run under congestion.
