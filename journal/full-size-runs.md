@@ -219,3 +219,37 @@ only one in 36 reaches the new host. The rate now follows the share of hosts tha
 A later rehearsal of c043009 at scale 0.15, with three gateway hosts, was invalid: set-up ended 29 s late, and ten generator hosts had too few ephemeral ports for the join wave.
 In seconds 30 to 90, ICMP round trips from one generator host had a median of 2 ms, and a p99 of 109 and 85 ms to the 2-core gateway hosts, 175 ms to the 4-core one, 55 ms to a broker
 and 76 ms to another generator (about 2,950 each). So much of the tail may arise outside the service. A valid run should repeat that measurement.
+
+## Hosts of 3 cores
+
+### Rehearsals
+
+A gateway host's time goes mostly to packets. At 92,000 viewers, with the finale's peak joins and as many exits, a 2-core host passed 44,000 packets a second. Its gateways used 45% of a core, the tunnel
+with the TCP input that it runs 45%, the machine's virtual network and the rest 60%, and 25 to 50% was stolen. Much of that theft is not other tenants': it was about a fifth of every saturated host, so it is probably the hypervisor's own
+work for those packets. The tunnel is one thread, which limits a host of any size to about 75,000 packets a second. So 2 cores lack CPU, 4 cores in a fleet of 64 lack tunnels, and 3 are the compromise.
+
+One finale at scale 0.255 then compared three pairs of hosts. Each generator host dialled one pair, and all shared the brokers.
+
+| Cores; peak viewers of a host | Stands for | p99 of first commitment, open, redemption | ICMP p99 in the join wave; in the exits |
+| --- | --- | --- | --- |
+| 3; 143,000 | 63 cores | 565, 401, 385 ms | 36 to 88; 100 to 149 ms |
+| 3; 86,000 | 96 cores | **240, 221, 213 ms** | 11; 9 ms |
+| 4; 67,000 | 153 cores | 262, 246, 233 ms. Other tenants took half of a core | 25; 18 ms |
+
+Three faults came out of these rehearsals.
+
+- **A cascade.** On the 2-core hosts, a process that was short of CPU took its own delay for silent brokers, found a host that still reached them, and disconnected its viewers. Their handshakes did the same to that host.
+  Within 100 s, three quarters of the audience had no connection. A gateway now sheds viewers only while neither host is congested. In later overloads the same warning appeared, and the audience stayed.
+- **Set-up starved a viewer,** because a closed loop of logins kept the gateways' queues above a second, where they serve the newest first. `--set-up-rate` now bounds those logins.
+- **Every earlier run had the wrong configuration.** The generators' private addresses were in the default `trusted_proxies`. So they received the keep-alives of proxies, which with their acknowledgements were about a sixth of the viewers' packets in a capture,
+  and no SYN of theirs was ever dropped. I began to build "keep-alives only for proxies" before I saw that it existed.
+
+The loss of a zone at scale 0.111, with three hosts and the brokers' links capped at 180 Mbit/s, shows the last one's effect:
+
+| Generators | The others' p99 in a typical second, from 10 s after the loss until the exits | Reconnection p99 | Pending |
+| --- | --- | --- | --- |
+| Trusted | 324 to 455 ms | 143 s | 233 |
+| Not trusted | 254 to 299 ms | 120 s | 0 |
+
+Both collapsed during the exits, as did the burst on all three hosts. Once a host's packets exceed its tunnel, the tunnel queues them for 10 to 20 s instead of dropping them, as ICMP shows. TCP then retransmits every segment
+several times, up to 19,000 a second on a host. The queue drained about 30 s after the load had ended. The full-size runs began with only the plain finale on 96 cores having met its target.
