@@ -227,3 +227,36 @@ A model that had written none of these changes compared each test with its prede
 The browser test of the installed package failed 7 of 7 times during this review, and its page did not pair at c043009 either. Its native peer read 60 segments in 0.5 s, and their announcement
 waited for the periodic frame, by which time the page had the whole title. It paired only if the reads took about 4 s, probably because an unfunded peer's balance read then carried
 the announcement. The peer is now funded and seeks, and the page paired at all five speeds that were tried. The assertions are the same. Nobody else has checked this change.
+
+## Repeat on the final code of 0.4.0
+
+A model that had written none of the changes since c043009 read those to the handover, the bulk window, tickets, withdrawal and the client's dials against the promises, and ran the checker at commit 5e17408. No seed ran twice.
+
+| Run | Seeds | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| Upgrade from 4105654, 4 brokers | 4101 | 141,436 | 58 | 0 |
+| Restored, 2 processes for each gateway | 4102 | 52,720 | 29 | 0 |
+| Direct | 4103 | 43,638 | 21 | 0 |
+| 5 replicas, slow disk | 4104 | 60,078 | 29 | 0 |
+| Restores of uneven archives | 4110 to 4112 | 10,140 | | 0 |
+
+The checker has no load balancer and no bulk results. Deferred tickets, a congested gateway and the dials of `Close` rest on their unit tests. The simulation and the planted bugs were not repeated.
+At 1da70b6, a separate run sent 2.7 million bulk deposits under 22 broker faults, and every amount and balance was exact. Of two equal items in one request, either can be the `duplicate`.
+
+Another run had 200 native clients on two hosts behind `deploy/haproxy.cfg`. The figures are the slowest balance read of each run.
+
+| Fault | 1da70b6 | 5e17408, with a changed `haproxy.cfg` |
+| --- | --- | --- |
+| One host is paused | 3.4, 3.3, 3.3 s | 3.3, 3.2 s |
+| Both restart after 15 s | 2.6, 2.7, 2.4 s | 7.8, 7.7 s |
+| Both are paused for 8 s, and one again 5 s later | **98 reads had no reply in 100 s** | Not run; the client is the same |
+| The same, with a timely reply in between | 3.1 s | **16.4**, 3.2 s |
+
+The third row misses the goal of 6 s: a late reply suspends speculative dials for 77 to 307 s, which protects a congested network. [The manual](../docs/monitoring.md#able-to-serve) now says so.
+The 16.4 s probably belong to a client that had just moved, which was not confirmed.
+
+| Changed test | Verdict |
+| --- | --- |
+| The installed package's native peer is funded and seeks | As strict: set-up only |
+| The status figures' pause; the uplink under pauses | Stricter. No test failed without the undoing of a rate cut, which now has one |
+| A page with two URLs and a hung host | Stricter, since it adds logins, although both miss the hung host in one run of four. It had dropped the move to a name in the directory, which is restored |
