@@ -239,7 +239,7 @@ One finale at scale 0.255 then compared three pairs of hosts. Each generator hos
 Three faults came out of these rehearsals.
 
 - **A cascade.** On the 2-core hosts, a process that was short of CPU took its own delay for silent brokers, found a host that still reached them, and disconnected its viewers. Their handshakes did the same to that host.
-  Within 100 s, three quarters of the audience had no connection. A gateway now sheds viewers only while neither host is congested. In later overloads the same warning appeared, and the audience stayed.
+  Within 100 s, three quarters of the audience had no connection. A gateway now sheds viewers only while neither host is congested. In later overloaded rehearsals the same warning appeared, and the audience stayed.
 - **Set-up starved a viewer,** because a closed loop of logins kept the gateways' queues above a second, where they serve the newest first. `--set-up-rate` now bounds those logins.
 - **Every earlier run had the wrong configuration.** The generators' private addresses were in the default `trusted_proxies`. So they received the keep-alives of proxies, which with their acknowledgements were about a sixth of the viewers' packets in a capture,
   and no SYN of theirs was ever dropped. I began to build "keep-alives only for proxies" before I saw that it existed.
@@ -253,3 +253,20 @@ The loss of a zone at scale 0.111, with three hosts and the brokers' links cappe
 
 Both collapsed during the exits, as did the burst on all three hosts. Once a host's packets exceed its tunnel, the tunnel queues them for 10 to 20 s instead of dropping them, as ICMP shows. TCP then retransmits every segment
 several times, up to 19,000 a second on a host. The queue drained about 30 s after the load had ended. The full-size runs began with only the plain finale on 96 cores having met its target.
+
+### Full size, with an MTU of 1,500 between all hosts
+
+These runs are of 5e17408, with three brokers of 5 cores, 36 generator hosts of 8, and no added delay between the zones. The network's least round trip was 3 ms. No report had a violation.
+
+| Service cores; gateway hosts | Set-up rate | Outcome |
+| --- | --- | --- |
+| 63; 16 | 9,700 a second | **Collapsed in set-up.** Generator lag 237 s; 14 of 36 generator hosts reported, with 4.35 million redemptions pending |
+| 96; 27 | 17,000 | Collapsed in set-up, and was ended |
+| 96; 27 | 9,000 | **Collapsed from about second 115.** Lag 14 ms; p99 of 95, 107 and 117 s; 464,377 pending; 9.80 cores per million viewers |
+| 96; 27, with the loss of a zone | | Overloaded before the fault. Lag 60 s; 11.3 million pending |
+
+In the third run, a typical second of the join wave had a first-commitment p99 of 700 to 900 ms, and ICMP one of 41 to 110 ms. Gateway hosts used 1.3 to 1.95 of their 3 cores, and brokers 2.9 to 3.5 of their 5.
+From second 55, one gateway host lost over a core to steal time and saturated. From second 87, one broker lost up to 2.2 cores, and redemptions queued. Half a minute later, every tunnel had a queue of 3 to 17 s and
+every gateway host retransmitted about 10,000 segments a second. **That overload had not ended when the run did.** How a slow broker filled the gateways' tunnels was not traced.
+
+Five things differed from the runs that had carried the load on 63 cores: the code, smaller brokers, larger gateway hosts, the chains that the aborted runs had left, and perhaps the MTU. Changing them together was a mistake.
