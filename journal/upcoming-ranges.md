@@ -2,7 +2,7 @@
 
 ## Problem
 
-Against the baseline b235986, offload had fallen by 1.4 points on `finale.json` and 2.3 on `realistic.json`. **No remedy was shipped:** the best one has a single short run behind it.
+Against the baseline b235986, offload had fallen by 1.4 points on `finale.json` and 2.3 on `realistic.json`. **No remedy was shipped:** none survived repetition.
 
 ## Method
 
@@ -48,7 +48,35 @@ Every row after the second has upcoming ranges. "Tail" omits a range with under 
 | Those two, and every frame takes all redemptions | 50.6 | 55.9 | 54.4 | 3.1 |
 
 The bold row is within a point of the baseline, but it is the best of 15 noisy runs. The seven runs with its prompt seed request average 53.8, which is the better estimate:
-about half of the loss. No row shows a gain from upcoming ranges themselves, so the next attempt should try the constants without them. `experiments/upcomingranges` has the bold row.
+about half of the loss. No row shows a gain from upcoming ranges themselves. `experiments/upcomingranges` has the bold row.
+
+## The constants without upcoming ranges
+
+These runs are of 5e17408 at scale 0.001, cut to 540 s, again without chunk bytes. Two runs of the baseline had a share of 58.4 and an offload of 56.9 each. Two of 5e17408 had 57.2, and 55.5 and 55.3, with 47.9 frames.
+So equal runs differ far less than I had assumed, and the loss is 1.2 points of share and 1.5 of offload.
+
+Sixteen runs then varied seven constants in a fractional factorial design, so each effect is a difference between two means of eight. Four runs had a generator lag of 59 to 418 ms, and all four have the third change.
+
+| Change | Frames | Share | Offload |
+| --- | --- | --- | --- |
+| Usual length 128 | +1.1 | -0.3 | +0.1 |
+| A seed request at once from 15 Mbit/s | +1.3 | +0.2 | +0.1 |
+| Tail | +1.0 | -0.4 | -0.3 |
+| `minSpareFraction` 0.2, not 0.35 | +0.8 | -0.1 | -0.8 |
+| `replacedFraction` 0.35, not 0.15 | -0.1 | 0.0 | -0.1 |
+| `playingSpareTimeConstant` 25 s, not 60 | -0.4 | -0.1 | -0.8 |
+| `demandMargin` 1.5, not 3 | +1.4 | -0.2 | -0.1 |
+
+The bold row's gain did not recur. More eager seeding clearly lost, so I guessed that less would win. It did not, in one run each:
+
+| Variant | Frames | Share | Offload | The same with the prompt seed request |
+| --- | --- | --- | --- | --- |
+| Time constant 120 s | 46.6 | 56.6 | 55.1 | 46.3, 56.8, 55.2 |
+| `minSpareFraction` 0.55 | 45.9 | 56.7 | 55.3 | 46.4, 56.4, 55.1 |
+| Both | 43.9 | 55.1 | 54.0 | 44.8, 55.8, 54.8 |
+| `minSpareFraction` 0.75 | | | | 44.7, 55.7, 54.9 |
+
+The shipped constants are therefore near a local optimum. Three variants meet the goal of 45 frames, but each gives up half a point of offload or more, which is worth more than the frames.
 
 ## What the frames are
 
