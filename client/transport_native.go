@@ -200,7 +200,12 @@ func (w *webSocket) Close() error { return w.socket.Close() }
 // FetchDirectory returns a source that downloads the directory from baseURL, such
 // as "https://gateway.example.com". tlsConfig may be nil. See CacheDirectory.
 func FetchDirectory(baseURL string, tlsConfig *tls.Config) DirectorySource {
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	return (&TLSDialer{TLS: tlsConfig}).FetchDirectory(baseURL)
+}
+
+// FetchDirectory is like the function of that name, but connects with d.TLS and d.DialTCP.
+func (d *TLSDialer) FetchDirectory(baseURL string) DirectorySource {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.TLS, DialContext: d.DialTCP, DisableKeepAlives: true}}
 	directoryURL := baseURL + protocol.BinaryDirectoryPath
 	return func(ctx context.Context) (*Directory, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, directoryURL, nil)
