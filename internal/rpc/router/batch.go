@@ -29,6 +29,8 @@ type batch struct {
 	deadline time.Time
 	// sentAt is when the batch was last passed to a broker.
 	sentAt time.Time
+	class  flightClass
+	flight flightState
 	// isHandedOver is true if that broker has since handed the shard over. Its silence
 	// then means a lack of CPU time rather than a fault, so the batch waits until deadline.
 	isHandedOver bool
@@ -67,6 +69,35 @@ func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to r
 	to.requestID, b.urgent = message.RequestID(), b.urgent || isUrgent(message)
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
+}
+
+// extractBatchLocked moves the requests that match, from the complete batch b to a new one, which
+// it returns. If all match, it returns b, and if none does, nil.
+func (r *Router) extractBatchLocked(b *batch, matches func(payword.AccountID, protocol.RawMessage) bool) *batch {
+	extracted := r.newBatchLocked(b.shard)
+	requests, recipients, wasUrgent := b.packet[batchHeaderSize:], b.recipients, b.urgent
+	b.packet, b.recipients = b.packet[:batchHeaderSize], b.recipients[:0]
+	for rest, index := requests, 0; index < len(recipients); index++ {
+		account, message, next, _ := wire.SplitRequest(rest) // enqueue has checked each message.
+		if rest = next; matches(*account, message) {
+			extracted.add(*account, message, recipients[index])
+		} else {
+			b.add(*account, message, recipients[index])
+		}
+	}
+	switch b.urgent = wasUrgent; len(extracted.recipients) {
+	case 0:
+		r.recycleBatch(extracted)
+		return nil
+	case len(recipients):
+		r.recycleBatch(extracted)
+		b.packet, b.recipients = b.packet[:batchHeaderSize+len(requests)], recipients
+		return b
+	}
+	extracted.deadline = b.deadline
+	wire.FinishPacket(extracted.packet, 0)
+	wire.FinishPacket(b.packet, 0)
+	return extracted
 }
 
 // requestBytes returns the batch's share of Router.queuedBytes.
@@ -117,6 +148,10 @@ func (r *Router) completeBatch(b *batch) {
 	if len(tagged) > 0 {
 		r.options.Deliver(tagged)
 	}
+	r.recycleBatch(b)
+}
+
+func (r *Router) recycleBatch(b *batch) {
 	clear(b.replies)
 	clear(b.recipients)
 	b.recipients = b.recipients[:0]

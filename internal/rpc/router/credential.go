@@ -35,6 +35,6 @@ func (r *Router) addCredentialLocked(b *batch, adminToken string) {
 	}
 	// No caller waits for this call, so its reply is discarded.
 	b.add(payword.AccountID{}, protocol.AppendMessage(nil, 1, &wire.Credential{AdminToken: adminToken}), recipient{call: newCall(1)})
-	r.addQueuedBytesLocked(b.shard, b.requestBytes())
+	r.queuedBytes += b.requestBytes()
 	r.openBytes += b.requestBytes()
 }

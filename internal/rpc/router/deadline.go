@@ -70,20 +70,23 @@ func (r *Router) sweep(now time.Time) bool {
 		}
 		unanswered = l.removeInFlightLocked(unanswered, func(b *batch) bool {
 			if now.After(b.deadline) {
-				r.shards[b.shard].admission.recordOutcome(b, true, now)
+				l.recordReplyLocked(b, now)
 				return true
 			}
 			return unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
 		})
 	}
-	for shard := range r.options.ShardCount {
-		r.sendHeldLocked(shard)
+	for _, l := range r.links {
+		l.sendHeldLocked()
+		l.updateBacklogLocked(now)
 	}
+	excess := r.removeUnsentLocked(nil, func(b *batch) bool { return r.isExcessLocked(b, now) })
 	r.sweeping = r.queuedBytes > 0 || anySuspected
 	sweeping := r.sweeping
 	r.mutex.Unlock()
 
 	r.failBatches(unsent, protocol.CodeUnavailable)
+	r.failBatches(excess, protocol.CodeOverloaded)
 	r.failBatches(unanswered, protocol.CodeUnknown)
 	for _, tracker := range lostTrackers {
 		tracker.markUnavailable()
@@ -97,7 +100,7 @@ func (r *Router) removeUnsentLocked(removed []*batch, matches func(*batch) bool)
 		if !matches(b) {
 			return false
 		}
-		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
+		r.queuedBytes -= b.requestBytes()
 		removed = append(removed, b)
 		return true
 	}

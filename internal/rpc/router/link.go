@@ -40,6 +40,15 @@ type link struct {
 	// A later claim, by any broker, has a higher value.
 	claims   []uint64
 	inFlight map[uint32]*batch
+	limit    inFlightLimit
+	pings    pingHistory
+	// inFlightBytes and heldShards are scratch space for sendHeldLocked.
+	inFlightBytes [flightClassCount]int
+	heldShards    []*shardState
+	// lastAnsweredSentAt is the latest sentAt of any answered batch.
+	lastAnsweredSentAt time.Time
+	// isBacklogged is true if, at the last sweep, a batch had waited maxBacklogAge for limit.
+	isBacklogged bool
 	// output holds the packets that the writer has not taken yet.
 	output []byte
 	// silentSince is when the broker last sent a packet, or began to owe one.
@@ -62,7 +71,7 @@ func (r *Router) startLink(address string) *link {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	l := &link{
 		router: r, address: address, cancel: cancel, writeSignal: make(chan struct{}, 1),
-		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch),
+		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch), limit: inFlightLimit{maxBytes: idleLimitBytes},
 	}
 	r.goroutines.Go(func() { l.maintainConnection(ctx) })
 	return l
@@ -104,7 +113,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
 
 	r.mutex.Lock()
-	l.disconnect = disconnect
+	l.disconnect, l.pings = disconnect, pingHistory{}
 	flags := r.options.HelloFlags
 	if r.options.Trackers != nil {
 		flags |= wire.HelloRequestsTracker
@@ -156,7 +165,9 @@ func (l *link) writePackets(ctx context.Context, connection net.Conn) {
 	}
 }
 
-func (l *link) sendLocked(b *batch) {
+func (l *link) sendLocked(b *batch, class flightClass) {
+	l.inFlightBytes[class] += b.requestBytes()
+	b.class, b.flight = class, flightState{float64(l.inFlightBytes[flightOrdinary]), l.limit.maxBytes}
 	b.sentAt, b.isHandedOver = time.Now(), false
 	if len(l.inFlight) == 0 {
 		l.silentSince = b.sentAt
@@ -173,12 +184,18 @@ func (l *link) wakeWriter() {
 	}
 }
 
+// sendPingLocked sends a ping whose answer is timed.
+func (l *link) sendPingLocked() {
+	l.pings.recordPing(time.Now())
+	l.output = wire.AppendPacket(l.output, wire.PacketPing, nil)
+	l.wakeWriter()
+}
+
 // suspectLocked pings the broker and stops sending to it until it answers.
 func (l *link) suspectLocked(now time.Time) {
 	if !l.suspected {
 		l.suspected, l.suspectedAt = true, now
-		l.output = wire.AppendPacket(l.output, wire.PacketPing, nil)
-		l.wakeWriter()
+		l.sendPingLocked()
 		l.router.startSweepingLocked()
 	}
 }
@@ -188,7 +205,7 @@ func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool)
 	for id, b := range l.inFlight {
 		if matches(b) {
 			delete(l.inFlight, id)
-			l.router.addQueuedBytesLocked(b.shard, -b.requestBytes())
+			l.router.queuedBytes -= b.requestBytes()
 			removed = append(removed, b)
 		}
 	}
@@ -252,12 +269,13 @@ func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) 
 	r := l.router
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wasSuspected := l.suspected
+	l.pings.recordPong(r.findPollDelayLocked(now), now)
+	wasSuspected, hasLostClaim := l.suspected, false
 	l.suspected, l.superseded, l.silentSince = false, false, now
 	for shard := range r.options.ShardCount {
 		isNewClaim := serving[shard] != 0 && l.claims[shard] == 0
 		if serving[shard] == 0 {
-			l.claims[shard] = 0
+			l.claims[shard], hasLostClaim = 0, hasLostClaim || l.claims[shard] != 0
 		}
 		if isNewClaim {
 			for _, other := range r.links {
@@ -272,11 +290,14 @@ func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) 
 			}
 			r.lastClaim++
 			l.claims[shard] = r.lastClaim
+			l.sendAllLocked(&r.shards[shard], flightExempt)
 		}
+	}
+	for _, leader := range r.links {
 		// An unchanged claim sends nothing, or a broker that redirects batches
 		// while it hands a shard over would receive them again without delay.
-		if isNewClaim || wasSuspected || r.findLeaderLocked(shard) != l {
-			r.sendHeldLocked(shard)
+		if leader == l && wasSuspected || leader != l && hasLostClaim {
+			leader.sendHeldLocked()
 		}
 	}
 	return hasSuperseded
@@ -294,14 +315,18 @@ func (l *link) handleReplies(payload []byte) error {
 	delete(l.inFlight, batchID)
 	if b != nil && code == protocol.CodeNotLeader {
 		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
-		if r.findLeaderLocked(b.shard) != l {
-			r.sendHeldLocked(b.shard)
+		if leader := r.findLeaderLocked(b.shard); leader != nil && leader != l {
+			leader.sendHeldLocked()
 		}
 		b = nil
 	}
 	if b != nil {
-		r.shards[b.shard].admission.recordOutcome(b, code == protocol.CodeOverloaded, l.silentSince)
-		r.addQueuedBytesLocked(b.shard, -b.requestBytes())
+		l.recordReplyLocked(b, l.silentSince)
+		r.queuedBytes -= b.requestBytes()
+		// Under load, held requests wait for a window, since each other write would cause a round.
+		if l.limit.isReached && r.pacer.IsLight(l.silentSince) {
+			l.sendHeldLocked()
+		}
 	}
 	r.mutex.Unlock()
 

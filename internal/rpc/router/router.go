@@ -61,8 +61,9 @@ type Options struct {
 	Timeout time.Duration
 	// MaxQueuedBytes limits the size of all unanswered requests.
 	MaxQueuedBytes int
-	// ShedLoad refuses requests for a shard whose replies are slow. It suits a caller
-	// that cannot limit its own concurrency.
+	// ShedLoad holds, and after a second refuses, the requests that would only queue at a broker,
+	// and lets those of joiners pass them. It suits a caller that cannot limit its own
+	// concurrency, and that uses no admin token.
 	ShedLoad bool
 	Logger   *slog.Logger
 
@@ -119,15 +120,18 @@ type Router struct {
 	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
+	// precedence is nil without Options.ShedLoad.
+	precedence *precedenceTable
+	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
+	flushTimes [2]time.Time
 }
 
-// shardState holds the batches of one shard that no broker has, and the shard's limit.
+// shardState holds the batches of one shard that no broker has.
 type shardState struct {
 	// open accepts further requests, or is nil.
 	open *batch
-	// held batches are complete and wait for a leader, oldest first.
-	held      []*batch
-	admission admissionLimit
+	// held batches are complete and wait for a leader or for its limit, oldest first.
+	held []*batch
 }
 
 func (s *shardState) hasUrgentRequest() bool { return s.open != nil && s.open.urgent }
@@ -144,6 +148,9 @@ func New(options Options) *Router {
 	if options.UsesSlowLane {
 		r.slowLane.Windows = pacing.Windows{BatchWindow: options.Window, Phase: options.SlowLanePhase}
 		r.options.HelloFlags |= wire.HelloDividesWindow
+	}
+	if options.ShedLoad {
+		r.precedence = newPrecedenceTable()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
@@ -207,7 +214,7 @@ type Backlog struct {
 	Held bool
 	// Urgent is true if a broker has a request that a joiner waits for.
 	Urgent bool
-	// NeedsNextWindow is true if an urgent request is unsent, or a batch waits for a leader.
+	// NeedsNextWindow is true if an urgent request is unsent, or a batch waits for a leader or for its limit.
 	NeedsNextWindow bool
 	// LongestWait is the longest time for which a broker has had a request.
 	LongestWait time.Duration
@@ -248,11 +255,14 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 		return newFailure(protocol.CodeUnavailable)
 	}
 	state := &r.shards[shard]
-	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.options.ShedLoad && !state.admission.admits(message) {
+	if r.queuedBytes+size > r.options.MaxQueuedBytes || r.isShedLocked(shard, message) {
 		return newFailure(protocol.CodeOverloaded)
 	}
 	if state.open != nil && (!state.open.hasCapacity(size) || state.open.adminToken != to.getAdminToken()) {
-		r.dispatchLocked(shard)
+		r.closeBatchLocked(shard)
+		if leader := r.findLeaderLocked(shard); leader != nil {
+			leader.sendHeldLocked()
+		}
 	}
 	if state.open == nil {
 		state.open = r.newBatchLocked(shard)
@@ -261,7 +271,7 @@ func (r *Router) enqueue(shard uint16, account payword.AccountID, message protoc
 		r.scheduleFlushLocked(false)
 	}
 	state.open.add(account, message, to)
-	r.addQueuedBytesLocked(shard, size)
+	r.queuedBytes += size
 	r.openBytes += size
 	return nil
 }
@@ -273,36 +283,13 @@ func (r *Router) scheduleFlushLocked(isUrgent bool) {
 	}
 }
 
-func (r *Router) addQueuedBytesLocked(shard uint16, size int) {
-	r.queuedBytes += size
-	r.shards[shard].admission.queuedBytes += size
-}
-
-// dispatchLocked completes the open batch of shard, and sends it if it can.
-func (r *Router) dispatchLocked(shard uint16) {
+// closeBatchLocked moves the open batch of shard to the held ones.
+func (r *Router) closeBatchLocked(shard uint16) {
 	state := &r.shards[shard]
 	wire.FinishPacket(state.open.packet, 0)
 	r.openBytes -= state.open.requestBytes()
 	r.pacer.RecordRequests(time.Now(), len(state.open.recipients))
 	state.held, state.open = append(state.held, state.open), nil
-	r.sendHeldLocked(shard)
-}
-
-// sendHeldLocked passes the held batches of shard to its leader, if it has one.
-func (r *Router) sendHeldLocked(shard uint16) {
-	state := &r.shards[shard]
-	if len(state.held) == 0 {
-		return
-	}
-	leader := r.findLeaderLocked(shard)
-	if leader == nil {
-		return
-	}
-	for _, held := range state.held {
-		leader.sendLocked(held)
-	}
-	clear(state.held)
-	state.held = state.held[:0]
 }
 
 // findLeaderLocked returns the broker with the most recent claim to serve shard,

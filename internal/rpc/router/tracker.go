@@ -135,7 +135,7 @@ func (c *trackerChannel) Send(items []byte, urgent bool) {
 func (c *trackerChannel) IsCongested() bool {
 	c.link.router.mutex.Lock()
 	defer c.link.router.mutex.Unlock()
-	return len(c.link.output) >= congestedOutputSize
+	return len(c.link.output) >= congestedOutputSize || c.link.isBacklogged
 }
 
 func (c *trackerChannel) dispatchLocked(urgent bool) {

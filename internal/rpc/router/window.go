@@ -61,11 +61,11 @@ type FlushOptions struct {
 func (r *Router) FlushWith(options FlushOptions) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.flushScheduled = false
-	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch {
+	now := time.Now()
+	r.flushScheduled, r.flushTimes = false, [2]time.Time{r.flushTimes[1], now}
+	if r.openBytes == 0 && !r.hasTrackerItems && !options.AwaitsSearch && !r.isLimitingLocked() {
 		return
 	}
-	now := time.Now()
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
 	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
 	isLateUrgent := isUrgent && (slack > 0 && slack < 2*r.pacer.Tolerance || now.Before(r.lateSearchDeadline))
@@ -116,12 +116,13 @@ func (r *Router) sendAtWindow() {
 func (r *Router) dispatchWindowLocked(now time.Time, slowDelay time.Duration) {
 	for shard := range r.options.ShardCount {
 		if state := &r.shards[shard]; state.hasUrgentRequest() || state.open != nil && slowDelay == 0 {
-			r.dispatchLocked(shard)
+			r.closeBatchLocked(shard)
 		}
 	}
 	// A broker reads in order, and the ledger's requests have a round to catch.
 	r.hasTrackerItems = false
 	for _, l := range r.links {
+		l.sendHeldLocked()
 		switch {
 		case l.tracker == nil:
 		case slowDelay == 0 || l.tracker.urgent || len(l.output) > 0:
