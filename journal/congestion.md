@@ -74,7 +74,7 @@ their network, and the run at a tenth of the size had passed because its brokers
 
 Each gateway now limits a shard's unanswered bytes (`internal/rpc/router/admission.go`): halved by a slow reply or a timeout, raised by an eighth of
 each timely batch. The limit is for each shard, so that one failing leader does not slow the others, and it starts unlimited, so that a
-single failover does not reach it. `overloaded` also pauses a viewer's new pairs. The two were not measured apart.
+single failover does not reach it. `overloaded` also pauses a viewer's new pairs. The two were not measured apart. [A limit for each link](broker-overload.md) later replaced this one.
 
 `redemption-burst.json --scale 0.1` on 29 machines, with each broker's link capped. One run each:
 
