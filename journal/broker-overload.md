@@ -115,7 +115,7 @@ Healthy brokers, at `--scale 0.03` with the real-network flags. Each pair ran si
 - **Short of CPU, the tail is probably the brokers' own stalls.** On a quarter of a core, a garbage collection took 0.4 to 1.5 s. The CPU time of the same steady load also varied threefold between half seconds
   on this virtual machine, and two runs had joiners of 0.7 and 1.0 s before the burst began. That variation also sets the budget, so half the runs are not overloaded.
 - Ignoring the pings gave 500, 643† and 344† ms. That may be better, but gives up the protection of brokers with a slow disk.
-- Nothing here has run at full size.
+- [Two finales](full-size-runs.md#full-size-with-large-packets-between-the-services-hosts) have run with it at full size, but no burst.
 
 ## Wrong guesses
 

@@ -180,7 +180,7 @@ some generators had given up. The guess that only set-up ruled out 64 cores was 
 ## With one connection and one frame a period
 
 All runs had the real-network flags, three zones 2 ms apart, brokers of 7 cores, gateway hosts of 2 cores with their default of 9 processes, and 40 generator hosts of 8 cores.
-Funding 20 million accounts from one generator host took 94 s. `docs/performance.md` has the results; these are the attempts.
+Funding 20 million accounts from one generator host took 94 s. These are the attempts.
 
 | Run | Commit | Outcome |
 | --- | --- | --- |
@@ -191,6 +191,30 @@ Funding 20 million accounts from one generator host took 94 s. `docs/performance
 | 93 cores, with the loss of a zone | 1cc9b48 | Set-up ended up to 7 s late. The fault was meant for second 85, and came at 122 through a mistake in its schedule |
 | 93 cores, `flash-failover.json` | 1cc9b48 | 18% of joiners had no commitment after 5 s. After one host with about 64,000 viewers was killed and restarted, 369,000 viewers reconnected. That was not traced; the rebalancing towards a restarted host is the suspect |
 | 93 cores, `redemption-burst.json` | 1cc9b48 | Up to 1.7 million redemptions a second in the sampled seconds, and 87% of pairs formed. The previous release met 1 s, but on 136 cores |
+
+| `finale.json` on 63 cores | |
+| --- | --- |
+| Peak viewers; pending redemptions; generator lag p99 | 2,322,930; 0; 7 ms |
+| Cores per million viewers | 5.47, which is **not a valid key number** |
+| First commitment, p50 and p99 | 201 and 713 ms |
+| Open | 137 and 909 ms |
+| Redemption | 135 and 2,785 ms |
+| Frames and packets per viewer-second | 0.043 and 0.157 |
+| Mean busy cores of the gateway hosts, by their kernels | 26.4 of 42: gateways 7.6, tunnels 8.3, the kernel and the rest 10.5. Other tenants took another 4.6 |
+| The same of the broker hosts | 6.5 of 21: brokers 3.8 |
+| Memory of all gateways; of all brokers | 22 GiB; 24 GiB |
+
+From about second 100, other tenants took up to 92% of one gateway host, and most of its viewers moved to other hosts. Before that, the three p99 values were 696, 369 and 315 ms.
+On 93 cores they were 434, 274 and 266 ms, from second 10 to 120.
+
+| The loss of a zone on 93 cores | Measured | Goal |
+| --- | --- | --- |
+| Viewers connected elsewhere, p99 in the second of the loss and in the next | 877 and 283 ms | A stall of at most 1 s |
+| Their p99 from 2 s after the loss until the exits | **926 ms** | 500 ms |
+| Their p99 during the exits | **21 s** | 500 ms |
+| Joiners' p99 before the exits | 8.3 s | |
+| The 813,000 viewers that reconnected: median and p99 | 52 and **118 s** | 90 s at p99 |
+| Redemptions left in wallets after the drain | **22** | 0 |
 
 The brokers' links were not capped in the rehearsals, and the full-size runs began although no rehearsal had met 250 ms.
 
@@ -270,3 +294,19 @@ From second 55, one gateway host lost over a core to steal time and saturated. F
 every gateway host retransmitted about 10,000 segments a second. **That overload had not ended when the run did.** How a slow broker filled the gateways' tunnels was not traced.
 
 Five things differed from the runs that had carried the load on 63 cores: the code, smaller brokers, larger gateway hosts, the chains that the aborted runs had left, and perhaps the MTU. Changing them together was a mistake.
+
+### Full size, with large packets between the service's hosts
+
+The MTU of 1,500 was not needed: `bench` already limits the viewers' segments, so it only multiplied the packets between gateways and brokers, in tunnels that pay for each. These two runs had an MTU of 60,000, brokers of 8 cores,
+24 gateway hosts, a fresh ledger and [the new limit on unanswered bytes](broker-overload.md), which is commit ca13f1d. `docs/performance.md` has their figures.
+
+The finale was carried, although one broker lost 3.6 of its 8 cores to steal time for 50 s, which is the event that had preceded the collapse. One gateway host saturated during the exits, with 11,500 retransmissions a second, and that did
+not spread. Again several things changed at once, so **which of them prevents the collapse is not known.**
+
+Steal time was 27% of the gateway hosts' demand, and 38% of the generators'. The five generator hosts with the largest reports raised the lag's p99 from 19 to 54 ms, and that of first commitments from 516 to 721 ms.
+The cost was 7.25 cores per million viewers, against 5.47 on 63 cores. The fleet had 336 gateway processes in place of 189, and other processors; their effects were not separated.
+
+The loss of a zone was late again, by 22 s, and lasted 75 s: its schedule was relative to a moment that came later than I had estimated. Set-up had only 267 s for the same reason, and needed up to 362. Schedule a fault early, and let it wait for an absolute time.
+All six of the lost broker's shards had a new leader within about a second. The 16 remaining hosts then held 123,000 viewers each with 1.6 to 2.1 busy cores and short queues. During the exits, 10 of them had
+round trips with a p99 of 4 to 12 s. A departure cannot be refused, and the pairs that it ends are formed again, so **a fleet that must survive both needs more hosts,** or fewer packets for each exit. Limiting TCP's retransmission
+timeout to 4 s, which shortens the recovery from a cut, probably prolongs such a queue. That was not tested.

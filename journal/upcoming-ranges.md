@@ -4,6 +4,17 @@
 
 Against the baseline b235986, offload had fallen by 1.4 points on `finale.json` and 2.3 on `realistic.json`. **No remedy was shipped:** none survived repetition.
 
+These are single runs of `sim --scale 0.0005 --unreachable-pairs 0.2 --connect-delay 700ms` on 8 virtual AMD EPYC cores, with the baseline in brackets.
+Swarms are small at that scale, which lowers the peer share. Start-up p95 was 0.3 s in each, and rebuffering below 0.01%.
+
+| Workload | Peer share | Offload | Steady frames per viewer-second | Waste | Uploaders paid |
+| --- | --- | --- | --- | --- | --- |
+| `finale.json` | 92.4% (92.8) | 90.7% (92.1) | 0.051 (0.082) | 4.6% | 99.96% |
+| `realistic.json` | 52.7% (54.4) | 50.7% (53.0) | 0.051 (0.099) | 0.8% | 99.98% |
+| `thin-upload.json` | 48.4% (48.3) | 48.1% (48.0) | 0.050 (0.128) | 0.7% | 99.97% |
+| `cheaters.json` | 90.4% (90.8) | 89.2% (90.1) | 0.163 (0.202) | 4.8% | 99.53% |
+| `liars.json`, which has another seed | 94.4% | 94.7% | | 4.6% | 99.96% |
+
 ## Method
 
 Commit c043009, with the `sim` of [the periodic frame](periodic-frame.md) that moves no chunk bytes, at scale 0.0005, seed 1, with `--connect-delay 700ms --unreachable-pairs 0.2`.
