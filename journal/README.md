@@ -129,6 +129,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The load generator](load-generator.md)
 - [Halving the load generator](generator-cost.md)
 - [The baseline](baseline.md)
+- [What each lever gains, and what remains](levers.md)
 - [Running at full size](full-size-runs.md)
 - [The ledger against PostgreSQL and TigerBeetle: every run](ledger-comparison.md)
 - [The service's figures at release 0.2.0](release-0.2-figures.md)
