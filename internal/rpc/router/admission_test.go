@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,7 +137,8 @@ func TestANewLeaderReceivesTheWholeBacklogAtOnce(t *testing.T) {
 }
 
 func TestABacklogRefusesInterimRedemptionsFirst(t *testing.T) {
-	runWithRouter(t, Options{ShedLoad: true}, func(f *fixture) {
+	handler := new(fakeTrackerHandler)
+	runWithRouter(t, Options{ShedLoad: true, Trackers: handler}, func(f *fixture) {
 		f.first.update(func() { f.first.dropsBatches = true })
 		requestCount, interimRedeem := f.sendBacklog(), &protocol.Redeem{Redemptions: make([]payword.Redemption, 2)}
 		expectAdmission := func(message protocol.Message, expected bool) {
@@ -149,16 +151,172 @@ func TestABacklogRefusesInterimRedemptionsFirst(t *testing.T) {
 				f.Errorf("the refusal is %v, expected admission to be %t", refusal, expected)
 			}
 		}
+		expectCongestion := func(delay time.Duration, expected bool) {
+			f.Helper()
+			if trackers, _ := handler.readAfter(delay); slices.ContainsFunc(trackers, Tracker.IsCongested) != expected {
+				f.Errorf("after %v, IsCongested() = %t, expected %t", delay, !expected, expected)
+			}
+		}
 		expectAdmission(interimRedeem, true)
-		time.Sleep(maxBacklogAge + 5*sweepInterval/2)
+		expectCongestion(0, false)
+		expectCongestion(maxBacklogAge+5*sweepInterval/2, true)
 		expectAdmission(interimRedeem, false)
+		expectAdmission((*protocol.PackedRedeem)(interimRedeem), false)
 		expectAdmission(finalRedeem, true)
+		expectAdmission((*protocol.PackedRedeem)(finalRedeem), true)
 		counts := map[protocol.Code]int{}
 		for range requestCount {
 			counts[(<-f.replies).Message.Decode(new(protocol.Balance)).Reason]++
 		}
 		if counts[protocol.CodeOverloaded] < requestCount/2 {
 			f.Errorf("the replies have the codes %v, expected overloaded for the requests that were held", counts)
+		}
+		expectCongestion(sweepInterval, false)
+	})
+}
+
+func TestLimitFallsWithTimeoutsAndRecovers(t *testing.T) {
+	const offeredCount = 4000
+	runWithRouter(t, Options{ShedLoad: true}, func(f *fixture) {
+		// sendRounds returns how many requests of the last round reached the broker without delay.
+		sendRounds := func(roundCount int, dropsBatches bool) (sentCount int) {
+			f.first.update(func() { f.first.dropsBatches = dropsBatches })
+			for range roundCount {
+				f.first.takeExecutedIDs()
+				for range offeredCount - 1 {
+					if refusal := f.submit(0); refusal != nil {
+						f.Fatal(refusal)
+					}
+				}
+				f.send(0)
+				sentCount = len(f.first.takeExecutedIDs())
+				for range offeredCount {
+					<-f.replies
+				}
+			}
+			return sentCount
+		}
+		sendRounds(3, false)
+		if count := sendRounds(1, true); count != offeredCount {
+			f.Errorf("a healthy broker received %d requests before any reply, expected %d", count, offeredCount)
+		}
+		// The limit is twice the load, and only decays until it is reached. Each timeout then halves it.
+		if count := sendRounds(6, true); count == 0 || count > offeredCount/16 {
+			f.Errorf("an overloaded broker received %d requests, expected 1 to %d", count, offeredCount/16)
+		}
+		sendRounds(39, false)
+		if count := sendRounds(1, true); count != offeredCount {
+			f.Errorf("a recovered broker received %d requests before any reply, expected %d", count, offeredCount)
+		}
+	})
+}
+
+func TestJoinersHaveALimitAndAReserveOfTheirOwn(t *testing.T) {
+	runWithRouter(t, Options{ShedLoad: true}, func(f *fixture) {
+		f.first.update(func() { f.first.dropsBatches = true })
+		const joinerCount, expectedBytes = 1000, idleLimitBytes + 32<<10
+		backlogCount, message := f.sendBacklog(), protocol.AppendMessage(nil, 1, urgentOpen)
+		f.first.takeExecutedIDs()
+		for joiner := range joinerCount {
+			if refusal := f.router.Submit(0, payword.AccountID{byte(joiner), byte(joiner >> 8)}, message, 0); refusal != nil {
+				f.Fatal(refusal)
+			}
+			f.router.Flush()
+		}
+		synctest.Wait()
+		requestBytes := len(payword.AccountID{}) + len(message)
+		if sentBytes := len(f.first.takeExecutedIDs()) * requestBytes; sentBytes < expectedBytes || sentBytes >= expectedBytes+requestBytes {
+			f.Errorf("%d bytes of first opens passed the backlog, expected %d and less than one further request", sentBytes, expectedBytes)
+		}
+		for range backlogCount + joinerCount {
+			<-f.replies
+		}
+	})
+}
+
+// injectRandomFault replaces the state of one broker, which may then be healthy.
+func (f *fixture) injectRandomFault(random *rand.Rand) {
+	broker := []*fakeBroker{f.first, f.second}[random.IntN(2)]
+	broker.update(func() {
+		fault := random.IntN(8)
+		broker.claiming, broker.isHandover = random.IntN(3) > 0, random.IntN(2) > 0
+		broker.paused, broker.dropsBatches = fault == 0, fault == 1 || fault == 2
+		broker.code = map[int]protocol.Code{3: protocol.CodeNotLeader, 4: protocol.CodeNotLeader}[fault]
+		if fault == 5 {
+			_ = broker.connection.Close()
+		}
+	})
+}
+
+func TestSplitBatchesGiveEachRequestOneTrueReplyUnderFaults(t *testing.T) {
+	const requestCount = 9000
+	messages := []protocol.Message{&protocol.GetBalance{}, &protocol.StartSession{}, urgentOpen, finalRedeem}
+	codeCounts := map[protocol.Code]int{}
+	for seed := range uint64(20) {
+		runWithRouter(t, Options{ShedLoad: true, Window: time.Duration(seed%2) * 50 * time.Millisecond}, func(f *fixture) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for tag := range uint64(requestCount) {
+				message := protocol.AppendMessage(nil, uint32(tag), messages[random.IntN(len(messages))])
+				if refusal := f.router.Submit(0, payword.AccountID{byte(tag), byte(tag >> 12)}, message, tag); refusal != nil {
+					f.Fatal(refusal)
+				}
+				if random.IntN(100) == 0 {
+					f.router.Flush()
+					time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+				}
+				if random.IntN(300) == 0 {
+					f.injectRandomFault(random)
+				}
+			}
+			time.Sleep(maxHoldTime)
+			if synctest.Wait(); len(f.replies) != requestCount || f.router.InspectBacklog().Unanswered {
+				f.Fatalf("seed %d: %d replies and the backlog %+v, expected %d replies and no backlog", seed, len(f.replies), f.router.InspectBacklog(), requestCount)
+			}
+			var executionCounts, replyCounts [requestCount]int
+			for _, requestID := range append(f.first.takeExecutedIDs(), f.second.takeExecutedIDs()...) {
+				executionCounts[requestID]++
+			}
+			for range requestCount {
+				reply, code := <-f.replies, protocol.CodeOK
+				var balance protocol.Balance
+				if failure := reply.Message.Decode(&balance); failure != nil {
+					code = failure.Reason
+				}
+				codeCounts[code]++
+				replyCounts[reply.Tag]++
+				executionCount := executionCounts[reply.Tag]
+				isTrue := executionCount == 0 || code == protocol.CodeUnknown && executionCount == 1
+				if code == protocol.CodeOK {
+					isTrue = executionCount == 1 && balance.Cash == int64(byte(reply.Tag))
+				}
+				if !isTrue || replyCounts[reply.Tag] > 1 || reply.Message.RequestID() != uint32(reply.Tag) {
+					f.Fatalf("seed %d: reply %d for tag %d has request ID %d, code %v and account %d after %d executions",
+						seed, replyCounts[reply.Tag], reply.Tag, reply.Message.RequestID(), code, balance.Cash, executionCount)
+				}
+			}
+		})
+	}
+	for _, code := range []protocol.Code{protocol.CodeOK, protocol.CodeUnknown, protocol.CodeUnavailable, protocol.CodeOverloaded} {
+		if codeCounts[code] == 0 {
+			t.Errorf("the replies have the codes %v, expected some with %v", codeCounts, code)
+		}
+	}
+}
+
+func TestSplitBatchKeepsItsDeadline(t *testing.T) {
+	runWithRouter(t, Options{ShedLoad: true}, func(f *fixture) {
+		f.first.update(func() { f.first.dropsBatches = true })
+		if refusal := f.submit(0); refusal != nil {
+			f.Fatal(refusal)
+		}
+		time.Sleep(maxHoldTime / 2)
+		requestCount := 1 + f.sendBacklog()
+		time.Sleep(maxHoldTime / 2)
+		if synctest.Wait(); len(f.replies) != requestCount {
+			f.Errorf("%d replies arrived within %v, expected %d", len(f.replies), maxHoldTime, requestCount)
+		}
+		for range requestCount {
+			<-f.replies
 		}
 	})
 }

@@ -34,6 +34,8 @@ type fakeBroker struct {
 	// dropsBatches answers only pings.
 	dropsBatches bool
 	batchCount   int
+	// executedIDs holds the request IDs of all batches that the broker has not refused.
+	executedIDs []uint32
 	// isTrackerPending is true until the broker has offered the tracker that a hello asked for.
 	isTrackerPending bool
 }
@@ -50,6 +52,13 @@ func (f *fakeBroker) countBatches() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.batchCount
+}
+
+func (f *fakeBroker) takeExecutedIDs() (requestIDs []uint32) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	requestIDs, f.executedIDs = f.executedIDs, nil
+	return requestIDs
 }
 
 func (f *fakeBroker) sendLocked(packet []byte) {
@@ -102,17 +111,20 @@ func (f *fakeBroker) handlePacket(kind wire.PacketKind, payload []byte) {
 	if kind == wire.PacketPing {
 		f.sendLeadershipLocked()
 	}
-	if kind != wire.PacketRequests || f.dropsBatches {
+	if kind != wire.PacketRequests {
 		return
 	}
-	f.batchCount++
 	batchID, _, requests, _ := wire.SplitRequests(payload)
 	output := wire.BeginReplies(nil, batchID, f.code)
 	for f.code == protocol.CodeOK && len(requests) > 0 {
 		account, message, rest, _ := wire.SplitRequest(requests)
 		output, requests = protocol.AppendMessage(output, message.RequestID(), &protocol.Balance{Cash: int64(account[0])}), rest
+		f.executedIDs = append(f.executedIDs, message.RequestID())
 	}
-	f.sendLocked(wire.FinishPacket(output, 0))
+	if !f.dropsBatches {
+		f.batchCount++
+		f.sendLocked(wire.FinishPacket(output, 0))
+	}
 }
 
 type fixture struct {
