@@ -260,3 +260,49 @@ The 16.4 s probably belong to a client that had just moved, which was not confir
 | The installed package's native peer is funded and seeks | As strict: set-up only |
 | The status figures' pause; the uplink under pauses | Stricter. No test failed without the undoing of a rate cut, which now has one |
 | A page with two URLs and a hung host | Stricter, since it adds logins, although both miss the hung host in one run of four. It had dropped the move to a name in the directory, which is restored |
+
+## Repeat after the rewrite of load shedding
+
+A model that had not written commit ca13f1d read its router against the promises, and found no wrong answer.
+
+| Question | Verdict |
+| --- | --- |
+| Replies after a split | A request moves with its recipient and deadline, and the two parts have the bytes of the whole |
+| `overloaded` after an effect | The router refuses only unsent batches, and those that a broker has redirected without effect |
+| Reordering | An open follows the reply to its session, or names its own. A read follows the replies to the writes that it must include. A retirement lists its unacknowledged chains |
+| Admin credentials | Only gateways split batches, and they send no admin token. Only a comment forbids the combination |
+| Requests held for ever; redirect loops | The sweep runs while any bytes are queued. A redirect by itself sends nothing to the same broker |
+| Brokers of 0.3.0 | There is no new packet, and they answer pings in the same way |
+
+Two observations concern only speed, come from reading, and were left. A broker's prompt `overloaded` no longer lowers the limit, which the old test required
+and the manual no longer promises. The answer to a tracker's heartbeat can be taken for that of a timed ping, so a distant broker can seem saturated until the link reconnects.
+
+**The new unit tests were less strict.** Of 20 mutations, 10 passed them. With the tests that were added, all 20 fail. Nobody else has checked those tests.
+
+| Mutations that passed | Test that now fails |
+| --- | --- |
+| A split swaps recipients, or loses the account | `TestSplitBatchesGiveEachRequestOneTrueReplyUnderFaults` |
+| A split restarts the timeout | `TestSplitBatchKeepsItsDeadline` |
+| The limit never falls, ignores timeouts, or never recovers | `TestLimitFallsWithTimeoutsAndRecovers` |
+| Joiners have no reserve, or one of 32 MiB | `TestJoinersHaveALimitAndAReserveOfTheirOwn` |
+| A backlog refuses no packed interim redemption, or no offer | `TestABacklogRefusesInterimRedemptionsFirst` |
+
+The old limit admitted at most 250 of 4,000 requests in the sixth round of timeouts. The new one sends 387 then, since it is not halved before it is reached, so its test allows a seventh round.
+
+The checker ran at commit e2a0dbe, all runs at once on 32 cores, the campaigns with `-duration 1m`. No seed ran twice.
+
+| Run | Seeds | Operations | Faults | `overloaded` results | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Upgrade from 4105654, 4 brokers | 5101 | 128,279 | 58 | 11 | 0 |
+| Restored, 2 processes for each gateway | 5102 | 51,993 | 29 | 3 | 0 |
+| Direct | 5103 | 41,536 | 21 | 0 | 0 |
+| 5 replicas, slow disk | 5104 | 62,251 | 29 | 0 | 0 |
+| A limit of 256 bytes | 5105 | 36,981 | 29 | 41 | 0 |
+| The same, direct | 5106 | 29,587 | 21 | 24 | 0 |
+| Upgrade from 4105654, with current gateways while the brokers are mixed | 5107 | 103,597 | 58 | 1 | 0 |
+| Restores of uneven archives | 5110 to 5112 | 8,956 | | | 0 |
+
+Three runs needed a one-line change that is not committed. For seeds 5105 and 5106, `findSpareBytesLocked` used 256 instead of the limit, so that the checker's light load is held and split.
+For seed 5107, the checker's `restart` gave gateways the current release, as a Helm upgrade does. It otherwise keeps them on 0.3.0 while the releases are mixed.
+
+No history was recorded with saturated brokers. The simulation, the planted bugs and the runs behind a load balancer were not repeated.
