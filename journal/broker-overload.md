@@ -110,6 +110,20 @@ Healthy brokers, at `--scale 0.03` with the real-network flags. Each pair ran si
 | `flash-failover.json` | Service CPU | 90.7, 79.5, 89.7 s | 89.7, 79.5, 96.1 s |
 | | Stall after the leader is killed | 409, 666, 539 ms | 508, 562, 381 ms |
 
+## Overshoot after prompt pings
+
+The model's overload test failed in 7 of 82 runs, with joins of up to 388 ms against its bound of 300. I first blamed the order of simultaneous timers, which only selects the run. The limit keeps the queues so short that seven of eight pings
+can be prompt during an overload. The target then became 400 ms, and the limit doubled in each round trip until two pings were slow.
+
+| Remedy | Slowest join | A broker whose latency rises with the burst |
+| --- | --- | --- |
+| One slow ping suffices if it is the last | 351 ms in 150 runs | Not run |
+| Saturation is held for 1 or 2 s | 236 ms in 800 runs | Up to 1,651 needless refusals |
+| The limit rises by at most 1.2 for 0.3 s, or by 1.4 for 0.5 s | 244 ms, but one run of each had 138 and 55 errors other than `overloaded` | No refusal |
+| **By at most 1.25 for 1 s** | 242 ms in 1,150 runs, with no such error | No refusal in 65 runs |
+
+The figures above, and those at full size, precede this rule.
+
 ## What remains
 
 - **Short of CPU, the tail is probably the brokers' own stalls.** On a quarter of a core, a garbage collection took 0.4 to 1.5 s. The CPU time of the same steady load also varied threefold between half seconds

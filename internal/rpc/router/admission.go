@@ -161,6 +161,7 @@ func (l *link) recordReplyLocked(b *batch, now time.Time) {
 	}
 	l.limit.recordReply(replySample{
 		flightState: b.flight, replyTime: now.Sub(b.sentAt), pollDelay: l.router.findPollDelayLocked(now), mayBeSaturated: l.mayBeSaturatedLocked(now),
+		saturatedAt: l.pings.saturatedAt,
 	}, now)
 }
 

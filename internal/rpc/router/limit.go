@@ -13,6 +13,9 @@ const (
 	idleHalfLife   = 4 * time.Second
 	// maxLimitFactor is the most by which one round trip raises or lowers a limit.
 	maxLimitFactor = 2.0
+	// For recoveryTime after saturation, a limit rises by at most recoveryFactor. The limit keeps
+	// the queues short, so a few prompt pings do not show that the overload has ended.
+	recoveryTime, recoveryFactor = time.Second, 1.25
 	// fairnessBytes is an additive increase, which makes the limits of all routers converge.
 	fairnessBytes = 256
 	// activeTime is how long after it was last reached a limit is still lowered by late replies.
@@ -49,6 +52,8 @@ type replySample struct {
 	replyTime, pollDelay time.Duration
 	// mayBeSaturated is false if the brokers are known to have CPU and bandwidth to spare.
 	mayBeSaturated bool
+	// saturatedAt is when the pings of the link last showed saturation.
+	saturatedAt time.Time
 }
 
 // recordReply scales the state in which the batch was sent, so the replies of one round trip do not compound.
@@ -66,8 +71,12 @@ func (l *inFlightLimit) recordReply(sample replySample, now time.Time) {
 	if l.updatedAt = now; l.maxBytes > idleLimitBytes {
 		l.maxBytes = max(l.maxBytes*math.Exp2(-elapsed.Seconds()/idleHalfLife.Seconds()), idleLimitBytes)
 	}
+	maxFactor := maxLimitFactor
+	if !sample.mayBeSaturated && now.Sub(sample.saturatedAt) < recoveryTime {
+		maxFactor = recoveryFactor
+	}
 	if factor := float64(l.findTargetReplyTime(sample)) / float64(max(sample.replyTime-sample.pollDelay, 1)); factor >= 1 {
-		l.maxBytes = max(l.maxBytes, sample.inFlightBytes*min(factor, maxLimitFactor)+fairnessBytes)
+		l.maxBytes = max(l.maxBytes, sample.inFlightBytes*min(factor, maxFactor)+fairnessBytes)
 	} else if isActive {
 		l.maxBytes = max(min(l.maxBytes, sample.maxBytes*max(factor, 1/maxLimitFactor)), minLimitBytes)
 	}

@@ -27,6 +27,8 @@ type pingHistory struct {
 	pongCount      int
 	// slowBits has one bit for each of the last pingHistoryLength pings, which is set if it was slow.
 	slowBits uint8
+	// saturatedAt is when slowBits last showed saturation.
+	saturatedAt time.Time
 }
 
 func (h *pingHistory) isPingDue(now time.Time) bool {
@@ -57,7 +59,12 @@ func (h *pingHistory) recordPong(pollDelay time.Duration, now time.Time) {
 	if h.slowBits <<= 1; roundTrip-pollDelay >= h.minRoundTrip+slowPingDelay {
 		h.slowBits |= 1
 	}
+	if h.isSaturated() {
+		h.saturatedAt = now
+	}
 }
+
+func (h *pingHistory) isSaturated() bool { return bits.OnesCount8(h.slowBits) >= minSlowPingCount }
 
 func (h *pingHistory) isCurrent(now time.Time) bool { return now.Sub(h.pingedAt) <= maxPingInterval }
 
@@ -65,6 +72,6 @@ func (h *pingHistory) isCurrent(now time.Time) bool { return now.Sub(h.pingedAt)
 // all brokers count, since the followers of a shard share its work.
 func (l *link) mayBeSaturatedLocked(now time.Time) bool {
 	return l.pings.pongCount < pingHistoryLength || slices.ContainsFunc(l.router.links, func(other *link) bool {
-		return other.pings.isCurrent(now) && bits.OnesCount8(other.pings.slowBits) >= minSlowPingCount
+		return other.pings.isCurrent(now) && other.pings.isSaturated()
 	})
 }
