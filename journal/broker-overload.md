@@ -122,7 +122,7 @@ can be prompt during an overload. The target then became 400 ms, and the limit d
 | The limit rises by at most 1.2 for 0.3 s, or by 1.4 for 0.5 s | 244 ms, but one run of each had 138 and 55 errors other than `overloaded` | No refusal |
 | **By at most 1.25 for 1 s** | 242 ms in 1,150 runs, with no such error | No refusal in 65 runs |
 
-The figures above, and those at full size, precede this rule.
+The figures above, and those at full size, precede this rule. With it, brokers short of bandwidth gave 385, 406 and 393 ms, and 418 behind HAProxy.
 
 ## What remains
 

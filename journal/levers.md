@@ -30,3 +30,22 @@ Lever 4 is too entangled for a switch, and compares the builds with and without 
   `bench` also understates lever 4: its frames fell from 0.057 to 0.044, and those of real peers from 0.075 to 0.046.
 - Lever 6 cannot show in the key number, since the kernel answers a probe without the gateway. It matters to the hosts, whose time goes mostly to packets.
 - Offers were not moved into the `Join`. [They follow in one frame](upcoming-ranges.md#what-the-frames-are), so that gathering ICE candidates does not delay the commitment.
+
+## The profile of what remains
+
+This is `perf` over 75 s of that short finale, at scale 0.1 and commit ca13f1d. Gateways are 64% of the samples, and brokers 36%. Over the whole finale, gateways use 0.60 of the baseline's CPU time, and brokers 0.89.
+
+| Gateways | Share | Brokers | Share |
+| --- | --- | --- | --- |
+| TLS handshakes | 22% | Applying entries | 19% |
+| Accept, upgrade and login | 8% | Decoding, verifying and proposing | 12% |
+| Replies and sends to viewers, with the viewer's kernel on loopback | 27% | Encoding and signing replies | 7% |
+| Reads, closes and message logic | 13% | Raft and its sockets | 12% |
+| Links to brokers, and the trackers' replies | 11% | Links to gateways | 12% |
+| Polling and the scheduler | 8% | Scheduler and its monitor thread | 12% |
+| Collector | 4% | Tracker | 11% |
+| The rest | 7% | Log, feed and snapshots | 10% |
+| | | The rest | 5% |
+
+The profile is flat: no function of the project has more than 3% of its process's time by itself. A ratio of 0.5 needs 27% less than today. The [measured gains that are left](two-lanes.md#profile-and-roofline) add up to
+about 11%, and each costs latency, a privilege or a TLS handshake of our own. The brokers alone are 0.24 of the baseline, so the gateways would have to lose two fifths of their time, which is more than all their handshakes and logins.
