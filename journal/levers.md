@@ -48,4 +48,4 @@ This is `perf` over 75 s of that short finale, at scale 0.1 and commit ca13f1d. 
 | | | The rest | 5% |
 
 The profile is flat: no function of the project has more than 3% of its process's time by itself. A ratio of 0.5 needs 27% less than today. The [measured gains that are left](two-lanes.md#profile-and-roofline) add up to
-about 11%, and each costs latency, a privilege or a TLS handshake of our own. The brokers alone are 0.24 of the baseline, so the gateways would have to lose two fifths of their time, which is more than all their handshakes and logins.
+about 11%, and each costs latency, a privilege or much code. The brokers alone are 0.24 of the baseline, so the gateways would have to lose two fifths of their time, which is more than all their handshakes and logins.
