@@ -57,8 +57,9 @@ func (r *pair) handleSealedOfferLocked(sealed *peerwire.SealedOffer, now time.Ti
 		return
 	}
 	var offer peerwire.Offer
-	offerID, sharedKey := sealed.Nonce, p.credentials.keyPair.DeriveSharedKey(sealed.Sender)
-	if sharedKey.Open(&sealed.Envelope, &offer) != nil || offer.Ticket.Key != sealed.Sender ||
+	offerID := sealed.Nonce
+	sharedKey, err := p.credentials.keyPair.DeriveSharedKey(sealed.Sender)
+	if err != nil || sharedKey.Open(&sealed.Envelope, &offer) != nil || offer.Ticket.Key != sealed.Sender ||
 		!p.seenOffers.admitOffer(offerID, offer.SentAt, p.credentials.ticket.ServiceTime(now).Unix()) {
 		r.sendLocked(&peerwire.SealedAnswer{OfferID: offerID})
 		return

@@ -84,7 +84,11 @@ func (s *source) sealOfferLocked(offer *peerwire.Offer, now time.Time) error {
 	if !relay.isConnected() {
 		return errUndelivered
 	}
-	s.ticket, s.sharedKey = ticket, p.credentials.keyPair.DeriveSharedKey(ticket.Key)
+	sharedKey, err := p.credentials.keyPair.DeriveSharedKey(ticket.Key)
+	if err != nil {
+		return fmt.Errorf("introduction: %w", err)
+	}
+	s.ticket, s.sharedKey = ticket, sharedKey
 	sealed := &peerwire.SealedOffer{Sender: p.credentials.keyPair.Public, Receiver: ticket.Key, Envelope: s.sharedKey.Seal(offer)}
 	s.relay, s.offerID = &relay.pair, sealed.Nonce
 	relay.sendLocked(sealed)

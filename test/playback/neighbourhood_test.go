@@ -21,6 +21,7 @@ func TestNeighbours(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"ReplayedAndFloodedOffersAreAnsweredOnce": testReplayedAndFloodedOffersAreAnsweredOnce,
 		"InvalidTicketsGetNoAddress":              testInvalidTicketsGetNoAddress,
+		"LowOrderSenderKeyIsRefused":              testLowOrderSenderKeyIsRefused,
 		"PremiumTrackNeedsAPremiumTicket":         testPremiumTrackNeedsAPremiumTicket,
 		"PremiumPairEndsWithTheEntitlement":       testPremiumPairEndsWithTheEntitlement,
 		"RelayNeedsACommitmentForEveryFourOffers": testRelayNeedsACommitmentForEveryFourOffers,

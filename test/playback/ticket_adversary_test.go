@@ -73,7 +73,7 @@ func (l *rawLink) findNeighbour() (ticket protocol.Ticket) {
 func (d *rawDownloader) sealOffer(receiver protocol.PeerKey, offer peerwire.Offer) (*peerwire.SealedOffer, *peerwire.SharedKey) {
 	offer.Standby = true
 	d.completeOffer(d.t.Context(), &offer)
-	sharedKey := d.keyPair.DeriveSharedKey(receiver)
+	sharedKey := testutil.Must(d.keyPair.DeriveSharedKey(receiver))
 	return &peerwire.SealedOffer{Sender: d.keyPair.Public, Receiver: receiver, Envelope: sharedKey.Seal(&offer)}, sharedKey
 }
 
@@ -180,4 +180,15 @@ func testRelayNeedsACommitmentForEveryFourOffers(t *testing.T, f *fixture) {
 		}
 	}
 	testutil.WaitUntil(t, waitTimeout, "the relay bans the account", func() bool { return n.buyer.Statistics().BanCount == 1 })
+}
+
+func testLowOrderSenderKeyIsRefused(t *testing.T, f *fixture) {
+	n := f.startNeighbourhood(t, viewerOptions{}, false)
+	link := f.startRawDownloader(t, "downloader").connectStandby(n.buyer)
+	for _, sender := range []protocol.PeerKey{{}, {1}} {
+		link.send(&peerwire.SealedOffer{Sender: sender, Receiver: link.remote.Key})
+		if answer := readMessage[*peerwire.SealedAnswer](link); len(answer.Envelope.Box) != 0 {
+			t.Errorf("the offer of sender %x got an answer of %d bytes, expected an empty one", sender, len(answer.Envelope.Box))
+		}
+	}
 }

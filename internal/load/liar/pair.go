@@ -158,7 +158,10 @@ func (p *pair) relayOffer(sealed *peerwire.SealedOffer) error {
 			continue
 		}
 		var offer peerwire.Offer
-		sharedKey := accomplice.keyPair.DeriveSharedKey(sealed.Sender)
+		sharedKey, err := accomplice.keyPair.DeriveSharedKey(sealed.Sender)
+		if err != nil {
+			return err
+		}
 		if err := sharedKey.Open(&sealed.Envelope, &offer); err != nil {
 			return err
 		}

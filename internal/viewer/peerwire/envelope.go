@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/crypto/curve25519"
 	"golang.org/x/crypto/nacl/box"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -49,11 +50,16 @@ func GenerateKeyPair() (*KeyPair, error) {
 // the offer.
 type SharedKey [32]byte
 
-// DeriveSharedKey returns the key that k shares with the holder of remote.
-func (k *KeyPair) DeriveSharedKey(remote protocol.PeerKey) *SharedKey {
+// DeriveSharedKey returns the key that k shares with the holder of remote. It fails if remote
+// is a point of low order, which any viewer can send or have a ticket issued for.
+func (k *KeyPair) DeriveSharedKey(remote protocol.PeerKey) (*SharedKey, error) {
+	// box.Precompute panics where X25519 returns an error.
+	if _, err := curve25519.X25519(k.private[:], remote[:]); err != nil {
+		return nil, fmt.Errorf("peer key %x: %w", remote[:], err)
+	}
 	shared := new([32]byte)
 	box.Precompute(shared, (*[32]byte)(&remote), &k.private)
-	return (*SharedKey)(shared)
+	return (*SharedKey)(shared), nil
 }
 
 // Seal returns content in an Envelope with a new nonce.
