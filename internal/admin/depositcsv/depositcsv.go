@@ -11,9 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/novellastream/chunkpay/internal/admin"
 )
 
@@ -71,7 +68,7 @@ func (f *File) load(input io.Reader) (err error) {
 	if f.text, err = f.createScratchFile("text"); err != nil {
 		return err
 	}
-	if f.size, err = io.Copy(f.text, transform.NewReader(input, unicode.BOMOverride(transform.Nop))); err != nil {
+	if f.size, err = io.Copy(f.text, DecodeText(input)); err != nil {
 		return err
 	}
 	references, err := newReferenceIndex(f.size, f.createScratchFile)

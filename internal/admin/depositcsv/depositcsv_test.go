@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -44,14 +45,17 @@ func TestReadSavedForms(t *testing.T) {
 	}
 	utf16File, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(cleanFile, ",", "\t"))
 	for name, text := range map[string]string{
-		"clean":               cleanFile,
-		"BOM and CRLF":        "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
-		"CR":                  strings.ReplaceAll(cleanFile, "\n", "\r"),
-		"semicolons":          "sep=;\n" + strings.ReplaceAll(cleanFile, ",", ";"),
-		"UTF-16 with tabs":    utf16File,
-		"title and empty row": "March top-ups\n\n" + cleanFile + ",,,\n \n",
-		"quoted title":        "Export of \"March\",2027-03-01\n" + cleanFile,
-		"edited columns":      "Reference, Note, CLASS ,Amount,Account,\nr1,\"a, b\",Cash, 1500 ,zoé,\nr2,,promo,20,b",
+		"clean":                    cleanFile,
+		"BOM and CRLF":             "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
+		"CR":                       strings.ReplaceAll(cleanFile, "\n", "\r"),
+		"CR, and LF in a cell":     "account,amount,class,reference,note,plan\rzoé,1500,cash,r1,\"late,\nsee ticket\",basic\rb,20,promo,r2,,basic\r",
+		"CR, and CRLF at the end":  "account,amount,class,reference,note\rzoé,1500,cash,r1,March\rb,20,promo,r2,March\r\n",
+		"LF after the header only": "account,amount,class,reference,note\nzoé,1500,cash,r1,March\rb,20,promo,r2,March\r",
+		"semicolons":               "sep=;\n" + strings.ReplaceAll(cleanFile, ",", ";"),
+		"UTF-16 with tabs":         utf16File,
+		"title and empty row":      "March top-ups\n\n" + cleanFile + ",,,\n \n",
+		"quoted title":             "Export of \"March\",2027-03-01\n" + cleanFile,
+		"edited columns":           "Reference, Note, CLASS ,Amount,Account,\nr1,\"a, b\",Cash, 1500 ,zoé,\nr2,,promo,20,b",
 	} {
 		if deposits, err := readDeposits(text, false); err != nil || !slices.Equal(deposits, expected) {
 			t.Errorf("%s: Read = (%+v, %v), expected %+v", name, deposits, err, expected)
@@ -231,4 +235,11 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDecodeTextJoinsLineEndsAcrossReads(t *testing.T) {
+	text, err := io.ReadAll(depositcsv.DecodeText(iotest.OneByteReader(strings.NewReader("\ufeffa\r\nb\rc\n\r\r\nd"))))
+	if expected := "a\nb\nc\n\n\nd"; err != nil || string(text) != expected {
+		t.Errorf("DecodeText = (%q, %v), expected %q", text, err, expected)
+	}
 }

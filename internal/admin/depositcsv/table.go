@@ -2,7 +2,6 @@ package depositcsv
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -50,10 +49,6 @@ func openTable(text io.Reader, options Options) (*table, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if !bytes.Contains(start, []byte("\n")) && bytes.Contains(start, []byte("\r")) {
-		// Excel's format "CSV (Macintosh)" ends lines with a carriage return alone.
-		return openTable(lineFeedReader{input}, options)
-	}
 	lines := strings.SplitAfterN(string(start), "\n", maxHeaderLine+1)
 	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
 		for _, delimiter := range ",;\t" {
@@ -63,15 +58,6 @@ func openTable(text io.Reader, options Options) (*table, error) {
 		}
 	}
 	return nil, fmt.Errorf("none of the first %d lines is a header with the columns %s", maxHeaderLine, strings.Join(options.listRequiredNames(), ", "))
-}
-
-// lineFeedReader replaces each carriage return by a line feed.
-type lineFeedReader struct{ input io.Reader }
-
-func (r lineFeedReader) Read(buffer []byte) (int, error) {
-	size, err := r.input.Read(buffer)
-	copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("\r"), []byte("\n")))
-	return size, err
 }
 
 func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
