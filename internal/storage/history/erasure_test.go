@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -26,10 +28,7 @@ func applyRequest(t *testing.T, durableRecorder *DurableRecorder, day int, reque
 func writeFileWithText(t *testing.T, durableRecorder *DurableRecorder) (path string) {
 	applyRequest(t, durableRecorder, 0, op.Request{Operation: &op.Upgrade{Version: op.Version2}})
 	applyDays(t, durableRecorder, 0, 0, 0)
-	applyRequest(t, durableRecorder, 0, op.Request{
-		Operation: &op.Deposit{Account: deriveAccount(1), Reference: op.HashReference(erasedText), Amount: 5, Class: payword.Cash},
-		Note:      codec.Append(nil, &op.Note{Reference: erasedText}),
-	})
+	applyRequest(t, durableRecorder, 0, *buildDepositWithNote(1, erasedText))
 	applyDays(t, durableRecorder, 1)
 	testutil.RequireNoError(t, durableRecorder.Flush())
 	paths := findErasedText(durableRecorder)
@@ -78,5 +77,42 @@ func TestErasureLeavesNoTextAfterAFault(t *testing.T) {
 				t.Errorf("the erased text is still in %q", findErasedText(durableRecorder))
 			}
 		})
+	}
+}
+
+func buildDepositWithNote(number int, reference string) *op.Request {
+	return &op.Request{
+		Operation: &op.Deposit{Account: deriveAccount(number), Reference: op.HashReference(reference), Amount: 5, Class: payword.Cash},
+		Note:      codec.Append(nil, &op.Note{Reference: reference}),
+	}
+}
+
+func TestBulkErasureRewritesTheOpenSegmentOnce(t *testing.T) {
+	const accountCount = 2000
+	measureErasure := func(erasedCount int) (allocatedSize uint64) {
+		durableRecorder := newTestRecorder(t)
+		applyRequest(t, durableRecorder, 0, op.Request{Operation: &op.Upgrade{Version: op.Version2}})
+		deposits, erasures := ledger.NewBatch(1), ledger.NewBatch(1)
+		for number := range accountCount {
+			deposits.AppendRequest(buildDepositWithNote(number, fmt.Sprint("invoice ", number)))
+		}
+		for number := range erasedCount {
+			erasures.Append(&op.Erase{Account: deriveAccount(number)})
+		}
+		erasures.AppendRequest(buildDepositWithNote(0, "invoice after the erasure"))
+		testutil.RequireNoError(t, durableRecorder.Apply(deposits.Finish(firstDay, ledger.DefaultTariff()), nil))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		testutil.RequireNoError(t, durableRecorder.Apply(erasures.Finish(firstDay, ledger.DefaultTariff()), nil))
+		runtime.ReadMemStats(&after)
+
+		_, records := durableRecorder.ListOpenItems()
+		records = slices.DeleteFunc(records, func(record Record) bool { return len(record.Items[0].Note) == 0 })
+		testutil.RequireEqual(t, "count of notes", len(records), accountCount-erasedCount+1)
+		testutil.RequireEqual(t, "account of the last note", records[len(records)-1].Account, deriveAccount(0))
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if singleSize, bulkSize := measureErasure(1), measureErasure(500); bulkSize > 10*singleSize {
+		t.Errorf("500 erasures allocated %d bytes, expected at most 10 times the %d of one erasure", bulkSize, singleSize)
 	}
 }

@@ -69,17 +69,17 @@ func (l itemLog) listItems(isSelected func(payword.AccountID) bool) iter.Seq2[pa
 	}
 }
 
-// removeNotes returns the log without the notes of the accounts that isSelected accepts.
-func (l itemLog) removeNotes(isSelected func(payword.AccountID) bool) (result itemLog) {
+// removeNotes returns the log without the notes that each account has among the first getItemCount(account) items.
+func (l itemLog) removeNotes(getItemCount func(payword.AccountID) uint32) (result itemLog) {
 	hasNotes := false
-	for _, item := range l.listItems(isSelected) {
+	for _, item := range l.listItems(func(account payword.AccountID) bool { return getItemCount(account) > 0 }) {
 		hasNotes = hasNotes || len(item.Note) > 0
 	}
 	if !hasNotes {
 		return l
 	}
 	for account, item := range l.listItems(selectAll) {
-		if isSelected(account) {
+		if result.count < getItemCount(account) {
 			item.Note = nil
 		}
 		result.add(account, &item)

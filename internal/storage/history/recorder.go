@@ -54,6 +54,9 @@ type Recorder struct {
 	catalog Catalog
 	// segmentVersion is the version of Ledger before the entry being applied.
 	segmentVersion uint16
+	// erasedItemCounts has, for each account that the entry being applied has erased, the
+	// number of items in the open segment at that erasure.
+	erasedItemCounts map[payword.AccountID]uint32
 	segmentContent
 }
 
@@ -68,7 +71,7 @@ type segmentContent struct {
 
 // NewRecorder returns the empty shard id of a cluster of shardCount shards.
 func NewRecorder(id, shardCount uint16) *Recorder {
-	r := &Recorder{Ledger: ledger.NewShard(id, shardCount), id: id}
+	r := &Recorder{Ledger: ledger.NewShard(id, shardCount), id: id, erasedItemCounts: map[payword.AccountID]uint32{}}
 	r.Ledger.SetActivityObserver(r.recordActivities)
 	r.SetObserver(nil)
 	return r
@@ -104,6 +107,11 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	r.segmentVersion = previousVersion
 	if err := r.Ledger.Apply(entry, results); err != nil {
 		return err
+	}
+	if len(r.erasedItemCounts) > 0 {
+		// One entry can erase thousands of accounts, and each rewrite copies all items.
+		r.items = r.items.removeNotes(func(account payword.AccountID) uint32 { return r.erasedItemCounts[account] })
+		clear(r.erasedItemCounts)
 	}
 	if open.isEmpty() {
 		open.StartMillis = timeMillis
@@ -168,7 +176,7 @@ func (r *Recorder) recordItem(event *ledger.Event) {
 	})
 	if event.Kind == ledger.EventErased {
 		r.catalog.Erasures = append(r.catalog.Erasures, Erasure{event.Account, entryCount})
-		r.items = r.items.removeNotes(func(account payword.AccountID) bool { return account == event.Account })
+		r.erasedItemCounts[event.Account] = r.items.count
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // A snapshot is that of the ledger, followed by a trailer: a magic string, the
@@ -62,7 +63,7 @@ func (s *Snapshot) Report() ledger.Report {
 // RemoveTexts removes all names and notes, for a snapshot that no erasure will reach.
 func (s *Snapshot) RemoveTexts() {
 	s.OmitNames()
-	s.trailer.items = s.trailer.items.removeNotes(selectAll)
+	s.trailer.items = s.trailer.items.removeNotes(func(payword.AccountID) uint32 { return s.trailer.items.count })
 }
 
 // WriteTo writes the snapshot in the format that [Recorder.Restore] reads.
