@@ -14,6 +14,10 @@ import (
 	"strings"
 )
 
+// ErrUnwritten marks the failed read of a file that may be waiting in memory for a disk that
+// accepts it. It does not show that the file is lost.
+var ErrUnwritten = errors.New("the file may not be written yet")
+
 // SyncDirectory makes the creation, renaming and removal of files in directory durable.
 func SyncDirectory(directory string) error {
 	if runtime.GOOS == "windows" {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
@@ -116,7 +117,7 @@ func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, m
 // intact copy, or nil if err leaves that unknown.
 func encodeFileAnswer(file []byte, err error) []byte {
 	switch {
-	case filelimit.IsExhausted(err):
+	case filelimit.IsExhausted(err) || errors.Is(err, durable.ErrUnwritten):
 		return nil
 	case err != nil || file == nil:
 		return []byte{}

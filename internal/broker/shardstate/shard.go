@@ -4,6 +4,7 @@ package shardstate
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -103,11 +104,14 @@ type singleUseSnapshot struct {
 
 func (s singleUseSnapshot) WriteTo(writer io.Writer) (int64, error) {
 	defer s.snapshot.Release()
-	// A restart does not apply the entries in the snapshot again, so the spool, the
-	// history and the spills must have them. Other brokers have these too, so a failure
-	// is no reason to let the log grow.
-	if err := errors.Join(s.shard.Spool.Sync(), s.shard.History.Flush(), s.shard.References.Flush()); err != nil {
-		slog.Error("feed, history or references cannot be synced", "error", err)
+	// A restart does not apply the entries in the snapshot again, so their files must be durable first.
+	// All replicas write the same files, and so their disks tend to fill at the same time.
+	if err := errors.Join(s.shard.History.Flush(), s.shard.References.Flush()); err != nil {
+		return 0, fmt.Errorf("the history or the references of shard %d are not stored: %w", s.shard.ID, err)
+	}
+	// A backup that finds a gap in the spools starts again from a snapshot.
+	if err := s.shard.Spool.Sync(); err != nil {
+		slog.Error("feed cannot be synced", "shard", s.shard.ID, "error", err)
 	}
 	return s.snapshot.WriteTo(writer)
 }

@@ -19,6 +19,9 @@ const (
 	snapshotRetryTicks = 20
 	// smallStateSize is in bytes. A log of that size is replayed in about 0.3 s.
 	smallStateSize = 32 << 20
+	// maxLogGrowth bounds the log, which is also in memory, while snapshots cannot be saved.
+	// It is a multiple of the size at which a snapshot is due.
+	maxLogGrowth = 4
 )
 
 type snapshotProgress struct {
@@ -29,6 +32,8 @@ type snapshotProgress struct {
 	incoming Snapshot
 	// replaceFile is set if the current file is corrupt.
 	replaceFile bool
+	// saveErr is the error of the last attempt to save a snapshot, or nil.
+	saveErr error
 	// requiredIndex makes a snapshot due once that entry is applied, unless the current one has it.
 	requiredIndex uint64
 	// Neither is attempted before the tick count reaches these values.
@@ -91,6 +96,16 @@ func (r *replica) getSnapshotUrgency() float64 {
 	if required := r.snapshots.requiredIndex; r.state.Snapshot.Index < required && required <= r.applier.dispatchedIndex {
 		return math.MaxFloat64
 	}
+	return r.getLogGrowth()
+}
+
+// isBlockedBySnapshot reports whether the log must not grow until a snapshot is saved.
+func (r *replica) isBlockedBySnapshot() bool {
+	return r.snapshots.saveErr != nil && r.getLogGrowth() >= maxLogGrowth
+}
+
+// getLogGrowth returns the size of the applied log as a multiple of the size at which a snapshot is due.
+func (r *replica) getLogGrowth() float64 {
 	// The log may grow to the size of a small state or half that of a large one,
 	// which bounds both the write amplification and the replay at start. The threshold
 	// varies by replica, so that the replicas of a group do not all save at once.
@@ -104,7 +119,7 @@ func (r *replica) saveSnapshot() {
 	position := r.log.getPosition(r.applier.dispatchedIndex)
 	r.core.savingSnapshot = true
 	r.core.host.SaveSnapshot(r.group.id, func(file SnapshotFile, err error) {
-		r.core.savingSnapshot = false
+		r.core.savingSnapshot, r.snapshots.saveErr = false, err
 		previous := r.state.Snapshot
 		switch {
 		case err != nil:

@@ -107,6 +107,10 @@ func (r *replica) getWaitReason() string {
 		return "the log lacks acknowledged entries; waiting for the leader to rebuild the replica"
 	case r.core.writer.full:
 		return "the disk is full"
+	case r.isBlockedBySnapshot():
+		return fmt.Sprintf("no snapshot can be saved: %v", r.snapshots.saveErr)
+	case r.core.writer.blockedBySnapshot:
+		return "no snapshot of another shard can be saved"
 	case !r.core.writer.isUsable():
 		return "a log write is stalled"
 	case !r.applier.loaded:

@@ -1,6 +1,10 @@
 package core
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	// stallTicks is the duration of one write, or of one apply batch, at which it counts as hung.
@@ -42,6 +46,8 @@ type logWriter struct {
 	// slowCount is the number of consecutive slow writes.
 	slowCount int
 	full      bool
+	// blockedBySnapshot is set while some replica isBlockedBySnapshot.
+	blockedBySnapshot bool
 	// held keeps the next batch from starting.
 	held bool
 }
@@ -63,7 +69,9 @@ func (c *Core) SetDiskFull(full bool) {
 // writes. No timeout applies to the delay: the host must end it within a tick.
 func (c *Core) HoldWrites(held bool) { c.writer.held = held }
 
-func (w *logWriter) isUsable() bool { return !w.full && w.elapsedTicks < stallTicks }
+func (w *logWriter) hasRoom() bool { return !w.full && !w.blockedBySnapshot }
+
+func (w *logWriter) isUsable() bool { return w.hasRoom() && w.elapsedTicks < stallTicks }
 
 func (c *Core) getHealth() health {
 	switch {
@@ -82,6 +90,7 @@ func (c *Core) tickWriter() {
 			c.reportDue = true
 		}
 	}
+	w.blockedBySnapshot = slices.ContainsFunc(c.groups, func(g *group) bool { return g.replica != nil && g.replica.isBlockedBySnapshot() })
 	if !w.isUsable() {
 		c.markDegraded("the disk is hung or full")
 	}

@@ -3,10 +3,12 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
@@ -109,6 +111,9 @@ func (r *DurableRecorder) ListMissing() (missing []Segment, err error) {
 // Repair fetches the files that ListMissing returns.
 func (r *DurableRecorder) Repair(ctx context.Context, fetch FetchFile) error {
 	missing, firstErr := r.ListMissing()
+	if firstErr != nil {
+		return firstErr // the files that wait for the disk are not lost, even if no other replica has them
+	}
 	for _, segment := range missing {
 		if err := r.repairFile(ctx, segment, fetch); firstErr == nil {
 			firstErr = err
@@ -118,7 +123,7 @@ func (r *DurableRecorder) Repair(ctx context.Context, fetch FetchFile) error {
 }
 
 func (r *DurableRecorder) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
-	if _, err := r.ReadFile(segment); err == nil || filelimit.IsExhausted(err) {
+	if _, err := r.ReadFile(segment); err == nil || filelimit.IsExhausted(err) || errors.Is(err, durable.ErrUnwritten) {
 		return err // the read that marked the file did not fail because of damage
 	}
 	data, err := fetch(ctx, segment)
@@ -161,10 +166,11 @@ func (r *DurableRecorder) VerifyNextFile() {
 
 // ReadFile returns the verified file of segment.
 func (r *DurableRecorder) ReadFile(segment Segment) ([]byte, error) {
-	if err := r.Flush(); err != nil {
-		return nil, err
-	}
+	flushErr := r.Flush()
 	data, err := os.ReadFile(r.Store.GetPath(segment))
+	if err != nil && flushErr != nil {
+		return nil, fmt.Errorf("%s: %w: %w", segment.FormatName(), durable.ErrUnwritten, flushErr)
+	}
 	if err == nil {
 		_, err = decodeSegment(segment, data)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
@@ -102,6 +103,9 @@ func (s *SpillSet) ListMissing() (spills []ledger.Spill, missing []int, err erro
 // Repair fetches the missing files.
 func (s *SpillSet) Repair(ctx context.Context, fetch FetchFile) error {
 	spills, missing, firstErr := s.ListMissing()
+	if firstErr != nil {
+		return firstErr // the files that wait for the disk are not lost, even if no other broker has them
+	}
 	for _, index := range missing {
 		file, err := fetch(ctx, index, spills[index].Checksum)
 		if err == nil {
@@ -136,12 +140,16 @@ func (s *SpillSet) ReadNamedFile(name string) ([]byte, error) {
 	if name != filepath.Base(name) || !strings.HasSuffix(name, FileSuffix) {
 		return nil, fmt.Errorf("name %q is not that of a spill", name)
 	}
-	_ = s.Flush() // a failure shows as a missing file
+	flushErr := s.Flush()
 	var index int
 	spills := s.ledger.ListSpills()
 	if _, err := fmt.Sscanf(name, "%d-", &index); err == nil && index >= 0 && index < len(spills) && name == FormatName(index, spills[index].Checksum) {
 		// After damage, the receiver asks another broker.
-		return s.readFile(spills, index)
+		file, err := s.readFile(spills, index)
+		if err != nil && flushErr != nil {
+			return nil, fmt.Errorf("%s: %w: %w", name, durable.ErrUnwritten, flushErr)
+		}
+		return file, err
 	}
 	return os.ReadFile(filepath.Join(s.Store.Directory, name))
 }
