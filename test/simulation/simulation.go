@@ -53,7 +53,12 @@ type simulation struct {
 
 // Run simulates one seed, and returns an error for the first violation. If
 // trace is not nil, it receives a log of faults and protocol events.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runScenario(seed, trace, (*simulation).runLastScenario)
+}
+
+// runScenario is Run with the scenario that follows the random faults.
+func runScenario(seed uint64, trace io.Writer, lastScenario func(*simulation)) (result Result, err error) {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
 	s.logger = slog.New(slog.DiscardHandler)
 	if trace != nil {
@@ -75,7 +80,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.healCluster()
 	s.checkConvergence()
 	s.checkFinalBalances()
-	s.runLastScenario()
+	lastScenario(s)
 	return s.result, nil
 }
 

@@ -94,7 +94,7 @@ func (c *Core) Propose(group GroupID, proposal Proposal) error {
 		return err
 	}
 	if l.pendingProposalCount >= maxPendingProposals || l.pendingProposalSize >= maxPendingProposalSize ||
-		c.writer.full || c.writer.writesSize >= maxUnsyncedSize {
+		!c.writer.hasRoom() || c.writer.writesSize >= maxUnsyncedSize {
 		return ErrOverloaded
 	}
 	l.pendingProposalCount++
@@ -165,6 +165,11 @@ func (l *leadership) confirmReads(states []raft.ReadState) {
 }
 
 func (l *leadership) tick() {
+	if l.isBlockingRecovery() {
+		l.group.logInfo("leader steps down, so that a replica can recover", "recovering_node", l.markers[0].node)
+		l.stepDown()
+		return
+	}
 	// All groups tick Raft in the same phase, so their heartbeats share a frame.
 	if l.core.tickCount%heartbeatTicks == 0 {
 		l.node.Tick()

@@ -25,6 +25,8 @@ const (
 	// floorReviewTicks is the time without a leader after which a replica asks
 	// for a new floor, in case the only log that reached the old one is lost.
 	floorReviewTicks = 40
+	// markerTimeoutTicks is how long a leader tries to commit a marker before it steps down.
+	markerTimeoutTicks = 4 * electionTicks
 	// maxRecoveryMarkers bounds the requests that a leader tracks per group.
 	maxRecoveryMarkers = 2 * maxReplicaCount
 )
@@ -40,6 +42,8 @@ type recoveryMarker struct {
 	node    NodeID
 	request recoveryRequest
 	index   uint64
+	// startTick is the tick count at the proposal.
+	startTick int
 }
 
 func (r *replica) startRecoveryRound() {
@@ -96,7 +100,7 @@ func (l *leadership) addRecoveryMarker(node NodeID, request recoveryRequest) {
 		return marker.node == node && marker.request == request
 	})
 	if !isRepeat && len(l.markers) < maxRecoveryMarkers && l.appendEntry(nil) {
-		l.markers = append(l.markers, recoveryMarker{node: node, request: request, index: l.lastIndex})
+		l.markers = append(l.markers, recoveryMarker{node: node, request: request, index: l.lastIndex, startTick: l.core.tickCount})
 	}
 }
 
@@ -108,6 +112,40 @@ func (l *leadership) answerCommittedMarkers() {
 			recoveryRequest: marker.request, membership: l.group.membership, replica: l.state.ID,
 			term: l.state.Term, last: Position{Term: l.state.Term, Index: marker.index}, leading: true, committed: true,
 		}, false)
+	}
+}
+
+// isBlockingRecovery reports whether the group would commit again if this leader stepped down. A follower
+// with a full or hung disk answers heartbeats, and so keeps a leader that cannot commit a marker without
+// the recovering replica. That replica recovers from the replies of all others only if none of them leads.
+func (l *leadership) isBlockingRecovery() bool {
+	if len(l.markers) == 0 || l.core.tickCount-l.markers[0].startTick < markerTimeoutTicks {
+		return false
+	}
+	voterCount, usableCount := 0, 0
+	for _, other := range l.group.membership.Replicas {
+		isSelf := other.ID == l.state.ID
+		if !isSelf && l.core.getLiveReport(other.ID.Node()) == nil {
+			return false
+		}
+		if !other.Learner {
+			voterCount++
+		}
+		if l.isLiveVoter(other) || isSelf && l.core.getHealth() != failed {
+			usableCount++
+		}
+	}
+	// Without a majority of usable disks no successor could commit, and this leader still serves reads.
+	return usableCount > voterCount/2
+}
+
+// stepDown ends the leadership in its term. Raft has no call for that, so its clock
+// advances through two quorum checks, of which the second has seen no response.
+func (l *leadership) stepDown() {
+	for range 2 * electionTicks / heartbeatTicks {
+		if l.node.BasicStatus().RaftState == raft.StateLeader {
+			l.node.Tick()
+		}
 	}
 }
 
