@@ -34,7 +34,7 @@ func openShardWithUnwrittenFiles(t *testing.T, directoryName string) (s *Shard, 
 	batch.Append(&op.Upgrade{Version: op.Version2})
 	for number := 0; len(s.Ledger.ListSpills()) == 0; {
 		testutil.RequireNoError(t, s.Apply(uint64(number+1), batch.Finish(time.UnixMilli(1e12), ledger.DefaultTariff()), nil))
-		batch.Reset()
+		batch = ledger.NewBatch(1)
 		for end := number + 4096; number < end; number++ {
 			batch.Append(&op.Deposit{Account: payword.AccountID{1}, Reference: op.HashReference(fmt.Sprint(number)), Amount: 1, Class: payword.Cash})
 		}
