@@ -130,6 +130,7 @@ func (e *election) adjustHelperCount(now time.Duration) {
 
 // HostLoad is the state of all live processes.
 type HostLoad struct {
+	// A connection with a pending login counts as free.
 	ConnectionCount, FreeConnectionCount, AcceptorCount int
 	// DroppedShare is the highest Load.DroppedShare of the acceptors.
 	DroppedShare      float64
@@ -140,7 +141,7 @@ func (e *election) sumLoads(now time.Duration) HostLoad {
 	host := HostLoad{AcceptorCount: 1 + int(e.helperCount.Load())}
 	for index := range e.processCount.Load() {
 		if process := &e.processes[index]; process.isLive(now) {
-			connectionCount := int(process.connectionCount.Load())
+			connectionCount := int(max(process.connectionCount.Load()-process.pendingLoginCount.Load(), 0))
 			host.ConnectionCount += connectionCount
 			host.FreeConnectionCount += max(int(process.connectionLimit.Load())-connectionCount, 0)
 			host.pendingLoginCount += int(process.pendingLoginCount.Load())

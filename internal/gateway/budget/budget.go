@@ -112,6 +112,9 @@ func (t *Table) SetTime(now time.Duration) { t.now = now }
 // HasAccount reports whether id has an entry.
 func (t *Table) HasAccount(id payword.AccountID) bool { return t.accounts[id] != nil }
 
+// CountConnectedAccounts returns the number of accounts with a WebSocket.
+func (t *Table) CountConnectedAccounts() int { return len(t.accounts) - len(t.unconnected) }
+
 // AddConnection counts a WebSocket of entry.
 func (t *Table) AddConnection(entry *Account) {
 	entry.ConnectionCount++

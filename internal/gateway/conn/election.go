@@ -58,10 +58,10 @@ func (s *Server) GetProcessIndex() int {
 	return s.member.GetIndex()
 }
 
-// ReadHostConnections returns the open connections of all processes of the host, and their share of the limit.
+// ReadHostConnections returns the connections with a login of all processes of the host, and their share of the limit.
 func (s *Server) ReadHostConnections() (count int, occupancy float64) {
 	if s.member == nil {
-		return int(s.listener.openCount.Load()), s.listener.readOccupancy()
+		return s.listener.countLogins(), s.listener.readOccupancy()
 	}
 	host := s.member.GetHostLoad()
 	return host.ConnectionCount, float64(host.ConnectionCount) / float64(max(host.ConnectionCount+host.FreeConnectionCount, 1))

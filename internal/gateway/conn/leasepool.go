@@ -105,6 +105,23 @@ func (p *leasePool) evictOldestWaiter() bool {
 	return oldest != nil
 }
 
+// evictOldestHolder closes the connection that has held its lease longest, unless its source is
+// exemptSource, and reports whether it has.
+func (p *leasePool) evictOldestHolder(exemptSource netip.Addr) bool {
+	var oldest *acceptedConn
+	p.mutex.Lock()
+	if front := p.holders.Front(); front != nil {
+		oldest = front.Value.(*acceptedConn)
+	}
+	p.mutex.Unlock()
+	// release fails if the holder has just logged in.
+	if oldest == nil || oldest.source == exemptSource || !p.release(oldest) {
+		return false
+	}
+	oldest.evict()
+	return true
+}
+
 func (p *leasePool) removeOldestWaiterLocked() *acceptedConn {
 	oldest := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]

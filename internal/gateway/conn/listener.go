@@ -121,10 +121,17 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 	}
 }
 
-// admitConnection queues connection for its handshake. At the limit, it replaces a
-// waiting connection of a busy source or a proxy, or is reset so that its viewer tries again at once.
+// evictAnonymousConnection frees a slot for source, and reports whether a busy source or a proxy had one.
+func (l *limitListener) evictAnonymousConnection(source netip.Addr) bool {
+	return l.helloPool.evictOldestWaiter() || l.busyPool.evictOldestWaiter() || l.proxiedQueue.evictOldestWaiter(0) ||
+		l.helloPool.evictOldestHolder(source) || l.busyPool.evictOldestHolder(source)
+}
+
+// admitConnection queues connection for its handshake. At the limit, it replaces a connection
+// without a login, or is reset so that its viewer tries again at once.
 func (l *limitListener) admitConnection(connection net.Conn) {
-	if l.openCount.Load() >= l.limit && !l.helloPool.evictOldestWaiter() && !l.busyPool.evictOldestWaiter() && !l.proxiedQueue.evictOldestWaiter(0) {
+	source := findSource(connection.RemoteAddr())
+	if l.openCount.Load() >= l.limit && !l.evictAnonymousConnection(source) {
 		l.metrics.RefusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
 		_ = connection.(interface{ SetLinger(seconds int) error }).SetLinger(0)
@@ -132,7 +139,7 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 		return
 	}
 	l.openCount.Add(1)
-	c := newAcceptedConn(connection, l, findSource(connection.RemoteAddr()))
+	c := newAcceptedConn(connection, l, source)
 	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
 	c.mayHaveProxyHeader = c.isFromProxy
 	if l.isPrivateViewer(c) {
@@ -177,8 +184,14 @@ func (l *limitListener) awaitHello(c *acceptedConn) {
 	}
 }
 
+// countLogins returns the open connections with a login. Anyone can open the others, and a
+// new viewer replaces them, so they do not make a process full.
+func (l *limitListener) countLogins() int {
+	return max(int(l.openCount.Load())-l.sources.countConnections()-l.proxiedQueue.countWaiters(), 0)
+}
+
 func (l *limitListener) readOccupancy() float64 {
-	return float64(l.openCount.Load()) / float64(l.limit)
+	return float64(l.countLogins()) / float64(l.limit)
 }
 
 func (l *limitListener) releaseSlot() { l.openCount.Add(-1) }

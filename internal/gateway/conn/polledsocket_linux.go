@@ -152,11 +152,14 @@ func moveToRuntime(socket net.Conn) (net.Conn, error) {
 			return nil, err
 		}
 	}
-	if socket, err = net.FileConn(file); err == nil {
-		// FileConn has enabled keep-alives, which only add packets.
-		_ = socket.(*net.TCPConn).SetKeepAlive(false)
+	if socket, err = net.FileConn(file); err != nil {
+		return nil, err
 	}
-	return socket, err
+	// FileConn has enabled keep-alives, which only add packets.
+	_ = socket.(*net.TCPConn).SetKeepAlive(false)
+	// These fail only for a closed socket.
+	_, _ = socket.SetReadDeadline(s.reader.getDeadline()), socket.SetWriteDeadline(s.writer.getDeadline())
+	return socket, nil
 }
 
 // useDescriptor calls use, with -1 if s is closed.
@@ -203,9 +206,16 @@ type readinessWaiter struct {
 
 const noDeadline = time.Duration(math.MaxInt64)
 
+func (w *readinessWaiter) getDeadline() time.Time {
+	if deadline := w.deadline.Load(); deadline != nil {
+		return *deadline
+	}
+	return time.Time{}
+}
+
 func (w *readinessWaiter) findRemainingTime() time.Duration {
-	if deadline := w.deadline.Load(); deadline != nil && !deadline.IsZero() {
-		return time.Until(*deadline)
+	if deadline := w.getDeadline(); !deadline.IsZero() {
+		return time.Until(deadline)
 	}
 	return noDeadline
 }

@@ -62,6 +62,11 @@ func TestAcceptedSocketMovesToTheRuntimeAfterAWait(t *testing.T) {
 
 	testutil.Must(client.Write([]byte("a")))
 	moved := testutil.Must(moveToRuntime(polled)).(*net.TCPConn)
+	_, readErr := moved.Read(buffer)
+	if _, writeErr := moved.Write(buffer); !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) {
+		t.Fatalf("after the move, Read returns %v and Write %v, expected the timeouts of the old deadline", readErr, writeErr)
+	}
+	testutil.RequireNoError(t, moved.SetDeadline(time.Time{}))
 	testutil.RequireEqual(t, "result of closing the old value", polled.Close(), net.ErrClosed)
 	testutil.RequireEqual(t, "input", string(buffer[:testutil.Must(moved.Read(buffer))]), "a")
 	// A leaked duplicate would keep the connection open.

@@ -14,6 +14,7 @@ func (h *Hub) receiveFrame(v *viewer, frame []byte) {
 	if v.account != nil {
 		// Before the login, input does not postpone the timeout.
 		v.lastReceivedAt, v.pinged, v.offeredAt, v.unansweredOfferCount = h.now, false, 0, 0
+		v.heardAt = h.now
 	}
 	h.handleMessages(v, frame)
 }

@@ -41,7 +41,7 @@ type Options struct {
 	// ScheduleFlush is called, with the mutex held, at the end of each update. The
 	// I/O layer calls FlushOutput then or soon after.
 	ScheduleFlush func()
-	// ReadOccupancy, if not nil, returns the share of the connection limit that is in use.
+	// ReadOccupancy, if not nil, returns the share of the connection limit that logins use.
 	ReadOccupancy func() float64
 	// HoldTime is how long output may wait for other replies to the same viewer. If
 	// it is not 0, the I/O layer repeats FlushOutput while HasOutput is true.
@@ -141,6 +141,7 @@ func (h *Hub) removeViewer(v *viewer, cause CloseCause) {
 	h.outbox.releaseOutput(v)
 	h.swarms.leaveSwarm(v)
 	h.viewers.removeViewer(v)
+	h.prober.cancelProbe(v)
 	if v.account != nil {
 		h.Accounts.RemoveConnection(v.account)
 	}

@@ -11,6 +11,10 @@ import (
 // they cover the whole path, through any proxy and through the gateway's own event loop. A
 // browser answers them without running the page. Every account is equally likely to be
 // probed, so a set of viewers has only the weight of its share of the audience.
+//
+// A dead connection answers no probe either, as after the loss of a balancer. So a congested
+// sample restricts later probes to the viewers that have been heard from since. Congestion
+// delays their answers too, whereas timely ones prove that the path is clear.
 const (
 	// lateProbeDelay exceeds a long round trip plus the longest tick of the event loop.
 	lateProbeDelay = 350 * time.Millisecond
@@ -18,8 +22,12 @@ const (
 	// the joiners return who have waited through congestion. It counts only for congestionMemory
 	// after saturation, since a busy gateway causes such delays too.
 	slowProbeDelay = 150 * time.Millisecond
-	// minProbedViewerCount is the audience below which a few viewers would be a large share.
+	// minProbedViewerCount is the number of accounts below which a few would be a large share.
 	minProbedViewerCount = 64
+	// After a congested sample, a viewer counts as live if it was heard from within livenessWindow.
+	livenessWindow = 4 * time.Second
+	// verdictTimeout is the time for which a verdict stands while too few viewers are live.
+	verdictTimeout = 10 * time.Second
 	// minSampleSize is the number of probes that a verdict needs.
 	minSampleSize = 16
 	// In a second with a reason to measure, one viewer in viewersPerProbe is probed, within
@@ -69,6 +77,8 @@ type latencyProber struct {
 	// isAlert is true from a late probe, and while recovering, until the next verdict of PathClear.
 	isAlert   bool
 	lastState admission.PathState
+	// verdictAt is the time of lastState. Only viewers with a heardAt of at least liveSince are probed.
+	verdictAt, liveSince time.Duration
 	// congestedUntil is congestionMemory after the last congested sample, and recoveringUntil after the last saturated one.
 	congestedUntil, recoveringUntil time.Duration
 }
@@ -77,12 +87,15 @@ type latencyProber struct {
 // SweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
 func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	p.hub.Update(func() {
-		if viewerCount = p.hub.viewers.countViewers(); viewerCount < minProbedViewerCount {
-			p.late.timelyCount, p.slow.timelyCount = 0, 0
+		if viewerCount = p.hub.Accounts.CountConnectedAccounts(); viewerCount < minProbedViewerCount {
+			p.discardSample()
 			state, *p = admission.PathClear, latencyProber{hub: p.hub, late: p.late, slow: p.slow, congestedUntil: p.congestedUntil}
 			return
 		}
-		state = p.evaluateSample(p.hub.now)
+		if state = p.evaluateSample(p.hub.now); !p.hasLiveAudience() {
+			state = p.handleSilence(state)
+			return
+		}
 		probeCount := 1
 		if p.lastState == admission.PathSaturated {
 			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
@@ -111,23 +124,59 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 		state, p.isAlert = admission.PathClear, isRecovering
 	}
 	if state >= admission.PathCongested {
-		p.congestedUntil = now + congestionMemory
+		p.congestedUntil, p.liveSince = now+congestionMemory, now-livenessWindow
 	}
 	p.late.endSample(p.probeCount)
 	p.slow.endSample(p.probeCount)
-	p.probeCount, p.lastState = 0, state
+	p.round, p.probeCount, p.lastState, p.verdictAt = nil, 0, state, now
 	return state
 }
 
+func (p *latencyProber) isLive(v *viewer) bool {
+	return v != nil && v.account != nil && v.heardAt >= p.liveSince
+}
+
+// hasLiveAudience reports whether the live viewers amount to minProbedViewerCount accounts.
+func (p *latencyProber) hasLiveAudience() bool {
+	accountCount := 0.0
+	for _, v := range p.hub.viewers.slots {
+		if p.isLive(v) {
+			// The margin covers rounding errors.
+			if accountCount += 1 / float64(v.account.ConnectionCount); accountCount > minProbedViewerCount-0.5 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// handleSilence returns the verdict while nearly the whole audience is silent. Its connections are
+// kept, since they may outlast an outage, but new ones cannot be the cause, and are admitted.
+func (p *latencyProber) handleSilence(state admission.PathState) admission.PathState {
+	p.discardSample()
+	if p.lastState >= admission.PathCongested {
+		p.congestedUntil = p.hub.now + congestionMemory
+	}
+	if p.hub.now-p.verdictAt >= verdictTimeout {
+		return admission.PathClear
+	}
+	return state
+}
+
+func (p *latencyProber) discardSample() {
+	p.round, p.probeCount, p.late.timelyCount, p.slow.timelyCount = nil, 0, 0, 0
+}
+
+// sendProbes requires hasLiveAudience.
 func (p *latencyProber) sendProbes(probeCount int) {
-	maxDrawsPerProbe := 32 * len(p.hub.viewers.slots) / p.hub.viewers.countViewers()
+	maxDrawsPerProbe := 16 * len(p.hub.viewers.slots) / minProbedViewerCount
 	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
-	// A probe for which no viewer is found counts as late.
+	// A probe for which no viewer is found counts as late, since every live one still owes an answer.
 	p.probeCount += probeCount
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
-		if v == nil || v.account == nil || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
+		if !p.isLive(v) || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
 		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
@@ -142,7 +191,15 @@ func (p *latencyProber) receiveProbeReply(v *viewer) {
 			p.slow.timelyCount++
 		}
 	}
-	v.probed = false
+	v.probed, v.heardAt = false, p.hub.now
+	delete(p.round, v)
+}
+
+// cancelProbe takes a probe out of the sample if its connection has closed before it was late.
+func (p *latencyProber) cancelProbe(v *viewer) {
+	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
+		p.probeCount--
+	}
 	delete(p.round, v)
 }
 

@@ -133,7 +133,7 @@ func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol
 	}
 	a.hub.Accounts.AddConnection(entry)
 	v.link.ReleaseLease()
-	v.account = entry
+	v.account, v.heardAt = entry, a.hub.now
 	v.peersEnabled = a.hub.access.arePeersEnabled(id)
 	return nil
 }

@@ -46,6 +46,8 @@ type viewer struct {
 
 	// lastReceivedAt starts as the time of the connection.
 	lastReceivedAt, lastSentAt, keptAliveAt time.Duration
+	// heardAt is the time of the login, or of the last frame or answer to a probe since.
+	heardAt time.Duration
 	// holdUntil ends the wait of output for further replies.
 	holdUntil time.Duration
 	// loginExpiresAt and entitlementExpiresAt are in seconds since the Unix epoch.
