@@ -64,7 +64,7 @@ func newSettingsCommand() *cobra.Command {
 		var settings *admin.Settings
 		switch {
 		case flags.Changed("rollout"):
-			return setRollout(command, client, *rollout, applyChanges)
+			err = setRollout(command, client, *rollout, applyChanges)
 		case applyChanges == nil:
 			settings, err = client.GetSettings(command.Context())
 		case *force:
@@ -72,11 +72,27 @@ func newSettingsCommand() *cobra.Command {
 		default:
 			settings, err = client.UpdateSettings(command.Context(), applyChanges)
 		}
-		if err != nil {
+		if err == nil && flags.Changed("retire-key") {
+			err = removeOriginKey(command, *retiredKey)
+		}
+		if err != nil || flags.Changed("rollout") {
 			return err
 		}
 		return printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
 	})
+}
+
+// removeOriginKey deletes the file with which the bundled origin verifies the entitlements of a retired key.
+func removeOriginKey(command *cobra.Command, id uint16) error {
+	cluster, err := loadCluster(command)
+	if err == nil {
+		err = cluster.RemoveLedgerPublicKey(id)
+	}
+	if err != nil {
+		return fmt.Errorf("key %[1]d is retired, but keys/ledger-%[1]d.pub is not deleted, so the bundled origin accepts its entitlements: %[2]w", id, err)
+	}
+	command.PrintErrf("Key %[1]d is retired. Send the bundled origin its bundle, and delete keys/ledger-%[1]d.key here and on every broker.\n", id)
+	return nil
 }
 
 func printSettings(output io.Writer, settings *admin.Settings) {

@@ -14,6 +14,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // copyConfiguration returns a directory with the current configuration and keys.
@@ -85,4 +87,32 @@ func TestAdminKeyRotationRefusesALeakedToken(t *testing.T) {
 	h.requireOutput("rotate-admin-key --retire-others", true, "Only tokens")
 	h.waitForOutput(withOldToken, "unauthenticated")
 	h.waitForOutput("status", "serving")
+}
+
+func TestLeakedLedgerKeyCreditsNothingAfterItsDeletion(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	payer, payee := h.connectPair()
+	leaked := payword.NewAuthenticator(testutil.Must(h.Config.LoadLedgerKeys())[0].MACKey)
+	old := h.openChain(payer, payee, 100)
+	h.requireOutput("rotate-key --delay 0s", true, "Key 2 signs")
+	h.requireOutput("settings --retire-key 1 --force", true, "2 of [2]")
+	if _, err := h.Config.LoadLedgerPublicKey(1); err == nil {
+		t.Error("the origin still has the public part of the retired key")
+	}
+	testutil.RequireEqual(t, "code before the deletion", h.redeemUntilFinal(payee, old.buildRedeem(1, false)).Code, protocol.CodeOK)
+	testutil.RequireNoError(t, os.Remove(h.Config.ResolvePath("keys/ledger-1.key")))
+	h.waitUntil("the deleted key is unknown", func() bool {
+		return sendRedeem(h.ctx, payee, old.buildRedeem(1, false)).Code == protocol.CodeUnknownKey
+	})
+
+	forged := h.openChain(payer, payee, 100)
+	forged.commitment.Terms.KeyID, forged.commitment.Terms.Price = 1, 1000*price
+	forged.commitment.Anchor = leaked.IssueAnchor(&forged.commitment.Terms, 0, forged.tokens.Root())
+	h.waitUntil("the forged tag is answered", func() bool {
+		code := sendRedeem(h.ctx, payee, forged.buildRedeem(100, false)).Code
+		return code == protocol.CodeUnknownKey || !code.Retryable()
+	})
+	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, earning)
+	h.requireBalancedAudit()
 }

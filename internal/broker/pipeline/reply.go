@@ -12,6 +12,7 @@ import (
 // buildReplies signs the commitments of proposals together, and queues the replies
 // to all their batches. The caller must wake the writers of w.recipients.
 func (w *worker) buildReplies(proposals []*proposal) {
+	w.evictRemovedKeys()
 	for _, p := range proposals {
 		if p.code == protocol.CodeOK {
 			w.collectGrants(p)

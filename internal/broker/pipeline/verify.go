@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -67,10 +68,16 @@ func (w *worker) findKeyWork(s *leaderState, keyID, generation uint16) *keyWork 
 	return w.keyWork[len(w.keyWork)-1]
 }
 
+// evictRemovedKeys drops the work of each key whose file is deleted or replaced. No work may be pending.
+func (w *worker) evictRemovedKeys() {
+	w.keyWork = slices.DeleteFunc(w.keyWork, func(work *keyWork) bool { return w.pipeline.Settings.Keys.FindKey(work.key.ID) != work.key })
+}
+
 // verifyRedemptions sets the result of each redemption of an accepted request.
 // A valid redemption gets its receipt tag now, but the tag leaves the broker
 // only with an acknowledgement.
 func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits, now time.Time) {
+	w.evictRemovedKeys()
 	for _, p := range proposals {
 		for index := range p.requests {
 			if r := &p.requests[index]; r.definition == redeemDefinition && r.failure == nil {

@@ -1,9 +1,11 @@
 package settings
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -14,31 +16,44 @@ import (
 // Keyring holds the ledger keys that are installed on this broker.
 type Keyring struct {
 	cluster *config.Cluster
+	// reloadMutex keeps a slow Reload from storing a key that a later one has dropped.
+	reloadMutex sync.Mutex
 	// keys is sorted by ID, and is replaced as a whole.
-	keys atomic.Pointer[[]keystore.LedgerKey]
+	keys atomic.Pointer[[]*keystore.LedgerKey]
 }
 
 func loadKeyring(cluster *config.Cluster) (*Keyring, error) {
 	k := &Keyring{cluster: cluster}
+	k.keys.Store(new([]*keystore.LedgerKey))
 	return k, k.Reload()
 }
 
-// Reload reads the key files again.
+// Reload reads the key files again. After an error it adds no key, but still drops those whose file is deleted.
 func (k *Keyring) Reload() error {
-	keys, err := k.cluster.LoadLedgerKeys()
-	if err == nil {
-		slices.SortFunc(keys, func(a, b keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
-		k.keys.Store(&keys)
+	k.reloadMutex.Lock()
+	defer k.reloadMutex.Unlock()
+	loaded, err := k.cluster.LoadLedgerKeys()
+	var keys []*keystore.LedgerKey
+	if err != nil {
+		keys = slices.DeleteFunc(slices.Clone(*k.keys.Load()), func(key *keystore.LedgerKey) bool { return k.cluster.IsLedgerKeyAbsent(key.ID) })
 	}
+	for _, key := range loaded {
+		if current := k.FindKey(key.ID); current != nil && current.SigningKey.Equal(key.SigningKey) && bytes.Equal(current.MACKey, key.MACKey) {
+			keys = append(keys, current)
+		} else {
+			keys = append(keys, &key)
+		}
+	}
+	slices.SortFunc(keys, func(a, b *keystore.LedgerKey) int { return cmp.Compare(a.ID, b.ID) })
+	k.keys.Store(&keys)
 	return err
 }
 
-// FindKey returns the key with the given ID, or nil.
+// FindKey returns the key with the given ID, or nil. The pointer stays the same while the key's file does.
 func (k *Keyring) FindKey(id uint16) *keystore.LedgerKey {
-	keys := *k.keys.Load()
-	for index := range keys {
-		if keys[index].ID == id {
-			return &keys[index]
+	for _, key := range *k.keys.Load() {
+		if key.ID == id {
+			return key
 		}
 	}
 	return nil

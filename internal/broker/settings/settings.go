@@ -113,8 +113,10 @@ func (s *Store) buildDefaultSettings() *admin.Settings {
 	payments, publicKeys := s.Cluster.Payments, s.Keys.ListPublicKeys()
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
-		KeyID: publicKeys[0].ID, PublicKeys: publicKeys[:1], RolloutPercent: 100, Windows: s.readFileWindows(),
-		Gateways: s.Cluster.ListPublicAddresses(),
+		RolloutPercent: 100, Windows: s.readFileWindows(), Gateways: s.Cluster.ListPublicAddresses(),
+	}
+	if len(publicKeys) > 0 {
+		settings.KeyID, settings.PublicKeys = publicKeys[0].ID, publicKeys[:1]
 	}
 	for _, node := range s.Cluster.Brokers {
 		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
@@ -160,6 +162,9 @@ func (s *Store) ListBrokers() []config.Node {
 
 // Run polls the settings until ctx ends. It calls afterPoll after each read, also a failed one.
 func (s *Store) Run(ctx context.Context, afterPoll func()) {
+	goroutines := new(sync.WaitGroup)
+	defer goroutines.Wait()
+	goroutines.Go(func() { s.followKeyFiles(ctx) })
 	for {
 		// The local replica is enough to start from while the shard has no leader.
 		if local := s.Shard.Ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
@@ -168,14 +173,23 @@ func (s *Store) Run(ctx context.Context, afterPoll func()) {
 		s.Refresh(ctx)
 		afterPoll()
 		interval := pollInterval
-		if settings := s.active.Load(); settings == nil {
+		if s.active.Load() == nil {
 			interval = RetryInterval
-		} else {
-			s.loadMissingKeys(settings.PublicKeys)
 		}
 		if sleep.For(ctx, interval) != nil {
 			return
 		}
+	}
+}
+
+// followKeyFiles reloads the keys until ctx ends, so that a deleted key verifies no further tag.
+func (s *Store) followKeyFiles(ctx context.Context) {
+	for isFailing := false; sleep.For(ctx, pollInterval) == nil; {
+		err := s.Keys.Reload()
+		if err != nil && !isFailing {
+			s.Logger.Error("ledger keys cannot be read", "error", err)
+		}
+		isFailing = err != nil
 	}
 }
 

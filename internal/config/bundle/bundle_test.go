@@ -148,3 +148,16 @@ func TestUnusableCertificateIsNeitherBundledNorInstalled(t *testing.T) {
 		requireError(t, bundle.Write(io.Discard, cluster, testutil.Must(bundle.ParseName(testCase.node))), testCase.expectedMessage)
 	}
 }
+
+func TestJoinRemovesRetiredKeysFromTheOrigin(t *testing.T) {
+	// `settings --retire-key` deletes the former file, and the last step of a rotation the latter.
+	for _, deletedName := range []string{"keys/ledger-1.pub", "keys/ledger-1.key"} {
+		cluster, directory := createCluster(t), t.TempDir()
+		testutil.RequireNoError(t, cluster.CreateLedgerKey(2))
+		testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "origin"), directory))
+		testutil.RequireEqual(t, "files before", listFiles(t, directory), "chunkpay.toml ca.crt ledger-1.pub ledger-2.pub publisher.pub")
+		testutil.RequireNoError(t, os.Remove(cluster.ResolvePath(deletedName)))
+		testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "origin"), directory))
+		testutil.RequireEqual(t, "files after", listFiles(t, directory), "chunkpay.toml ca.crt ledger-2.pub publisher.pub")
+	}
+}

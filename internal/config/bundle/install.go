@@ -14,6 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 const maxNameSize = 64
@@ -76,7 +77,21 @@ func (r *Reader) Install(directory string) error {
 			return err
 		}
 	}
+	if r.Node.Role == config.RoleOrigin {
+		return removeRetiredKeys(directory, names)
+	}
 	return nil
+}
+
+// removeRetiredKeys deletes the entitlement keys in directory that installedNames lacks.
+func removeRetiredKeys(directory string, installedNames []string) (err error) {
+	names, _ := fs.Glob(os.DirFS(directory), entitlementKeyPattern) // The pattern is valid.
+	for _, name := range names {
+		if !slices.Contains(installedNames, name) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+		}
+	}
+	return errors.Join(err, durable.SyncDirectory(filepath.Join(directory, keystore.DirectoryName)))
 }
 
 func (r *Reader) extractFiles(staging string) (names []string, err error) {

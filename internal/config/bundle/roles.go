@@ -16,6 +16,9 @@ import (
 // backupEnvironmentName is the file with the backup's admin token.
 const backupEnvironmentName = "backup.env"
 
+// entitlementKeyPattern matches the public keys with which the origin verifies entitlements.
+const entitlementKeyPattern = "keys/ledger-*.pub"
+
 // ParseName parses broker-ID, gateway-ID, gateway (a host of the pool), origin or backup.
 func ParseName(name string) (config.Identity, error) {
 	switch role := config.Role(name); role {
@@ -44,7 +47,7 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 		}
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
-		return append(patterns, "keys/publisher.pub", "keys/ledger-*.pub")
+		return append(patterns, "keys/publisher.pub", entitlementKeyPattern)
 	default:
 	}
 	return patterns

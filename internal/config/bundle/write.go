@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -63,6 +65,13 @@ func listPaths(cluster *config.Cluster, node config.Identity) (paths []string, e
 	files := os.DirFS(cluster.Directory)
 	for _, pattern := range listPatterns(cluster, node) {
 		matches, err := fs.Glob(files, pattern)
+		if pattern == entitlementKeyPattern {
+			// A deleted ledger key is retired, although its public part may remain.
+			matches = slices.DeleteFunc(matches, func(name string) bool {
+				_, err := fs.Stat(files, strings.TrimSuffix(name, ".pub")+".key")
+				return errors.Is(err, fs.ErrNotExist)
+			})
+		}
 		if len(matches) == 0 {
 			return nil, errors.Join(fmt.Errorf("%s lacks %s, which the %s needs", cluster.Directory, pattern, node.Role), err)
 		}

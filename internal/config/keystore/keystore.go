@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -95,6 +96,17 @@ func (s Store) CreateLedgerKey(id uint16) error {
 // entitlements with the given key ID.
 func (s Store) LoadLedgerPublicKey(id uint16) (ed25519.PublicKey, error) {
 	return s.KeyFiles().readPublicKey(formatLedgerKeyName(id))
+}
+
+// IsLedgerKeyAbsent reports whether the file of the ledger key with the given ID certainly does not exist.
+func (s Store) IsLedgerKeyAbsent(id uint16) bool {
+	_, err := os.Stat(s.KeyFiles().ResolvePath(formatLedgerKeyName(id) + ".key"))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// RemoveLedgerPublicKey removes the file of LoadLedgerPublicKey, if it exists.
+func (s Store) RemoveLedgerPublicKey(id uint16) error {
+	return os.RemoveAll(s.KeyFiles().ResolvePath(formatLedgerKeyName(id) + ".pub"))
 }
 
 func formatLedgerKeyName(id uint16) string { return fmt.Sprintf("ledger-%d", id) }
