@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -144,4 +145,20 @@ func FuzzParseRecord(f *testing.F) {
 			t.Fatalf("record %+v does not encode to its input", record)
 		}
 	})
+}
+
+// Release 0.4 left one such file for each write to a full disk.
+func TestFilesOfFailedWritesHideNoRecord(t *testing.T) {
+	directory, history := t.TempDir(), buildHistory(ledger.Position{}, 20, "main")
+	writeSpool(t, directory, 1<<20, history[:10])
+	for serial := 1; serial < 10; serial++ {
+		// The first retry stored five records, the second one, and the others none.
+		count := map[int]int{1: 5, 2: 1}[serial]
+		data := append([]byte(segmentMagic), encodeRecords(history[10:10+count])...)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf(segmentNameFormat, serial, 10)), data, 0o600))
+	}
+	spool := writeSpool(t, directory, 1<<20, history[11:])
+	for index, record := range history {
+		expectRecords(t, spool, record.Position, history[index+1:])
+	}
 }

@@ -19,8 +19,9 @@ const (
 	segmentMagic       = segmentMagicPrefix + "1\n"
 	// segmentNameFormat holds a serial number and the entry count before the first record.
 	segmentNameFormat = "%010d-%020d.entries"
-	// maxSearchedSegments bounds one Read. Segments overlap only after a fork.
-	maxSearchedSegments = 3
+	// maxSearchedStarts bounds the start counts that one Read searches. Segments overlap after a
+	// fork. Any number of them can share a start count, after failed writes.
+	maxSearchedStarts = 3
 )
 
 // LogOptions configures a Log.
@@ -124,9 +125,10 @@ func (l *Log) Append(records []byte) error {
 			return err
 		}
 		size, end := MeasureRun(records, start)
+		nextSerial := l.getNextSerialLocked()
 		if err := l.writeRunLocked(records[:size], start); err != nil {
 			l.appendable = false
-			return err
+			return errors.Join(err, l.deleteUnusedSegmentLocked(nextSerial))
 		}
 		records, l.end, l.appendable = records[size:], end, true
 	}
@@ -148,11 +150,29 @@ func (l *Log) writeRunLocked(run []byte, start ledger.Position) (err error) {
 	return err
 }
 
-func (l *Log) startSegmentLocked(startCount uint64) (err error) {
-	next := segment{startCount: startCount, size: int64(len(segmentMagic))}
-	if len(l.segments) > 0 {
-		next.serial = l.segments[len(l.segments)-1].serial + 1
+func (l *Log) getNextSerialLocked() uint64 {
+	if len(l.segments) == 0 {
+		return 0
 	}
+	return l.segments[len(l.segments)-1].serial + 1
+}
+
+// deleteUnusedSegmentLocked deletes the segment with serial, if a failed write has created it.
+func (l *Log) deleteUnusedSegmentLocked(serial uint64) error {
+	if l.getNextSerialLocked() != serial+1 {
+		return nil
+	}
+	_ = l.closeLocked() // Its content is discarded.
+	last := len(l.segments) - 1
+	if err := os.Remove(l.getPath(l.segments[last])); err != nil {
+		return err
+	}
+	l.segments = l.segments[:last]
+	return nil
+}
+
+func (l *Log) startSegmentLocked(startCount uint64) (err error) {
+	next := segment{serial: l.getNextSerialLocked(), startCount: startCount, size: int64(len(segmentMagic))}
 	if err := errors.Join(l.closeLocked(), l.deleteOldSegmentsLocked(), durable.MakeDirectory(l.directory)); err != nil {
 		return err
 	}
@@ -232,76 +252,6 @@ func (l *Log) Read(after ledger.Position) ([]byte, error) {
 	return nil, nil
 }
 
-// Locate names the file in which Read expects the record after entryCount, and says
-// what is wrong with it.
-func (l *Log) Locate(entryCount uint64) string {
-	l.mutex.Lock()
-	segments := slices.Clone(l.segments)
-	l.mutex.Unlock()
-	missing := segment{startCount: entryCount}
-	if len(segments) > 0 {
-		missing.serial = max(segments[0].serial, 1) - 1
-	}
-	for _, s := range slices.Backward(segments) {
-		if s.startCount > entryCount {
-			continue
-		}
-		data, err := l.readSegment(s)
-		start, startErr := findStart(data)
-		if size, end := MeasureRun(data, start); err != nil || startErr != nil || size < len(data) || end.EntryCount != entryCount {
-			return l.getPath(s) + " is damaged"
-		}
-		missing.serial = s.serial + 1
-		return fmt.Sprintf("%s is truncated, or %s is missing", l.getPath(s), l.getPath(missing))
-	}
-	return l.getPath(missing) + " is missing"
-}
-
-// FindPath returns the path of the newest file that starts at or before the entry
-// after entryCount, or the directory if there is none.
-func (l *Log) FindPath(entryCount uint64) string {
-	if candidates := l.listCandidates(ledger.Position{EntryCount: entryCount}); len(candidates) > 0 {
-		return l.getPath(candidates[0])
-	}
-	return l.directory
-}
-
-// FindContradiction returns the path of a file whose record at the entry count of
-// position has another hash, or "" if there is none.
-func (l *Log) FindContradiction(position ledger.Position) string {
-	if end := l.End(); position.EntryCount == 0 || end.EntryCount == position.EntryCount && end.Hash == position.Hash {
-		return ""
-	}
-	for _, candidate := range l.listCandidates(ledger.Position{EntryCount: position.EntryCount - 1}) {
-		data, _ := l.readSegment(candidate) // Read reports the same failure.
-		for record, rest, err := ParseRecord(data); err == nil; record, rest, err = ParseRecord(rest) {
-			if record.Position.EntryCount != position.EntryCount {
-				continue
-			}
-			if record.Position.Hash == position.Hash {
-				return ""
-			}
-			return l.getPath(candidate)
-		}
-	}
-	return ""
-}
-
-// HasCorruptTail reports whether the last file has a whole record after End, which
-// an interrupted write does not leave.
-func (l *Log) HasCorruptTail() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.appendable || len(l.segments) == 0 {
-		return false
-	}
-	data, _ := l.readSegment(l.segments[len(l.segments)-1]) // OpenLog has read it
-	start, _ := findStart(data)                             // the same failure follows below
-	size, _ := MeasureRun(data, start)
-	_, _, err := ParseRecord(data[size:])
-	return err == nil || errors.Is(err, ErrChecksum)
-}
-
 // HasEntryBefore reports whether a file starts before the entry after entryCount.
 func (l *Log) HasEntryBefore(entryCount uint64) bool {
 	l.mutex.Lock()
@@ -316,12 +266,17 @@ func (l *Log) listCandidates(after ledger.Position) (candidates []segment) {
 	if after.EntryCount == l.end.EntryCount && after.Hash == l.end.Hash {
 		return nil
 	}
+	searchedCount := 0
 	for _, s := range slices.Backward(l.segments) {
-		if s.startCount <= after.EntryCount {
-			if candidates = append(candidates, s); len(candidates) == maxSearchedSegments {
+		if s.startCount > after.EntryCount {
+			continue
+		}
+		if len(candidates) == 0 || s.startCount != candidates[len(candidates)-1].startCount {
+			if searchedCount++; searchedCount > maxSearchedStarts {
 				break
 			}
 		}
+		candidates = append(candidates, s)
 	}
 	return candidates
 }

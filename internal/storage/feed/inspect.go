@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// Locate names the file in which Read expects the record after entryCount, and says
+// what is wrong with it.
+func (l *Log) Locate(entryCount uint64) string {
+	l.mutex.Lock()
+	segments := slices.Clone(l.segments)
+	l.mutex.Unlock()
+	missing := segment{startCount: entryCount}
+	if len(segments) > 0 {
+		missing.serial = max(segments[0].serial, 1) - 1
+	}
+	for _, s := range slices.Backward(segments) {
+		if s.startCount > entryCount {
+			continue
+		}
+		data, err := l.readSegment(s)
+		start, startErr := findStart(data)
+		if size, end := MeasureRun(data, start); err != nil || startErr != nil || size < len(data) || end.EntryCount != entryCount {
+			return l.getPath(s) + " is damaged"
+		}
+		missing.serial = s.serial + 1
+		return fmt.Sprintf("%s is truncated, or %s is missing", l.getPath(s), l.getPath(missing))
+	}
+	return l.getPath(missing) + " is missing"
+}
+
+// FindPath returns the path of the newest file that starts at or before the entry
+// after entryCount, or the directory if there is none.
+func (l *Log) FindPath(entryCount uint64) string {
+	if candidates := l.listCandidates(ledger.Position{EntryCount: entryCount}); len(candidates) > 0 {
+		return l.getPath(candidates[0])
+	}
+	return l.directory
+}
+
+// FindContradiction returns the path of a file whose record at the entry count of
+// position has another hash, or "" if there is none.
+func (l *Log) FindContradiction(position ledger.Position) string {
+	if end := l.End(); position.EntryCount == 0 || end.EntryCount == position.EntryCount && end.Hash == position.Hash {
+		return ""
+	}
+	for _, candidate := range l.listCandidates(ledger.Position{EntryCount: position.EntryCount - 1}) {
+		data, _ := l.readSegment(candidate) // Read reports the same failure.
+		for record, rest, err := ParseRecord(data); err == nil; record, rest, err = ParseRecord(rest) {
+			if record.Position.EntryCount != position.EntryCount {
+				continue
+			}
+			if record.Position.Hash == position.Hash {
+				return ""
+			}
+			return l.getPath(candidate)
+		}
+	}
+	return ""
+}
+
+// HasCorruptTail reports whether the last file has a whole record after End, which
+// an interrupted write does not leave.
+func (l *Log) HasCorruptTail() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.appendable || len(l.segments) == 0 {
+		return false
+	}
+	data, _ := l.readSegment(l.segments[len(l.segments)-1]) // OpenLog has read it
+	start, _ := findStart(data)                             // the same failure follows below
+	size, _ := MeasureRun(data, start)
+	_, _, err := ParseRecord(data[size:])
+	return err == nil || errors.Is(err, ErrChecksum)
+}
