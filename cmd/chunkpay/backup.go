@@ -71,7 +71,7 @@ func newBackupCommand() *cobra.Command {
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
-		"delete the entries and snapshots that are older, or 0 to keep them; statements keep all days")
+		"delete the entries and snapshots that are older, or 0 to keep them; the archive stores the value for later runs; statements keep all days")
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
@@ -82,9 +82,11 @@ func newBackupCommand() *cobra.Command {
 		ctx, source := command.Context(), client.NewFeedClient()
 		return updateArchive(command, func(writer *archive.Writer) error {
 			if command.Flags().Changed("retain") {
-				writer.Retention = *retention
-			} else if writer.Retention == 0 {
-				slog.Warn("this archive was created before 0.3.0, so nothing is deleted from it until you pass --retain")
+				if err := writer.SetRetention(*retention); err != nil {
+					return err
+				}
+			} else if !writer.HasRetention() {
+				slog.Warn("an earlier release kept this archive for longer than the default, so nothing is deleted from it until you pass --retain")
 			}
 			if err := writer.Fetch(ctx, source); err != nil {
 				return err

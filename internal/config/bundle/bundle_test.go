@@ -161,3 +161,15 @@ func TestJoinRemovesRetiredKeysFromTheOrigin(t *testing.T) {
 		testutil.RequireEqual(t, "files after", listFiles(t, directory), "chunkpay.toml ca.crt ledger-2.pub publisher.pub")
 	}
 }
+
+func TestJoinReplacesOnlyTheTokenOfTheBackupsEnvironment(t *testing.T) {
+	cluster, directory := createCluster(t), t.TempDir()
+	path := filepath.Join(directory, "backup.env")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("CHUNKPAY_ADMIN_TOKEN=old\n# Keep all.\nCHUNKPAY_RETAIN=0"), 0o600))
+	for range 2 {
+		testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "backup"), directory))
+		token, others, _ := strings.Cut(string(testutil.Must(os.ReadFile(path))), "\n")
+		testutil.RequireEqual(t, "presence of a new token", strings.HasPrefix(token, "CHUNKPAY_ADMIN_TOKEN=ey"), true)
+		testutil.RequireEqual(t, "other lines", others, "# Keep all.\nCHUNKPAY_RETAIN=0")
+	}
+}

@@ -62,6 +62,11 @@ func (r *Reader) Install(directory string) error {
 	if err != nil {
 		return fmt.Errorf("read the bundle: %w", err)
 	}
+	if slices.Contains(names, backupEnvironmentName) {
+		if err := keepOperatorVariables(directory, staging); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(r.checkDirectory(directory, staging), copyOwner(directory, staging)); err != nil {
 		return err
 	}
@@ -81,6 +86,25 @@ func (r *Reader) Install(directory string) error {
 		return removeRetiredKeys(directory, names)
 	}
 	return nil
+}
+
+// keepOperatorVariables adds the lines of the installed backupEnvironmentName, apart from the token, to the staged one.
+func keepOperatorVariables(directory, staging string) error {
+	installed, err := os.ReadFile(filepath.Join(directory, backupEnvironmentName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	path := filepath.Join(staging, backupEnvironmentName)
+	merged, stagedErr := os.ReadFile(path)
+	if err := errors.Join(err, stagedErr); err != nil {
+		return err
+	}
+	for line := range strings.Lines(string(installed)) {
+		if name, _, _ := strings.Cut(line, "="); strings.TrimSpace(name) != backupTokenVariable {
+			merged = append(merged, line...)
+		}
+	}
+	return durable.WriteSecret(path, merged)
 }
 
 // removeRetiredKeys deletes the entitlement keys in directory that installedNames lacks.

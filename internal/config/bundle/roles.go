@@ -13,8 +13,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
-// backupEnvironmentName is the file with the backup's admin token.
-const backupEnvironmentName = "backup.env"
+// backupEnvironmentName is the file with the backup's admin token, in backupTokenVariable.
+const backupEnvironmentName, backupTokenVariable = "backup.env", "CHUNKPAY_ADMIN_TOKEN"
 
 // entitlementKeyPattern matches the public keys with which the origin verifies entitlements.
 const entitlementKeyPattern = "keys/ledger-*.pub"

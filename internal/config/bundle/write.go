@@ -98,7 +98,7 @@ func writeBackupToken(writer *tar.Writer, cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	return writeText(writer, backupEnvironmentName, "CHUNKPAY_ADMIN_TOKEN="+token+"\n")
+	return writeText(writer, backupEnvironmentName, backupTokenVariable+"="+token+"\n")
 }
 
 func writeText(writer *tar.Writer, name, text string) error {

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type manifest struct {
 	// PredatesRetention marks an archive of format version 1, whose owner was told
 	// that nothing is deleted by default.
 	PredatesRetention bool `json:"predates_retention"`
+	// Retention is the value of [Writer.SetRetention], or nil if that is unknown. It is replaced, never modified.
+	Retention *time.Duration `json:"retention,omitempty"`
 	// Incomplete is true while a snapshot may depend on entries of other shards
 	// that are not archived.
 	Incomplete bool `json:"incomplete"`
@@ -133,7 +136,7 @@ func readManifest(path string, content *manifest) error {
 type Writer struct {
 	*Archive
 	// Retention, unless it is 0, makes Summarize delete the entries and snapshots
-	// that no state of the last Retention needs. OpenWriter sets the default.
+	// that no state of the last Retention needs. OpenWriter sets the stored value.
 	Retention time.Duration
 	// Logger receives gaps, damage and failures. OpenWriter sets the default.
 	Logger *slog.Logger
@@ -172,8 +175,11 @@ func OpenWriter(directory, clusterID string, shardCount uint16) (*Writer, error)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if !w.manifest.PredatesRetention {
-		w.Retention = DefaultRetention
+	if w.manifest.Retention != nil {
+		w.Retention = *w.manifest.Retention
+	} else if !w.manifest.PredatesRetention && !slices.ContainsFunc(w.shards, (*shardArchive).exceedsDefaultRetention) {
+		// The first change of the manifest stores it.
+		w.Retention, w.manifest.Retention = DefaultRetention, new(DefaultRetention)
 	}
 	return w, nil
 }

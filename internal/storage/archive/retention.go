@@ -3,9 +3,33 @@ package archive
 import (
 	"io"
 	"math"
+	"os"
 	"slices"
 	"time"
 )
+
+// retentionTolerance is the longest time by which the deletion of files is taken to lag.
+const retentionTolerance = time.Hour
+
+// SetRetention sets w.Retention, and stores it for later writers.
+func (w *Writer) SetRetention(retention time.Duration) error {
+	w.Retention = retention
+	return w.editManifest(func(content *manifest) { content.Retention = &retention })
+}
+
+// HasRetention is false if the archive keeps everything because its retention is unknown.
+func (w *Writer) HasRetention() bool { return w.manifest.Retention != nil }
+
+// exceedsDefaultRetention reports whether the last backup kept files that DefaultRetention would have deleted.
+func (s *shardArchive) exceedsDefaultRetention() bool {
+	lastUpdate := time.Now()
+	if info, err := os.Stat(s.getCatalogPath()); err == nil {
+		lastUpdate = info.ModTime()
+	}
+	return slices.ContainsFunc(s.snapshots, func(file snapshotFile) bool {
+		return file.getCursor().isAfter(s.retainedFrom) && file.isWrittenBefore(lastUpdate.Add(-DefaultRetention-retentionTolerance))
+	})
+}
 
 // deleteFilesBefore deletes the entries and snapshots that precede the last indexed
 // snapshot written before limit. It keeps the history, on which statements depend.
