@@ -44,15 +44,11 @@ func (r *replayer) restoreNames() error {
 	return r.state.RestoreNames(data)
 }
 
-// fetchNames replaces the file after each change of a name. It verifies the file once in each process.
+// fetchNames replaces the file after each change of a name, and after damage.
 func (i *indexer) fetchNames(ctx context.Context, source Source) error {
 	s, revision := i.archive, i.state.Status().NameRevision
-	if !i.hasIntactNames {
-		_, err := s.readNames()
-		i.hasIntactNames = err == nil
-	}
 	content := *s.getCatalog()
-	if i.hasIntactNames && !i.hasOutdatedNames() {
+	if !i.hasOutdatedNames() && i.checkNames() == nil {
 		return nil
 	}
 	data, err := source.ReadNames(ctx, s.id)

@@ -40,6 +40,7 @@ func (a *Archive) ListReports() (reports []ShardReport) {
 func (i *indexer) publishFindings(logger *slog.Logger) {
 	s, content := i.archive, i.archive.getCatalog()
 	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.catalogErr)
+	problems = appendError(append(problems, i.checkStateFiles()...), i.checkNames(), i.checkOpenNotes())
 	for _, segment := range content.listSegments() {
 		problems = appendError(problems, i.fileErrors[segment])
 	}
@@ -48,7 +49,9 @@ func (i *indexer) publishFindings(logger *slog.Logger) {
 	}
 	var damage []string
 	for _, err := range problems {
-		damage = append(damage, err.Error())
+		if !slices.Contains(damage, err.Error()) {
+			damage = append(damage, err.Error())
+		}
 	}
 	s.mutex.Lock()
 	knownGaps, knownDamage := s.historyGaps, s.damage

@@ -31,8 +31,10 @@ type indexer struct {
 	awaitsNotes map[history.Segment]bool
 	fileErrors  map[history.Segment]error
 	// notesVersion identifies the items for which the open notes were fetched.
-	notesVersion   notesVersion
-	hasIntactNames bool
+	notesVersion notesVersion
+	files        fileChecker
+	// damagedPaths holds the snapshots and files of entries that have failed their last check.
+	damagedPaths map[string]bool
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
 	// spillErrors holds, by index, the spills that the archive lacks.
@@ -77,7 +79,8 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 		return err
 	}
 	return forEachShard(w.shards, func(shard *shardArchive) error {
-		err := shard.indexer.updateHistory(ctx, source)
+		// An idle shard does not write its inventory, which may have been damaged.
+		err := errors.Join(shard.editInventory(func() {}), shard.indexer.updateHistory(ctx, source))
 		err = errors.Join(err, shard.deletePlainNames(w.Logger))
 		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
 			return err
@@ -94,6 +97,7 @@ func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shard
 		return err
 	}
 	if shard.indexer.hasReachedEnd(end) {
+		shard.indexer.checkStateFiles() // publishFindings reports the damage that remains.
 		return w.prepareDeletionOfPlainNames(ctx, shard)
 	}
 	shard.fetchMutex.Lock()
@@ -134,6 +138,7 @@ func (s *shardArchive) newIndexer() *indexer {
 	i := &indexer{
 		segments: stored.Segments, snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
 		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
+		files: fileChecker{}, damagedPaths: map[string]bool{},
 	}
 	for _, segment := range stored.Segments {
 		i.awaitsNotes[segment.Segment] = segment.AwaitsNotes
@@ -236,7 +241,7 @@ func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.
 
 func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *history.Catalog) error {
 	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
-	if version == i.notesVersion {
+	if version == i.notesVersion && i.checkOpenNotes() == nil {
 		return i.archive.deleteRecentNotes(current.Open.End)
 	}
 	segment, records := current.Open, []history.Record(nil)

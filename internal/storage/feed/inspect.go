@@ -77,3 +77,42 @@ func (l *Log) HasCorruptTail() bool {
 	_, _, err := ParseRecord(data[size:])
 	return err == nil || errors.Is(err, ErrChecksum)
 }
+
+// Span is the entries after StartCount, up to EndCount. One of the files in Paths must hold them all.
+type Span struct {
+	StartCount, EndCount uint64
+	Paths                []string
+}
+
+// ListSpans returns the spans of a log without gaps and forks, in order.
+func (l *Log) ListSpans() (spans []Span) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var paths []string
+	for index, s := range l.segments {
+		span := Span{s.startCount, l.end.EntryCount, append(paths, l.getPath(s))}
+		if index+1 < len(l.segments) {
+			span.EndCount = l.segments[index+1].startCount
+		}
+		if paths = span.Paths; span.EndCount != span.StartCount {
+			paths = nil
+		}
+		if span.EndCount > span.StartCount {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// Verify returns an error unless the file at path holds the entries of s.
+func (s Span) Verify(path string) error {
+	data, err := readSegmentFile(path)
+	if err != nil {
+		return err
+	}
+	start, err := findStart(data)
+	if _, end := MeasureRun(data, start); err != nil || start.EntryCount != s.StartCount || end.EntryCount < s.EndCount {
+		return fmt.Errorf("it lacks valid records up to entry %d", s.EndCount)
+	}
+	return nil
+}

@@ -93,8 +93,10 @@ func (l *Log) getPath(s segment) string {
 }
 
 // readSegment returns no records for a segment that is deleted or has a damaged header.
-func (l *Log) readSegment(s segment) ([]byte, error) {
-	data, err := os.ReadFile(l.getPath(s))
+func (l *Log) readSegment(s segment) ([]byte, error) { return readSegmentFile(l.getPath(s)) }
+
+func readSegmentFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -103,7 +105,7 @@ func (l *Log) readSegment(s segment) ([]byte, error) {
 	}
 	var version uint8
 	if _, err := fmt.Sscanf(string(data[:min(len(data), 2*len(segmentMagic))]), segmentMagicPrefix+"%d\n", &version); err == nil && version > 1 {
-		return nil, fmt.Errorf("%w: %s has feed version %d, expected 1", ledger.ErrUnsupportedVersion, l.getPath(s), version)
+		return nil, fmt.Errorf("%w: %s has feed version %d, expected 1", ledger.ErrUnsupportedVersion, path, version)
 	}
 	return nil, nil
 }
