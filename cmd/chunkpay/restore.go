@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/broker"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 )
 
@@ -21,7 +22,7 @@ func newRestoreCommand() *cobra.Command {
 		Short:   "Create the brokers' data directories from an archive",
 		Long: "Create the data directories of the brokers in chunkpay.toml from an archive, under data/ in the cluster directory.\n" +
 			"Stop every broker and move its old data directory away first; never start one on that again.\n" +
-			"Afterwards, copy chunkpay.toml and its data directory to each broker's host.",
+			"The command records the restore in chunkpay.toml. Afterwards, copy that file to every host, and its data directory to each broker's.",
 		Example: "  chunkpay restore --archive /backup/chunkpay",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -35,15 +36,20 @@ func newRestoreCommand() *cobra.Command {
 			if err := broker.CheckRestoreTargets(settings); err != nil {
 				return err
 			}
+			previous := settings.Restore
+			options.MinGeneration = max(options.MinGeneration, previous.Generation+1)
 			return updateArchive(command, func(writer *archive.Writer) error {
 				restored, err := writer.Restore(command.Context(), options)
 				if err == nil {
-					err = broker.FormatRestored(settings, restored.Shards, restored.Stores, restored.Spills)
+					err = broker.FormatRestored(settings, config.Restore{Generation: restored.Generation, ID: restored.ID}, restored.Shards, restored.Stores, restored.Spills)
 				}
 				if err != nil {
 					return err
 				}
-				return printResult(command, restored, func(output io.Writer) { printRestored(output, restored, options.StopAtCut) })
+				return printResult(command, restored, func(output io.Writer) {
+					printRestored(output, restored, options.StopAtCut)
+					fmt.Fprintf(output, "%s now names restore %v, in place of %v. Send it to every host.\n", config.FileName, settings.Restore, previous)
+				})
 			})
 		},
 	}

@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
@@ -80,6 +82,12 @@ type broker struct {
 	tracker       *tracker.Service
 
 	settings *settings.Store
+
+	dataDirectory string
+	// superseded receives the reason to stop, once a broker of a later restore has dialed.
+	superseded    chan error
+	supersedeOnce sync.Once
+	refusalLog    rate.Sometimes
 }
 
 // Format creates the disk of one of the initial brokers of cluster.
@@ -94,7 +102,7 @@ func RemoveRuntimeRecord(cluster *config.Cluster, id uint16) error {
 
 func buildLayout(cluster *config.Cluster) replica.Layout {
 	clusterID := fnv.New64a()
-	clusterID.Write([]byte(cluster.ID))
+	clusterID.Write([]byte(cluster.ID + cluster.Restore.ID))
 	layout := replica.Layout{ClusterID: clusterID.Sum64(), GroupCount: int(cluster.ShardCount), ReplicaCount: cluster.ReplicaCount}
 	for _, founder := range cluster.Broker.Founders {
 		layout.Members = append(layout.Members, replica.Member{ID: replica.NodeID(founder.ID), Zone: founder.Zone, Spare: founder.Spare})
@@ -136,7 +144,7 @@ func Run(ctx context.Context, options Options) error {
 	defer adminListener.Close()
 
 	if err := b.startReplicas(options.DataDirectory); err != nil {
-		return err
+		return explainMismatch(b.cluster, err)
 	}
 	b.router = router.Connect(b.cluster, b.network, router.Options{
 		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.HandleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
@@ -167,6 +175,7 @@ func Run(ctx context.Context, options Options) error {
 	case <-ctx.Done():
 	case <-b.node.Done():
 		err = b.node.Err()
+	case err = <-b.superseded:
 	}
 	// Admin requests end first, while the broker still knows the leaders.
 	stopServingAdmin()
@@ -182,9 +191,10 @@ func Run(ctx context.Context, options Options) error {
 func newBroker(options Options) (*broker, error) {
 	cluster := options.Cluster
 	b := &broker{cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID), clock: clusterclock.New(options.ReadClock)}
+	b.dataDirectory, b.superseded, b.refusalLog.Interval = options.DataDirectory, make(chan error, 1), refusalLogInterval
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
 	_, err := cluster.FindNode(identity)
-	if err != nil {
+	if err = errors.Join(err, checkDisk(options.DataDirectory)); err != nil {
 		return nil, err
 	}
 	if b.network, err = mtls.LoadNetwork(cluster, identity); err != nil {
@@ -275,13 +285,16 @@ func (b *broker) acceptConnections(ctx context.Context, listener net.Listener) {
 // serveConnection authenticates raw and passes it to the service that it selects.
 func (b *broker) serveConnection(ctx context.Context, raw net.Conn) {
 	stream, peer, err := b.network.AcceptNode(ctx, raw, wire.BatchProtocol, raftProtocol, controlProtocol, registry.Protocol)
+	if refusal, isOtherRestore := errors.AsType[*mtls.OtherRestoreError](err); isOtherRestore {
+		b.handleOtherRestore(refusal)
+	}
 	if err != nil {
 		b.logger.Debug("handshake failed", "error", err)
 		return
 	}
 	defer raw.Close()
 	isBroker := peer.Role == config.RoleBroker
-	protocol := stream.ConnectionState().NegotiatedProtocol
+	protocol := mtls.GetProtocol(stream)
 	if protocol == wire.BatchProtocol {
 		b.pipeline.ServeBatches(ctx, stream, peer)
 		return

@@ -6,11 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -19,23 +21,23 @@ import (
 )
 
 // CheckRestoreTargets returns an error if any broker of cluster has data in the
-// cluster directory.
+// cluster directory, other than that of an unfinished restore.
 func CheckRestoreTargets(cluster *config.Cluster) error {
 	for _, node := range cluster.Brokers {
 		files, err := os.ReadDir(cluster.DataDirectory(node.ID))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if len(files) > 0 {
+		if len(files) > 0 && !slices.ContainsFunc(files, func(file fs.DirEntry) bool { return file.Name() == config.RestoreStagingName }) {
 			return fmt.Errorf("%s is not empty: stop every broker and move its data directory away first", cluster.DataDirectory(node.ID))
 		}
 	}
 	return nil
 }
 
-// replaceFounders makes the listed brokers the founders, and saves any change.
+// replaceFounders makes the listed brokers the founders.
 // The original founders may have been removed since.
-func replaceFounders(cluster *config.Cluster) error {
+func replaceFounders(cluster *config.Cluster) {
 	previous := cluster.Broker.Founders
 	cluster.Broker.Founders = nil
 	cluster.RecordFounders()
@@ -43,18 +45,21 @@ func replaceFounders(cluster *config.Cluster) error {
 		founder := &cluster.Broker.Founders[index]
 		founder.Spare = slices.ContainsFunc(previous, func(other config.Founder) bool { return other.ID == founder.ID && other.Spare })
 	}
-	if slices.Equal(previous, cluster.Broker.Founders) {
-		return nil
-	}
-	return cluster.Save()
 }
 
-// FormatRestored creates the disk of every broker of cluster with the state of
-// shards and the files in stores and spills, and records these brokers as the founders.
-func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores []history.Store, spills []references.Store) error {
-	if err := replaceFounders(cluster); err != nil {
+// FormatRestored creates the disk of every broker of cluster with the state of shards and the files in stores and
+// spills. It then saves restore, and these brokers as the founders, in the configuration. No disk starts before that.
+func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*history.Recorder, stores []history.Store, spills []references.Store) error {
+	if err := CheckRestoreTargets(cluster); err != nil {
 		return err
 	}
+	replaceFounders(cluster)
+	for _, founder := range cluster.Broker.Founders {
+		if err := errors.Join(RemoveRuntimeRecord(cluster, founder.ID), prepareRestoredDisk(cluster.DataDirectory(founder.ID))); err != nil {
+			return err
+		}
+	}
+	cluster.Restore = restore
 	snapshots := make([]*history.Snapshot, len(shards))
 	for id, state := range shards {
 		snapshots[id] = state.Snapshot()
@@ -63,12 +68,10 @@ func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores 
 	var formats errgroup.Group
 	for _, founder := range cluster.Broker.Founders {
 		formats.Go(func() error {
-			if err := RemoveRuntimeRecord(cluster, founder.ID); err != nil {
-				return err
-			}
 			var hosted sync.Map
 			directory := cluster.DataDirectory(founder.ID)
-			err := replica.FormatWithState(directory, replica.NodeID(founder.ID), buildLayout(cluster), func(group replica.GroupID) io.WriterTo {
+			staging := filepath.Join(directory, config.RestoreStagingName)
+			err := replica.FormatWithState(staging, replica.NodeID(founder.ID), buildLayout(cluster), func(group replica.GroupID) io.WriterTo {
 				hosted.Store(int(group), true)
 				return snapshots[group]
 			})
@@ -78,8 +81,45 @@ func FormatRestored(cluster *config.Cluster, shards []*history.Recorder, stores 
 						spills[id].CopyTo(shardstate.LocateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
 				}
 			}
-			return err
+			if err != nil {
+				return err
+			}
+			return moveContent(staging, directory)
 		})
 	}
-	return formats.Wait()
+	err := formats.Wait()
+	if err == nil {
+		err = cluster.Save()
+	}
+	for _, founder := range cluster.Broker.Founders {
+		if directory := cluster.DataDirectory(founder.ID); err == nil {
+			err = errors.Join(os.Remove(filepath.Join(directory, config.RestoreStagingName)), durable.SyncDirectory(directory))
+		}
+	}
+	return err
+}
+
+// prepareRestoredDisk leaves directory with only an empty staging directory. The latter is
+// inside it, because directory may be a mount point, and exists throughout.
+func prepareRestoredDisk(directory string) error {
+	staging := filepath.Join(directory, config.RestoreStagingName)
+	err := durable.MakeDirectory(staging)
+	for _, parent := range []string{staging, directory} {
+		files, listErr := os.ReadDir(parent)
+		err = errors.Join(err, listErr)
+		for _, file := range files {
+			if path := filepath.Join(parent, file.Name()); path != staging {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
+		}
+	}
+	return err
+}
+
+func moveContent(source, destination string) error {
+	files, err := os.ReadDir(source)
+	for _, file := range files {
+		err = errors.Join(err, os.Rename(filepath.Join(source, file.Name()), filepath.Join(destination, file.Name())))
+	}
+	return errors.Join(err, durable.SyncDirectory(destination))
 }

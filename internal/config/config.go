@@ -39,6 +39,7 @@ type Cluster struct {
 	ShardCount   uint16 `toml:"shard_count"`
 	ReplicaCount int    `toml:"replica_count"`
 
+	Restore     Restore         `toml:"restore,omitempty"`
 	Payments    Payments        `toml:"payments"`
 	Login       Login           `toml:"login"`
 	Origin      Origin          `toml:"origin"`

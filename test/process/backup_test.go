@@ -49,6 +49,8 @@ func (h *harness) applyToBrokers(action func(config.Identity) error) {
 
 func (h *harness) restartBrokers() {
 	h.t.Helper()
+	// A restore changes the configuration.
+	h.Config.Restore = testutil.Must(config.Load(h.Config.Directory)).Restore
 	h.applyToBrokers(h.Restart)
 	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -26,11 +27,12 @@ func TestRestoreAcceptsOnlyTheChainsOfItsOwnHistory(t *testing.T) {
 	original := h.openChainWithRetry(payer, payee)
 	h.requireOutput("backup", true, "Archived")
 	archiveCopy := t.TempDir()
-	copyPaths(t, archiveCopy, os.DirFS(h.Config.Directory), "archive")
+	copyPaths(t, archiveCopy, os.DirFS(h.Config.Directory), "archive", config.FileName)
 	h.restoreFromArchive()
 	foreign := h.openChainWithRetry(payer, payee)
 
-	copyPaths(t, h.Config.Directory, os.DirFS(archiveCopy), "archive")
+	// Without the configuration that records the first restore, the second starts the same generation.
+	copyPaths(t, h.Config.Directory, os.DirFS(archiveCopy), "archive", config.FileName)
 	h.restoreFromArchive()
 	restored := h.openChainWithRetry(payer, payee)
 	testutil.RequireEqual(t, "generation of the second restore", restored.commitment.Terms.Chain.Generation, foreign.commitment.Terms.Chain.Generation)

@@ -155,10 +155,26 @@ func (r *Reader) checkDirectory(directory, staging string) error {
 	if installed, err := config.Load(directory); err == nil && installed.ID != incoming.ID {
 		return fmt.Errorf("%s belongs to cluster %s, but the bundle to cluster %s", directory, installed.ID, incoming.ID)
 	}
+	if err := r.checkRestoredDisk(directory, incoming); err != nil {
+		return err
+	}
 	if names := listPrivilegedKeys(directory); isPublic(r.Node.Role) && len(names) > 0 {
 		return fmt.Errorf("%s holds %s, which the %s must not read; choose another --dir", directory, strings.Join(names, ", "), r.Node.Role)
 	}
 	return checkCertificates(incoming, r.Node)
+}
+
+// checkRestoredDisk refuses to ignore the disk of a restore for one from before it.
+func (r *Reader) checkRestoredDisk(directory string, incoming *config.Cluster) error {
+	installed, err := config.Load(directory)
+	installedPath := filepath.Join(directory, formatDataPath(r.Node))
+	installedFiles, _ := os.ReadDir(installedPath)
+	incomingFiles, _ := os.ReadDir(incoming.ResolvePath(formatDataPath(r.Node)))
+	if err == nil && installed.Restore != incoming.Restore && len(installedFiles) > 0 && len(incomingFiles) > 0 {
+		return fmt.Errorf("the bundle has the disk of restore %v, but %s belongs to restore %v; stop the broker, move that directory away, and repeat this",
+			incoming.Restore, installedPath, installed.Restore)
+	}
+	return nil
 }
 
 // moveFile moves name from staging to directory, with the parents that directory lacks.

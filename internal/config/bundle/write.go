@@ -80,6 +80,9 @@ func listPaths(cluster *config.Cluster, node config.Identity) (paths []string, e
 	if _, err := fs.Stat(files, formatDataPath(node)); errors.Is(err, fs.ErrNotExist) {
 		return paths, nil
 	}
+	if err := config.CheckRestoreFinished(cluster.ResolvePath(formatDataPath(node))); err != nil {
+		return nil, err
+	}
 	err = fs.WalkDir(files, formatDataPath(node), func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			paths = append(paths, name)

@@ -32,6 +32,7 @@ type Network struct {
 	WrapSocket func(net.Conn) net.Conn
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
+	getRestore func() config.Restore
 }
 
 func loadNodeTLS(cluster *config.Cluster, identity config.Identity) (*tls.Config, error) {
@@ -58,7 +59,7 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{Identity: identity, tls: settings, dialer: new(resolve.Dialer)}
+	network := &Network{Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: followRestore(cluster, identity)}
 	if address := os.Getenv(ProxyVariable); address != "" {
 		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
 		if err != nil {
@@ -81,7 +82,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 		raw = n.WrapSocket(raw)
 	}
 	settings := n.tls.Get().Clone()
-	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{protocol}
+	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, n.getRestore())}
 	connection := tls.Client(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
@@ -90,16 +91,22 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 }
 
 // AcceptNode completes the server handshake on raw, and returns the verified
-// identity of the other node. The connection's NegotiatedProtocol is one of
+// identity of the other node. [GetProtocol] then returns one of
 // protocols, or empty if the other node named none. On an error, raw is closed.
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, config.Identity, error) {
 	settings := n.tls.Get().Clone()
-	settings.NextProtos = protocols
-	connection := tls.Server(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
+	selectSettings := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		settings.NextProtos = addOfferedNames(protocols, hello.SupportedProtos)
+		return settings, nil
+	}
+	connection := tls.Server(coalesce.Wrap(rawsocket.Wrap(raw)), &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: selectSettings})
 	if err := completeHandshake(ctx, connection); err != nil {
 		return nil, config.Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
 	}
 	identity, err := config.ParseIdentity(connection.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	if err == nil {
+		err = n.checkRestore(connection, identity)
+	}
 	if err != nil {
 		raw.Close()
 		return nil, config.Identity{}, err

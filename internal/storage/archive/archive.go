@@ -51,6 +51,8 @@ type manifest struct {
 	PredatesRetention bool `json:"predates_retention"`
 	// Retention is the value of [Writer.SetRetention], or nil if that is unknown. It is replaced, never modified.
 	Retention *time.Duration `json:"retention,omitempty"`
+	// AwaitsFirstFetch is true until every shard has once reached its leader's position.
+	AwaitsFirstFetch bool `json:"awaits_first_fetch,omitempty"`
 	// Incomplete is true while a snapshot may depend on entries of other shards
 	// that are not archived.
 	Incomplete bool `json:"incomplete"`
@@ -72,6 +74,14 @@ type Archive struct {
 // Open opens an existing archive of the cluster with clusterID for reading.
 // Damage within a shard is reported by the methods that read it.
 func Open(directory, clusterID string) (*Archive, error) {
+	a, err := loadArchive(directory, clusterID)
+	if err == nil {
+		a.checkFirstFetch()
+	}
+	return a, err
+}
+
+func loadArchive(directory, clusterID string) (*Archive, error) {
 	a, err := openManifest(directory, clusterID)
 	if err == nil {
 		err = forEachShard(a.shards, (*shardArchive).load)
@@ -166,11 +176,11 @@ func OpenWriter(directory, clusterID string, shardCount uint16) (*Writer, error)
 	path := filepath.Join(directory, manifestName)
 	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = writeCheckedFile(path, manifest{ClusterID: clusterID, ShardCount: shardCount})
+		err = writeCheckedFile(path, manifest{ClusterID: clusterID, ShardCount: shardCount, AwaitsFirstFetch: true})
 	}
 	w := &Writer{lock: lock, Logger: slog.Default()}
 	if err == nil {
-		w.Archive, err = Open(directory, clusterID)
+		w.Archive, err = loadArchive(directory, clusterID)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -58,6 +58,7 @@ func TestRunningBackupReplacesTheOnlySnapshot(t *testing.T) {
 		path := listFiles(t, directory, "timeline-000001/*.snapshot")[0]
 		testutil.RequireNoError(t, os.Remove(path))
 		c.runSteps(300)
+		testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
 		testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
 		if damage := writer.ListReports()[0].Damage; len(damage) != 1 || !strings.Contains(damage[0], path) {
 			t.Errorf("the backup reports %q, expected the loss of %s", damage, path)

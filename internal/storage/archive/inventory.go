@@ -182,7 +182,7 @@ func (w *Writer) storeShardEnds() error {
 		ends[id], _ = s.findEnd()
 		s.inventoryMutex.Unlock()
 	}
-	return w.editManifest(func(content *manifest) { content.ShardEnds = &ends })
+	return w.editManifest(func(content *manifest) { content.ShardEnds, content.AwaitsFirstFetch = &ends, false })
 }
 
 // checkShardEnds detects a shard directory from an older copy of the archive, which is consistent in itself.
@@ -195,6 +195,17 @@ func (a *Archive) checkShardEnds() {
 		if end, _ := s.findEnd(); s.inventoryErr == nil && expected.isAfter(end) {
 			s.inventoryErr = fmt.Errorf("%s is older than the rest of the archive: it ends at entry %d of timeline %d, expected entry %d of timeline %d, so the later writes of shard %d are missing",
 				s.directory, end.EntryCount, end.Timeline, expected.EntryCount, expected.Timeline, s.id)
+		}
+	}
+}
+
+// checkFirstFetch detects an archive whose first backup has not finished. Earlier releases
+// did not mark that, but every shard of a cluster that has served has an entry.
+func (a *Archive) checkFirstFetch() {
+	for _, s := range a.shards {
+		end, _ := s.findEnd()
+		if s.inventoryErr == nil && (a.manifest.AwaitsFirstFetch || a.manifest.ShardEnds == nil && end == Cursor{}) {
+			s.inventoryErr = fmt.Errorf("no backup into %s has finished, so any part of shard %d may be missing", s.directory, s.id)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -40,6 +41,8 @@ type Restored struct {
 	// Spills has the spills of each shard.
 	Spills     []references.Store `json:"-"`
 	Generation uint16             `json:"generation"`
+	// ID is random, and identifies this restore.
+	ID string `json:"id"`
 	// Time is that of the last restored entry of the shard that ends first.
 	Time time.Time `json:"time"`
 	// LostAfter is the time up to which every write is restored with its reference and reason. It
@@ -63,6 +66,7 @@ type Restored struct {
 // reconciles the shards, and starts a new generation, in which no lost chain can
 // be redeemed.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
+	w.checkFirstFetch()
 	replayers := w.newReplayers(acceptAny)
 	restored := &Restored{Consistent: !w.manifest.Incomplete, Damage: []string{}}
 	var ledgers []*ledger.Shard
@@ -225,6 +229,7 @@ func (r *Restored) startGeneration() error {
 	}
 	var restoreID ledger.RestoreID
 	_, _ = cryptorand.Read(restoreID[:]) // It cannot fail.
+	r.ID = hex.EncodeToString(restoreID[:])
 	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
 	for _, shard := range r.Shards {
 		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -245,5 +246,31 @@ func TestRestoreStatesItsLoss(t *testing.T) {
 	gaps := c.buildStatement("", c.accounts[0]).Gaps
 	if len(gaps) != 1 || gaps[0].Cause != history.CauseLostWrites || !gaps[0].After.Equal(lastBackup) {
 		t.Errorf("statement has the gaps %+v, expected lost writes after %v", gaps, lastBackup)
+	}
+}
+
+func TestInterruptedFirstBackupIsRefused(t *testing.T) {
+	for _, isMarked := range []bool{true, false} {
+		c, directory := newTestCluster(t, 1), t.TempDir()
+		c.runSteps(300)
+		c.fetchOneShard(directory, 0)
+		// Release 0.4 did not set the mark.
+		c.updateArchive(directory, func(writer *Writer) {
+			testutil.RequireNoError(t, writer.editManifest(func(content *manifest) { content.AwaitsFirstFetch = isMarked }))
+		})
+		if isMarked {
+			c.fetchOneShard(directory, 1)
+			c.fetchOneShard(directory, 2)
+		}
+		_, restoreErr := c.tryRestore(t, directory, RestoreOptions{})
+		for _, err := range []error{restoreErr, tryAudit(t, directory), c.openArchive(directory).ReplayShard(t.Context(), 1, Cursor{}, func(*Event) {})} {
+			if err == nil || !strings.Contains(err.Error(), "no backup into") {
+				t.Errorf("with isMarked=%t, the error is %v, expected it to name the unfinished backup", isMarked, err)
+			}
+		}
+		testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{AcceptDataLoss: true}))
+		testutil.RequireEqual(t, "damage after a finished backup", len(c.listReports(directory)[1].Damage), 0)
+		testutil.RequireNoError(t, tryAudit(t, directory))
+		testutil.Must(c.tryRestore(t, directory, RestoreOptions{}))
 	}
 }

@@ -17,6 +17,7 @@ func setAge(t *testing.T, directory, pattern string, age time.Duration) {
 
 func TestBackupWithoutARetentionDeletesNothingThatWasToBeKept(t *testing.T) {
 	const day = 24 * time.Hour
+	c, original := buildVariedArchive(t, 1)
 	for name, testCase := range map[string]struct {
 		// stored is nil in an archive of release 0.3 or 0.4.
 		stored     *time.Duration
@@ -30,7 +31,7 @@ func TestBackupWithoutARetentionDeletesNothingThatWasToBeKept(t *testing.T) {
 		"unknown, with a stopped backup": {catalogAge: 3 * day, deletes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, directory := buildVariedArchive(t, 1)
+			directory := copyArchive(t, original)
 			c.updateArchive(directory, func(writer *Writer) {
 				if testCase.stored != nil {
 					testutil.RequireNoError(t, writer.SetRetention(*testCase.stored))

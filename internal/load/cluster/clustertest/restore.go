@@ -20,6 +20,7 @@ func StartRestored(t testing.TB, options cluster.Options) *cluster.Cluster {
 		testutil.RequireNoError(t, running.WipeDisk(broker))
 	}
 	testutil.RequireNoError(t, runCommand("", executable, "restore", "--dir", running.Config.Directory))
+	running.Config.Restore = testutil.Must(config.Load(running.Config.Directory)).Restore
 	for _, broker := range brokers {
 		testutil.RequireNoError(t, running.Restart(broker))
 	}

@@ -1,0 +1,77 @@
+package mtls
+
+import (
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/novellastream/chunkpay/internal/base/reload"
+	"github.com/novellastream/chunkpay/internal/config"
+)
+
+// After a restore, every ALPN name ends in restoreSeparator and the config.Restore of the client.
+// A broker of a release that knows no restores therefore fails the handshake.
+const restoreSeparator = "/"
+
+// OtherRestoreError reports a node whose configuration has another restore than the broker's.
+type OtherRestoreError struct {
+	Peer                    config.Identity
+	PeerRestore, OwnRestore config.Restore
+}
+
+func (e *OtherRestoreError) Error() string {
+	return fmt.Sprintf("%v belongs to restore %v, and this broker to restore %v; send both their bundles", e.Peer, e.PeerRestore, e.OwnRestore)
+}
+
+// followRestore returns the function that gives the restore of a node. That of a broker belongs to its
+// open disk. A gateway keeps running through a restore, and follows its configuration file.
+func followRestore(cluster *config.Cluster, identity config.Identity) func() config.Restore {
+	if identity.Role == config.RoleGateway {
+		current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
+		if err == nil {
+			return func() config.Restore { return current.Get().Restore }
+		}
+	}
+	restore := cluster.Restore
+	return func() config.Restore { return restore }
+}
+
+func formatProtocol(protocol string, restore config.Restore) string {
+	if restore == (config.Restore{}) {
+		return protocol
+	}
+	return protocol + restoreSeparator + restore.String()
+}
+
+// GetProtocol returns the protocol of a connection from [Network.AcceptNode].
+func GetProtocol(connection *tls.Conn) string {
+	protocol, _, _ := strings.Cut(connection.ConnectionState().NegotiatedProtocol, restoreSeparator)
+	return protocol
+}
+
+// addOfferedNames returns protocols with those offered names that add a restore to one of them.
+func addOfferedNames(protocols, offered []string) []string {
+	names := slices.Clone(protocols)
+	for _, name := range offered {
+		if protocol, _, hasRestore := strings.Cut(name, restoreSeparator); hasRestore && slices.Contains(protocols, protocol) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// checkRestore refuses a broker of another restore, and a gateway of a later one, whose requests this broker must not serve.
+func (n *Network) checkRestore(connection *tls.Conn, peer config.Identity) (err error) {
+	var peerRestore config.Restore
+	if _, text, hasRestore := strings.Cut(connection.ConnectionState().NegotiatedProtocol, restoreSeparator); hasRestore {
+		if peerRestore, err = config.ParseRestore(text); err != nil {
+			return err
+		}
+	}
+	ownRestore := n.getRestore()
+	if peerRestore == ownRestore || peer.Role == config.RoleGateway && peerRestore.Generation < ownRestore.Generation {
+		return nil
+	}
+	return &OtherRestoreError{peer, peerRestore, ownRestore}
+}
