@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,10 +21,20 @@ type hlsText struct {
 	lines []string
 	// sites has one element for each of Document.References.
 	sites []hlsSite
+	// ambiguousLine is the number of a URI line that is both a variant and a segment, or 0.
+	ambiguousLine int
 }
 
 // hlsSite is a URI as written. attribute is empty for a URI on its own line.
 type hlsSite struct{ attribute, text string }
+
+// findWrittenForm returns the attribute and its value as line has them, with or without quotes.
+func (s hlsSite) findWrittenForm(line string) string {
+	if quoted := s.attribute + `="` + s.text + `"`; strings.Contains(line, quoted) {
+		return quoted
+	}
+	return s.attribute + "=" + s.text
+}
 
 // uriAttribute is an attribute of a tag that holds a URI.
 type uriAttribute struct {
@@ -37,6 +48,7 @@ var uriAttributes = map[string][]uriAttribute{
 	"#EXT-X-IMAGE-STREAM-INF":   {{"URI", Rendition}},
 	"#EXT-X-MAP":                {{"URI", Init}},
 	"#EXT-X-PART":               {{"URI", Init}},
+	"#EXT-X-PRELOAD-HINT":       {{"URI", Init}},
 	"#EXT-X-KEY":                {{"URI", Key}},
 	"#EXT-X-SESSION-KEY":        {{"URI", Key}},
 	"#EXT-X-SESSION-DATA":       {{"URI", Asset}},
@@ -192,6 +204,9 @@ func (p *hlsParser) addReference(site hlsSite, reference Reference) error {
 	if err == nil {
 		reference.URL, err = parseURI(text)
 	}
+	if err != nil && reference.IsPlaceholder {
+		reference.URL, err = &url.URL{Path: "placeholder"}, nil
+	}
 	reference.Line = p.line
 	p.References, p.hls.sites = append(p.References, reference), append(p.hls.sites, site)
 	return err
@@ -210,6 +225,9 @@ func (p *hlsParser) addTag(tag, attributeList string) error {
 		}
 		// A packager may delete the parts of a stream that has ended.
 		reference := Reference{Role: attribute.role, Kind: manifest.Auxiliary, Size: WholeFile, IsOptional: tag == "#EXT-X-PART"}
+		if reference.IsPlaceholder = tag == "#EXT-X-PRELOAD-HINT"; reference.IsPlaceholder && attributes["TYPE"] == "KEY" {
+			reference.Role = Key
+		}
 		if kind, found := renditionKinds[attributes["TYPE"]]; found {
 			reference.Kind = kind
 		}
@@ -236,7 +254,9 @@ func (r *Reference) setRange(byteRange *primitives.ByteRange, defaultOffset int6
 
 func (p *hlsParser) addURILine(uri string) error {
 	if p.isVariant {
-		p.isVariant = false
+		if p.isVariant = false; p.duration != nil {
+			p.hls.ambiguousLine = p.line
+		}
 		return p.addReference(hlsSite{text: uri}, Reference{Role: Rendition, Kind: manifest.Video, Size: WholeFile})
 	}
 	if p.duration == nil {
@@ -252,12 +272,8 @@ func (p *hlsParser) addURILine(uri string) error {
 	}
 	p.rangeEnd = min(max(0, segment.Offset+segment.Size), manifest.MaxFileSize)
 	p.playTime += segment.Duration
-	isGap := p.isGap
+	segment.IsPlaceholder = p.isGap
 	p.duration, p.byteRange, p.isGap = nil, nil, false
-	if isGap {
-		// Players do not load a gap, so its file need not exist.
-		return nil
-	}
 	return p.addReference(hlsSite{text: uri}, segment)
 }
 
@@ -271,11 +287,7 @@ func (d *Document) RewriteHLS(replace func(*Reference) string) []byte {
 			*line = uri
 			continue
 		}
-		written := site.attribute + `="` + site.text + `"`
-		if !strings.Contains(*line, written) {
-			written = site.attribute + "=" + site.text
-		}
-		*line = strings.Replace(*line, written, site.attribute+`="`+uri+`"`, 1)
+		*line = strings.Replace(*line, site.findWrittenForm(*line), site.attribute+`="`+uri+`"`, 1)
 	}
 	return []byte(strings.Join(lines, "\n") + "\n")
 }

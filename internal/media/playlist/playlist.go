@@ -52,6 +52,8 @@ type Reference struct {
 	Start, Duration time.Duration
 	// IsOptional marks a file that a valid title may lack.
 	IsOptional bool
+	// IsPlaceholder marks a gap or a preload hint. Its file is no part of the title, but some players load it.
+	IsPlaceholder bool
 	// IsIndexed marks a Segment that is a whole Representation. If it is an MP4
 	// file, its sidx box lists the subsegments.
 	IsIndexed bool

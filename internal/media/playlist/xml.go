@@ -19,6 +19,8 @@ type element struct {
 	text     string
 	children []*element
 	line     int
+	// hasDirective is set on the root of a document with a DOCTYPE.
+	hasDirective bool
 	// The start tag is data[start:contentStart], and the end tag is data[contentEnd:end].
 	start, contentStart, contentEnd, end int
 }
@@ -33,6 +35,7 @@ func parseXML(name string, data []byte) (*element, error) {
 		line, _ := decoder.InputPos()
 		token, err := decoder.RawToken()
 		if errors.Is(err, io.EOF) && len(stack) == 1 && len(parent.children) == 1 {
+			parent.children[0].hasDirective = parent.hasDirective
 			return parent.children[0], nil
 		}
 		switch token := token.(type) {
@@ -47,6 +50,8 @@ func parseXML(name string, data []byte) (*element, error) {
 				err = fmt.Errorf("end tag </%s> has no start tag", token.Name.Local)
 			}
 			parent.contentEnd, parent.end, stack = offset, int(decoder.InputOffset()), stack[:len(stack)-1]
+		case xml.Directive:
+			stack[0].hasDirective = true
 		case xml.CharData:
 			if len(parent.children) == 0 && len(parent.text) < maxExpandedSize {
 				parent.text += strings.TrimSpace(string(token))

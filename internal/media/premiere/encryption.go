@@ -66,6 +66,9 @@ func checkEncryption(titles fs.FS, playlistPath string, document *playlist.Docum
 	}
 	lines, isEncrypted := strings.Split(text, "\n"), false
 	for _, reference := range document.References {
+		if reference.IsPlaceholder {
+			continue
+		}
 		if reference.Role == playlist.Segment && !isEncrypted {
 			return nil, fmt.Errorf("the segment on line %d is not encrypted", reference.Line)
 		}

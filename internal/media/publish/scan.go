@@ -143,7 +143,11 @@ func (l *Layout) readDocument(titlePath string, documentURL *url.URL, imports ma
 		return document{}, err
 	}
 	parsed, err := playlist.Parse(titlePath, data, playlist.Environment{Imports: imports, Query: documentURL.Query()})
-	return document{parsed, titlePath, documentURL}, err
+	if err != nil {
+		return document{}, err
+	}
+	parsed.References = slices.DeleteFunc(parsed.References, func(reference playlist.Reference) bool { return reference.IsPlaceholder })
+	return document{parsed, titlePath, documentURL}, nil
 }
 
 // addDocument adds a document and all that it refers to. kind applies to a media playlist.

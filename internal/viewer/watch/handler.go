@@ -34,8 +34,6 @@ type exchange struct {
 	requested, upstream *url.URL
 	// localRoot is the URL, without a final slash, at which the player has reached the Viewer.
 	localRoot string
-	// titlePath is "" for a URL outside the title.
-	titlePath string
 }
 
 // NewHandler returns the handler that serves the title's files at their own paths.
@@ -63,7 +61,7 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 	default:
 		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
 		current.localRoot = "http://" + request.Host + v.pathPrefix
-		current.upstream, current.titlePath = v.routes.addTitleQuery(v.routes.applyClonedHost(target)), v.routes.findPath(current.logicalURL)
+		current.upstream = v.routes.addTitleQuery(v.routes.applyClonedHost(target))
 		v.finishResponse(current, v.serveResource(current))
 	}
 }
@@ -127,15 +125,22 @@ func (v *Viewer) serveVerified(current *exchange) error {
 	return reader.err
 }
 
-// serveKey serves an unlisted file if it has the size of an AES-128 key, and
-// otherwise returns notListedErr. The player may have its playlist from an earlier run.
+// serveKey serves an unlisted file if it has the size of an AES-128 key, and otherwise returns
+// notListedErr. The player's playlist may be stitched, or from an earlier run.
 func (v *Viewer) serveKey(current *exchange, notListedErr error) error {
 	const keySize = 16
-	key := make([]byte, keySize+1)
-	if size, _ := v.source.ReadRange(current.request.Context(), current.titlePath, 0, key); size != keySize {
+	timeout := time.Nanosecond
+	if current.role == playlist.Key {
+		timeout = outageTimeout
+	}
+	key, _, err := v.fetchText(current, []*url.URL{current.upstream}, timeout, keySize)
+	if err != nil && current.role == playlist.Key {
+		return err
+	}
+	if len(key) != keySize {
 		return notListedErr
 	}
-	current.serveContent("application/octet-stream", bytes.NewReader(key[:keySize]))
+	current.serveContent("application/octet-stream", bytes.NewReader(key))
 	return nil
 }
 

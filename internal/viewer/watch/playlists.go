@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/media/origin"
@@ -24,6 +23,7 @@ type servedPlaylist struct {
 	// finalURL is the upstream URL after redirects.
 	finalURL *url.URL
 	// isSigned is true if the text has been verified, and isStitched if its references must be.
+	// If both are false, it is the playlist of an advert that a signed one names.
 	isSigned, isStitched bool
 }
 
@@ -47,7 +47,11 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 		return err
 	case served.IsMPD() && path.Dir(name) != path.Dir(httpsource.DescribeURL(current.requested)):
 		// The relative URLs of an MPD are not rewritten, so the player must follow the redirect too.
-		v.routes.addResource(served.finalURL, resource{role: playlist.Rendition, logicalURL: current.logicalURL})
+		moved := current.resource
+		moved.role = playlist.Rendition
+		if err := v.addResource(current.request.Context(), served.finalURL, moved); err != nil {
+			return err
+		}
 		http.Redirect(current.writer, current.request, served.localRoot+v.routes.formatLocalURI(served.finalURL), http.StatusFound)
 		return nil
 	default:
@@ -70,7 +74,7 @@ func (v *Viewer) loadPlaylist(served *servedPlaylist) (data []byte, err error) {
 		v.routes.setRequestedURL(served.titlePath, served.upstream)
 		candidates = v.routes.listCandidates(served.titlePath)
 	}
-	if data, served.finalURL, err = v.fetchText(served.exchange, candidates, outageTimeout); err != nil {
+	if data, served.finalURL, err = v.fetchText(served.exchange, candidates, outageTimeout, manifest.MaxPlaylistSize); err != nil {
 		return data, err
 	}
 	if served.isStitched = v.stitching != nil; served.isStitched {
@@ -78,7 +82,7 @@ func (v *Viewer) loadPlaylist(served *servedPlaylist) (data []byte, err error) {
 	}
 	err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, served.titlePath, data) })
 	if errors.Is(err, manifest.ErrNotListed) && served.mayBeUnlisted {
-		err = nil
+		return data, nil
 	}
 	served.isSigned = err == nil
 	return data, err
@@ -86,55 +90,84 @@ func (v *Viewer) loadPlaylist(served *servedPlaylist) (data []byte, err error) {
 
 // rewritePlaylist returns data itself if no URI has to change.
 func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, error) {
+	name := httpsource.DescribeURL(served.finalURL)
 	if served.isStitched && served.IsLive && served.IsMPD() {
-		return nil, fmt.Errorf("%s is a live MPD, whose segments cannot be checked", httpsource.DescribeURL(served.finalURL))
+		return nil, fmt.Errorf("%s is a live MPD, whose segments cannot be checked", name)
+	}
+	if served.isStitched {
+		if err := served.CheckUnambiguous(name); err != nil {
+			return nil, err
+		}
 	}
 	uris, fileURLs := map[*playlist.Reference]string{}, map[string]*url.URL{}
-	isChanged := len(served.Variables) > 0
-	name := httpsource.DescribeURL(served.finalURL)
+	// A player then reads each stitched URI in the form that has been checked.
+	isChanged := len(served.Variables) > 0 || served.isStitched
 	hasPublishedLocation := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
 		name == httpsource.DescribeURL(served.requested) && name == httpsource.DescribeURL(served.logicalURL)
 	for index := range served.References {
 		reference := &served.References[index]
-		if !playlist.IsHTTP(reference.URL) || hasPublishedLocation && isPlainSegment(reference) {
+		if hasPublishedLocation && isPlainSegment(reference) {
 			continue
 		}
 		for _, alternative := range reference.Alternatives {
-			if _, err := v.recordReference(served, alternative, reference.Role); err != nil {
+			if _, err := v.recordReference(served, alternative, reference); err != nil {
 				return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 			}
 		}
-		titlePath, err := v.recordReference(served, reference.URL, reference.Role)
+		learned, err := v.recordReference(served, reference.URL, reference)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", name, reference.Line, err)
 		}
 		target := served.finalURL.ResolveReference(reference.URL)
-		if titlePath != "" && reference.Role != playlist.Rendition && fileURLs[titlePath] == nil {
-			fileURLs[titlePath] = target
+		if learned.titlePath != "" && reference.Role != playlist.Rendition && !reference.IsPlaceholder && fileURLs[learned.titlePath] == nil {
+			fileURLs[learned.titlePath] = target
 		}
-		if served.IsMPD() {
+		if served.IsMPD() || !playlist.IsHTTP(reference.URL) {
 			continue
 		}
-		uri := v.formatPlayerURL(served, target, reference.Role, titlePath)
+		uri := v.formatPlayerURL(served, target, learned)
 		if !playlist.IsPathRelative(reference.URL) || uri != "http://"+served.request.Host+served.request.URL.ResolveReference(reference.URL).RequestURI() {
 			uris[reference], isChanged = uri, true
 		}
 	}
 	v.routes.setListedURLs(fileURLs)
 	if served.IsMPD() {
-		locked, err := v.findLockedRepresentations(served)
-		if err != nil {
-			return nil, err
-		}
-		return served.RewriteMPD(playlist.MPDRewrite{
-			URL:           served.finalURL,
-			ReplaceOrigin: func(origin *url.URL) string { return served.localRoot + v.routes.formatMirrorPath(origin) },
-			ReplaceURL:    func(target *url.URL, role playlist.Role) string { return v.formatPlayerURL(served, target, role, "") },
-			IsRemoved:     func(representation *playlist.Representation) bool { return locked[representation] },
-		}), nil
+		return v.rewriteMPD(served)
 	}
 	if isChanged {
 		data = served.RewriteHLS(func(reference *playlist.Reference) string { return cmp.Or(uris[reference], reference.URL.String()) })
+	}
+	return data, nil
+}
+
+func (v *Viewer) rewriteMPD(served *servedPlaylist) ([]byte, error) {
+	locked, err := v.findLockedRepresentations(served)
+	if err != nil {
+		return nil, err
+	}
+	data := served.RewriteMPD(playlist.MPDRewrite{
+		URL:           served.finalURL,
+		ReplaceOrigin: func(origin *url.URL) string { return served.localRoot + v.routes.formatMirrorPath(origin) },
+		ReplaceURL: func(target *url.URL, role playlist.Role) string {
+			return v.formatPlayerURL(served, target, resource{role: role})
+		},
+		IsRemoved: func(representation *playlist.Representation) bool { return locked[representation] },
+	})
+	if !served.isStitched {
+		return data, nil
+	}
+	// A template can compose a host from its identifiers, where the rewrite does not find it.
+	name := httpsource.DescribeURL(served.finalURL)
+	rewritten, err := playlist.Parse(name, data, playlist.Environment{})
+	if err != nil {
+		return nil, err
+	}
+	for _, reference := range rewritten.References {
+		for _, target := range append([]*url.URL{reference.URL}, reference.Alternatives...) {
+			if reference.Role.IsMedia() && (target.Scheme != "" || target.Host != "") && target.Host != served.request.Host {
+				return nil, fmt.Errorf("%s:%d: a player would load %s without verification; name its host in a BaseURL", name, reference.Line, httpsource.DescribeURL(target))
+			}
+		}
 	}
 	return data, nil
 }
@@ -145,37 +178,4 @@ func isPlainSegment(reference *playlist.Reference) bool {
 	target := reference.URL
 	return reference.Role == playlist.Segment && reference.Alternatives == nil && playlist.IsPathRelative(target) &&
 		target.RawQuery == "" && target.RawPath == "" && !strings.Contains(target.Path, "..")
-}
-
-// recordReference records what a URI of served is, and returns its manifest path or "".
-func (v *Viewer) recordReference(served *servedPlaylist, reference *url.URL, role playlist.Role) (titlePath string, err error) {
-	target := served.finalURL.ResolveReference(reference)
-	learned := resource{role: role, logicalURL: served.logicalURL.ResolveReference(reference), mayBeUnlisted: served.isSigned || role == playlist.Key}
-	if v.stitching != nil {
-		learned.logicalURL = target
-	}
-	if role == playlist.Rendition {
-		learned.imports = served.Variables
-	}
-	titlePath = v.routes.findPath(learned.logicalURL)
-	isAdvert := v.stitching != nil && slices.ContainsFunc(v.stitching.AdvertHosts, func(pattern string) bool {
-		isMatch, _ := path.Match(strings.ToLower(pattern), strings.ToLower(target.Hostname()))
-		return isMatch || strings.EqualFold(pattern, target.Host)
-	})
-	isTitleMedia := titlePath != "" && (role == playlist.Segment || role == playlist.Init)
-	if served.isStitched && !isAdvert && !isTitleMedia && role != playlist.Rendition && role != playlist.Key && role != playlist.Steering {
-		return "", fmt.Errorf("%s is neither under a base URL of the title nor on an advert host", httpsource.DescribeURL(target))
-	}
-	learned.mayBeUnlisted = learned.mayBeUnlisted || isAdvert
-	v.routes.addResource(target, learned)
-	return titlePath, nil
-}
-
-// formatPlayerURL returns the URL under which the player loads target: from the
-// Viewer if it belongs to the title or leads to it, and otherwise directly.
-func (v *Viewer) formatPlayerURL(served *servedPlaylist, target *url.URL, role playlist.Role, titlePath string) string {
-	if role == playlist.Steering || role == playlist.Rendition && v.stitching != nil || titlePath != "" && role != playlist.Asset {
-		return served.localRoot + v.routes.formatLocalURI(target)
-	}
-	return v.routes.addTitleQuery(target).String()
 }

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/url"
 	"path"
@@ -23,8 +24,10 @@ const mirrorPrefix = "/.chunkpay/"
 type resource struct {
 	role playlist.Role
 	// logicalURL is the URL that it would have without redirects and steering. It
-	// determines the manifest path, so that a CDN cannot move a file out of the title.
+	// determines titlePath, so that a CDN cannot move a file out of the title.
 	logicalURL *url.URL
+	// titlePath is the manifest path, or "" for a URL outside the title.
+	titlePath string
 	// imports holds the variables of the parent playlist.
 	imports map[string]string
 	// mayBeUnlisted lets the file reach the player unverified if the manifest does not list it.
@@ -35,13 +38,14 @@ type resource struct {
 type routeTable struct {
 	titleURL *url.URL
 	// bases holds the title's directory and the signed bases, the longest first.
-	// It and basePatterns do not change once the Viewer has started.
-	bases, basePatterns []string
+	// signedBases holds the latter both as written and resolved.
+	// These three do not change once the Viewer has started.
+	bases, signedBases, basePatterns []string
 
 	mutex sync.Mutex
 	// origins holds the scheme and host of each URL that the player has been given.
 	origins map[url.URL]bool
-	// resources is indexed by httpsource.DescribeURL.
+	// resources is indexed by formatResourceKey.
 	resources map[string]resource
 	// fileURLs holds the latest upstream URL of each manifest path, for the read-ahead.
 	fileURLs map[string]*url.URL
@@ -61,11 +65,14 @@ func (r *routeTable) addSignedBases(references []string) {
 		if reference, err := httpsource.ParseURL(text); err == nil {
 			base := r.titleURL.ResolveReference(reference)
 			r.bases = append(r.bases, httpsource.DescribeURL(base))
+			r.signedBases = append(r.signedBases, text, httpsource.DescribeURL(base))
 			// A player may keep its playlists across a restart of the Viewer.
 			r.origins[url.URL{Scheme: base.Scheme, Host: base.Host}] = true
 		}
 	}
-	slices.SortStableFunc(r.bases, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	for _, bases := range [][]string{r.bases, r.signedBases} {
+		slices.SortStableFunc(bases, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	}
 }
 
 // findPath returns the manifest path that a logical URL would have, or "" if it is under no base.
@@ -73,6 +80,12 @@ func (r *routeTable) findPath(logicalURL *url.URL) string {
 	for _, base := range r.bases {
 		if titlePath, found := playlist.CutBase(logicalURL, base); found {
 			return titlePath
+		}
+		// publish lists the file of "video//0.ts" as "video/0.ts".
+		if rest, found := strings.CutPrefix(httpsource.DescribeURL(logicalURL), base); found {
+			if titlePath, err := url.PathUnescape(path.Clean("/" + rest)[1:]); err == nil && manifest.ValidatePath(titlePath) == nil {
+				return titlePath
+			}
 		}
 	}
 	for _, pattern := range r.basePatterns {
@@ -83,6 +96,22 @@ func (r *routeTable) findPath(logicalURL *url.URL) string {
 		}
 	}
 	return ""
+}
+
+// findSignedPath returns the manifest path that publish has given to a media URI of the
+// signed document parent. found is false if it took the URI for an advert.
+func (r *routeTable) findSignedPath(parent resource, reference *url.URL) (titlePath string, found bool) {
+	if playlist.IsPathRelative(reference) {
+		return playlist.Resolve(&url.URL{Path: parent.titlePath}, reference).Path, true
+	}
+	for _, target := range []*url.URL{parent.logicalURL.ResolveReference(reference), reference} {
+		for _, base := range r.signedBases {
+			if titlePath, found := playlist.CutBase(target, base); found {
+				return titlePath, true
+			}
+		}
+	}
+	return "", false
 }
 
 func (r *routeTable) isInTitleDirectory(target *url.URL) bool {
@@ -142,20 +171,35 @@ func (r *routeTable) hasOrigin(target *url.URL) bool {
 	return r.origins[url.URL{Scheme: target.Scheme, Host: target.Host}]
 }
 
-func (r *routeTable) addResource(target *url.URL, added resource) {
+// formatResourceKey omits empty path elements, which some players remove and others keep.
+func formatResourceKey(target *url.URL) string { return path.Clean(httpsource.DescribeURL(target)) }
+
+// addResource fails if target is known as another file, or as another type of response. Otherwise
+// a redirect or an unsigned document could change what the player gets for a URL that it already has.
+func (r *routeTable) addResource(target *url.URL, added resource) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.resources[httpsource.DescribeURL(target)] = added
+	key := formatResourceKey(target)
+	if known, exists := r.resources[key]; exists {
+		isDocument := func(role playlist.Role) bool { return role == playlist.Rendition || role == playlist.Steering }
+		if known.titlePath != added.titlePath || known.role != added.role && (isDocument(known.role) || isDocument(added.role)) {
+			return fmt.Errorf("%s is named both as %s and as %s, or for two purposes",
+				httpsource.DescribeURL(target), httpsource.DescribeURL(known.logicalURL), httpsource.DescribeURL(added.logicalURL))
+		}
+		added.mayBeUnlisted = added.mayBeUnlisted && known.mayBeUnlisted
+	}
+	r.resources[key] = added
+	return nil
 }
 
 // findResource describes a URL that no playlist has named as a Segment.
 func (r *routeTable) findResource(target *url.URL) resource {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if found, exists := r.resources[httpsource.DescribeURL(target)]; exists {
+	if found, exists := r.resources[formatResourceKey(target)]; exists {
 		return found
 	}
-	return resource{role: playlist.Segment, logicalURL: target}
+	return resource{role: playlist.Segment, logicalURL: target, titlePath: r.findPath(target)}
 }
 
 // setListedURLs records the URLs that a playlist gives to manifest paths.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/url"
@@ -21,7 +22,7 @@ const clonedHostParameter = "chunkpay-host"
 // serveSteering relays a content steering manifest, with its URLs directed at the Viewer.
 func (v *Viewer) serveSteering(current *exchange) error {
 	// A player continues without its steering server, so it gets an error at once.
-	data, finalURL, err := v.fetchText(current, []*url.URL{current.upstream}, time.Nanosecond)
+	data, finalURL, err := v.fetchText(current, []*url.URL{current.upstream}, time.Nanosecond, manifest.MaxPlaylistSize)
 	if err != nil {
 		return err
 	}
@@ -35,14 +36,16 @@ func (v *Viewer) serveSteering(current *exchange) error {
 			return err
 		}
 		target := finalURL.ResolveReference(reference)
-		v.routes.addResource(target, resource{role: playlist.Steering, logicalURL: target})
+		if err := v.addResource(current.request.Context(), target, resource{role: playlist.Steering, logicalURL: target}); err != nil {
+			return err
+		}
 		steering["RELOAD-URI"] = current.localRoot + v.routes.formatLocalURI(target)
 	}
 	clones, _ := steering["PATHWAY-CLONES"].([]any)
 	for _, clone := range clones {
 		clone, _ := clone.(map[string]any)
 		if replacement, found := clone["URI-REPLACEMENT"].(map[string]any); found {
-			v.rewriteReplacement(replacement, current.localRoot)
+			v.rewriteReplacement(current.request.Context(), replacement, current.localRoot)
 		}
 	}
 	if data, err = json.Marshal(steering); err == nil {
@@ -51,7 +54,7 @@ func (v *Viewer) serveSteering(current *exchange) error {
 	return err
 }
 
-func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string) {
+func (v *Viewer) rewriteReplacement(ctx context.Context, replacement map[string]any, localRoot string) {
 	if host, found := replacement["HOST"].(string); found {
 		parameters, _ := replacement["PARAMS"].(map[string]any)
 		if parameters == nil {
@@ -66,7 +69,7 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string
 		for id, uri := range uris {
 			text, _ := uri.(string)
 			// Without its entry, the player keeps the playlist of the original pathway.
-			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.recordClonedPlaylist(target) {
+			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.recordClonedPlaylist(ctx, target) {
 				uris[id] = localRoot + v.routes.formatLocalURI(target)
 			} else {
 				delete(uris, id)
@@ -76,15 +79,13 @@ func (v *Viewer) rewriteReplacement(replacement map[string]any, localRoot string
 }
 
 // recordClonedPlaylist reports whether target ends with the path of a media playlist, and records it as a copy.
-func (v *Viewer) recordClonedPlaylist(target *url.URL) bool {
+func (v *Viewer) recordClonedPlaylist(ctx context.Context, target *url.URL) bool {
 	if v.stitching != nil {
-		v.routes.addResource(target, resource{role: playlist.Rendition, logicalURL: target})
-		return true
+		return v.addResource(ctx, target, resource{role: playlist.Rendition, logicalURL: target, titlePath: v.routes.findPath(target)}) == nil
 	}
 	for _, titlePath := range playlist.ListSplits(target) {
 		if original, found := v.routes.findRendition(titlePath); found {
-			v.routes.addResource(target, original)
-			return true
+			return v.addResource(ctx, target, original) == nil
 		}
 	}
 	return false
@@ -95,7 +96,7 @@ func (r *routeTable) findRendition(titlePath string) (resource, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, candidate := range r.resources {
-		if candidate.role == playlist.Rendition && r.findPath(candidate.logicalURL) == titlePath {
+		if candidate.role == playlist.Rendition && candidate.titlePath == titlePath {
 			return candidate, true
 		}
 	}

@@ -57,8 +57,8 @@ func (v *Viewer) servePlain(current *exchange) error {
 	return err
 }
 
-// fetchText returns a whole playlist or steering manifest, and its URL after redirects.
-func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout time.Duration) (data []byte, finalURL *url.URL, err error) {
+// fetchText returns a whole playlist, steering manifest or key, and its URL after redirects.
+func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout time.Duration, maxSize int64) (data []byte, finalURL *url.URL, err error) {
 	err = retryWhileUnavailable(current.request.Context(), timeout, func() error {
 		ctx, cancel := context.WithTimeout(current.request.Context(), textTimeout)
 		defer cancel()
@@ -71,13 +71,13 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 			return err
 		}
 		finalURL = response.Request.URL
-		if data, err = io.ReadAll(io.LimitReader(response.Body, manifest.MaxPlaylistSize+1)); err != nil {
+		if data, err = io.ReadAll(io.LimitReader(response.Body, maxSize+1)); err != nil {
 			return fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
 		}
 		return nil
 	})
-	if err == nil && len(data) > manifest.MaxPlaylistSize {
-		err = fmt.Errorf("the response has more than %d bytes", manifest.MaxPlaylistSize)
+	if err == nil && int64(len(data)) > maxSize {
+		err = fmt.Errorf("the response has more than %d bytes", maxSize)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("GET %s: %w", httpsource.DescribeURL(current.upstream), err)

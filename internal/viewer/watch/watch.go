@@ -124,7 +124,8 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 		return nil, err
 	}
 	go viewer.refreshEntitlement(backgroundCtx)
-	viewer.routes.addResource(viewer.entryURL, resource{role: playlist.Rendition, logicalURL: viewer.entryURL})
+	entry := resource{role: playlist.Rendition, logicalURL: viewer.entryURL, titlePath: viewer.routes.findPath(viewer.entryURL)}
+	_ = viewer.routes.addResource(viewer.entryURL, entry) // The table is empty, so nothing conflicts.
 	return viewer, nil
 }
 

@@ -1,0 +1,158 @@
+package watch_test
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
+)
+
+const forgedBody = "forged by the CDN, and longer than a key"
+
+// forgeResponses makes the CDN answer with forgedBody for every path but those of the manifest and the playlists.
+func (c *cdn) forgeResponses() {
+	c.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		isForged := !strings.Contains(request.URL.Path, "chunkpay.") && !playlist.IsPath(request.URL.Path)
+		if isForged {
+			_, _ = writer.Write([]byte(forgedBody))
+		}
+		return isForged
+	})
+}
+
+// loadAll returns the body of each URL that a document names, as a player that skips none would load it.
+func loadAll(t *testing.T, documentURL string) (bodies []string) {
+	t.Helper()
+	document := testutil.Must(playlist.Parse("document", []byte(requireBody(t, documentURL)), playlist.Environment{}))
+	for _, reference := range document.References {
+		target := testutil.Must(url.Parse(documentURL)).ResolveReference(reference.URL).String()
+		if reference.Role == playlist.Rendition {
+			bodies = append(bodies, loadAll(t, target)...)
+			continue
+		}
+		for _, headers := range [][]string{{"Range", "bytes=1-"}, {"Range", "bytes=9-"}} {
+			if _, body, _ := fetchFile(t, target, headers...); strings.Contains(body, forgedBody[9:]) {
+				t.Errorf("%s with %q is forged", target, headers)
+			}
+		}
+		if status, body, _ := fetchFile(t, target); status == http.StatusOK {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies
+}
+
+func TestNoFormOfTitlePlaysForgedBytes(t *testing.T) {
+	formatMPD := func(base, media string) string {
+		return `<MPD>` + base + `<Period duration="PT2S"><AdaptationSet><Representation><SegmentTemplate media="` + media +
+			`" startNumber="0" duration="1"/></Representation></AdaptationSet></Period></MPD>`
+	}
+	// In each document, CDN stands for the URL of the title's directory.
+	for name, document := range map[string]string{
+		"HLS":                        formatMedia("v/0.ts", "v/1.ts"),
+		"empty path element":         formatMedia("v//0.ts", ".//v/1.ts"),
+		"empty element and query":    formatMedia("v//0.ts?s=1", "v/x//../1.ts?s=1"),
+		"missing part":               formatMedia("v/0.ts", `#EXT-X-PART:DURATION=1,URI="v/1.0.ts"`, "v/1.ts"),
+		"missing absolute part":      formatMedia("CDNv/0.ts", `#EXT-X-PART:DURATION=1,URI="CDNv/1.0.ts"`, "CDNv/1.ts"),
+		"gaps":                       formatMedia("CDNv/0.ts", "#EXT-X-GAP", "CDNv/gap.ts", "#EXT-X-GAP", "CDN../gap.ts", "#EXT-X-GAP", "../gap.ts", "CDNv/1.ts"),
+		"preload hint":               formatMedia("v/0.ts", "v/1.ts", `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="CDNv/2.ts"`),
+		"DASH template":              formatMPD("", "v/$Number$.ts"),
+		"DASH template with a query": formatMPD("", "v//$Number$.ts?s=1"),
+		"DASH with a base URL":       formatMPD("<BaseURL>CDN</BaseURL>", "v/$Number$.ts"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			content, entry := startCDN(t), "a.m3u8"
+			if document[0] == '<' {
+				entry = "a.mpd"
+			}
+			files := signFiles(t, map[string]string{entry: strings.ReplaceAll(document, "CDN", content.URL+"/t/"), "v/0.ts": "00", "v/1.ts": "11"})
+			content.addFiles("/t/", files)
+			content.addFiles("/t/", map[string]string{"v//0.ts": "00", "v//1.ts": "11", "/v/1.ts": "11", "v/x/1.ts": "11"})
+			entryURL := newFixture(t, content.URL+"/t/").startEntry(t)
+			testutil.RequireEqual(t, "bodies from an honest CDN", strings.Join(loadAll(t, entryURL), " "), "00 11")
+			testutil.RequireEqual(t, "URL as a DASH player forms it", requireBody(t, strings.TrimSuffix(entryURL, entry)+"v//0.ts"), "00")
+
+			content.forgeResponses()
+			entryURL = newFixture(t, content.URL+"/t/").startEntry(t)
+			testutil.RequireEqual(t, "bodies from a forging CDN", strings.Join(loadAll(t, entryURL), " "), "")
+			requireStatus(t, strings.TrimSuffix(entryURL, entry)+"v/unknown.ts", http.StatusNotFound)
+		})
+	}
+}
+
+func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
+	content, stitcher := startCDN(t), startCDN(t)
+	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.forgeResponses()
+	formatMPD := func(representation string) string {
+		return `<MPD><Period duration="PT1S"><AdaptationSet>` + representation + `</AdaptationSet></Period></MPD>`
+	}
+	startStitched := func(document string) string {
+		stitcher.addFiles("/", map[string]string{"entry": strings.NewReplacer("CDN", content.URL+"/t/", "OTHER", content.URL+"/other/").Replace(document)})
+		fixture := newFixture(t, content.URL+"/t/")
+		fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/entry", AdvertHosts: []string{"ads.example.com"}}
+		return fixture.startEntry(t)
+	}
+	for name, document := range map[string]string{
+		"gap":                  formatMedia("#EXT-X-GAP", "OTHER0.ts"),
+		"data URI":             formatMedia("data:video/mp2t;base64,AAAA"),
+		"carriage return":      formatMedia("#comment\r#EXTINF:1,\rOTHER0.ts"),
+		"NUL":                  formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
+		"preload hint":         formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
+		"repeated attribute":   formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
+		"similar attribute":    formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
+		"similar tag":          formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
+		"variant and segment":  formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
+		"host in an ID":        formatMPD(`<Representation id="CDN0.ts"><SegmentTemplate media="$RepresentationID$"/></Representation>`),
+		"space before a host":  formatMPD(`<Representation><SegmentTemplate media=" CDN0.ts"/></Representation>`),
+		"lower-case element":   formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"data URI in an MPD":   formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
+		"attribute in DOCTYPE": `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+	} {
+		if status, body, _ := fetchFile(t, startStitched(document)); status != http.StatusBadGateway {
+			t.Errorf("%s: status %d with %q, expected 502", name, status, body)
+		}
+	}
+	for name, document := range map[string]string{
+		"segment named again as a key": formatMedia("CDNunlisted.ts", `#EXT-X-KEY:METHOD=AES-128,URI="CDNunlisted.ts"`),
+		"relative gap":                 formatMedia("#EXT-X-GAP", "gap.ts"),
+		"MPD":                          formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+	} {
+		testutil.RequireEqual(t, name, strings.Join(loadAll(t, startStitched(document)), " "), "")
+	}
+	content.setIntercept(nil)
+	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
+	honest := formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="CDNkey?id=1"`, `#EXT-X-MAP:URI="CDN0.ts?URI=1"`, "CDN1.ts")
+	testutil.RequireEqual(t, "honest playlist", strings.Join(loadAll(t, startStitched(honest)), " "), titleFiles["key"]+" 0 1")
+}
+
+func TestRedirectCannotReplaceOneFileByAnother(t *testing.T) {
+	files := map[string]string{
+		"master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na/v.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nb/v.m3u8\n",
+		"a/v.m3u8":    formatMedia("0.ts", "/ads/0.ts"), "a/0.ts": "a", "b/v.m3u8": formatMedia("0.ts"), "b/0.ts": "b",
+	}
+	for _, directory := range []string{"/t/b/", "/ads/"} {
+		content := startCDN(t)
+		content.addFiles("/t/", signFiles(t, files))
+		content.addFiles(directory, map[string]string{"moved.m3u8": files["a/v.m3u8"]})
+		content.addFiles("/ads/", map[string]string{"0.ts": forgedBody})
+		content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+			isMoved := request.URL.Path == "/t/a/v.m3u8"
+			if isMoved {
+				http.Redirect(writer, request, directory+"moved.m3u8", http.StatusFound)
+			}
+			return isMoved
+		})
+		variants := listURLs(t, newFixture(t, content.URL+"/t/").startEntry(t))
+		secondSegment := listURLs(t, variants[1])[0]
+		if status, _, _ := fetchFile(t, variants[0]); status == http.StatusOK {
+			requireStatus(t, listURLs(t, variants[0])[0], http.StatusBadGateway)
+		}
+		testutil.RequireEqual(t, "segment of the other variant", requireBody(t, secondSegment), "b")
+	}
+}

@@ -1,0 +1,18 @@
+# K39: a stitched playlist played segments from unlisted hosts in `watch`
+
+Found by a tester (a model), with ffmpeg against the unchanged programs.
+
+**How it showed.** A segment after `#EXT-X-GAP`, or after a lone CR in a comment, was loaded by ffmpeg from a host that is no advert host. A `data:` URI was accepted too.
+
+**Cause.** The check covered the references that our parser found, and players find others.
+
+**Fix.** Gaps and preload hints are references, and are checked. A relative one stays, since packagers write `gap.mp4`, and it leads to the viewer, which
+answers 404. Only a key may have a scheme other than HTTP. `CheckUnambiguous` refuses text that players read in different ways: control characters, repeated URI
+attributes, tags that only start like a known one, a URI that is both a variant and a segment, a DOCTYPE, and MPD elements in another case. A stitched
+playlist is always written anew, and a stitched MPD is parsed again after its rewrite, because a template can compose a host from `$RepresentationID$`.
+
+A stitcher could also name an unlisted file under the title's base as a segment and again as a key, which got it relayed. Such a key now passes only if it has 16 bytes.
+
+**Cost.** A stitched MPD is parsed twice. A stitched playlist whose absolute gap URI is on an unlisted host is refused.
+
+**Test.** `TestStitchedDocumentCannotNameUnverifiedMedia`.
