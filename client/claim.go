@@ -17,6 +17,8 @@ type claim struct {
 	acknowledgedIndex uint16
 	// sentEarlier marks a token that an earlier process sent without seeing the reply.
 	sentEarlier bool
+	// isStored marks a claim that came from a wallet.
+	isStored bool
 	// unsentSince is the time of the oldest change that no request carries, and
 	// inFlightSince that of the oldest change that request carries. Each is zero if
 	// there is none.
@@ -38,6 +40,24 @@ func (c *claim) computeEarning(tokenCount int) int64 {
 
 // findOldest returns the time of the oldest unacknowledged change, or zero.
 func (c *claim) findOldest() time.Time { return findEarliest(c.inFlightSince, c.unsentSince) }
+
+// measureLoad returns the claim's part of maxStoredLoad.
+func (c *claim) measureLoad() int {
+	switch {
+	case !c.isStored:
+		return 0
+	case c.source == SourcePayer:
+		return storedPayerLoad
+	}
+	return 1
+}
+
+func (c *claim) measureLoadInFlight() int {
+	if c.request == nil {
+		return 0
+	}
+	return c.measureLoad()
+}
 
 func (c *claim) isSubmittable() bool { return !c.unsentSince.IsZero() && c.request == nil }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -61,7 +62,7 @@ func New(config Config) (*Client, error) {
 	c := new(Client)
 	env, now := &c.environment, time.Now()
 	c.config = config
-	c.wallet = wallet{env: env, collectContents: c.collectWalletContents}
+	c.wallet = wallet{env: env, collectContents: c.collectWalletContents, storeLock: make(chan struct{}, 1)}
 	contents, err := c.wallet.open()
 	if err != nil {
 		return nil, err
@@ -136,7 +137,9 @@ func (c *Client) Stats() Stats {
 
 // Close closes every pair, redeems and finalizes all chains, saves the wallet
 // and disconnects. If ctx ends first, Close returns its error, and the remaining
-// tokens stay in the wallet for the next process. Like Flush, it reports ErrEarningsLost.
+// tokens stay in the wallet for the next process. Like Flush, it reports ErrEarningsLost and
+// ErrEarningsUnknown, the latter also for tokens that it cannot save. It waits for a slow
+// store for 3 s after the end of ctx.
 func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
 	now := time.Now()
@@ -146,10 +149,21 @@ func (c *Client) Close(ctx context.Context) error {
 		c.connection.restartDials(now)
 	}
 	c.schedule(now)
-	err := errors.Join(c.connection.waitUntil(ctx, c.isDrained), c.redeemer.takeLoss())
+	err := c.connection.waitUntil(ctx, c.isDrained)
 	c.stop(ErrClosed)
 	c.mutex.Unlock()
-	return errors.Join(err, c.wallet.save(), c.wallet.close())
+	var isSaved atomic.Bool
+	storeErr := waitForStore(ctx, func() error {
+		err := c.wallet.save()
+		isSaved.Store(err == nil || errors.Is(err, ErrClosed))
+		return errors.Join(err, c.wallet.close())
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isSaved.Load() {
+		c.redeemer.dropUnsavedClaims(errors.New("the tokens are neither redeemed nor saved"))
+	}
+	return errors.Join(err, c.redeemer.takeLoss(), storeErr)
 }
 
 // isDrained reports whether Close has nothing left to wait for. Releases are not
@@ -161,12 +175,12 @@ func (c *Client) isDrained() bool {
 }
 
 // Abort stops the client as a crash would: it sends nothing more, and leaves the
-// wallet as it was last saved. It waits only for a save in progress.
+// wallet as it was last saved. It waits only for a save in progress, for at most 3 s.
 func (c *Client) Abort() {
 	c.mutex.Lock()
 	c.stop(ErrClosed)
 	c.mutex.Unlock()
-	if err := c.wallet.close(); err != nil {
+	if err := waitForStore(c.lifetime, c.wallet.close); err != nil {
 		c.config.Logger.Warn("closing the wallet failed", "error", err)
 	}
 }

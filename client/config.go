@@ -30,7 +30,11 @@ type Config struct {
 	// announced title, and pass each one to Handlers.Ticket.
 	PeerKey protocol.PeerKey
 	// UseCash lets cash pay for chunks when allowance and promo cannot.
-	UseCash  bool
+	UseCash bool
+	// KeepSpendResult keeps a successful spend pending until AcknowledgeSpend. If the process
+	// ends before it has passed on the result, the next one gets it from ResumeSpend.
+	KeepSpendResult bool
+
 	Policy   Policy
 	Handlers Handlers
 	Observer Observer

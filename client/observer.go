@@ -97,11 +97,13 @@ type Stats struct {
 	// TokensPaid were revealed, at a cost of CreditPaid micro-credits.
 	TokensPaid, CreditPaid int64
 	// TokensEarned were accepted. CreditEarned is their value after fees, without
-	// those that are lost.
+	// those that are lost or unknown.
 	TokensEarned, CreditEarned int64
 	// TokensLost, worth CreditLost after fees, were accepted by this process or found
 	// in its wallet, and then refused permanently.
 	TokensLost, CreditLost int64
+	// TokensUnknown, worth CreditUnknown, were given up too, but may have been credited. See ErrEarningsUnknown.
+	TokensUnknown, CreditUnknown int64
 	// UnredeemedTokens counts earned tokens that are not acknowledged.
 	UnredeemedTokens int
 	// PendingRedemptions counts chains with a redemption that is not acknowledged.

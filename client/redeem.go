@@ -12,9 +12,15 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// ErrEarningsLost reports accepted tokens that the ledger refused permanently. The
-// error that wraps it also wraps the *Error of the last such refusal.
-var ErrEarningsLost = errors.New("client: earnings are lost")
+// Errors for accepted tokens that the client has given up. After a refusal by the ledger, the
+// error that wraps one also wraps the *Error of the last such refusal.
+var (
+	// ErrEarningsLost reports tokens that are not credited and never will be.
+	ErrEarningsLost = errors.New("client: earnings are lost")
+	// ErrEarningsUnknown reports tokens that can no longer be redeemed, but that their payer or an
+	// earlier attempt may have submitted in time. The ledger keeps no record of a sealed chain.
+	ErrEarningsUnknown = errors.New("client: it is unknown whether earnings were credited")
+)
 
 const (
 	// maxClaims limits the chains that are open or await a redemption.
@@ -22,6 +28,11 @@ const (
 	// amountTriggerDivisor gives the part of MaxUnredeemedTokens at which one
 	// chain forces a redemption, so that a fast payer is not suspended.
 	amountTriggerDivisor = 4
+	// maxStoredLoad limits the redemptions from wallets that are in flight. The ledger may have
+	// seen them all, and limits the rate of such repeats. One for another payee needs
+	// a request of its own, and counts as storedPayerLoad.
+	maxStoredLoad   = 2 * protocol.MaxRedemptionsPerRedeem
+	storedPayerLoad = maxStoredLoad / 8
 )
 
 // redeemer holds the claims of a Client, and submits each until the ledger
@@ -38,16 +49,33 @@ type redeemer struct {
 	// These are the fields of Stats with the same names.
 	unredeemedTokens           int
 	tokensEarned, creditEarned int64
-	tokensLost, creditLost     int64
-	// reportedCreditLost is the part of creditLost that takeLoss has returned.
-	reportedCreditLost int64
-	// lossCode is the reason for the last loss, or CodeOK once takeLoss has returned it.
-	lossCode Code
+
+	lost, unknown droppedEarnings
+	// storedNotBefore pauses the claims from wallets after one was refused as rate_limited.
+	storedNotBefore time.Time
+}
+
+// droppedEarnings sums the tokens that were given up with one outcome.
+type droppedEarnings struct {
+	tokenCount, credit int64
+	// reportedCredit is the part of credit that takeError has returned.
+	reportedCredit int64
+	// cause is the reason for the last drop, or nil once takeError has returned it.
+	cause error
+}
+
+func (d *droppedEarnings) takeError(outcome error) error {
+	if d.cause == nil {
+		return nil
+	}
+	err := fmt.Errorf("%w: %d micro-credits: %w", outcome, d.credit-d.reportedCredit, d.cause)
+	d.reportedCredit, d.cause = d.credit, nil
+	return err
 }
 
 // Flush redeems every token that the client holds at the time of the call, and
 // waits until each is acknowledged or permanently refused. It returns
-// ErrEarningsLost if any earned token was refused since the last Flush.
+// ErrEarningsLost or ErrEarningsUnknown if any earned token was refused since the last Flush.
 func (c *Client) Flush(ctx context.Context) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -85,7 +113,7 @@ func (r *redeemer) addPayerClaim(redemption payword.Redemption, now time.Time) {
 func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.AccountID, now time.Time) {
 	for _, entry := range stored {
 		added := &claim{
-			redemption: entry.redemption, source: SourcePayer, sentEarlier: entry.sent,
+			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent,
 			acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
 		}
 		if entry.redemption.Terms.Payee.Account == account {
@@ -150,7 +178,8 @@ func (r *redeemer) hasPayerReachedLimit(payer payword.AccountID) bool {
 
 func (r *redeemer) fillStats(stats *Stats) {
 	stats.UnredeemedTokens, stats.TokensEarned, stats.CreditEarned = r.unredeemedTokens, r.tokensEarned, r.creditEarned
-	stats.TokensLost, stats.CreditLost = r.tokensLost, r.creditLost
+	stats.TokensLost, stats.CreditLost = r.lost.tokenCount, r.lost.credit
+	stats.TokensUnknown, stats.CreditUnknown = r.unknown.tokenCount, r.unknown.credit
 	for _, claim := range r.claims {
 		if !claim.findOldest().IsZero() {
 			stats.PendingRedemptions++
@@ -168,14 +197,32 @@ func (r *redeemer) isFlushed(limit time.Time) bool {
 
 func (r *redeemer) isEmpty() bool { return len(r.claims) == 0 }
 
-// takeLoss returns an error for the earnings that were lost since its last call, or nil.
+// takeLoss returns an error for the earnings that were given up since its last call, or nil.
 func (r *redeemer) takeLoss() error {
-	if r.lossCode == CodeOK {
-		return nil
+	return errors.Join(r.lost.takeError(ErrEarningsLost), r.unknown.takeError(ErrEarningsUnknown))
+}
+
+// dropEarnings adds the unredeemed tokens of claim to outcome, and returns their value.
+func (r *redeemer) dropEarnings(claim *claim, outcome *droppedEarnings, cause error) (credit int64) {
+	tokenCount := claim.countUnredeemed()
+	credit = claim.computeEarning(tokenCount)
+	outcome.tokenCount, outcome.credit, outcome.cause = outcome.tokenCount+int64(tokenCount), outcome.credit+credit, cause
+	if claim.source == SourceEarned {
+		r.creditEarned -= credit
 	}
-	err := fmt.Errorf("%w: %d micro-credits: %w", ErrEarningsLost, r.creditLost-r.reportedCreditLost, protocol.NewError(r.lossCode))
-	r.reportedCreditLost, r.lossCode = r.creditLost, CodeOK
-	return err
+	return credit
+}
+
+// dropUnsavedClaims gives up the earned tokens of a stopped client whose wallet could not be saved.
+// An earlier save may hold some of them.
+func (r *redeemer) dropUnsavedClaims(cause error) {
+	for _, claim := range r.claims {
+		if claim.source == SourceEarned && claim.countUnredeemed() > 0 {
+			r.dropEarnings(claim, &r.unknown, cause)
+			r.unredeemedTokens -= claim.countUnredeemed()
+			claim.acknowledgedIndex = claim.redemption.Index
+		}
+	}
 }
 
 // cancelRequests makes every claim submittable now, without waiting for a reply or
@@ -192,6 +239,8 @@ func (r *redeemer) cancelRequests() {
 // findClaimDeadline returns when a submittable claim forces a frame.
 func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 	switch {
+	case claim.isStored && r.storedNotBefore.After(findLatest(claim.retryAt, claim.unsentSince)):
+		return r.storedNotBefore
 	case !claim.retryAt.IsZero():
 		return claim.retryAt
 	case claim.source == SourceWallet:
@@ -214,10 +263,20 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 
 // findDeadline returns when a redemption forces a frame, or zero.
 func (r *redeemer) findDeadline() (deadline time.Time) {
+	var storedDeadline time.Time
+	storedLoad := 0
 	for _, claim := range r.claims {
-		if claim.isSubmittable() {
+		switch {
+		case !claim.isSubmittable():
+			storedLoad += claim.measureLoadInFlight()
+		case claim.isStored:
+			storedDeadline = findEarliest(storedDeadline, r.findClaimDeadline(claim))
+		default:
 			deadline = findEarliest(deadline, r.findClaimDeadline(claim))
 		}
 	}
-	return deadline
+	if storedLoad >= maxStoredLoad {
+		return deadline
+	}
+	return findEarliest(deadline, storedDeadline)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -59,6 +60,20 @@ func (c *Client) PendingSpend() (purpose Purpose, amount int64, isPending bool) 
 // if its process ended before the request left.
 func (c *Client) ResumeSpend(ctx context.Context) (Spent, error) { return c.spender.resumeSpend(ctx) }
 
+// AcknowledgeSpend ends a spend that Config.KeepSpendResult has kept pending after its
+// success. It returns ErrNoPendingSpend if this client has returned no such result.
+func (c *Client) AcknowledgeSpend(ctx context.Context) error {
+	s := &c.spender
+	if _, err := s.acquire(true); err != nil {
+		return err
+	}
+	defer s.release()
+	if !s.hasResult {
+		return ErrNoPendingSpend
+	}
+	return s.savePending(ctx, nil)
+}
+
 // spendRequest is a protocol.Purchase if it is conditional, and otherwise a protocol.Spend.
 type spendRequest struct {
 	purchase    protocol.Purchase
@@ -86,7 +101,10 @@ type spender struct {
 	// pending is a request whose outcome is unknown, or nil.
 	pending *spendRequest
 	// busy is set during startSpend and resumeSpend.
+	// Its holder owns the next two fields.
 	busy bool
+	// isUnsaved is set if the last save of pending has failed, and hasResult if pending has succeeded.
+	isUnsaved, hasResult bool
 }
 
 func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, error) {
@@ -96,21 +114,26 @@ func (s *spender) startSpend(ctx context.Context, spend *spendRequest) (Spent, e
 	defer s.release()
 	// A later process reports the spend even if this one ends before the request leaves.
 	// The wallet gets a copy, because it encodes the request without the lock.
-	if err := s.savePending(new(*spend)); err != nil {
-		return Spent{}, errors.Join(err, s.savePending(nil))
+	if err := s.savePending(ctx, new(*spend)); err != nil {
+		// Without a session, no process can send the request, whatever the store holds.
+		s.revertPending(nil)
+		return Spent{}, newUnsavedError(err)
 	}
 	// In a session of its own, no later open overwrites the stored result.
 	var started protocol.SessionStarted
 	if _, err := s.connection.call(ctx, &protocol.StartSession{}, &started, false); err != nil {
-		s.clearPending()
+		s.clearPending(ctx)
 		if refusal, _ := errors.AsType[*Error](err); refusal.Reason != CodeUnknown {
 			return Spent{}, err
 		}
 		return Spent{}, newNotSpentError(ctx)
 	}
 	spend.purchase.Session, spend.purchase.Sequence = started.Session, 1
-	if err := s.savePending(spend); err != nil {
-		return Spent{}, errors.Join(err, s.savePending(nil))
+	if err := s.savePending(ctx, spend); err != nil {
+		if s.withdrawPending(ctx, spend) {
+			return Spent{}, newUnsavedError(err)
+		}
+		return Spent{}, fmt.Errorf("%w: %w: %w", ErrSpendPending, protocol.NewError(CodeUnknown), err)
 	}
 	return s.completeSpend(ctx, spend, false)
 }
@@ -122,10 +145,20 @@ func (s *spender) resumeSpend(ctx context.Context) (Spent, error) {
 	}
 	defer s.release()
 	if !spend.hasSession() {
-		s.clearPending()
+		s.clearPending(ctx)
 		return Spent{}, fmt.Errorf("%w: %w", ErrNotSpent, protocol.Errorf(protocol.CodeUnavailable, "the process ended before the request left"))
 	}
+	// A request leaves only once a later process can repeat it.
+	if s.isUnsaved {
+		if err := s.savePending(ctx, spend); err != nil {
+			return Spent{}, fmt.Errorf("%w: %w: %w", ErrSpendPending, protocol.NewError(CodeUnknown), err)
+		}
+	}
 	return s.completeSpend(ctx, spend, true)
+}
+
+func newUnsavedError(cause error) error {
+	return fmt.Errorf("%w: %w: %w", ErrNotSpent, protocol.Errorf(protocol.CodeUnavailable, "the request cannot be saved"), cause)
 }
 
 func newNotSpentError(ctx context.Context) error {
@@ -154,17 +187,37 @@ func (s *spender) release() {
 }
 
 // savePending durably records spend, which may be nil.
-func (s *spender) savePending(spend *spendRequest) error {
+func (s *spender) savePending(ctx context.Context, spend *spendRequest) error {
 	s.env.mutex.Lock()
 	s.pending = spend
 	s.env.mutex.Unlock()
-	return s.wallet.save()
+	err := waitForStore(ctx, s.wallet.save)
+	s.isUnsaved, s.hasResult = err != nil, false
+	return err
+}
+
+// revertPending undoes a failed savePending, and leaves the save to the background.
+func (s *spender) revertPending(spend *spendRequest) {
+	s.env.mutex.Lock()
+	defer s.env.mutex.Unlock()
+	s.pending = spend
+	s.wallet.markChanged(time.Now())
+}
+
+// withdrawPending reports whether it has removed spend, which has not left, from the store.
+// Otherwise spend stays pending, because a later process would send it.
+func (s *spender) withdrawPending(ctx context.Context, spend *spendRequest) bool {
+	if s.savePending(ctx, nil) == nil {
+		return true
+	}
+	s.revertPending(spend)
+	return false
 }
 
 // clearPending removes a request whose outcome is known. If it stays in the store,
 // resuming it returns the same outcome.
-func (s *spender) clearPending() {
-	if err := s.savePending(nil); err != nil {
+func (s *spender) clearPending(ctx context.Context) {
+	if err := s.savePending(ctx, nil); err != nil {
 		s.env.config.Logger.Warn("saving the wallet failed", "error", err)
 	}
 }
@@ -176,16 +229,14 @@ func (s *spender) completeSpend(ctx context.Context, spend *spendRequest, resume
 	timing, err := s.connection.call(ctx, request, reply, false)
 	refusal, refused := errors.AsType[*Error](err)
 	if refused && refusal.Reason.Retryable() {
-		// While the wallet holds the request, a later process would send it.
-		if !resumed && timing.AttemptCount == 0 {
-			if s.savePending(nil) == nil {
-				return Spent{}, newNotSpentError(ctx)
-			}
-			_ = s.savePending(spend) // The wallet holds spend whether or not this succeeds.
+		if !resumed && timing.AttemptCount == 0 && s.withdrawPending(ctx, spend) {
+			return Spent{}, newNotSpentError(ctx)
 		}
 		return Spent{}, err
 	}
-	s.clearPending()
+	if s.hasResult = !refused && s.env.config.KeepSpendResult; !s.hasResult {
+		s.clearPending(ctx)
+	}
 	if refused && isSessionRefusal(refusal.Reason) && (resumed || timing.AttemptCount > 1) {
 		return Spent{}, protocol.Errorf(CodeUnknown, "the ledger no longer holds the result of the spend (%v); read the balance", refusal.Reason)
 	}

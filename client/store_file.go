@@ -52,6 +52,25 @@ func (s *FileStore) Open() ([]byte, error) {
 	return data, nil
 }
 
+// HasAbandonedTokens reports whether the wallet holds redemptions, and no client has it open.
+// It locks only a wallet that holds some, and only for a moment.
+func (s *FileStore) HasAbandonedTokens() (bool, error) {
+	data, err := s.fileSystem.ReadFile(s.path)
+	if err != nil {
+		return false, fmt.Errorf("client: read wallet: %w", err)
+	}
+	contents, err := decodeWallet(data)
+	if err != nil || len(contents.claims) == 0 {
+		return false, err
+	}
+	if _, err := s.Open(); errors.Is(err, ErrWalletLocked) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, s.Close()
+}
+
 // Save implements Store. A crash at any point leaves the old or the new contents.
 func (s *FileStore) Save(data []byte) error {
 	temporaryPath := s.path + ".tmp"

@@ -19,14 +19,20 @@ type submission struct {
 // chain is due by horizon, all go in one request, so that their deadlines stay together.
 func (r *redeemer) startRedemptions(now, horizon time.Time) {
 	earned := make([]*claim, 0, protocol.MaxRedemptionsPerRedeem)
-	earnedDue := false
+	earnedDue, storedLoad := false, 0
+	for _, claim := range r.claims {
+		storedLoad += claim.measureLoadInFlight()
+	}
 	for _, candidate := range r.claims {
 		switch {
 		case !candidate.isSubmittable() || candidate.retryAt.After(now):
+		case candidate.isStored && (storedLoad >= maxStoredLoad || r.storedNotBefore.After(now)):
 		case candidate.isCancellation() && now.Sub(candidate.unsentSince) < minCancellationAge && !isDue(r.findClaimDeadline(candidate), now):
 		case candidate.source == SourcePayer:
+			storedLoad += candidate.measureLoad()
 			r.submitClaims([]*claim{candidate}, now)
 		default:
+			storedLoad += candidate.measureLoad()
 			earned = append(earned, candidate)
 			earnedDue = earnedDue || isDue(r.findClaimDeadline(candidate), horizon)
 		}
@@ -76,6 +82,13 @@ func isTokenRefusal(code Code) bool {
 func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, timing Timing) {
 	claim, now := sent.claim, timing.DoneAt
 	timing.DueAt = sent.dueAt
+	if result.Code == CodeAlreadyFinal && claim.redemption.Final {
+		// The claim may have become final, and a copy of the wallet have finalized it, since the request left.
+		sent.redemption = new(claim.redemption)
+	}
+	if result.Code == protocol.CodeRateLimited && claim.isStored && !r.storedNotBefore.After(now) {
+		r.storedNotBefore = now.Add(drawJitteredDelay(requestBackoff.limit, 0))
+	}
 	event := RedeemEvent{
 		Timing: timing, Terms: sent.redemption.Terms, Index: sent.redemption.Index, Final: sent.redemption.Final,
 		Source: claim.source, Code: result.Code, CreditedCount: result.CreditedCount,
@@ -114,22 +127,24 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 }
 
 // recordLoss accounts for the unredeemed tokens of a claim that the ledger refused
-// with code. It returns nil unless this account lost earnings.
+// with code. It returns the refusal for Handlers.Refused, or nil.
 func (r *redeemer) recordLoss(claim *claim, code Code) *Error {
 	tokenCount := claim.countUnredeemed()
 	// The process that wrote a wallet finalizes no chain below a token that it stored.
-	// A page that closed after its last frame saw no reply, and the ledger no longer
-	// tells a sealed chain from one that this frame closed.
-	wasCredited := claim.source == SourceWallet && (code == CodeAlreadyFinal || code == CodeExpired && claim.sentEarlier)
-	if tokenCount == 0 || claim.source == SourcePayer || wasCredited {
+	if tokenCount == 0 || claim.source == SourcePayer || claim.source == SourceWallet && code == CodeAlreadyFinal {
 		return nil
 	}
-	credit := claim.computeEarning(tokenCount)
-	r.tokensLost, r.creditLost, r.lossCode = r.tokensLost+int64(tokenCount), r.creditLost+credit, code
-	if claim.source == SourceEarned {
-		r.creditEarned -= credit
+	if code != CodeExpired && code != CodeAlreadyFinal {
+		credit := r.dropEarnings(claim, &r.lost, protocol.NewError(code))
+		return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
 	}
-	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
+	// Neither code tells how far the chain was redeemed, and its payer may have submitted the tokens.
+	credit := r.dropEarnings(claim, &r.unknown, protocol.NewError(code))
+	if claim.sentEarlier {
+		// Every page that closes after its last frame leaves such a claim, so it is only counted.
+		return nil
+	}
+	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost unless they were submitted earlier: %s", tokenCount, credit, code.Description())
 }
 
 // reportRedemption passes on an outcome, and loss unless that is nil.

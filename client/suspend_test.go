@@ -166,10 +166,10 @@ func TestExpiredTokensAreReported(t *testing.T) {
 					uploader = f.startClient("uploader", withWallet(wallet), recordRefusals)
 				}
 				err := uploader.Close(t.Context())
-				requireError(t, err, ErrEarningsLost)
+				requireError(t, err, ErrEarningsUnknown)
 				requireCode(t, err, CodeExpired)
-				if stats := uploader.Stats(); stats.CreditEarned != 0 || stats.TokensLost != 5 || stats.CreditLost != lostCredit || len(refusals) != 1 {
-					t.Errorf("Stats() = %+v with refusals %v, expected no earnings, %d lost and one refusal", stats, refusals, lostCredit)
+				if stats := uploader.Stats(); stats.CreditEarned != 0 || stats.TokensUnknown != 5 || stats.CreditUnknown != lostCredit || stats.CreditLost != 0 || len(refusals) != 1 {
+					t.Errorf("Stats() = %+v with refusals %v, expected no earnings, %d unknown and one refusal", stats, refusals, lostCredit)
 				}
 			})
 		})
@@ -185,7 +185,11 @@ func TestLateReturnAfterAClosedPageReportsNoLoss(t *testing.T) {
 		closePage(uploader)
 		f.requireSettlement(5)
 		f.interceptNext(1, protocol.TypePackedRedeem, protocol.NewError(CodeExpired), false)
-		testutil.RequireNoError(t, f.startClient("uploader", withWallet(wallet)).Close(t.Context()))
+		returned := f.startClient("uploader", withWallet(wallet), func(config *Config) {
+			config.Handlers.Refused = func(refusal *Error) { t.Errorf("Refused was called with %v", refusal) }
+		})
+		requireError(t, returned.Close(t.Context()), ErrEarningsUnknown)
+		testutil.RequireEqual(t, "CreditLost", returned.Stats().CreditLost, 0)
 	})
 }
 

@@ -1,11 +1,33 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 )
+
+// storeGracePeriod is how long a call waits for the store after its context has ended.
+// A call that has timed out on the network must still save its state.
+const storeGracePeriod = 3 * time.Second
+
+// waitForStore returns the result of operation, or an error if that outlasts ctx by
+// storeGracePeriod. operation then continues in the background.
+func waitForStore(ctx context.Context, operation func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- operation() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(storeGracePeriod):
+		return fmt.Errorf("client: the wallet's store does not respond: %w", ctx.Err())
+	}
+}
 
 // wallet keeps a Store current, with at most one background save in each interval.
 type wallet struct {
@@ -14,11 +36,12 @@ type wallet struct {
 
 	// dueAt is when the next background save starts, or zero if nothing changed.
 	dueAt, savedAt time.Time
-	saving         bool
+	// hasFailed is set if the last background save has failed.
+	saving, hasFailed bool
 
-	// storeMutex serializes the calls of the Store, and guards closed. It is acquired before the lock.
-	storeMutex sync.Mutex
-	closed     bool
+	// storeLock serializes the calls of the Store, and guards closed. It is acquired before the lock.
+	storeLock chan struct{}
+	closed    bool
 }
 
 // open locks the store and returns its contents. It needs no lock.
@@ -66,14 +89,15 @@ func (w *wallet) startDueSave(now time.Time) {
 		return
 	}
 	w.saving = true
+	isRepeat := w.hasFailed
 	go func() {
 		err := w.save()
-		if err != nil && !errors.Is(err, ErrClosed) {
+		if err != nil && !isRepeat && !errors.Is(err, ErrClosed) {
 			w.env.config.Logger.Warn("saving the wallet failed", "error", err)
 		}
 		w.env.mutex.Lock()
 		defer w.env.mutex.Unlock()
-		w.saving = false
+		w.saving, w.hasFailed = false, err != nil
 		// After Suspend, the next save is already due, and the timer may never fire.
 		now := time.Now()
 		w.startDueSave(now)
@@ -83,8 +107,8 @@ func (w *wallet) startDueSave(now time.Time) {
 
 // save writes the current state, and arranges another save if that fails. It acquires the lock.
 func (w *wallet) save() error {
-	w.storeMutex.Lock()
-	defer w.storeMutex.Unlock()
+	w.storeLock <- struct{}{}
+	defer func() { <-w.storeLock }()
 	if w.closed {
 		return ErrClosed
 	}
@@ -106,8 +130,8 @@ func (w *wallet) save() error {
 
 // close unlocks the store. Its caller must not hold the lock.
 func (w *wallet) close() error {
-	w.storeMutex.Lock()
-	defer w.storeMutex.Unlock()
+	w.storeLock <- struct{}{}
+	defer func() { <-w.storeLock }()
 	if w.closed {
 		return nil
 	}

@@ -119,3 +119,11 @@ func decodeWallet(data []byte) (*walletContents, error) {
 	}
 	return contents, nil
 }
+
+// ValidateWallet returns the error with which New refuses a Store whose Open returns data, or nil.
+func ValidateWallet(data []byte) (err error) {
+	if data != nil {
+		_, err = decodeWallet(data)
+	}
+	return err
+}

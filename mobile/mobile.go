@@ -93,19 +93,25 @@ type Session struct {
 	transport     peer.Transport
 	iceServers    atomic.Pointer[[]webrtc.ICEServer]
 	proxy         *proxy
-	uplink        peer.Uplink
+	// ledgerClient is that of connection, and stays set after Close.
+	ledgerClient atomic.Pointer[client.Client]
+	uplink       peer.Uplink
 	// ctx ends when Close is called.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	// titleMutex is held while the title changes. It precedes mutex.
 	titleMutex sync.Mutex
+	// earningsErr holds the losses that the end of an earlier title has reported. titleMutex guards it.
+	earningsErr error
 
 	// mutex guards the fields below, and is never held while waiting for the network.
 	mutex  sync.Mutex
 	viewer *watch.Viewer
 	// connection is nil until it is first needed.
 	connection *peer.Connection
+	// collector is nil until the connection or the seeder has started.
+	collector *watch.WalletCollector
 	// seeder is nil until the viewer first agrees to it.
 	seeder                  *watch.Seeder
 	cancelOpen              context.CancelFunc
@@ -181,11 +187,26 @@ func (s *Session) getConnection() (_ *peer.Connection, err error) {
 		return nil, client.ErrClosed
 	}
 	if s.connection == nil {
-		config := s.clientConfig
-		config.Wallet = client.NewFileStore(s.walletPath)
-		s.connection, err = watch.Connect(config)
+		if s.connection, err = watch.Connect(s.clientConfig, s.walletPath); err == nil {
+			s.ledgerClient.Store(s.connection.Client())
+			s.startCollectorLocked()
+		}
 	}
 	return s.connection, err
+}
+
+// startCollectorLocked has the connection redeem the seeder's wallets, whether or not seeding is still on.
+func (s *Session) startCollectorLocked() {
+	if s.collector != nil {
+		return
+	}
+	s.collector = watch.StartWalletCollector(filepath.Dir(s.walletPath), func() (*client.Client, error) {
+		connection, err := s.getConnection()
+		if err != nil {
+			return nil, err
+		}
+		return connection.Client(), nil
+	}, slog.Default())
 }
 
 // Open ends the previous title, and returns the loopback URL from which a player
@@ -217,7 +238,10 @@ func (s *Session) Open(title *Title) (string, error) {
 	previous := s.getViewer()
 	handoverCtx, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancelHandover()
-	_ = s.closeTitle(handoverCtx) // The connection redeems what is left.
+	// After any other error, the connection redeems what is left.
+	if err := s.closeTitle(handoverCtx); errors.Is(err, client.ErrEarningsLost) || errors.Is(err, client.ErrEarningsUnknown) {
+		s.earningsErr = errors.Join(s.earningsErr, err)
+	}
 	s.transferTitleToSeeder(previous, title.Name)
 	options := watch.Options{
 		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
@@ -261,9 +285,12 @@ func (s *Session) closeTitle(ctx context.Context) error {
 
 func (s *Session) closeConnection(ctx context.Context) error {
 	s.mutex.Lock()
-	connection := s.connection
-	s.connection = nil
+	connection, collector := s.connection, s.collector
+	s.connection, s.collector = nil, nil
 	s.mutex.Unlock()
+	if collector != nil {
+		collector.Stop(ctx)
+	}
 	if connection == nil {
 		return nil
 	}
@@ -271,7 +298,8 @@ func (s *Session) closeConnection(ctx context.Context) error {
 }
 
 // Close redeems the earnings and stops the proxy. It blocks for at most 10 s.
-// After an error, what was not redeemed is in the wallet for the next Session.
+// Its error reports the earnings of the Session that are lost or unknown. Anything else that was
+// not redeemed is in a wallet for the next Session.
 func (s *Session) Close() error {
 	s.cancel()
 	s.titleMutex.Lock()
@@ -281,5 +309,7 @@ func (s *Session) Close() error {
 	go func() { seederClosed <- s.closeSeeder() }()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	return errors.Join(s.closeTitle(ctx), s.closeConnection(ctx), <-seederClosed)
+	earningsErr := s.earningsErr
+	s.earningsErr = nil
+	return errors.Join(earningsErr, s.closeTitle(ctx), s.closeConnection(ctx), <-seederClosed)
 }

@@ -28,6 +28,7 @@ func (s *Session) updateSeederLocked() (err error) {
 		}); err != nil {
 			return err
 		}
+		s.startCollectorLocked()
 	}
 	if s.isBackground {
 		for _, served := range s.seeder.ListPeers() {

@@ -131,20 +131,32 @@ type Statistics struct {
 	PeerBytes     int64
 	OriginBytes   int64
 	UploadedBytes int64
-	// Spent, Earned and Lost are in micro-credits. Lost counts earnings that the ledger refused.
-	Spent  int64
-	Earned int64
-	Lost   int64
+	// Spent, Earned, Lost and Unknown are in micro-credits. Lost counts earnings that the ledger
+	// refused, and Unknown those that can no longer be redeemed but may have been credited.
+	// Those two cover the whole Session, with its seeding and the wallets of earlier Sessions.
+	Spent   int64
+	Earned  int64
+	Lost    int64
+	Unknown int64
 }
 
-// GetStatistics returns zeros while no title is open.
+// GetStatistics returns zeros, except for Lost and Unknown, while no title is open.
 func (s *Session) GetStatistics() *Statistics {
 	var status watch.Status
 	if viewer := s.getViewer(); viewer != nil {
 		status = viewer.GetStatus()
 	}
-	return &Statistics{
-		status.Connected, int64(status.PeerCount), status.PeerBytes, status.OriginBytes, status.UploadedBytes,
-		int64(status.Spent), int64(status.Earned), int64(status.Lost),
+	statistics := &Statistics{
+		Connected: status.Connected, PeerCount: int64(status.PeerCount), PeerBytes: status.PeerBytes, OriginBytes: status.OriginBytes,
+		UploadedBytes: status.UploadedBytes, Spent: int64(status.Spent), Earned: int64(status.Earned),
 	}
+	if holder := s.ledgerClient.Load(); holder != nil {
+		stats := holder.Stats()
+		statistics.Lost, statistics.Unknown = stats.CreditLost, stats.CreditUnknown
+	}
+	if seeder := s.getSeeder(); seeder != nil {
+		seeded := seeder.Statistics()
+		statistics.Lost, statistics.Unknown = statistics.Lost+int64(seeded.Lost), statistics.Unknown+int64(seeded.Unknown)
+	}
+	return statistics
 }

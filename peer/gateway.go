@@ -114,5 +114,6 @@ func (u *clientUsage) readStats() client.Stats {
 		TokensEarned: end.TokensEarned - u.start.TokensEarned, CreditPaid: end.CreditPaid - u.start.CreditPaid,
 		// The loss of an earlier Peer's tokens also lowers CreditEarned.
 		CreditEarned: max(end.CreditEarned-u.start.CreditEarned, 0), CreditLost: end.CreditLost - u.start.CreditLost,
+		CreditUnknown: end.CreditUnknown - u.start.CreditUnknown,
 	}
 }

@@ -34,8 +34,9 @@ type Statistics struct {
 	// TokensReceived after fees and losses, in micro-credits.
 	Spent, Earned uint64
 	// Lost is the value of the earned tokens, this Peer's or its wallet's, that the
-	// ledger refused permanently.
-	Lost uint64
+	// ledger refused permanently. Unknown is that of the tokens that can no longer be
+	// redeemed, but may have been credited.
+	Lost, Unknown uint64
 	// UploaderCount is the number of connected peers that this one downloads from,
 	// and DownloaderCount the number that download from it.
 	UploaderCount, DownloaderCount int
@@ -59,7 +60,7 @@ func (p *Peer) Statistics() Statistics {
 	if p.client != nil {
 		wallet := p.usage.readStats()
 		statistics.TokensReceived, statistics.Spent, statistics.Earned = wallet.TokensEarned, uint64(wallet.CreditPaid), uint64(wallet.CreditEarned)
-		statistics.Lost = uint64(wallet.CreditLost)
+		statistics.Lost, statistics.Unknown = uint64(wallet.CreditLost), uint64(wallet.CreditUnknown)
 	}
 	statistics.CacheBytes, statistics.PeersEnabled = p.cache.size, p.peersEnabled
 	statistics.BufferedTime = p.cache.measureBufferLocked(time.Now())

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/peer/seed"
@@ -46,6 +50,8 @@ func newSeedCommand() *cobra.Command {
 }
 
 func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) error {
+	// Otherwise a write to a closed output ends the process.
+	signal.Ignore(syscall.SIGPIPE)
 	if !(flags.uploadMbit > 0) || flags.cacheMiB < 32 || settings.MaxTitles < 1 || settings.MaxTitles > seed.MaxTitles {
 		return fmt.Errorf("--upload-mbit is %v, --cache-mib %d and --max-titles %d; expected above 0, at least 32, and 1 to %d",
 			flags.uploadMbit, flags.cacheMiB, settings.MaxTitles, seed.MaxTitles)
@@ -66,10 +72,27 @@ func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) 
 	settings.UploadBitsPerSecond, settings.CacheSize = options.Peer.Settings.UploadBitsPerSecond, options.Peer.Settings.CacheSize
 	seeder, err := watch.StartSeeder(watch.SeederOptions{
 		TitlesURL: options.TitleURL, PublisherKeys: options.PublisherKeys, Peer: options.Peer, Settings: settings,
-		WalletDirectory: filepath.Dir(cacheRoot), CacheDirectory: filepath.Dir(cacheRoot),
+		WalletDirectory: flags.accountDirectory, CacheDirectory: flags.accountDirectory,
 	})
 	if err != nil {
 		return err
+	}
+	// The tokens of titles that are not being served need a connection of their own.
+	var redeemer atomic.Pointer[client.Client]
+	collector := watch.StartWalletCollector(flags.accountDirectory, func() (*client.Client, error) {
+		connection, err := watch.Connect(*options.Peer.Client, filepath.Join(flags.accountDirectory, "seed.wallet"))
+		if err == nil {
+			redeemer.Store(connection.Client())
+		}
+		return redeemer.Load(), err
+	}, slog.Default())
+	readStatistics := func() seed.Statistics {
+		statistics := seeder.Statistics()
+		if started := redeemer.Load(); started != nil {
+			stats := started.Stats()
+			statistics.Lost, statistics.Unknown = statistics.Lost+uint64(stats.CreditLost), statistics.Unknown+uint64(stats.CreditUnknown)
+		}
+		return statistics
 	}
 	ctx, interval := command.Context(), seedTextInterval
 	if settings.ServeEarlierTitles {
@@ -78,16 +101,19 @@ func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) 
 	if command.Flag("json").Value.String() == "true" {
 		interval = time.Second
 	}
-	line := printSeedStatus(command, seeder.Statistics(), "")
+	line := printSeedStatus(command, readStatistics(), "")
 	for sleep.For(ctx, interval) == nil {
-		line = printSeedStatus(command, seeder.Statistics(), line)
+		line = printSeedStatus(command, readStatistics(), line)
 	}
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), watchCloseTimeout)
 	defer cancel()
-	if err := seeder.Close(closeContext); err != nil {
-		slog.Warn("some tokens were not redeemed; those that are still valid stay in the wallets", "error", err)
+	collector.Stop(closeContext)
+	closeErr := seeder.Close(closeContext)
+	if started := redeemer.Load(); started != nil {
+		closeErr = errors.Join(closeErr, started.Close(closeContext))
 	}
-	printSeedStatus(command, seeder.Statistics(), line)
+	logCloseError(closeErr)
+	printSeedStatus(command, readStatistics(), line)
 	return nil
 }
 
@@ -104,6 +130,7 @@ func printSeedStatus(command *cobra.Command, statistics seed.Statistics, previou
 		titles = "stopped"
 	}
 	line = fmt.Sprintf("%s | MB: fetched %.1f, uploaded %.1f | earned %d", titles, float64(statistics.FetchedBytes)/1e6, float64(statistics.UploadedBytes)/1e6, statistics.Earned)
+	line += formatDroppedEarnings(statistics.Lost, statistics.Unknown)
 	if line != previousLine {
 		fmt.Fprintln(command.OutOrStdout(), line)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,11 +46,7 @@ func newSpendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			spent, err := spendCash(command, viewerConfig, purpose, amount)
-			if err != nil {
-				return err
-			}
-			return printResult(command, spent, func(output io.Writer) { printSpent(output, spent) })
+			return spendCash(command, viewerConfig, purpose, amount)
 		},
 	}
 	command.Flags().Func("on", "`purpose`: quality or bill", func(text string) error { return purpose.UnmarshalText([]byte(text)) })
@@ -58,10 +55,12 @@ func newSpendCommand() *cobra.Command {
 	return command
 }
 
-func spendCash(command *cobra.Command, viewerConfig client.Config, purpose client.Purpose, amount int64) (spent client.Spent, err error) {
+// spendCash keeps the spend in the wallet until its result has been printed.
+func spendCash(command *cobra.Command, viewerConfig client.Config, purpose client.Purpose, amount int64) (err error) {
+	viewerConfig.KeepSpendResult = true
 	viewer, err := client.New(viewerConfig)
 	if err != nil {
-		return spent, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), spendTimeout)
 	defer cancel()
@@ -71,8 +70,23 @@ func spendCash(command *cobra.Command, viewerConfig client.Config, purpose clien
 		}
 	}()
 	if err := viewer.WaitConnected(ctx); err != nil {
-		return spent, fmt.Errorf("connect to a gateway (nothing was spent): %w", err)
+		return fmt.Errorf("connect to a gateway (nothing was spent): %w", err)
 	}
+	spent, err := spendOrResume(ctx, command, viewer, purpose, amount)
+	if err != nil {
+		return err
+	}
+	output := &checkedWriter{output: command.OutOrStdout()}
+	command.SetOut(output)
+	if err := cmp.Or(printResult(command, spent, func(output io.Writer) { printSpent(output, spent) }), output.getError()); err != nil {
+		return fmt.Errorf("the spend is acknowledged, and the same command prints its result again: %w", err)
+	}
+	// Close repeats a save that fails, and reports it.
+	_ = viewer.AcknowledgeSpend(ctx)
+	return nil
+}
+
+func spendOrResume(ctx context.Context, command *cobra.Command, viewer *client.Client, purpose client.Purpose, amount int64) (spent client.Spent, err error) {
 	pendingPurpose, pendingAmount, isPending := viewer.PendingSpend()
 	if !isPending {
 		return viewer.Spend(ctx, purpose, amount)
@@ -81,7 +95,8 @@ func spendCash(command *cobra.Command, viewerConfig client.Config, purpose clien
 		return spent, fmt.Errorf("complete the previous spend of %d on %v: %w", pendingAmount, pendingPurpose, err)
 	}
 	if pendingPurpose != purpose || pendingAmount != amount {
-		return spent, fmt.Errorf("the previous spend of %d on %v, whose outcome was unknown, is now acknowledged; nothing was spent on this request", pendingAmount, pendingPurpose)
+		command.PrintErrf("The previous spend of %d on %v, whose outcome was unknown, is now acknowledged.\n", pendingAmount, pendingPurpose)
+		return spent, errors.Join(errors.New("nothing was spent on this request"), viewer.AcknowledgeSpend(ctx))
 	}
 	command.PrintErrln("This completes the previous, equal spend, whose outcome was unknown.")
 	return spent, nil

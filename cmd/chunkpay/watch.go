@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,6 +45,8 @@ func newWatchCommand() *cobra.Command {
 }
 
 func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
+	// Otherwise a write to a closed output ends the process.
+	signal.Ignore(syscall.SIGPIPE)
 	if err := manifest.ValidateName(name); err != nil {
 		return err
 	}
@@ -61,7 +65,8 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	// The handshake and the login overlap the load of the manifest.
-	connection, err := watch.Connect(*options.Peer.Client)
+	// Each title has its own wallet, so that an account can watch several at once.
+	connection, err := watch.Connect(*options.Peer.Client, filepath.Join(flags.accountDirectory, "watch-"+name+".wallet"))
 	if err != nil {
 		return err
 	}
@@ -71,6 +76,7 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	if err != nil {
 		return err
 	}
+	collector := watch.StartWalletCollector(flags.accountDirectory, func() (*client.Client, error) { return connection.Client(), nil }, slog.Default())
 	served := make(chan error, 1)
 	go func() { served <- httpserver.Serve(ctx, listener, viewer.NewHandler()) }()
 	printer := watchPrinter{command: command, viewer: viewer, url: viewer.FormatEntryURL("http://" + listener.Addr().String())}
@@ -86,14 +92,31 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	}
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), watchCloseTimeout)
 	defer cancelClose()
-	closeErr := cmp.Or(viewer.Close(closeCtx), connection.Close(closeCtx))
+	collector.Stop(closeCtx)
+	closeErr := errors.Join(viewer.Close(closeCtx), connection.Close(closeCtx))
 	printer.printFinalStatus()
-	if errors.Is(closeErr, client.ErrEarningsLost) {
-		slog.Warn("the ledger refused some earnings", "error", closeErr)
-	} else if closeErr != nil {
-		slog.Warn("tokens that are not redeemed stay in the wallet for the next run", "error", closeErr)
-	}
+	logCloseError(closeErr)
 	return err
+}
+
+// logCloseError says what has become of the tokens that a peer held at its end.
+func logCloseError(err error) {
+	if errors.Is(err, client.ErrEarningsLost) || errors.Is(err, client.ErrEarningsUnknown) {
+		slog.Warn("some earnings are lost, or may be", "error", err)
+	} else if err != nil {
+		slog.Warn("tokens that are not redeemed stay in the wallet for the next run", "error", err)
+	}
+}
+
+// formatDroppedEarnings returns the end of a status line.
+func formatDroppedEarnings(lost, unknown uint64) (text string) {
+	if lost > 0 {
+		text += fmt.Sprintf(", lost %d", lost)
+	}
+	if unknown > 0 {
+		text += fmt.Sprintf(", unknown %d", unknown)
+	}
+	return text
 }
 
 // watchStatus is one line of output.
@@ -131,9 +154,7 @@ func (p *watchPrinter) printStatus() {
 	}
 	line := fmt.Sprintf("%s | MB: peer %.1f, origin %.1f, uploaded %.1f | spent %d, earned %d",
 		peers, float64(status.PeerBytes)/1e6, float64(status.OriginBytes)/1e6, float64(status.UploadedBytes)/1e6, status.Spent, status.Earned)
-	if status.Lost > 0 {
-		line += fmt.Sprintf(", lost %d", status.Lost)
-	}
+	line += formatDroppedEarnings(status.Lost, status.Unknown)
 	if p.isRewritingLine() {
 		fmt.Fprintf(output, "\r%-79s", line)
 	} else if status != p.previous {

@@ -39,6 +39,8 @@ type watchFlags struct {
 	iceServer                                   webrtc.ICEServer
 	iceServersPath                              string
 	loopbackPeers, relayOnly                    bool
+	// accountDirectory is set by buildOptions.
+	accountDirectory string
 }
 
 func (f *watchFlags) addTo(command *cobra.Command) {
@@ -117,8 +119,7 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	if err != nil {
 		return options, err
 	}
-	// Each title has its own wallet, so that an account can watch several at once.
-	options.Peer.Client.Wallet = client.NewFileStore(filepath.Join(accountDirectory, "watch-"+name+".wallet"))
+	f.accountDirectory = accountDirectory
 	options.Peer.Client.UseCash, options.Peer.Client.Logger = f.useCash, slog.Default()
 	if f.loginTokenPath != "" {
 		options.Peer.Client.Login = f.readLoginToken

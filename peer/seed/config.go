@@ -90,7 +90,9 @@ type Statistics struct {
 	FetchedBytes  int64 `json:"fetched_bytes"`
 	UploadedBytes int64 `json:"uploaded_bytes"`
 	CacheBytes    int64 `json:"cache_bytes"`
-	// Earned is in micro-credits, after fees.
+	// Earned is in micro-credits, after fees. Lost and Unknown are as in peer.Statistics.
 	Earned          uint64 `json:"earned"`
+	Lost            uint64 `json:"lost"`
+	Unknown         uint64 `json:"unknown"`
 	DownloaderCount int    `json:"downloaders"`
 }

@@ -66,7 +66,10 @@ func (h *holding) addCounters(statistics *Statistics) peer.Statistics {
 		statistics.FetchedBytes += current.OriginBytes
 	}
 	statistics.UploadedBytes += current.UploadedBytes - h.initial.UploadedBytes
-	statistics.Earned += current.Earned - h.initial.Earned
+	// A loss can take Earned below its initial value.
+	statistics.Earned += current.Earned - min(h.initial.Earned, current.Earned)
+	statistics.Lost += current.Lost
+	statistics.Unknown += current.Unknown
 	return current
 }
 

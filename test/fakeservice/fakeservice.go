@@ -50,6 +50,8 @@ type Service struct {
 	ReplyDelay time.Duration
 	// RefuseDial, if set, reports whether a gateway is down.
 	RefuseDial func(address string) bool
+	// RefuseRedemption, if set, may return the result of one redemption, which then has no effect.
+	RefuseRedemption func() protocol.Code
 	// Intercept, if set, may replace the reply to a request by a refusal, in which
 	// case the request has no effect, or drop the reply after its effect.
 	Intercept func(message protocol.RawMessage) (refusal *protocol.Error, dropReply bool)
@@ -67,6 +69,8 @@ type Chain struct {
 	Terms         payword.Terms
 	RedeemedIndex uint16
 	Closed        bool
+	// Sealed is set by a test, to end the redemption window.
+	Sealed bool
 }
 
 // Frame is a frame that a client has sent.
@@ -367,6 +371,14 @@ func (s *Service) applyRedemption(redemption *payword.Redemption, fromPayee bool
 		return protocol.RedeemResult{Code: protocol.CodeForbidden}
 	}
 	chain := s.Chains[terms.Chain.Sequence]
+	if chain.Sealed {
+		return protocol.RedeemResult{Code: protocol.CodeExpired}
+	}
+	if s.RefuseRedemption != nil {
+		if code := s.RefuseRedemption(); code != protocol.CodeOK {
+			return protocol.RedeemResult{Code: code}
+		}
+	}
 	if chain.Closed {
 		return protocol.RedeemResult{Code: protocol.CodeAlreadyFinal}
 	}

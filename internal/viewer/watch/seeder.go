@@ -16,7 +16,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/peer"
@@ -95,7 +94,7 @@ func (s *Seeder) Close(ctx context.Context) error {
 }
 
 func (s *Seeder) resolveWallet(name string) string {
-	return filepath.Join(s.options.WalletDirectory, name+".wallet")
+	return filepath.Join(s.options.WalletDirectory, name+walletExtension)
 }
 
 // resolveSlot returns the directory of a slot's cache.
@@ -138,7 +137,7 @@ func (s *Seeder) startPeer(ctx context.Context, name, cacheDirectory, walletPath
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}
 	clientConfig := *s.options.Peer.Client
-	clientConfig.Wallet = client.NewFileStore(walletPath)
+	clientConfig.Wallet = &replaceableStore{path: walletPath, logger: s.options.Peer.Logger}
 	config.Client, config.Transports = &clientConfig, s.options.Peer.Transports
 	return peer.New(config)
 }

@@ -9,7 +9,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/url"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"strings"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/peer"
 )
 
 // ParsePublisherKeys decodes keys as `chunkpay publish --json` prints them, separated by commas.
@@ -51,21 +49,6 @@ func NewClientConfig(gatewayURL string, authorityPEM []byte) (client.Config, err
 		config.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
 	}
 	return config, nil
-}
-
-// Connect is peer.Connect with a wallet in memory if the stored one cannot be read, which it leaves
-// unchanged. A locked wallet stays an error, because its holder also uses the cache directory.
-func Connect(config client.Config) (*peer.Connection, error) {
-	connection, walletErr := peer.Connect(config)
-	if walletErr == nil || errors.Is(walletErr, client.ErrWalletLocked) {
-		return connection, walletErr
-	}
-	config.Wallet = nil
-	connection, err := peer.Connect(config)
-	if err == nil {
-		cmp.Or(config.Logger, slog.Default()).Warn("the stored wallet is unusable, so the wallet is in memory", "error", walletErr)
-	}
-	return connection, err
 }
 
 // CreateAccountDirectory returns the directory of an account's local files under

@@ -217,7 +217,7 @@ func (v *Viewer) FormatEntryURL(baseURL string) string {
 // Client returns the gateway client, or nil if there is none.
 func (v *Viewer) Client() *client.Client { return v.Peer.Client() }
 
-// Status is a snapshot of a Viewer. Spent, Earned and Lost are in micro-credits.
+// Status is a snapshot of a Viewer. Spent, Earned, Lost and Unknown are in micro-credits.
 type Status struct {
 	Connected     bool   `json:"connected"`
 	PeerCount     int    `json:"peers"`
@@ -227,6 +227,7 @@ type Status struct {
 	Spent         uint64 `json:"spent"`
 	Earned        uint64 `json:"earned"`
 	Lost          uint64 `json:"lost"`
+	Unknown       uint64 `json:"unknown"`
 }
 
 // GetStatus returns the current status. It also works after Close.
@@ -235,7 +236,7 @@ func (v *Viewer) GetStatus() Status {
 	return Status{
 		Connected: v.Client() != nil && v.Client().Connected(), PeerCount: statistics.UploaderCount + statistics.DownloaderCount,
 		PeerBytes: statistics.PeerBytes, OriginBytes: statistics.OriginBytes, UploadedBytes: statistics.UploadedBytes,
-		Spent: statistics.Spent, Earned: statistics.Earned, Lost: statistics.Lost,
+		Spent: statistics.Spent, Earned: statistics.Earned, Lost: statistics.Lost, Unknown: statistics.Unknown,
 	}
 }
 

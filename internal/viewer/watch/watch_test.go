@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/origin"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
@@ -163,8 +162,7 @@ func TestUnusableWalletOrCacheDoesNotPreventPlayback(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(walletPath, []byte(damagedWallet), 0o600))
 	clientConfig := testutil.Must(watch.NewClientConfig(strings.Replace(startCDN(t).URL, "http", "https", 1), nil))
 	clientConfig.Login = func(context.Context) (string, error) { return "", nil }
-	clientConfig.Wallet = client.NewFileStore(walletPath)
-	connection := testutil.Must(watch.Connect(clientConfig))
+	connection := testutil.Must(watch.Connect(clientConfig, walletPath))
 	defer connection.Client().Abort()
 	for name, damage := range map[string]func(*watch.Options){
 		"wallet": func(options *watch.Options) { options.Peer.Connection = connection },
