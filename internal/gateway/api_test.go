@@ -112,6 +112,22 @@ func TestOnlyAnAuthenticatedHTTPConnectionStaysOpen(t *testing.T) {
 	})
 }
 
+func TestProxyCannotReuseTheConnectionOfAnAccount(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *serverFixture) {
+		transport := &http.Transport{TLSClientConfig: f.Tls}
+		defer transport.CloseIdleConnections()
+		for _, testCase := range []struct{ scheme, field string }{{"http", "Accept"}, {"https", "X-Forwarded-For"}, {"https", "Forwarded"}} {
+			request := testutil.Must(http.NewRequest(http.MethodGet, testCase.scheme+"://"+f.Cluster.Gateways[0].Address+"/v1/account", nil))
+			request.Header.Set("Authorization", "Bearer "+f.IssueToken("alice", time.Hour))
+			request.Header.Set(testCase.field, "192.0.2.1")
+			response := testutil.Must(transport.RoundTrip(request))
+			if response.Body.Close(); response.StatusCode != http.StatusOK || !response.Close {
+				t.Errorf("%+v: the status is %d and Close is %t, expected 200 and true", testCase, response.StatusCode, response.Close)
+			}
+		}
+	})
+}
+
 func TestGatewayWithoutLoginKeysIsNotReady(t *testing.T) {
 	f := startClusterFixture(t, func(cluster *config.Cluster) {
 		unused := gatewaytest.ListenOnLoopback(t)

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -50,7 +51,7 @@ func (s *Server) authenticateRequest(writer http.ResponseWriter, request *http.R
 	if refusal := s.connections.ChargeHTTPRequest(request, verified.Account); refusal != nil {
 		return hub.Login{}, refusal
 	}
-	if !s.draining.Load() {
+	if !s.draining.Load() && !conn.IsSharedConnection(request) {
 		writer.Header().Del("Connection")
 	}
 	return verified, nil

@@ -30,8 +30,10 @@ type acceptedConn struct {
 	// isFromProxy is true if the other end is a trusted proxy, and mayHaveProxyHeader
 	// until readProxyHeader has decided.
 	isFromProxy, mayHaveProxyHeader bool
-	pool                            atomic.Pointer[leasePool]
-	lease                           lease
+	// isPlaintext is true for HTTP without TLS.
+	isPlaintext bool
+	pool        atomic.Pointer[leasePool]
+	lease       lease
 	// remainingCost is the input that Read still allows, in the units of package budget.
 	remainingCost atomic.Int64
 	// unchargedCost is the input for which no budget has been charged.

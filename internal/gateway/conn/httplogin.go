@@ -17,6 +17,13 @@ func AddSocketToContext(ctx context.Context, connection net.Conn) context.Contex
 	return context.WithValue(ctx, socketKey{}, findSocket(connection))
 }
 
+// IsSharedConnection reports whether request has come from a proxy that speaks HTTP. Such a proxy
+// would send other viewers' requests on the same connection, whose address and account belong to this one.
+func IsSharedConnection(request *http.Request) bool {
+	socket := request.Context().Value(socketKey{}).(*acceptedConn)
+	return socket.isFromProxy && (socket.isPlaintext || request.Header.Get("X-Forwarded-For") != "" || request.Header.Get("Forwarded") != "")
+}
+
 // ChargeHTTPRequest charges account for the input of request, and counts the connection as one of that account.
 func (s *Server) ChargeHTTPRequest(request *http.Request, account payword.AccountID) *protocol.Error {
 	socket := request.Context().Value(socketKey{}).(*acceptedConn)

@@ -49,6 +49,7 @@ func (s *Server) serveConnection(socket *acceptedConn) {
 		socket.Close()
 		return
 	}
+	socket.isPlaintext = connection.IsPlaintext()
 	s.serveFirstRequest(connection)
 }
 
