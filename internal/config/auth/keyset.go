@@ -2,8 +2,6 @@ package auth
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,10 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/text/encoding/unicode"
 
 	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
@@ -47,59 +42,19 @@ type KeySet interface {
 
 // KeyState describes a key set that is fetched from a URL. For a file, it is the zero value.
 type KeyState struct {
-	// Digest and FetchedAt are those of the last document that was fetched.
+	// Digest identifies the usable keys of the last document that was fetched, at FetchedAt.
 	Digest         string
 	FetchedAt      time.Time
 	HasFetchFailed bool
 }
 
-// parseKeySet returns the signature keys of a JWKS document. It skips a key that it
-// cannot use, as RFC 7517, section 5 asks, and fails if none remains.
-func parseKeySet(document []byte) (keyfunc.Keyfunc, error) {
-	var set struct{ Keys []json.RawMessage }
-	document, err := unicode.UTF8BOM.NewDecoder().Bytes(document)
-	if err = errors.Join(err, json.Unmarshal(document, &set)); err != nil {
-		return nil, err
-	}
-	storage, keyCount := jwkset.NewMemoryStorage(), 0
-	for index, encoded := range set.Keys {
-		key, keyErr := parseKey(encoded)
-		if keyErr == nil {
-			keyErr = storage.KeyWrite(context.Background(), key)
-		}
-		if keyErr != nil {
-			err = errors.Join(err, fmt.Errorf("key %d: %w", index, keyErr))
-		} else {
-			keyCount++
-		}
-	}
-	if keyCount == 0 {
-		return nil, errors.Join(fmt.Errorf("none of its %d keys is usable", len(set.Keys)), err)
-	}
-	return keyfunc.New(keyfunc.Options{Storage: storage})
-}
-
-func parseKey(encoded json.RawMessage) (jwkset.JWK, error) {
-	var key jwkset.JWKMarshal
-	if err := json.Unmarshal(encoded, &key); err != nil {
-		return jwkset.JWK{}, err
-	}
-	if key.USE == jwkset.UseEnc {
-		return jwkset.JWK{}, errors.New("the key is for encryption")
-	}
-	// The source of the set is what is trusted, so certificates add nothing. Some
-	// issuers publish thumbprints that do not match them.
-	key.X5C, key.X5T, key.X5TS256, key.X5U = nil, "", "", ""
-	return jwkset.NewJWKFromMarshal(key, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-}
-
 type fileKeySet struct {
-	keys *reload.Value[keyfunc.Keyfunc]
+	keys *reload.Value[*parsedKeySet]
 }
 
 // LoadKeySet returns the key set in the file at path.
 func LoadKeySet(path string) (KeySet, error) {
-	keys, err := reload.New(func() (keyfunc.Keyfunc, error) {
+	keys, err := reload.New(func() (*parsedKeySet, error) {
 		document, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
@@ -113,7 +68,7 @@ func LoadKeySet(path string) (KeySet, error) {
 	return fileKeySet{keys}, err
 }
 
-func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get().Keyfunc(token) }
+func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get().findKey(token) }
 
 // waitForRefresh does not wait, since reload.Value follows the file within a second.
 func (s fileKeySet) waitForRefresh() error { return nil }
@@ -131,7 +86,7 @@ type remoteKeySet struct {
 
 	mutex sync.Mutex
 	// keys is nil before the first successful fetch.
-	keys keyfunc.Keyfunc
+	keys *parsedKeySet
 	// fetchErr is the result of the last fetch.
 	fetchErr error
 	state    KeyState
@@ -172,7 +127,7 @@ func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
 	s.nextFetchDone = make(chan struct{})
 	s.mutex.Unlock()
 
-	var keys keyfunc.Keyfunc
+	var keys *parsedKeySet
 	document, err := s.fetchDocument(ctx)
 	if err == nil {
 		keys, err = parseKeySet(document)
@@ -180,7 +135,7 @@ func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		s.keys, s.state = keys, KeyState{Digest: fmt.Sprintf("%x", sha256.Sum256(document)), FetchedAt: time.Now()}
+		s.keys, s.state = keys, KeyState{Digest: keys.digest, FetchedAt: time.Now()}
 	} else if ctx.Err() == nil && (s.fetchErr == nil || s.fetchErr.Error() != err.Error()) {
 		slog.Warn("cannot fetch the login key set", "url", s.url, "error", err)
 	}
@@ -195,6 +150,8 @@ func (s *remoteKeySet) fetchDocument(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An HTTP/2 connection to a server that hangs would stay in the pool, and fail every later fetch.
+	request.Close = true
 	response, err := s.client.Do(request)
 	if err != nil {
 		return nil, err
@@ -212,7 +169,7 @@ func (s *remoteKeySet) DescribeKeys() KeyState {
 	return s.state
 }
 
-func (s *remoteKeySet) readState() (keys keyfunc.Keyfunc, nextFetchDone <-chan struct{}, fetchErr error) {
+func (s *remoteKeySet) readState() (keys *parsedKeySet, nextFetchDone <-chan struct{}, fetchErr error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.keys, s.nextFetchDone, s.fetchErr
@@ -223,7 +180,7 @@ func (s *remoteKeySet) findKey(token *jwt.Token) (any, error) {
 	if keys == nil {
 		return nil, errKeysUnavailable
 	}
-	return keys.Keyfunc(token)
+	return keys.findKey(token)
 }
 
 func (s *remoteKeySet) waitForRefresh() error {

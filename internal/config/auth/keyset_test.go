@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync"
@@ -128,4 +130,61 @@ func TestKeyThatIsReplacedUnderItsIDWorksAtOnce(t *testing.T) {
 		}
 		requireCode(t, verifier, nextKey, protocol.CodeOK)
 	})
+}
+
+// joinKeySets returns one document with the keys of all documents.
+func joinKeySets(documents ...[]byte) []byte {
+	var keys []json.RawMessage
+	for _, document := range documents {
+		var set struct{ Keys []json.RawMessage }
+		if err := json.Unmarshal(document, &set); err != nil {
+			panic(err)
+		}
+		keys = append(keys, set.Keys...)
+	}
+	return testutil.Must(json.Marshal(map[string]any{"keys": keys}))
+}
+
+var secondKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
+
+func TestKeysMayShareAnID(t *testing.T) {
+	keyID := regexp.MustCompile(`"kid": *"[^"]+"`)
+	own := marshalKeySet(testKey)
+	other := keyID.ReplaceAllLiteral(marshalKeySet(secondKey), keyID.Find(own))
+	for _, document := range [][]byte{joinKeySets(own, other), joinKeySets(other, own)} {
+		requireCode(t, createVerifier(t, document, testRules), testKey, protocol.CodeOK)
+	}
+	requireCode(t, createVerifier(t, joinKeySets(other, other), testRules), testKey, protocol.CodeUnauthenticated)
+}
+
+func TestDigestDependsOnlyOnTheKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fetchDigest := func(document []byte) string {
+			keys := auth.FollowKeySet(t.Context(), &http.Client{Transport: &fakeIssuer{document: document}}, "https://issuer.example/keys")
+			time.Sleep(time.Second)
+			testutil.RequireNoError(t, keys.CheckLoaded())
+			return keys.DescribeKeys().Digest
+		}
+		first, second := marshalKeySet(testKey), marshalKeySet(secondKey)
+		digest := fetchDigest(joinKeySets(first, second))
+		testutil.RequireEqual(t, "digest of another order", fetchDigest(append(joinKeySets(second, first), '\n')), digest)
+		testutil.RequireEqual(t, "a revoked key leaves the digest unchanged", fetchDigest(first) == digest, false)
+	})
+}
+
+// A connection that is reused could lead to a server that has since hung.
+func TestEachFetchHasANewConnection(t *testing.T) {
+	t.Parallel()
+	addresses := make(chan string, 8)
+	issuer := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		addresses <- request.RemoteAddr
+		writer.WriteHeader(http.StatusServiceUnavailable) // The next fetch follows in 2 s.
+	}))
+	issuer.EnableHTTP2 = true
+	issuer.StartTLS()
+	t.Cleanup(issuer.Close)
+	auth.FollowKeySet(t.Context(), issuer.Client(), issuer.URL)
+	if first, second := <-addresses, <-addresses; first == second {
+		t.Errorf("two fetches have come from %s, expected two connections", first)
+	}
 }

@@ -38,7 +38,7 @@ func VerifyRolloutOrder(keySet []byte, clusterID, token string) (RolloutOrder, e
 		return RolloutOrder{}, fmt.Errorf("admin key set: %w", err)
 	}
 	var claims orderClaims
-	if _, err := jwt.ParseWithClaims(token, &claims, keys.Keyfunc,
+	if _, err := jwt.ParseWithClaims(token, &claims, keys.findKey,
 		jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithIssuer(clusterID), jwt.WithAudience(orderAudience)); err != nil {
 		return RolloutOrder{}, fmt.Errorf("rollout order: %w", err)
 	}

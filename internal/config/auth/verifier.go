@@ -63,6 +63,9 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	if err == nil && !v.ReadClock().Before(claims.ExpiresAt.Time) {
 		// The leeway is for nbf. A gateway enforces the exact expiry on open connections.
 		err = jwt.ErrTokenExpired
+	} else if notBefore, _ := content["nbf"].(float64); err == nil && notBefore > float64(v.ReadClock().Add(maxClockSkew).Unix()+1) {
+		// The parser converts the number to an integer, in which a large one becomes a time in the past.
+		err = jwt.ErrTokenNotValidYet
 	} else if err == nil {
 		err = v.readClaims(content, claims)
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"encoding/json"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,6 +66,8 @@ func TestVerifyToken(t *testing.T) {
 		{"just expired", signWithClaim("exp", time.Now().Unix()-1), protocol.CodeLoginExpired},
 		{"issuer's clock is ahead", signWithClaim("nbf", time.Now().Unix()+30), protocol.CodeOK},
 		{"not valid for an hour", signWithClaim("nbf", time.Now().Unix()+3600), protocol.CodeUnauthenticated},
+		{"nbf exceeds an integer", signWithClaim("nbf", 1e300), protocol.CodeUnauthenticated},
+		{"nbf overflows a time", signWithClaim("nbf", math.MaxInt64-1e9), protocol.CodeUnauthenticated},
 		{"roles is a string", signWithClaim("roles", "subscriber"), protocol.CodeOK},
 		{"roles is an object", signWithClaim("roles", map[string]int{"plan": 1}), protocol.CodeOK},
 		{"jti is a number", signWithClaim("jti", 7), protocol.CodeOK},

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"errors"
+	"math"
 	"net"
 	"syscall"
 	"unsafe"
@@ -13,11 +14,19 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Like package rawsocket, the next two calls bypass the scheduler, since they never block.
+// Like package rawsocket, the next three functions bypass the scheduler, since they never block.
 
 func closeSocket(fd int) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
 	return convertErrno(errno)
+}
+
+// shutDownSocket sends the pending output with a FIN, and discards the unread input. With unread input,
+// close would send a reset in place of that output. After a failure, nothing can be delivered anyway.
+func shutDownSocket(fd int) {
+	_, _, _ = unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0)
+	// With MSG_TRUNC, TCP needs no buffer.
+	_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), 0, math.MaxInt32, unix.MSG_TRUNC|unix.MSG_DONTWAIT, 0, 0)
 }
 
 // countUnreadBytes returns 0 after an error.

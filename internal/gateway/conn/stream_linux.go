@@ -145,6 +145,7 @@ func (s *loopStream) SendAndClose(lastData []byte) {
 		records := s.session.AppendClosure(s.session.AppendRecords(s.driver.records[:0], lastData))
 		// With MSG_MORE, the records and the FIN share a packet.
 		_, _ = rawsocket.Send(s.fd, records, unix.MSG_MORE)
+		shutDownSocket(s.fd)
 	}
 	if s.webSocket.IsPinged() {
 		// The viewer may be gone, and the kernel would retransmit to it for minutes after the close.
