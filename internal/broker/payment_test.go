@@ -157,7 +157,6 @@ func testBadRequests(f *fixture) {
 	}{
 		{"deposit from a gateway", 0, &op.Request{Operation: &op.Deposit{Account: sender.id, Amount: 5, Class: payword.Cash}}, protocol.CodeForbidden},
 		{"settlement from a gateway", 0, &op.Request{Operation: &op.Deliver{}}, protocol.CodeForbidden},
-		{"command from a gateway", 0, &emptyCommand{}, protocol.CodeForbidden},
 		{"reply as a request", 0, &op.Outcome{}, protocol.CodeMalformed},
 		{"balance on another shard", 1, &protocol.GetBalance{}, protocol.CodeInvalidArgument},
 		{"open without chains", 0, &protocol.Open{Session: sender.session, Sequence: 9}, protocol.CodeInvalidArgument},
@@ -208,8 +207,3 @@ func TestAbandonedChainIsRefundedAfterItsWindows(t *testing.T) {
 	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == protocol.Balance{Cash: initialFunds} })
 	f.redeem(payee, []payword.Redemption{chain.buildRedemption(1, false)}, protocol.CodeExpired)
 }
-
-// emptyCommand is a message of op.TypeCommand without a body.
-type emptyCommand struct{ protocol.GetBalance }
-
-func (*emptyCommand) Type() protocol.Type { return op.TypeCommand }

@@ -93,8 +93,6 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 					output = wire.AppendPacket(output, wire.PacketTrackerReady, []byte{1, 0})
 				case wire.PacketRequests:
 					output = answerBatch(payload)
-				case wire.PacketPackedRequests:
-					output = answerBatch(testutil.Must(wire.UnpackRequests(nil, payload)))
 				case wire.PacketTracker, wire.PacketUrgentTracker:
 					err = link.session.HandleItems(payload, false)
 					continue

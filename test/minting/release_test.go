@@ -19,9 +19,6 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// vulnerableCommit is release 0.3.0.
-const vulnerableCommit = "4105654"
-
 // listFindings returns the cause of each finding of `reconcile`, by reference.
 func (f *fixture) listFindings(arguments ...string) map[string]reconcile.Cause {
 	output, err := f.runCommand(append([]string{"reconcile"}, arguments...)...)
@@ -51,7 +48,7 @@ func writeDepositFile(t *testing.T, rows string) string {
 // TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade follows the changelog's security notice.
 func TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.Options{Executable: clustertest.BuildCommit(t, vulnerableCommit)})
+	f := startFixture(t, cluster.Options{Executable: clustertest.BuildCommit(t, clustertest.FullStopRelease)})
 	billingFile := writeDepositFile(t, "alice,900,cash,r1\nbob,500,allowance,r2\n")
 	topUpFile := writeDepositFile(t, "bob,700,allowance,r3\n")
 	testutil.Must(f.runCommand("deposit", "--csv", billingFile))
@@ -70,15 +67,18 @@ func TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade(t *testing.T) {
 	f.requireFindings(expected, files...)
 	f.requireFindings(nil, "--since", "2200-01-01")
 
-	// Every broker accepts deposits at every stage of the upgrade.
-	for _, upgraded := range f.ListRole(config.RoleBroker) {
-		testutil.RequireNoError(t, f.Terminate(upgraded))
-		testutil.RequireNoError(t, f.RestartWith(upgraded, clustertest.BuildExecutable(t)))
-		testutil.RequireNoError(t, f.WaitUntilReady(f.ctx, upgraded))
-		for _, entry := range f.Config.Brokers {
-			files = append(files, writeDepositFile(t, fmt.Sprintf("alice,1,cash,after-%d-through-%d\n", upgraded.ID, entry.ID)))
-			f.depositThrough(entry, fmt.Sprintf("after-%d-through-%d", upgraded.ID, entry.ID))
-		}
+	// The upgrade from this release needs a full stop of the brokers.
+	brokers := f.ListRole(config.RoleBroker)
+	for _, broker := range brokers {
+		testutil.RequireNoError(t, f.Terminate(broker))
+	}
+	for _, broker := range brokers {
+		testutil.RequireNoError(t, f.RestartWith(broker, clustertest.BuildExecutable(t)))
+	}
+	testutil.RequireNoError(t, f.WaitUntilReady(f.ctx, brokers...))
+	for _, entry := range f.Config.Brokers {
+		files = append(files, writeDepositFile(t, fmt.Sprintf("alice,1,cash,through-%d\n", entry.ID)))
+		f.depositThrough(entry, fmt.Sprint("through-", entry.ID))
 	}
 	// The gateway still runs the release.
 	testutil.RequireNoError(t, f.Restart(gatewayIdentity))

@@ -24,7 +24,7 @@ import (
 )
 
 // Add a stored cluster whenever a disk format changes, and never replace one.
-var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v3.zip")
+var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v4.zip")
 
 const expectationName = "expected.json"
 

@@ -213,22 +213,24 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 	}
 	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(connectedUploader, release) })
-	// The releases encode WebRTC offers differently, so each viewer must find the uploader of its own.
 	h.runSubtest("viewers of both releases share a swarm", func(_ *testing.T, h *harness) {
-		releasedUploader := h.startUploader(release)
-		h.requirePaidUpload(h.startUploader(current), current)
-		h.startUploader(current)
-		h.requirePaidUpload(releasedUploader, release)
+		h.requirePaidUpload(h.startUploader(current), release)
+		h.requirePaidUpload(h.startUploader(release), current)
 	})
 }
 
-func TestDataOfTheOldestReleaseOpensAfterAFullStop(t *testing.T) {
+func TestDataOfEarlierReleasesOpensAfterAFullStop(t *testing.T) {
 	t.Parallel()
-	current := clustertest.BuildExecutable(t)
-	h := startPopulatedCluster(t, clustertest.BuildCommit(t, clustertest.OldestRelease))
-	h.restartAfterFullStop(current)
-	h.requireReleasedData()
-	h.requirePaidUpload(h.startUploader(current), current)
+	for _, commit := range []string{clustertest.OldestRelease, clustertest.FullStopRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			current := clustertest.BuildExecutable(t)
+			h := startPopulatedCluster(t, clustertest.BuildCommit(t, commit))
+			h.restartAfterFullStop(current)
+			h.requireReleasedData()
+			h.requirePaidUpload(h.startUploader(current), current)
+		})
+	}
 }
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {

@@ -89,10 +89,9 @@ func (s *Server) routeRequest(request *op.Request) shardRequest {
 // executeRequests is callUntilFinal for ledger operations. If it fails after
 // sending writes, some may have had their effect, so the code is protocol.CodeUnknown.
 func (s *Server) executeRequests(ctx context.Context, requests []shardRequest) ([]protocol.RawMessage, *protocol.Error) {
-	s.options.Backend.WaitForLedgerVersion(ctx, ledgerRetryTimeout)
 	routed := make([]router.Request, len(requests))
 	for index, next := range requests {
-		routed[index] = s.options.Backend.BuildRequest(next.shard, next.request)
+		routed[index] = router.Request{Shard: next.shard, Message: next.request}
 	}
 	replies, failure := s.callUntilFinal(ctx, routed)
 	if failure != nil && !requests[0].request.Operation.Definition().IsRead {

@@ -19,7 +19,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -39,10 +38,6 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
-	// WaitForLedgerVersion delays a request until BuildRequest knows which form to use, or for at most timeout.
-	WaitForLedgerVersion(ctx context.Context, timeout time.Duration)
-	// BuildRequest returns the message that carries request to the leader of shard.
-	BuildRequest(shard uint16, request *op.Request) router.Request
 	// ReadClock returns the time on which the brokers agree.
 	ReadClock() time.Time
 	// CheckReadiness returns nil, or the reason why the broker is not ready.

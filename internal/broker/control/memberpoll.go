@@ -5,13 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
-	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
-	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
 const (
@@ -24,12 +21,16 @@ const (
 type memberState struct {
 	Time          time.Time
 	LatestVersion uint16
+	// SupportedVersion is the result of GetSupportedVersion. Release 0.4.0 omits it.
+	SupportedVersion uint16
 	// ErasureCounts is indexed by shard.
 	ErasureCounts []uint64
 }
 
 var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, c *Service, _ struct{}) memberState {
-	return memberState{Time: c.Clock.ReadLocal(), LatestVersion: op.LatestVersion, ErasureCounts: c.countAppliedErasures()}
+	return memberState{
+		Time: c.Clock.ReadLocal(), LatestVersion: op.LatestVersion, SupportedVersion: c.GetSupportedVersion(), ErasureCounts: c.countAppliedErasures(),
+	}
 })
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
@@ -49,12 +50,15 @@ func (c *Service) hasConverged() bool {
 	return isAgreed && c.supportsLatestVersion.Load()
 }
 
+// This fails to compile if a version lies between the two that GetSupportedVersion can return.
+const _ = op.MinSupportedVersion + 1 - op.LatestVersion
+
 // GetSupportedVersion returns the highest ledger version that every member is known to support.
 func (c *Service) GetSupportedVersion() uint16 {
 	if c.supportsLatestVersion.Load() {
 		return op.LatestVersion
 	}
-	return op.Version2
+	return op.MinSupportedVersion
 }
 
 func (c *Service) pollMembers(ctx context.Context) {
@@ -68,6 +72,7 @@ func (c *Service) pollMembers(ctx context.Context) {
 			c.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
 			versions[answer.node.ID] = answer.result.LatestVersion
+			c.recordSupportedVersion(answer.result.SupportedVersion)
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
@@ -93,7 +98,12 @@ func (c *Service) recordMemberVersions(members []replica.Member, versions map[ui
 	for _, shard := range c.Shards {
 		supported = max(supported, shard.Ledger.Version())
 	}
-	if supported >= op.LatestVersion {
+	c.recordSupportedVersion(supported)
+}
+
+// recordSupportedVersion takes a version that every member is known to support.
+func (c *Service) recordSupportedVersion(version uint16) {
+	if version >= op.LatestVersion {
 		c.supportsLatestVersion.Store(true)
 	}
 }
@@ -132,25 +142,3 @@ func (c *Service) finishUpgrade(ctx context.Context) error {
 
 // ReadClock implements adminserver.Backend.
 func (c *Service) ReadClock() time.Time { return c.Clock.Now() }
-
-// WaitForLedgerVersion implements adminserver.Backend. A broker that has just started
-// would otherwise omit the write ID.
-func (c *Service) WaitForLedgerVersion(ctx context.Context, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); !c.supportsLatestVersion.Load() && c.Settings.GetActive() == nil; {
-		if time.Now().After(deadline) || sleep.For(ctx, settings.RetryInterval) != nil {
-			return
-		}
-	}
-	if !c.supportsLatestVersion.Load() {
-		c.recordMemberVersions(nil, nil) // The local shards may have loaded since the last poll.
-	}
-}
-
-// BuildRequest implements adminserver.Backend. Until every member is known to support
-// op.Version3, it omits the write ID.
-func (c *Service) BuildRequest(shard uint16, request *op.Request) router.Request {
-	if c.GetSupportedVersion() < op.Version3 {
-		request.WriteID = op.WriteID{}
-	}
-	return router.Request{Shard: shard, Message: request}
-}

@@ -26,7 +26,7 @@ const (
 	kindReports
 	kindPrivileged
 	// kindUndeclared has a broker's certificate and neither flag. It carries the viewers' requests
-	// of `bench ledger`, and any operation from a broker of 0.3.0 until the last one is upgraded.
+	// of `bench ledger`.
 	kindUndeclared
 )
 
@@ -90,8 +90,6 @@ func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 		return p.authorizePrivilegedRequest(request)
 	case kind == kindReports && isReport:
 		*request = op.Request{Operation: request.Operation}
-		return nil
-	case kind == kindUndeclared && p.shard.Ledger.Version() < op.Version3:
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeForbidden, "operation %s is not permitted on this connection", definition.Name)

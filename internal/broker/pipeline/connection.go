@@ -138,7 +138,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 	c.requestsTracker = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
 	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()
-	for packed := []byte(nil); ; {
+	for {
 		batch := newInboundBatch(c)
 		if kind, batch.packet, err = wire.ReadPacket(reader, batch.packet, wire.MaxRequestsSize); err != nil {
 			return err
@@ -156,13 +156,6 @@ func (c *connection) readPackets(reader io.Reader) error {
 		case wire.PacketPing:
 			batch.release()
 			c.sendLeadership()
-		case wire.PacketPackedRequests:
-			// The buffers change roles, so neither is allocated again.
-			packed, batch.packet = batch.packet, packed
-			if batch.packet, err = wire.UnpackRequests(batch.packet[:0], packed); err != nil {
-				return err
-			}
-			fallthrough
 		case wire.PacketRequests:
 			if err := batch.parse(c.pipeline.Cluster.ShardCount); err != nil {
 				return err

@@ -34,7 +34,7 @@ func newOfflinePipeline(cluster *config.Cluster) *Pipeline {
 	clock.RecordOffsets(nil, 1)
 	shard.SetServing(true)
 	store := testutil.Must(settings.NewStore(settings.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clock, Shard: shard, OnChange: func() {}}))
-	return New(Options{Cluster: cluster, Clock: clock, Settings: store, GetSupportedVersion: func() uint16 { return op.Version2 }}, []*shardstate.Shard{shard})
+	return New(Options{Cluster: cluster, Clock: clock, Settings: store, GetSupportedVersion: func() uint16 { return op.MinSupportedVersion }}, []*shardstate.Shard{shard})
 }
 
 func encodeRequests(messages ...protocol.Message) (requests []byte) {

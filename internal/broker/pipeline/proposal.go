@@ -72,11 +72,20 @@ func (p *proposal) reset() {
 	p.entry = nil
 }
 
+// selectVersion returns the ledger version for the next entry. A shard without entries belongs
+// to a new cluster, since every leader adds a tick each second, so it waits for no absent member.
+func (p *proposal) selectVersion() uint16 {
+	stored := p.shard.Ledger.Version()
+	if stored == op.Version1 && p.shard.Ledger.Status().EntryCount == 0 {
+		return op.LatestVersion
+	}
+	return max(stored, p.pipeline.GetSupportedVersion())
+}
+
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
 	owner, state := p.pipeline, p.shard.Ledger
-	storedVersion := state.Version()
-	if p.version = max(storedVersion, owner.GetSupportedVersion()); p.version > storedVersion {
+	if p.version = p.selectVersion(); p.version > state.Version() {
 		p.batch.Append(&op.Upgrade{Version: p.version})
 	}
 	if policy := owner.Settings.SelectPolicy(state); policy != state.Policy() {
@@ -97,8 +106,6 @@ func (p *proposal) buildEntry() {
 		case r.handler.needsTariff && tariffFailure != nil:
 			r.failure = tariffFailure
 		case r.definition == nil:
-		case r.definition.MinVersion > p.version:
-			r.failure = newUpgradeRefusal(r.definition)
 		case r.definition.NeedsClock && !isTimeAgreed:
 			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", owner.BrokerID, clusterclock.Tolerance)
 		default:
@@ -135,9 +142,4 @@ func (p *proposal) handleOutcome(err error) {
 		p.executeReads()
 	}
 	p.pipeline.complete(p)
-}
-
-func newUpgradeRefusal(definition *op.Definition) *protocol.Error {
-	return protocol.Errorf(protocol.CodeUnavailable,
-		"operation %s needs ledger version %d, which starts once every broker is reachable and supports it", definition.Name, definition.MinVersion)
 }

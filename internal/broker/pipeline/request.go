@@ -98,9 +98,6 @@ var requestHandlers = [256]*requestHandler{
 	protocol.TypeRetireHandles: {
 		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,
 	},
-	op.TypeCommand: {
-		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true, decode: decodeCommand, encodeReply: encodeOutcome,
-	},
 	op.TypeRequest: {
 		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
 		decode: decodeServiceRequest, propose: proposeServiceRequest, encodeReply: encodeOutcome,

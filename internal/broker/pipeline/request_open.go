@@ -81,10 +81,6 @@ func decodeOpenAssigned(p *proposal, r *request, c *codec.Codec) (demand, *proto
 	if len(assigned.Payees) > len(assigned.Open.Chains) {
 		return demand{}, protocol.Errorf(protocol.CodeInvalidArgument, "%d payees are assigned to %d chains", len(assigned.Payees), len(assigned.Open.Chains))
 	}
-	if version := max(p.shard.Ledger.Version(), p.pipeline.GetSupportedVersion()); version < openAssignedDefinition.MinVersion {
-		// The refusal is final, so that the viewer opens its chains one by one and does not wait for the upgrade.
-		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "a join needs ledger version %d, and the shard has %d", openAssignedDefinition.MinVersion, version)
-	}
 	r.definition, r.decoded = openAssignedDefinition, assigned
 	return p.addChains(r, &assigned.Open)
 }

@@ -10,10 +10,6 @@ import (
 func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	var request op.Request
 	request.Transcode(c)
-	return p.acceptServiceRequest(r, c, request)
-}
-
-func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.Request) (demand, *protocol.Error) {
 	if request.Operation == nil {
 		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "broker %d does not know the operation", p.pipeline.BrokerID)
 	}
@@ -23,6 +19,10 @@ func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.R
 	}
 	if failure := p.authorizeRequest(&request); failure != nil {
 		return demand{}, failure
+	}
+	// A leader of the previous release gives the same code, so the sender needs only one fallback.
+	if version := p.selectVersion(); definition.MinVersion > version {
+		return demand{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "operation %s needs ledger version %d, and the shard has %d", definition.Name, definition.MinVersion, version)
 	}
 	if definition.IsRead {
 		p.addRead(r, request.Operation)
@@ -36,9 +36,6 @@ func (p *proposal) acceptServiceRequest(r *request, c *codec.Codec, request op.R
 }
 
 func proposeServiceRequest(p *proposal, r *request) {
-	if p.version < op.Version3 {
-		p.operations[r.first].WriteID = op.WriteID{}
-	}
 	p.batch.AppendRequest(&p.operations[r.first])
 }
 

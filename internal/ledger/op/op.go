@@ -19,8 +19,11 @@ const (
 	Version1 uint16 = 1
 	Version2 uint16 = 2
 	Version3 uint16 = 3
+	Version4 uint16 = 4
+	// MinSupportedVersion is that of the oldest release whose brokers may share a cluster with this one.
+	MinSupportedVersion = Version3
 	// LatestVersion is the highest version that this release supports.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // ErrUnsupportedVersion reports an operation, an entry or a snapshot from a newer release.

@@ -5,10 +5,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Types of the messages that only brokers may send.
+// Types of the messages that only brokers may send. Type 64 belonged to release 0.3.0, and must stay unused.
 const (
-	// TypeCommand is an earlier form of a Request, which only brokers of release 0.3.0 send.
-	TypeCommand protocol.Type = 64
 	TypeOutcome protocol.Type = 65
 	TypeRequest protocol.Type = 66
 )
@@ -34,7 +32,7 @@ type Request struct {
 	Note []byte
 	// SpillLookup is needed for an operation with a ReferenceKey, once the shard has spills.
 	SpillLookup *SpillLookup
-	// WriteID must be zero until every broker supports Version3. It is then not encoded.
+	// WriteID is not encoded if it is zero.
 	WriteID WriteID
 }
 

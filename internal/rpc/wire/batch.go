@@ -52,9 +52,8 @@ const (
 	PacketTracker
 	// PacketUrgentTracker is a PacketTracker whose replies do not wait for the batch window.
 	PacketUrgentTracker
-	// PacketPackedRequests is a shorter form of PacketRequests; see pack.go. A broker that
-	// has sent PacketTrackerReady accepts it.
-	PacketPackedRequests
+	// The next kind belonged to release 0.3.0, and must stay unused.
+	_
 )
 
 // Claims of a PacketLeadership. Release 0.3 sends only the first, and treats both alike.
