@@ -3,7 +3,7 @@ info:
   title: chunkpay admin API
   version: '1'
   description: Every broker serves it for all shards. Amounts are in micro-credits, and an account is a login subject. A token needs one of the roles in
-    x-roles. Every write is idempotent.
+    x-roles. Every write is idempotent. The attempts of one call should carry the same random Chunkpay-Call-Id header, which gives them one outcome.
 servers:
 - {url: 'https://{address}', variables: {address: {default: '127.0.0.1:7101'}}}
 security:

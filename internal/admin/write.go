@@ -15,7 +15,7 @@ import (
 )
 
 // HeaderCallID names the optional request header whose random value is the same in all attempts of one
-// call. Result.Duplicate is then false if an earlier one of those attempts had the effect.
+// call. They then have one outcome, and Result.Duplicate is false if an earlier one had the effect.
 const HeaderCallID = "Chunkpay-Call-Id"
 
 // Write is an item of a bulk write, which becomes one ledger operation. A field

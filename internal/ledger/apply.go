@@ -70,5 +70,8 @@ func (s *Shard) executeOperation(operation op.Operation, isRead bool, result *Re
 	case definition.MinVersion > s.version:
 		return protocol.CodeUnavailable
 	}
+	if definition.Outcomes != op.StoreNoOutcome && s.version >= op.Version4 && s.writeID != (op.WriteID{}) {
+		return s.executeWriteOnce(operation, result)
+	}
 	return handlers[definition.Kind](s, operation, result)
 }

@@ -103,7 +103,9 @@ func (b *Batch) AppendRequest(request *op.Request) {
 	}
 	if request.WriteID != b.write.WriteID {
 		b.write.WriteID = request.WriteID
-		b.Append(&b.write)
+		if b.Append(&b.write); request.WriteScope != (op.WriteScope{}) {
+			b.Append(&op.SetWriteScope{WriteScope: request.WriteScope})
+		}
 	}
 	if request.SpillLookup != nil && request.SpillLookup.SpillCount > 0 {
 		b.Append(request.SpillLookup)

@@ -42,7 +42,8 @@ func (s *simulation) applyRead(shard uint16, read op.Operation) Result {
 func (s *simulation) sendWrite(operation op.Operation) Result {
 	request := op.Request{Operation: operation}
 	if s.isSupported(*operation.RoutingKey(), &op.SetWriteID{}) {
-		request.WriteID = op.WriteID{Group: [16]byte{1, byte(len(s.writes) / op.WritesPerGroup)}, Index: uint8(len(s.writes))}
+		s.writeCount++
+		request.WriteID = op.WriteID{Group: [16]byte{0, 1, byte(s.writeCount / op.WritesPerGroup)}, Index: uint8(s.writeCount)}
 	}
 	result := s.applyRequest(request)
 	if expectEqual(s.t, "Duplicate of a new write", result.Duplicate, false); result.Code == protocol.CodeOK {
@@ -63,7 +64,7 @@ func (s *simulation) stepRetryWrite() {
 func (s *simulation) stepRepeatWrite() {
 	if len(s.writes) > 0 {
 		request := drawElement(s.random, s.writes)
-		request.Operator, request.WriteID.Group[0] = "other", 2*request.WriteID.Group[0]
+		request.Operator, request.WriteID.Group[1] = "other", 2*request.WriteID.Group[1]
 		s.expectNoEffect(request, true)
 	}
 }
@@ -75,6 +76,26 @@ func (s *simulation) expectNoEffect(request op.Request, isDuplicate bool) {
 	expectEqual(s.t, "code of a repeated "+name, result.Code, protocol.CodeOK)
 	expectEqual(s.t, "Duplicate of a repeated "+name, result.Duplicate, isDuplicate)
 	expectEqual(s.t, "account after a repeated "+name, shard.Account(account), state)
+}
+
+// stepDecideWrite decides one of a few writes of shard 0 again. The first decision holds, except in a new scope.
+func (s *simulation) stepDecideWrite() {
+	if s.shards[0].version < op.Version4 {
+		return
+	}
+	code := []protocol.Code{protocol.CodeOK, protocol.CodeNotFound, protocol.CodeConflict}[s.random.IntN(3)]
+	request := op.Request{Operation: &op.DecideWrite{Code: code}, WriteID: op.WriteID{Group: [16]byte{0, 3}, Index: uint8(s.random.IntN(20))}}
+	expected, isDecided := s.decisions[request.WriteID]
+	stored := s.shards[0].Read(&op.GetWriteOutcome{ID: request.WriteID})
+	expectEqual(s.t, "stored code", stored.Code, expected)
+	expectEqual(s.t, "write is stored as applied", stored.Duplicate, isDecided && expected == protocol.CodeOK)
+	s.acknowledged[new(op.GetWriteOutcome).Definition()] = true
+	if s.random.IntN(2) == 0 {
+		expected, request.WriteScope = code, op.WriteScope{Group: [16]byte{0, 4}, EntryCount: s.applyRead(0, &op.GetEntryCount{}).Number}
+	} else if !isDecided {
+		expected, s.decisions[request.WriteID] = code, code
+	}
+	expectEqual(s.t, "decided code", s.applyBatch(0, func(b *Batch) { b.AppendRequest(&request) }).Code, expected)
 }
 
 func (s *simulation) stepClaimReference() {

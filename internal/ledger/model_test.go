@@ -64,6 +64,8 @@ type simulation struct {
 	chainIDs            map[payword.ChainID]bool
 	sessionRequests     []sessionRequest
 	writes              []op.Request
+	writeCount          int
+	decisions           map[op.WriteID]protocol.Code
 	claims              map[Reference]payword.AccountID
 	// spilledRows has each key that a request has used, with its latest spilled row or nil.
 	spilledRows map[op.ReferenceKey][]byte
@@ -91,7 +93,7 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 	s := &simulation{
 		fixture: newFixture(t, uint16(1+seed%4)), random: random, accounts: map[payword.AccountID]*modelAccount{},
 		chainIDs: map[payword.ChainID]bool{}, cursors: map[[2]uint16]Cursor{}, claims: map[Reference]payword.AccountID{},
-		spilledRows: map[op.ReferenceKey][]byte{}, acknowledged: map[*op.Definition]bool{},
+		spilledRows: map[op.ReferenceKey][]byte{}, decisions: map[op.WriteID]protocol.Code{}, acknowledged: map[*op.Definition]bool{},
 	}
 	s.modelShards, s.followers, s.onEntry = make([]modelShard, len(s.shards)), newFixture(t, s.shardCount()).shards, s.replicateEntry
 	s.setPolicy(useShortWindows)
@@ -162,6 +164,7 @@ func (s *simulation) listSteps() (steps []func()) {
 		"close_period": {1, s.stepClosePeriod}, "set_frozen": {2, s.stepSetFrozen}, "grant_quality": {1, s.stepGrantQuality}, "erase": {1, s.stepErase},
 
 		"set_operator": {2, s.stepRepeatWrite}, "set_write_id": {2, s.stepRetryWrite}, "claim_reference": {2, s.stepClaimReference}, "recall": {1, s.stepSpill},
+		"set_write_scope": {2, s.stepDecideWrite}, "get_entry_count": {0, nil}, "decide_write": {0, nil}, "get_write_outcome": {0, nil},
 		"set_metadata": {1, s.stepSetMetadata}, "get_metadata": {1, s.stepGetMetadata}, "report_deliveries": {1, s.stepReportDeliveries},
 	}
 	weighted := []weightedStep{{10, s.stepRetryInSession}, {20, s.stepSend}, {1, s.stepAudit}, {1, s.stepRestoreFollower}}

@@ -46,7 +46,9 @@ type scratch struct {
 	// operator, writeID and text belong to the operation that is being applied.
 	operator string
 	writeID  op.WriteID
-	text     []byte
+	// writeScope is valid if writeID is not zero.
+	writeScope op.WriteScope
+	text       []byte
 	// lookup is the last one of the entry.
 	lookup                        *op.SpillLookup
 	message                       settlementMessage
@@ -118,11 +120,14 @@ type state struct {
 	// correctionLists, corrections, writes and restores are empty before op.Version3. restores is replaced, never modified.
 	correctionLists keyedTable[correctionList]
 	corrections     table[correction]
-	writes          referenceTable[writeGroup]
+	writes          recentTable[writeGroup]
 	restores        []restore
 	// topUpLists and assumedAllowances are empty before op.Version3 too.
 	topUpLists        keyedTable[topUpList]
 	assumedAllowances keyedTable[int64]
+	// appliedWrites and refusedWrites are empty before op.Version4.
+	appliedWrites recentTable[appliedGroup]
+	refusedWrites recentTable[refusal]
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]

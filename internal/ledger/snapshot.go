@@ -35,7 +35,8 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
 	snapshot.assignments = s.assignments.clone()
 	snapshot.correctionLists = keyedTable[correctionList]{table: s.correctionLists.clone()}
-	snapshot.corrections, snapshot.writes = s.corrections.clone(), s.writes.cloneRows()
+	snapshot.corrections, snapshot.writes.referenceTable = s.corrections.clone(), s.writes.cloneRows()
+	snapshot.appliedWrites.referenceTable, snapshot.refusedWrites.referenceTable = s.appliedWrites.cloneRows(), s.refusedWrites.cloneRows()
 	snapshot.topUpLists, snapshot.assumedAllowances = keyedTable[topUpList]{table: s.topUpLists.clone()}, keyedTable[int64]{table: s.assumedAllowances.clone()}
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {

@@ -30,6 +30,8 @@ func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[billCreditRow](t, 16)
 	expectRowSize[keyedRow[depositRecord]](t, 40)
 	expectRowSize[keyedRow[referenceClaim]](t, 20)
+	expectRowSize[keyedRow[appliedGroup]](t, 56)
+	expectRowSize[keyedRow[refusal]](t, 32)
 	expectRowSize[session](t, 112)
 	expectRowSize[keyedRow[funds]](t, 48)
 	expectRowSize[keyedRow[lot]](t, 64)

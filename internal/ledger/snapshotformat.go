@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -72,6 +71,9 @@ func (s *state) Transcode(c *codec.Codec) {
 			c.Array(s.restores[index].id[:])
 		}
 	}
+	if s.version >= op.Version4 {
+		c.Fields(24).Int64((*int64)(&s.writes.rotatedAt)).Int64((*int64)(&s.appliedWrites.rotatedAt)).Int64((*int64)(&s.refusedWrites.rotatedAt)).End()
+	}
 }
 
 func (p *counterpart) transcode(c *codec.Codec) {
@@ -127,6 +129,9 @@ func (s *state) listSections() []section {
 	if s.version >= op.Version3 {
 		sections = append(sections, &s.assignments, &s.correctionLists.table, &s.corrections, &s.writes.current.table, &s.writes.previous.table,
 			&s.topUpLists.table, &s.assumedAllowances.table)
+	}
+	if s.version >= op.Version4 {
+		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -290,6 +295,8 @@ func readState(input io.Reader) (*state, error) {
 	s.lots.rebuildIndex()
 	s.correctionLists.rebuildIndex()
 	s.writes.rebuildIndex()
+	s.appliedWrites.rebuildIndex()
+	s.refusedWrites.rebuildIndex()
 	s.topUpLists.rebuildIndex()
 	s.assumedAllowances.rebuildIndex()
 	s.rebuildSessionIndex()
@@ -326,59 +333,4 @@ func (t *chainTable[Value]) read(r *snapshotReader) {
 		}
 		t.blocks = append(t.blocks, numberedBlock[Value]{number, block})
 	}
-}
-
-// checkStructure verifies the references between tables, on which Apply relies.
-// Amounts are the subject of [Audit].
-func (s *state) checkStructure() error {
-	if len(s.counterparts) != int(s.shardCount) || slices.ContainsFunc(s.counterparts, func(counterpart counterpart) bool { return len(counterpart.issued) == 0 }) {
-		return fmt.Errorf("%d counterparts do not describe %d shards", len(s.counterparts), s.shardCount)
-	}
-	for index := range s.accounts.rowCount {
-		account := &s.accounts.readRow(index).value
-		if account.extensionNumber > s.extensions.rowCount || account.flags&flagInDebt != 0 && account.extensionNumber == 0 {
-			return fmt.Errorf("account %d has the invalid extension %d", index, account.extensionNumber)
-		}
-	}
-	for index := range s.extensions.rowCount {
-		extension := s.extensions.readRow(index)
-		if uint64(extension.nameIndex)+countFragments(extension.nameLength) > uint64(s.names.rowCount) {
-			return fmt.Errorf("extension %d has a name beyond %d fragments", index, s.names.rowCount)
-		}
-		if extension.bill.creditNumber > s.billCredits.rowCount {
-			return fmt.Errorf("extension %d has the invalid bill credit %d", index, extension.bill.creditNumber)
-		}
-	}
-	for index := range s.billCredits.rowCount {
-		if row := s.billCredits.readRow(index); row.extensionIndex >= s.extensions.rowCount {
-			return fmt.Errorf("bill credit %d refers to extension %d of %d", index, row.extensionIndex, s.extensions.rowCount)
-		}
-	}
-	for index := range s.assignments.rowCount {
-		if row := s.assignments.readRow(index); row.sessionIndex >= s.sessions.rowCount || int(row.chainCount) > len(row.Payees) {
-			return fmt.Errorf("assignment %d has %d chains, and refers to session %d of %d", index, row.chainCount, row.sessionIndex, s.sessions.rowCount)
-		}
-	}
-	var requiredCount uint64
-	require := func(accountIndex uint32) { requiredCount = max(requiredCount, uint64(accountIndex)+1) }
-	for index := range s.sessions.rowCount {
-		require(s.sessions.readRow(index).accountIndex)
-	}
-	if int(s.evictedSpillCount) > len(s.spills) {
-		return fmt.Errorf("%d of %d spills are evicted", s.evictedSpillCount, len(s.spills))
-	}
-	for row := range s.deposits.listRows() {
-		require(row.value.accountIndex)
-	}
-	for counterpartIndex := range s.counterparts {
-		for _, issued := range s.counterparts[counterpartIndex].issued {
-			for _, record := range issued.chains.listOpen(0, math.MaxUint64) {
-				require(record.payerIndex)
-			}
-		}
-	}
-	if requiredCount > uint64(s.accounts.rowCount) {
-		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
-	}
-	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.policy.Validate())
 }

@@ -24,6 +24,9 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 	if s.version < op.Version3 && upgrade.Version >= op.Version3 {
 		s.recordEarlierCorrections()
 	}
+	if s.version < op.Version4 && upgrade.Version >= op.Version4 {
+		s.writes.rotatedAt, s.appliedWrites.rotatedAt, s.refusedWrites.rotatedAt = s.servingTime, s.servingTime, s.servingTime
+	}
 	s.version = upgrade.Version
 	return protocol.CodeOK
 }

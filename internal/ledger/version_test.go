@@ -70,6 +70,9 @@ func TestEveryOperationHasAHandlerAndWaitsForItsVersion(t *testing.T) {
 			t.Errorf("operation %s has no handler, or returns another definition", definition.Name)
 		} else if definition.MinVersion > op.Version1 {
 			result := newFixture(t, 1).applyBatch(0, func(b *Batch) { b.Append(definition.New()) })
+			if definition.IsRead {
+				result = NewShard(0, 1).Read(definition.New())
+			}
 			expectEqual(t, "code of "+definition.Name+" before the upgrade", result.Code, protocol.CodeUnavailable)
 		}
 	}

@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestWriteIDSurvivesOneRotationAndASnapshot(t *testing.T) {
@@ -18,6 +21,7 @@ func TestWriteIDSurvivesOneRotationAndASnapshot(t *testing.T) {
 	first := buildRequest()
 	for _, expected := range []bool{false, false, true} {
 		expectEqual(t, "Duplicate", f.applyBatch(0, func(b *Batch) { b.AppendRequest(first) }).Duplicate, expected)
+		f.shards[0].servingTime += writeRetention
 		f.applyBatch(0, func(b *Batch) {
 			for range minWriteGroupCount + 1 {
 				b.AppendRequest(buildRequest())
@@ -38,4 +42,101 @@ func TestWriteIDDoesNotApplyToTheNextRequest(t *testing.T) {
 		b.AppendRequest(&op.Request{Operation: deposit})
 	})
 	expectEqual(t, "Duplicate", result.Duplicate, true)
+}
+
+func TestRecentWritesAreKeptForTheRetention(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.upgradeShards()
+	buildFreeze := func(isFrozen bool) *op.Request {
+		return &op.Request{Operation: &op.SetFrozen{Account: payer, Frozen: isFrozen}, WriteID: op.WriteID{Group: f.makeReference()}}
+	}
+	first := buildFreeze(false)
+	f.applyBatch(0, func(b *Batch) {
+		b.AppendRequest(first)
+		for range 3 * minWriteGroupCount {
+			b.AppendRequest(buildFreeze(true))
+		}
+		b.AppendRequest(first)
+	})
+	expectEqual(t, "Frozen after a late copy", f.shards[0].Account(payer).Frozen, true)
+}
+
+// callForms build the attempts of one call, with and without a call ID. Each attempt begins when it is built.
+var callForms = map[string]func(f *fixture, group Reference, operation op.Operation) *op.Request{
+	"call ID": func(_ *fixture, group Reference, operation op.Operation) *op.Request {
+		return &op.Request{Operation: operation, WriteID: op.WriteID{Group: group, Index: 7}}
+	},
+	"no call ID": func(f *fixture, _ Reference, operation op.Operation) *op.Request {
+		scope := op.WriteScope{Group: op.HashReference(string(codec.Append(nil, operation))), EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
+		return &op.Request{Operation: operation, WriteID: op.WriteID{Group: f.makeReference(), Index: 7}, WriteScope: scope}
+	},
+}
+
+func TestLateCopyOfAWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	card, other := op.HashReference("card"), op.HashReference("other")
+	deposit := &op.Deposit{Account: payee, Reference: card, Amount: 500, Class: payword.Allowance, Disputable: true}
+	billAmount := &op.SetBillAmount{Account: payer, Amount: 500, Name: []byte("payer")}
+	// The write has the code, and would have another effect after the later operation.
+	for name, testCase := range map[string]struct {
+		write, later op.Operation
+		code         protocol.Code
+	}{
+		"unfreeze":                   {&op.SetFrozen{Account: payer}, &op.SetFrozen{Account: payer, Frozen: true}, protocol.CodeOK},
+		"bill amount before a close": {billAmount, &op.ClosePeriod{Period: 1}, protocol.CodeOK},
+		"bill amount before erasure": {billAmount, &op.Erase{Account: payer}, protocol.CodeOK},
+		"erasure":                    {&op.Erase{Account: payer}, billAmount, protocol.CodeOK},
+		"early bill amount":          {&op.SetBillAmount{Account: payer, Period: 2, Amount: 5}, &op.ClosePeriod{Period: 1}, protocol.CodeConflict},
+		"refused erasure":            {&op.Erase{Account: payee}, deposit, protocol.CodeNotFound},
+		"refused chargeback":         {&op.ChargeBack{Account: payee, Reference: card}, deposit, protocol.CodeNotFound},
+		"refused lowering":           {&op.LowerAllowance{Account: payee, Reference: other}, deposit, protocol.CodeNotFound},
+		"refused adjustment":         {&op.Adjust{Account: payee, Reference: other, Amount: 5, Class: payword.Cash}, deposit, protocol.CodeNotFound},
+		"refused invoice":            {&op.PayInvoice{Account: payee, Reference: other, Amount: 5}, deposit, protocol.CodeNotFound},
+	} {
+		for form, buildAttempt := range callForms {
+			t.Run(name+"/"+form, func(t *testing.T) {
+				f := newFixture(t, 1)
+				f.upgradeShards()
+				f.fundAccount(payer, payword.Cash, 1000)
+				shard, callID := f.shards[0], f.makeReference()
+				send := func(request *op.Request) protocol.Code {
+					return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
+				}
+				readState := func() string {
+					status := shard.Status()
+					return fmt.Sprint(shard.Account(payer), shard.Account(payee), status.NameRevision, status.ErasureCount, shard.deposits.current.rowCount)
+				}
+				late := buildAttempt(f, callID, testCase.write)
+				expectEqual(t, "code of the repeat", send(buildAttempt(f, callID, testCase.write)), testCase.code)
+				expectEqual(t, "code of the later operation", send(&op.Request{Operation: testCase.later}), protocol.CodeOK)
+				restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+				expected := readState()
+				expectEqual(t, "code of the late copy", send(late), testCase.code)
+				expectEqual(t, "state after the late copy", readState(), expected)
+
+				expectEqual(t, "code of a new call", send(buildAttempt(f, f.makeReference(), testCase.write)), protocol.CodeOK)
+				expectEqual(t, "a new call has an effect", readState() != expected, true)
+			})
+		}
+	}
+}
+
+func TestLateItemOfAnEarlierCallDoesNotSuppressANewCall(t *testing.T) {
+	f := newFixture(t, 1)
+	f.upgradeShards()
+	beginCall := func() func(index uint8, account payword.AccountID) {
+		group, scope := f.makeReference(), op.WriteScope{Group: [16]byte{1}, EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
+		return func(index uint8, account payword.AccountID) {
+			request := op.Request{Operation: &op.SetFrozen{Account: account, Frozen: true}, WriteID: op.WriteID{Group: group, Index: index}, WriteScope: scope}
+			f.applyBatch(0, func(b *Batch) { b.AppendRequest(&request) })
+		}
+	}
+	sendEarlier := beginCall()
+	sendEarlier(0, payer)
+	f.applyOperation(&op.SetFrozen{Account: payer})
+	sendLater := beginCall()
+	sendEarlier(1, payee)
+	sendLater(0, payer)
+	expectEqual(t, "Frozen", f.shards[0].Account(payer).Frozen, true)
 }

@@ -106,6 +106,10 @@ func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 			t.Errorf("the history has no outcome %q", outcome)
 		}
 	}
+	t.Logf("checked %d late copies", len(history.LateCopies))
+	if len(history.LateCopies) == 0 {
+		t.Error("the history has no late copy")
+	}
 	// Only the failure of a tracker between two messages explains a join without an uploader.
 	if emptyCount, joinedCount := counts["join not_found"], counts["join ok"]; emptyCount > max(joinedCount, 10) {
 		t.Errorf("%d replies to joins had no uploader, and %d had a chain", emptyCount, joinedCount)

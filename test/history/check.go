@@ -19,6 +19,7 @@ const (
 	RuleCorrection   Rule = "P1: billing takes only what the operation allows"
 	RuleIdempotence  Rule = "P2: a repeated request gets the same result"
 	RuleDuplicate    Rule = "P2: a billing write is a duplicate exactly if an earlier call had the effect"
+	RuleLateCopy     Rule = "P2: a late copy of an admin write gets the same code and changes nothing"
 	RuleUniqueness   Rule = "P2: chain and session IDs are unique"
 	RulePurchase     Rule = "P2: a quote buys once, and is refused only after another purchase"
 	RuleEntitlement  Rule = "P1, P6: an entitlement is signed and current"
@@ -67,6 +68,7 @@ func Check(history *History) []Violation {
 	c.checkLinearizability()
 	c.checkConservation()
 	c.checkGrants()
+	c.checkLateCopies()
 	for account := range c.Accounts {
 		c.checkEntitlements(account)
 		c.checkStatements(account)

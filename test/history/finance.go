@@ -150,7 +150,7 @@ func (c *checker) checkDuplicates(o *Operation) {
 }
 
 func (c *checker) checkGrants() {
-	var seconds int64
+	seconds := c.OtherGrantedSeconds
 	for _, o := range c.Operations {
 		if o.Kind == KindGrant && o.isAcknowledged() {
 			seconds += o.Deposit.Amount

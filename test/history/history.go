@@ -51,6 +51,9 @@ type History struct {
 	// ExpiryWindow is the sum of the spend window and the redemption window.
 	ExpiryWindow time.Duration
 	Operations   []*Operation
+	// LateCopies concern accounts that are not in Accounts. OtherGrantedSeconds is the quality that those were granted.
+	LateCopies          []LateCopy
+	OtherGrantedSeconds int64
 	// Faults lists the injected faults, for diagnosis.
 	Faults []Interval
 	// Outages lists, in order, the intervals in which no broker was running.

@@ -108,6 +108,14 @@ var plantedBugs = []struct {
 		Original: "!s.isWriteRecorded(), record.credited", Replacement: "true, record.credited",
 	}, []string{"kill", "one-way"}},
 	{planted.Bug{
+		Name: "late copy of a setter is executed", File: "ledger/writeid.go",
+		Original: "if storesSuccess && applied.writes.hasIndex(index) {", Replacement: "if false {",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "late copy of a refused write is executed", File: "ledger/writeid.go",
+		Original: "stored.entryNumber > scope.EntryCount {", Replacement: "false {",
+	}, []string{"kill"}},
+	{planted.Bug{
 		Name: "packed redemption loses its final flag", File: "broker/pipeline/request_redeem.go",
 		Original:    "(*protocol.PackedRedeem)(&redeem).Transcode(c)",
 		Replacement: "(*protocol.PackedRedeem)(&redeem).Transcode(c); for index := range redeem.Redemptions { redeem.Redemptions[index].Final = false }",

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -73,7 +74,15 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 	if err != nil {
 		return nil, err
 	}
-	stopLoad := n.startLoad(ctx, options)
+	issuer, err := running.Config.LoadAdminIssuer()
+	if err != nil {
+		return nil, err
+	}
+	sender := &lateCopySender{recorder: n.recorder, random: rand.New(rand.NewPCG(options.Seed, 3)), openPeriod: 1}
+	if sender.adminToken, err = issuer.IssueToken("billing", 24*time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleBilling}}); err != nil {
+		return nil, err
+	}
+	stopLoad := n.startLoad(ctx, options, sender.run)
 	if options.Upgrade != nil {
 		n.injectMixedFaults(options)
 	}
@@ -110,9 +119,9 @@ func newInjector(ctx context.Context, running *cluster.Cluster, options Options)
 	}, err
 }
 
-// startLoad starts the clients. The returned function stops them, after they
+// startLoad starts the clients, and each of others with the contexts of device.run. The returned function stops them, after they
 // have had recoveryTimeout to resolve their unknown outcomes.
-func (r *recorder) startLoad(ctx context.Context, options Options) (stop func()) {
+func (r *recorder) startLoad(ctx context.Context, options Options, others ...func(ctx, load context.Context)) (stop func()) {
 	retries, stopRetries := context.WithCancel(ctx)
 	load, stopLoad := context.WithCancel(retries)
 	seeds := rand.New(rand.NewPCG(options.Seed, 1))
@@ -142,6 +151,9 @@ func (r *recorder) startLoad(ctx context.Context, options Options) (stop func())
 			random := newRandom()
 			clients.Go(func() { r.readBalances(load, random, target) })
 		}
+	}
+	for _, run := range others {
+		clients.Go(func() { run(retries, load) })
 	}
 	statements := newRandom()
 	clients.Go(func() { r.readStatements(load, statements) })

@@ -55,7 +55,7 @@ func TestBrokersDenyEveryOperationByDefault(t *testing.T) {
 		}
 	})
 
-	withoutToken := []string{"deliver", "get_account", "get_metadata"}
+	withoutToken := []string{"deliver", "get_account", "get_metadata", "get_entry_count", "get_write_outcome"}
 	for name, testCase := range map[string]struct {
 		sender    *router.Router
 		token     string
@@ -67,7 +67,7 @@ func TestBrokersDenyEveryOperationByDefault(t *testing.T) {
 		"no token":              {privileged, "", withoutToken},
 		"login token":           {privileged, f.issueLoginToken("tester", allRoles...), withoutToken},
 		"support token":         {privileged, f.issueAdminToken(auth.RoleSupport), withoutToken},
-		"operator token":        {privileged, f.issueAdminToken(auth.RoleOperator), append([]string{"set_metadata"}, withoutToken...)},
+		"operator token":        {privileged, f.issueAdminToken(auth.RoleOperator), append([]string{"set_metadata", "decide_write"}, withoutToken...)},
 	} {
 		for definition := range op.ListDefinitions() {
 			operation := definition.New()

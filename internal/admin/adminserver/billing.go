@@ -42,8 +42,15 @@ func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *prot
 func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	ctx := request.Context()
 	period, failure := parseNumber("period", request.PathValue("period"), 1)
-	if failure == nil && period > 1 {
+	if failure != nil {
+		return nil, failure
+	}
+	writes := []pendingWrite{{shard: clusterShard, Request: op.Request{Operation: &op.ClosePeriod{Period: period}}}}
+	if failure = s.identifyWrites(request, writes); failure == nil && period > 1 {
 		_, failure = s.buildPeriodReport(ctx, period-1)
+	}
+	if failure == nil || !failure.Reason.Retryable() {
+		failure = s.decideCall(ctx, &writes[0], failure)
 	}
 	if failure != nil {
 		return nil, failure

@@ -31,7 +31,15 @@ func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *
 	body.TitleWidths = nil
 	log.recordStart("settings", body)
 	ctx := request.Context()
-	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, body) })
+	var settings *admin.Settings
+	failure := s.changeClusterOnce(request, body, func() (failure *protocol.Error) {
+		settings, failure = retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.ReplaceSettings(ctx, body) })
+		return failure
+	})
+	if failure == nil && settings == nil {
+		return s.handleGetSettings(request, log) // An earlier attempt has made the change.
+	}
+	return settings, failure
 }
 
 func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {
@@ -52,7 +60,7 @@ func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *pr
 		return nil, failure
 	}
 	log.recordStart("change", change)
-	return struct{}{}, s.options.Backend.SetBroker(request.Context(), id, change)
+	return struct{}{}, s.changeClusterOnce(request, change, func() *protocol.Error { return s.options.Backend.SetBroker(request.Context(), id, change) })
 }
 
 func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
@@ -61,7 +69,7 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 		return nil, failure
 	}
 	log.recordStart()
-	return struct{}{}, s.options.Backend.RemoveBroker(request.Context(), id)
+	return struct{}{}, s.changeClusterOnce(request, nil, func() *protocol.Error { return s.options.Backend.RemoveBroker(request.Context(), id) })
 }
 
 func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (any, *protocol.Error) {

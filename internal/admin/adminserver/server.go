@@ -210,8 +210,7 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	// The leader of each shard verifies the token again.
 	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
 	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
-	log.recordOutcome(failure)
-	return response, failure
+	return response, log.recordOutcome(failure)
 }
 
 // writeLog logs a write before it starts, so that a crash cannot hide its actor,
@@ -227,10 +226,18 @@ func (l *writeLog) recordStart(attributes ...any) {
 	l.logger.Info("admin write started", attributes...)
 }
 
-func (l *writeLog) recordOutcome(failure *protocol.Error) {
-	if l.started && failure != nil {
-		l.logger.Warn("admin write failed", "error", failure)
-	} else if l.started {
+// recordOutcome returns the failure for the response. After the start of a write, it replaces each
+// retryable code with protocol.CodeUnknown, because an earlier step may have had an effect.
+func (l *writeLog) recordOutcome(failure *protocol.Error) *protocol.Error {
+	switch {
+	case !l.started:
+	case failure == nil:
 		l.logger.Info("admin write answered")
+	default:
+		if failure.Reason.Retryable() {
+			failure = protocol.Errorf(protocol.CodeUnknown, "%s", failure.Message)
+		}
+		l.logger.Warn("admin write failed", "error", failure)
 	}
+	return failure
 }

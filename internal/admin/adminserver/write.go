@@ -3,12 +3,10 @@ package adminserver
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -33,12 +31,15 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 			write := &writes[index]
 			write.subject = item.Subject()
 			write.Operation, write.note = item.BuildOperation(deriveAccountID(write.subject))
+			write.shard = s.routeRequest(&write.Request).shard
 			if write.Operator = log.actor; write.note != (op.Note{}) {
 				write.Note = codec.Append(nil, &write.note)
 			}
 		}
 		logWrites(log, writes)
-		assignWriteIDs(writes, request.Header.Get(admin.HeaderCallID))
+		if failure := s.identifyWrites(request, writes); failure != nil {
+			return nil, failure
+		}
 		results, failure := s.executeWrites(request.Context(), writes)
 		return admin.ResultList[admin.Result]{Results: results}, failure
 	}
@@ -49,23 +50,7 @@ type pendingWrite struct {
 	op.Request
 	note    op.Note
 	subject string
-}
-
-// assignWriteIDs gives equal IDs to the writes of two requests only if they have the same callID and operations.
-func assignWriteIDs(writes []pendingWrite, callID string) {
-	digest := sha256.Sum256([]byte(cmp.Or(callID, rand.Text())))
-	var buffer []byte
-	for group := range slices.Chunk(writes, op.WritesPerGroup) {
-		c := codec.NewEncoder(append(buffer[:0], digest[:]...))
-		for index := range group {
-			op.Encode(&c, group[index].Operation)
-		}
-		buffer = c.Buffer()
-		digest = sha256.Sum256(buffer)
-		for index := range group {
-			group[index].WriteID = op.WriteID{Group: [16]byte(digest[:]), Index: uint8(index)}
-		}
-	}
+	shard   uint16
 }
 
 // logWrites logs operations, which have account IDs and digests in place of names and free text.
@@ -135,13 +120,18 @@ func (s *Server) checkAccountsExist(ctx context.Context, writes []pendingWrite, 
 		}
 	}
 	replies, failure := s.executeRequests(ctx, reads)
+	decisions := make([]decision, len(replies))
 	for index := 0; failure == nil && index < len(replies); index++ {
 		var state op.AccountState
+		decisions[index] = decision{&writes[indexes[index]], &results[indexes[index]].Code}
 		if failure = decodeAccountState(replies[index], &state); !state.Exists {
-			results[indexes[index]].Code = protocol.CodeNotFound
+			*decisions[index].code = protocol.CodeNotFound
 		}
 	}
-	return failure
+	if failure != nil {
+		return failure
+	}
+	return s.storeDecisions(ctx, decisions...)
 }
 
 // claimReferences binds each reference to its account, on the reference's own

@@ -97,6 +97,8 @@ func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 
 func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Error {
 	owner, presented, name := p.pipeline, p.decodedBatch.credential, request.Operation.Definition().Name
+	// The routes of both roles store their outcomes.
+	_, isDecision := request.Operation.(*op.DecideWrite)
 	switch role := owner.findRequiredRole(request.Operation); {
 	case role == "":
 		request.Operator = ""
@@ -106,7 +108,7 @@ func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Err
 		// The sender has accepted the token, so it has just expired or this broker's admin keys
 		// differ. A final refusal would deny the effect of an earlier attempt.
 		return protocol.Errorf(protocol.CodeUnavailable, "broker %d does not accept the admin token: %s", owner.BrokerID, presented.failure.Message)
-	case !presented.claims.HasRole(role):
+	case !presented.claims.HasRole(role) && (!isDecision || !presented.claims.HasRole(auth.RoleOperator)):
 		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs role %s, but the token of %q has %v", name, role, presented.claims.Subject, presented.claims.Roles)
 	default:
 		request.Operator = presented.claims.Subject
@@ -117,7 +119,7 @@ func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Err
 // findRequiredRole returns the role that operation needs, or "" if brokers request it by themselves.
 func (p *Pipeline) findRequiredRole(operation op.Operation) auth.Role {
 	switch operation := operation.(type) {
-	case *op.Deliver, *op.GetMetadata, *op.GetAccount:
+	case *op.Deliver, *op.GetMetadata, *op.GetAccount, *op.GetEntryCount, *op.GetWriteOutcome:
 		return ""
 	case *op.SetMetadata:
 		if p.Settings.IsOwnRecord(operation.Record) {

@@ -41,7 +41,9 @@ type Deposit struct {
 	Disputable bool
 }
 
-var depositDefinition = define[Deposit](Definition{Kind: 6, Name: "deposit", Sender: SenderBroker, IsBulk: true, NeedsClock: true})
+var depositDefinition = define[Deposit](Definition{
+	Kind: 6, Name: "deposit", Sender: SenderBroker, IsBulk: true, NeedsClock: true, Outcomes: StoreRefusals,
+})
 
 // Definition implements Operation.
 func (*Deposit) Definition() *Definition { return depositDefinition }
@@ -69,7 +71,9 @@ type ChargeBack struct {
 	Reference Reference
 }
 
-var chargeBackDefinition = define[ChargeBack](Definition{Kind: 7, Name: "charge_back", Sender: SenderBroker})
+var chargeBackDefinition = define[ChargeBack](Definition{
+	Kind: 7, Name: "charge_back", Sender: SenderBroker, Outcomes: StoreRefusals,
+})
 
 // Definition implements Operation.
 func (*ChargeBack) Definition() *Definition { return chargeBackDefinition }
@@ -94,7 +98,9 @@ type SetBillAmount struct {
 	Name []byte `json:"-"`
 }
 
-var setBillAmountDefinition = define[SetBillAmount](Definition{Kind: 8, Name: "set_bill_amount", Sender: SenderBroker})
+var setBillAmountDefinition = define[SetBillAmount](Definition{
+	Kind: 8, Name: "set_bill_amount", Sender: SenderBroker, Outcomes: StoreAllOutcomes,
+})
 
 // Definition implements Operation.
 func (*SetBillAmount) Definition() *Definition { return setBillAmountDefinition }
@@ -117,7 +123,9 @@ type SetFrozen struct {
 	Frozen  bool
 }
 
-var setFrozenDefinition = define[SetFrozen](Definition{Kind: 9, Name: "set_frozen", Sender: SenderBroker})
+var setFrozenDefinition = define[SetFrozen](Definition{
+	Kind: 9, Name: "set_frozen", Sender: SenderBroker, Outcomes: StoreAllOutcomes,
+})
 
 // Definition implements Operation.
 func (*SetFrozen) Definition() *Definition { return setFrozenDefinition }

@@ -55,6 +55,18 @@ const (
 	SenderBroker
 )
 
+// OutcomeStorage selects the outcomes that a later copy of a write receives in place of being executed.
+type OutcomeStorage uint8
+
+const (
+	// StoreNoOutcome is for an operation that is no item of the admin API.
+	StoreNoOutcome OutcomeStorage = iota
+	// StoreRefusals is for an operation whose reference already makes it take effect once.
+	StoreRefusals
+	// StoreAllOutcomes is for an operation that overwrites state.
+	StoreAllOutcomes
+)
+
 // Definition holds all that the broker and the ledger need to know about a kind of operation.
 type Definition struct {
 	Kind   Kind
@@ -70,6 +82,8 @@ type Definition struct {
 	NeedsClock bool
 	// NeedsAccount operations are Referenced, and yield protocol.CodeNotFound unless their account exists.
 	NeedsAccount bool
+	// Outcomes says what the ledger stores under the WriteID of the operation, from Version4.
+	Outcomes OutcomeStorage
 	// New returns a zero operation of this kind.
 	New func() Operation
 }

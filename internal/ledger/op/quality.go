@@ -14,7 +14,7 @@ type GrantQuality struct {
 }
 
 var grantQualityDefinition = define[GrantQuality](Definition{
-	Kind: 27, Name: "grant_quality", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsClock: true,
+	Kind: 27, Name: "grant_quality", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsClock: true, Outcomes: StoreRefusals,
 })
 
 // Definition implements Operation.

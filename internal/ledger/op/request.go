@@ -34,6 +34,8 @@ type Request struct {
 	SpillLookup *SpillLookup
 	// WriteID is not encoded if it is zero.
 	WriteID WriteID
+	// WriteScope needs a WriteID and Version4. It is not encoded if it is zero.
+	WriteScope WriteScope
 }
 
 // Type implements protocol.Message.
@@ -58,6 +60,9 @@ func (r *Request) Transcode(c *codec.Codec) {
 	}
 	if c.HasSuffix(r.WriteID != WriteID{}) {
 		r.WriteID.Transcode(c)
+		if c.HasSuffix(r.WriteScope != WriteScope{}) {
+			r.WriteScope.Transcode(c)
+		}
 	}
 }
 

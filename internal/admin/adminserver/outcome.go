@@ -1,0 +1,169 @@
+package adminserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Any attempt of a call may arrive after the caller's next call. The ledger therefore stores the
+// outcome of each write under an ID that all attempts share. During an upgrade, a shard may lack the
+// operations for that, which it answers with protocol.CodeUnsupportedVersion.
+
+// clusterShard stores the outcomes of the writes that concern no account.
+const clusterShard = 0
+
+// deriveWriteIDs returns equal IDs for the writes of two requests only if they have the same callID and operations.
+func deriveWriteIDs(writes []pendingWrite, callID string) []op.WriteID {
+	ids, digest := make([]op.WriteID, 0, len(writes)), sha256.Sum256([]byte(callID))
+	var buffer []byte
+	for group := range slices.Chunk(writes, op.WritesPerGroup) {
+		c := codec.NewEncoder(append(buffer[:0], digest[:]...))
+		for index := range group {
+			op.Encode(&c, group[index].Operation)
+		}
+		buffer = c.Buffer()
+		digest = sha256.Sum256(buffer)
+		for index := range group {
+			ids = append(ids, op.WriteID{Group: [16]byte(digest[:]), Index: uint8(index)})
+		}
+	}
+	return ids
+}
+
+// identifyWrites sets the ID of each write, and its scope if request has no call ID.
+func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *protocol.Error {
+	ctx, callID := request.Context(), request.Header.Get(admin.HeaderCallID)
+	for index, id := range deriveWriteIDs(writes, cmp.Or(callID, rand.Text())) {
+		writes[index].WriteID = id
+	}
+	if callID != "" {
+		return nil
+	}
+	entryCounts, failure := s.readEntryCounts(ctx, writes)
+	if failure != nil {
+		return failure
+	}
+	for index, id := range deriveWriteIDs(writes, "") {
+		if entryCount, found := entryCounts[writes[index].shard]; found {
+			writes[index].WriteScope = op.WriteScope{Group: id.Group, EntryCount: entryCount}
+		}
+	}
+	return nil
+}
+
+// readEntryCounts returns the current entry count of each shard of writes that supports scopes. It
+// fails if the caller has closed its connection by then, as it has for a request that waited in a paused
+// broker. A caller that is still connected has not repeated the call, so every repeat has a higher count.
+func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (map[uint16]uint64, *protocol.Error) {
+	var reads []shardRequest
+	entryCounts := map[uint16]uint64{}
+	for index := range writes {
+		shard := writes[index].shard
+		if _, found := entryCounts[shard]; !found {
+			entryCounts[shard], reads = 0, append(reads, shardRequest{shard, &op.Request{Operation: &op.GetEntryCount{}}})
+		}
+	}
+	replies, failure := s.executeRequests(ctx, reads)
+	for index, reply := range replies {
+		var outcome op.Outcome
+		switch refusal := reply.Decode(&outcome); {
+		case refusal == nil:
+			entryCounts[reads[index].shard] = outcome.Number
+		case refusal.Reason == protocol.CodeUnsupportedVersion:
+			delete(entryCounts, reads[index].shard)
+		default:
+			return nil, refusal
+		}
+	}
+	if failure == nil && ctx.Err() != nil {
+		failure = protocol.Errorf(protocol.CodeUnavailable, "the caller of a request without the header %s has closed its connection", admin.HeaderCallID)
+	}
+	return entryCounts, failure
+}
+
+// decision is the result of a check of write outside the ledger.
+type decision struct {
+	write *pendingWrite
+	code  *protocol.Code
+}
+
+// storeDecisions stores each code, or replaces it with the one that another copy of its write has stored.
+func (s *Server) storeDecisions(ctx context.Context, decisions ...decision) *protocol.Error {
+	requests := make([]shardRequest, len(decisions))
+	for index, next := range decisions {
+		requests[index] = shardRequest{next.write.shard, &op.Request{
+			Operation: &op.DecideWrite{Code: *next.code}, WriteID: next.write.WriteID, WriteScope: next.write.WriteScope,
+		}}
+	}
+	replies, failure := s.executeRequests(ctx, requests)
+	for index, reply := range replies {
+		if refusal := reply.Decode(new(op.Outcome)); refusal == nil {
+			*decisions[index].code = protocol.CodeOK
+		} else if refusal.Reason != protocol.CodeUnsupportedVersion {
+			*decisions[index].code = refusal.Reason
+		}
+	}
+	return failure
+}
+
+// decideCall stores refusal, which is nil or final, as the outcome of write. It returns the stored outcome.
+func (s *Server) decideCall(ctx context.Context, write *pendingWrite, refusal *protocol.Error) *protocol.Error {
+	var code protocol.Code
+	if refusal != nil {
+		code = refusal.Reason
+	}
+	switch failure := s.storeDecisions(ctx, decision{write, &code}); {
+	case failure != nil || code == protocol.CodeOK:
+		return failure
+	case refusal != nil && refusal.Reason == code:
+		return refusal
+	}
+	return newStoredRefusal(code)
+}
+
+func newStoredRefusal(code protocol.Code) *protocol.Error {
+	return protocol.Errorf(code, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
+}
+
+// changeClusterOnce runs change, whose arguments are the path of request and body, unless another
+// attempt of the call has ended. Without a call ID, it only checks that the caller still waits.
+func (s *Server) changeClusterOnce(request *http.Request, body any, change func() *protocol.Error) *protocol.Error {
+	ctx, callID := request.Context(), request.Header.Get(admin.HeaderCallID)
+	if callID == "" {
+		if _, failure := s.readEntryCounts(ctx, []pendingWrite{{shard: clusterShard}}); failure != nil {
+			return failure
+		}
+		return change()
+	}
+	encoded, _ := json.Marshal([]any{callID, request.Method, request.URL.Path, body}) // The body was decoded from JSON.
+	digest := sha256.Sum256(encoded)
+	write := pendingWrite{shard: clusterShard, Request: op.Request{WriteID: op.WriteID{Group: [16]byte(digest[:])}}}
+	replies, failure := s.executeRequests(ctx, []shardRequest{{write.shard, &op.Request{Operation: &op.GetWriteOutcome{ID: write.WriteID}}}})
+	if failure != nil {
+		return failure
+	}
+	var outcome op.Outcome
+	if refusal := replies[0].Decode(&outcome); refusal != nil && refusal.Reason != protocol.CodeUnsupportedVersion {
+		return newStoredRefusal(refusal.Reason)
+	} else if outcome.Duplicate {
+		return nil
+	}
+	if failure = change(); failure != nil && failure.Reason.Retryable() {
+		return failure
+	}
+	stored := s.decideCall(ctx, &write, failure)
+	if failure == nil && stored != nil && !stored.Reason.Retryable() {
+		return nil // A concurrent attempt was refused, but this one has had its effect.
+	}
+	return stored
+}

@@ -1,0 +1,109 @@
+package process_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+)
+
+// adminConnection is one HTTP/1.1 connection to the admin API of a broker.
+type adminConnection struct {
+	*tls.Conn
+	t     *testing.T
+	token string
+}
+
+func (h *harness) connectAdmin(brokerIndex int) adminConnection {
+	connection := testutil.Must(tls.Dial("tcp", h.Config.Brokers[brokerIndex].AdminAddress, testutil.Must(h.Config.LoadAdminTLS())))
+	h.t.Cleanup(func() { connection.Close() })
+	claims := auth.Claims{Roles: []auth.Role{auth.RoleBilling, auth.RoleOperator}}
+	return adminConnection{connection, h.t, testutil.Must(testutil.Must(h.Config.LoadAdminIssuer()).IssueToken("billing", time.Hour, claims))}
+}
+
+// sendRequest omits the call ID if it is empty.
+func (c adminConnection) sendRequest(method, path, callID, body string) {
+	request := testutil.Must(http.NewRequest(method, "https://broker"+path, strings.NewReader(body)))
+	if request.Header.Set("Authorization", "Bearer "+c.token); callID != "" {
+		request.Header.Set(admin.HeaderCallID, callID)
+	}
+	testutil.RequireNoError(c.t, request.Write(c))
+}
+
+// callUntilFinal returns the status of the first response that does not ask for a repeat.
+func (c adminConnection) callUntilFinal(method, path, callID, body string) int {
+	for {
+		c.sendRequest(method, path, callID, body)
+		response := testutil.Must(http.ReadResponse(bufio.NewReader(c), nil))
+		if response.Body.Close(); response.StatusCode < http.StatusInternalServerError {
+			return response.StatusCode
+		}
+	}
+}
+
+func TestRequestThatWaitedInAPausedBrokerUndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	callIDs, paused, other := map[string]string{"with-id": "call-1", "without-id": ""}, cluster.Broker(1), h.connectAdmin(1)
+	connections := map[string]adminConnection{"with-id": h.connectAdmin(0), "without-id": h.connectAdmin(0)}
+	testutil.RequireNoError(t, h.Pause(paused))
+	for account, callID := range callIDs {
+		const body = `{"items": [{"account": %q, "frozen": %t}]}`
+		connections[account].sendRequest(http.MethodPost, "/v1/freezes", callID, fmt.Sprintf(body, account, false))
+		connections[account].Close()
+		testutil.RequireEqual(t, "status of the repeat", other.callUntilFinal(http.MethodPost, "/v1/freezes", callID, fmt.Sprintf(body, account, false)), http.StatusOK)
+		testutil.RequireEqual(t, "status of the freeze", other.callUntilFinal(http.MethodPost, "/v1/freezes", "", fmt.Sprintf(body, account, true)), http.StatusOK)
+	}
+	testutil.RequireNoError(t, h.Resume(paused))
+	h.waitUntil("the resumed broker has ended both requests", func() bool {
+		log := string(testutil.Must(os.ReadFile(h.LogPath(paused))))
+		return strings.Count(log, "admin write answered")+strings.Count(log, "admin write failed") == len(callIDs)
+	})
+	for account := range callIDs {
+		testutil.RequireEqual(t, "frozen of "+account, testutil.Must(h.admin.GetAccount(h.ctx, account)).Frozen, true)
+	}
+}
+
+func TestLateCopyOfAChangeOfTheClusterChangesNothing(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	connection := h.connectAdmin(0)
+	requireStatus := func(expected int, method, path, callID, body string) {
+		t.Helper()
+		testutil.RequireEqual(t, "status of "+callID, connection.callUntilFinal(method, path, callID, body), expected)
+	}
+	requireStatus(http.StatusConflict, http.MethodPost, "/v1/periods/2/close", "early close", "")
+	requireStatus(http.StatusOK, http.MethodPost, "/v1/periods/1/close", "close", "")
+	requireStatus(http.StatusConflict, http.MethodPost, "/v1/periods/2/close", "early close", "")
+	requireStatus(http.StatusConflict, http.MethodGet, "/v1/periods/2", "report", "")
+
+	settings := testutil.Must(h.admin.GetSettings(h.ctx))
+	encodeSettings := func(revisionOffset uint64, qualityPrice uint32) string {
+		changed := *settings
+		changed.Revision, changed.QualityPrice = settings.Revision+revisionOffset, qualityPrice
+		return string(testutil.Must(json.Marshal(changed)))
+	}
+	requireStatus(http.StatusConflict, http.MethodPut, admin.PathSettings, "early price", encodeSettings(1, 7000))
+	requireStatus(http.StatusOK, http.MethodPut, admin.PathSettings, "price", encodeSettings(0, 8000))
+	requireStatus(http.StatusConflict, http.MethodPut, admin.PathSettings, "early price", encodeSettings(1, 7000))
+	requireStatus(http.StatusOK, http.MethodPut, admin.PathSettings, "next price", encodeSettings(1, 9000))
+	requireStatus(http.StatusOK, http.MethodPut, admin.PathSettings, "price", encodeSettings(0, 8000))
+	testutil.RequireEqual(t, "quality price", testutil.Must(h.admin.GetSettings(h.ctx)).QualityPrice, 9000)
+
+	for _, zone := range []string{"first", "second", "first"} {
+		requireStatus(http.StatusOK, http.MethodPut, admin.PathBrokers+"3", zone, fmt.Sprintf(`{"zone": %q}`, zone))
+	}
+	h.waitUntil("broker 3 is in the second zone", func() bool {
+		return testutil.Must(testutil.Must(h.admin.GetStatus(h.ctx)).FindBroker(3)).Zone == "second"
+	})
+}
