@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
@@ -54,7 +55,6 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		testutil.WaitUntil(t, gatewaytest.Timeout, "the gateway has a leader", func() bool {
 			server.hub.Lock()
 			defer server.hub.Unlock()
-			server.hub.FrozenPageTimeout = 0 // The fake broker publishes no frozen accounts.
 			return server.router.CountServedShards() > 0 && server.hub.CountTrackers() > 0
 		})
 	}
@@ -98,10 +98,20 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 					continue
 				default:
 				}
-				_, err = connection.Write(output)
+				if _, err = connection.Write(output); kind == wire.PacketHello {
+					publishNoFrozenAccounts(service, cluster.ShardCount)
+				}
 			}
 		}()
 	}
+}
+
+func publishNoFrozenAccounts(service *tracker.Service, shardCount uint16) {
+	publisher := tracker.NewFrozenPublisher(service)
+	for shard := range shardCount {
+		publisher.PublishShard(shard, shardCount, nil, time.Now())
+	}
+	publisher.SendPages()
 }
 
 // fakeTrackerConnection writes the output of session to a gateway.

@@ -27,8 +27,13 @@ type FrozenPublisher struct {
 
 type frozenPage struct {
 	wire.FrozenPage
-	revision uint64
+	// allAccounts holds the accounts of a page together with those of its continuations.
+	allAccounts []payword.AccountID
+	revision    uint64
 }
+
+// getBaseNumber returns Number, or that of the page which p continues.
+func (p *frozenPage) getBaseNumber() uint32 { return p.Number % wire.FrozenContinuationStep }
 
 // NewFrozenPublisher returns a FrozenPublisher with no pages.
 func NewFrozenPublisher(service *Service) *FrozenPublisher {
@@ -44,23 +49,28 @@ func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payw
 		changed[uint32(shard)*wire.FrozenPagesPerShard+offset] = nil
 	}
 	for _, id := range accounts {
-		if number := wire.FindFrozenPage(id, shardCount); len(changed[number]) < wire.MaxFrozenPerPage {
+		if number := wire.FindFrozenPage(id, shardCount); len(changed[number]) < wire.MaxFrozenPerPage*(1+wire.MaxFrozenContinuationCount) {
 			changed[number] = append(changed[number], id)
 		} else {
 			omittedCount++
 		}
 	}
-	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool {
-		replacement, isReplaced := changed[page.Number]
-		if isReplaced && slices.Equal(replacement, page.Accounts) {
+	for _, page := range p.pages {
+		if replacement, isReplaced := changed[page.Number]; isReplaced && slices.Equal(replacement, page.allAccounts) {
 			delete(changed, page.Number)
-			return false
 		}
+	}
+	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool {
+		_, isReplaced := changed[page.getBaseNumber()]
 		return isReplaced
 	})
 	for number, pageAccounts := range changed {
-		p.lastRevision++
-		p.pages = append(p.pages, frozenPage{wire.FrozenPage{Number: number, ReadAtMillis: readAt.UnixMilli(), Accounts: pageAccounts}, p.lastRevision})
+		for index := max(len(pageAccounts)-1, 0) / wire.MaxFrozenPerPage; index >= 0; index-- {
+			part := pageAccounts[index*wire.MaxFrozenPerPage : min((index+1)*wire.MaxFrozenPerPage, len(pageAccounts))]
+			page := wire.FrozenPage{Number: number + uint32(index)*wire.FrozenContinuationStep, ReadAtMillis: readAt.UnixMilli(), Accounts: part}
+			p.lastRevision++
+			p.pages = append(p.pages, frozenPage{page, pageAccounts, p.lastRevision})
+		}
 	}
 	return omittedCount
 }
@@ -68,7 +78,7 @@ func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payw
 // WithdrawShard stops sending the pages of shard. Gateways keep them until the next leader
 // publishes its own.
 func (p *FrozenPublisher) WithdrawShard(shard uint16) {
-	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.Number/wire.FrozenPagesPerShard == uint32(shard) })
+	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.getBaseNumber()/wire.FrozenPagesPerShard == uint32(shard) })
 }
 
 // SendPages sends each gateway the pages that it lacks, up to maxFrozenBacklog.

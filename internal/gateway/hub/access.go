@@ -23,6 +23,8 @@ type accessPolicy struct {
 	hub *Hub
 	// frozenPages is keyed by wire.FrozenPage.Number.
 	frozenPages map[uint32]frozenPage
+	// continuations wait for their page, and have the same key.
+	continuations map[uint32]wire.FrozenPage
 	// firstMetadataAt is on the clock of Hub.now.
 	firstMetadataAt time.Duration
 	hostState       hoststate.State
@@ -51,16 +53,17 @@ func (a *accessPolicy) awaitsFrozenPage(id payword.AccountID) bool {
 	return a.hub.now-a.firstMetadataAt < a.hub.FrozenPageTimeout && !a.hasFrozenPage(id)
 }
 
-// provisionalTicketLifetime is about the shortest that a client renews without an additional frame.
-const provisionalTicketLifetime = 2 * time.Minute
-
-// getTicketLifetime returns a short lifetime until the gateway has the page that tells whether id
-// is frozen. A refusal would instead stop all pairing while a shard has no leader.
-func (a *accessPolicy) getTicketLifetime(id payword.AccountID) time.Duration {
-	if !a.hasFrozenPage(id) {
-		return provisionalTicketLifetime
+// joinContinuations adds the continuations that have preceded page to its accounts.
+func (a *accessPolicy) joinContinuations(page *wire.FrozenPage) {
+	for number := page.Number + wire.FrozenContinuationStep; ; number += wire.FrozenContinuationStep {
+		continuation, exists := a.continuations[number]
+		if !exists || continuation.ReadAtMillis > page.ReadAtMillis {
+			return
+		}
+		if delete(a.continuations, number); continuation.ReadAtMillis == page.ReadAtMillis {
+			page.Accounts = append(page.Accounts, continuation.Accounts...)
+		}
 	}
-	return protocol.MaxTicketLifetime
 }
 
 // handleFrozenPage stores a page, and tells the viewers that it affects.
@@ -69,6 +72,13 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 	if err := codec.Decode(message.Body(), &received); err != nil {
 		return fmt.Errorf("page of frozen accounts: %w", err)
 	}
+	if received.Number >= wire.FrozenContinuationStep {
+		if received.ReadAtMillis >= a.continuations[received.Number].ReadAtMillis {
+			a.continuations[received.Number] = received
+		}
+		return nil
+	}
+	a.joinContinuations(&received)
 	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
 	if page.readAtMillis < previous.readAtMillis {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -73,6 +74,7 @@ func TestFrozenAccountIsExcludedFromSwarms(t *testing.T) {
 func TestStartingGatewayDefersTicketsUntilItKnowsTheFrozenAccounts(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		f.FrozenPageTimeout = 3 * time.Second
+		clear(f.access.frozenPages)
 		frozenID := deriveTestAccount("frozen")
 		shard := frozenID.Shard(f.ShardCount)
 		joinOnShard := func(isSameShard bool) *fakeViewer {
@@ -98,7 +100,28 @@ func TestStartingGatewayDefersTicketsUntilItKnowsTheFrozenAccounts(t *testing.T)
 
 		time.Sleep(f.FrozenPageTimeout)
 		f.sweeper.sweepViewers()
-		withoutLeader.expect(&issued)
-		testutil.RequireEqual(t, "lifetime without a leader", time.Duration(issued.Ticket.ExpiresAt-issued.IssuedAt)*time.Second, provisionalTicketLifetime)
+		withoutLeader.expectRefusal(protocol.CodeUnavailable)
+	})
+}
+
+func TestPageOfFrozenAccountsMayExceedOneMessage(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		// All of these accounts belong to one page.
+		accounts := make([]payword.AccountID, 3*wire.MaxFrozenPerPage+1)
+		for index := range accounts {
+			binary.BigEndian.PutUint32(accounts[index][8:], uint32(index))
+		}
+		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+		for _, frozenCount := range []int{len(accounts), 2 * wire.MaxFrozenPerPage, 2 * wire.MaxFrozenPerPage, wire.MaxFrozenPerPage + 1, 1, len(accounts)} {
+			time.Sleep(time.Second)
+			testutil.RequireEqual(t, "omitted accounts", publisher.PublishShard(accounts[0].Shard(f.ShardCount), f.ShardCount, accounts[:frozenCount], time.Now()), 0)
+			publisher.SendPages()
+			f.fleet.deliverItems()
+			for index, id := range accounts {
+				if f.access.isFrozen(id) != (index < frozenCount) {
+					t.Fatalf("of %d frozen accounts, isFrozen is %t at index %d", frozenCount, f.access.isFrozen(id), index)
+				}
+			}
+		}
 	})
 }

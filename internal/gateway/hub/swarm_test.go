@@ -163,7 +163,9 @@ func TestTicketStatesWhatTheGatewayHasChecked(t *testing.T) {
 				Premium: premium, ExpiresAt: time.Now().Add(lifetime).Unix(), Signature: issued.Ticket.Signature,
 			})
 		}
-		expectTicket(false, provisionalTicketLifetime)
+		clear(f.access.frozenPages)
+		alice.send(request)
+		alice.expectRefusal(protocol.CodeUnavailable)
 		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
 		publisher.PublishShard(deriveTestAccount("alice").Shard(f.ShardCount), f.ShardCount, nil, time.Now())
 		publisher.SendPages()

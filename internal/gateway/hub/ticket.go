@@ -65,9 +65,15 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 		t.deferredRequests = append(t.deferredRequests, request)
 		return nil
 	}
+	if !t.hub.access.hasFrozenPage(v.account.ID) {
+		return &protocol.Error{
+			Reason: protocol.CodeUnavailable, RetryAfterMillis: 1000,
+			Message: "the account's shard has had no leader since the gateway started, so the account may be frozen",
+		}
+	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
-		ExpiresAt: min(t.hub.wallTime.Add(t.hub.access.getTicketLifetime(v.account.ID)).Unix(), v.loginExpiresAt),
+		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
 		if t.hub.hasEntitlementExpired(v) {

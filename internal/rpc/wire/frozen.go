@@ -11,6 +11,11 @@ const (
 	FrozenPagesPerShard = 64
 	// MaxFrozenPerPage keeps a FrozenPage within one message.
 	MaxFrozenPerPage = 4000
+	// A page with more accounts has continuations, which precede it and have its ReadAtMillis. The
+	// Number of each is FrozenContinuationStep above the last. A gateway of release 0.4 never reads them.
+	FrozenContinuationStep = (1 << 16) * FrozenPagesPerShard
+	// MaxFrozenContinuationCount is the most that Number can express. It allows 260 million accounts in a shard.
+	MaxFrozenContinuationCount = 1<<32/FrozenContinuationStep - 1
 )
 
 // FindFrozenPage returns the FrozenPage.Number of account.
