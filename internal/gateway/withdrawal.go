@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -127,10 +128,21 @@ func (s *Server) setListening(isListening bool) bool {
 	return err == nil
 }
 
-// followHostState applies rollout orders, and moves viewers to new hosts, until ctx ends.
+// followHostState stores the list of brokers, applies rollout orders, and moves viewers to new hosts, until ctx ends.
 func (s *Server) followHostState(ctx context.Context, isInPool bool) {
 	rebalancer := readiness.Rebalancer{FetchState: s.fetchHostState}
+	var storedBrokers []wire.BrokerAddress
+	hasStoreFailed := false
 	for pacing.WaitForAlignedTime(ctx, readiness.RebalanceInterval) {
+		// A process stores each list once, so one that is behind does not keep replacing a later list.
+		if metadata := s.router.Metadata(); metadata != nil && !slices.Equal(metadata.Brokers, storedBrokers) {
+			if err := s.hostState.StoreBrokers(metadata.Brokers); err == nil {
+				storedBrokers = metadata.Brokers
+			} else if !hasStoreFailed {
+				hasStoreFailed = true
+				s.logger.Error("cannot store the list of brokers, so the host registers only with those of its configuration", "error", err)
+			}
+		}
 		state := s.hostState.Read()
 		var audience readiness.Audience
 		s.hub.Update(func() {

@@ -113,11 +113,11 @@ func RunHost(ctx context.Context, options Options) error {
 		Name: hostName, Zone: options.Zone, Address: listener.Addr().String(), AdminAddress: adminListener.Addr().String(), StartedAtMillis: time.Now().UnixMilli(),
 	}
 	state := hoststate.Open(options.Cluster, options.Identity)
-	for _, broker := range options.Cluster.Brokers {
-		heartbeats.Go(func() {
-			registry.SendHeartbeats(registered, host, state, func(ctx context.Context) (net.Conn, error) { return network.DialBroker(ctx, broker, registry.Protocol) })
+	heartbeats.Go(func() {
+		followBrokers(registered, options.Cluster, state, func(ctx context.Context, broker config.Node) {
+			registry.SendHeartbeats(ctx, host, state, func(ctx context.Context) (net.Conn, error) { return network.DialBroker(ctx, broker, registry.Protocol) })
 		})
-	}
+	})
 	adminListener = tls.NewListener(adminListener, network.AdminServerTLS())
 	logger := slog.With("gateway", options.Identity.ID)
 	if options.ProcessCount > 1 {

@@ -1,6 +1,6 @@
 // Package hoststate keeps what a gateway host must know without the brokers: the other
-// hosts, the admin keys and the latest rollout order. The processes of a host share it
-// through two files, which also outlast a restart.
+// hosts, the brokers' addresses, the admin keys and the latest rollout order. The processes of a host share it
+// through files, which also outlast a restart.
 package hoststate
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
@@ -19,6 +20,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -78,16 +80,35 @@ func (f *file[Content]) write(content Content) error {
 type Store struct {
 	clusterID string
 
-	mutex  sync.Mutex
-	notice file[registry.Notice]
-	order  file[auth.RolloutOrder]
+	mutex   sync.Mutex
+	notice  file[registry.Notice]
+	order   file[auth.RolloutOrder]
+	brokers file[[]wire.BrokerAddress]
 }
 
 // Open returns the Store of a gateway in the cluster directory.
 func Open(cluster *config.Cluster, identity config.Identity) *Store {
 	s, directory := &Store{clusterID: cluster.ID}, cluster.ResolvePath(filepath.Join("state", identity.String()))
 	s.notice.path, s.order.path = filepath.Join(directory, "notice.json"), filepath.Join(directory, "rollout-order.json")
+	s.brokers.path = filepath.Join(directory, "brokers.json")
 	return s
+}
+
+// ReadBrokers returns the last argument of StoreBrokers in any process of the host. Callers do not modify it.
+func (s *Store) ReadBrokers() []wire.BrokerAddress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.brokers.read()
+}
+
+// StoreBrokers passes the brokers of the cluster's metadata to the process that sends the host's heartbeats.
+func (s *Store) StoreBrokers(brokers []wire.BrokerAddress) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if slices.Equal(brokers, s.brokers.read()) {
+		return nil
+	}
+	return s.brokers.write(brokers)
 }
 
 // Read returns the current state.
