@@ -15,6 +15,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// defaultRetryAfterMillis is for a retryable refusal that names no delay. It exceeds an election.
+const defaultRetryAfterMillis = 1000
+
 // newPublicHandler returns the handler of the address that viewers reach.
 func (s *Server) newPublicHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -22,6 +25,7 @@ func (s *Server) newPublicHandler() http.Handler {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 			closeAfterResponse(writer)
 			switch {
 			// net/http omits the body of the response to HEAD.
@@ -169,5 +173,9 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 
 func (s *Server) writeRefusal(writer http.ResponseWriter, refusal *protocol.Error) {
 	s.metrics.CountRefusal(refusal.Reason)
+	if status := httpjson.FindStatus(refusal.Reason); refusal.RetryAfterMillis == 0 && (status == http.StatusTooManyRequests || status >= http.StatusServiceUnavailable) {
+		delayed := *refusal // Several requests may share a refusal.
+		delayed.RetryAfterMillis, refusal = defaultRetryAfterMillis, &delayed
+	}
 	httpjson.WriteResponse(writer, nil, refusal)
 }

@@ -112,6 +112,19 @@ func TestOnlyAnAuthenticatedHTTPConnectionStaysOpen(t *testing.T) {
 	})
 }
 
+func TestRetryableStatusesHaveRetryAfter(t *testing.T) {
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	for code, expected := range map[protocol.Code]string{
+		protocol.CodeUnavailable: "1", protocol.CodeUnknown: "1", protocol.CodeOverloaded: "1", protocol.CodeRateLimited: "1", protocol.CodeMalformed: "",
+	} {
+		recorder := httptest.NewRecorder()
+		f.servers[0].writeRefusal(recorder, protocol.NewError(code))
+		testutil.RequireEqual(t, "Retry-After of "+code.String(), recorder.Header().Get("Retry-After"), expected)
+	}
+	_, header, _ := f.callAPI(f.Cluster.Gateways[0].Address, "GET /v1/balance", "", "")
+	testutil.RequireEqual(t, "exposed headers", header.Get("Access-Control-Expose-Headers"), "Retry-After")
+}
+
 func TestProxyCannotReuseTheConnectionOfAnAccount(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		transport := &http.Transport{TLSClientConfig: f.Tls}

@@ -173,8 +173,9 @@ func (s *Server) serve(ctx context.Context) error {
 	_ = s.socketSwitch.Close() // No data can be lost.
 
 	s.draining.Store(true)
+	drainDeadline := time.Now().Add(hub.MaxDrainTime)
 	drainer.Drain(s.connections.GetListener(), shutdownTimeout)
-	s.hub.DrainViewers()
+	s.hub.DrainViewers(drainDeadline)
 	admin.Close()
 	// Closing the router first gives every forwarded request an explicit answer.
 	s.router.Close()

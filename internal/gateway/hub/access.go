@@ -3,6 +3,7 @@ package hub
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -18,13 +19,19 @@ type frozenPage struct {
 	accounts     map[payword.AccountID]struct{}
 }
 
+// continuationKey holds the fields of a wire.FrozenPage that continues another.
+type continuationKey struct {
+	number       uint32
+	readAtMillis int64
+}
+
 // accessPolicy decides which accounts may use peers.
 type accessPolicy struct {
 	hub *Hub
 	// frozenPages is keyed by wire.FrozenPage.Number.
 	frozenPages map[uint32]frozenPage
-	// continuations wait for their page, and have the same key.
-	continuations map[uint32]wire.FrozenPage
+	// continuations wait for their page.
+	continuations map[continuationKey][]payword.AccountID
 	// firstMetadataAt is on the clock of Hub.now.
 	firstMetadataAt time.Duration
 	hostState       hoststate.State
@@ -56,14 +63,15 @@ func (a *accessPolicy) awaitsFrozenPage(id payword.AccountID) bool {
 // joinContinuations adds the continuations that have preceded page to its accounts.
 func (a *accessPolicy) joinContinuations(page *wire.FrozenPage) {
 	for number := page.Number + wire.FrozenContinuationStep; ; number += wire.FrozenContinuationStep {
-		continuation, exists := a.continuations[number]
-		if !exists || continuation.ReadAtMillis > page.ReadAtMillis {
-			return
+		accounts, exists := a.continuations[continuationKey{number, page.ReadAtMillis}]
+		if !exists {
+			break
 		}
-		if delete(a.continuations, number); continuation.ReadAtMillis == page.ReadAtMillis {
-			page.Accounts = append(page.Accounts, continuation.Accounts...)
-		}
+		page.Accounts = append(page.Accounts, accounts...)
 	}
+	maps.DeleteFunc(a.continuations, func(key continuationKey, _ []payword.AccountID) bool {
+		return key.number%wire.FrozenContinuationStep == page.Number && key.readAtMillis <= page.ReadAtMillis
+	})
 }
 
 // handleFrozenPage stores a page, and tells the viewers that it affects.
@@ -73,13 +81,12 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 		return fmt.Errorf("page of frozen accounts: %w", err)
 	}
 	if received.Number >= wire.FrozenContinuationStep {
-		if received.ReadAtMillis >= a.continuations[received.Number].ReadAtMillis {
-			a.continuations[received.Number] = received
-		}
+		a.continuations[continuationKey{received.Number, received.ReadAtMillis}] = received.Accounts
 		return nil
 	}
 	a.joinContinuations(&received)
-	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
+	// A page with a date in the future would make the gateway ignore later ones until that date.
+	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: min(received.ReadAtMillis, a.hub.wallTime.UnixMilli())}
 	if page.readAtMillis < previous.readAtMillis {
 		return nil
 	}

@@ -18,9 +18,10 @@ const (
 )
 
 // DrainViewers disconnects the viewers at an even rate, so that their logins do not
-// reach the other gateways in one burst. It takes the mutex.
-func (h *Hub) DrainViewers() {
-	for remainingRounds := int(MaxDrainTime / drainInterval); remainingRounds > 0; remainingRounds-- {
+// reach the other gateways in one burst. It returns by deadline, and takes the mutex.
+func (h *Hub) DrainViewers(deadline time.Time) {
+	countRounds := func() int { return int(time.Until(deadline) / drainInterval) }
+	for remainingRounds := countRounds(); remainingRounds > 0; remainingRounds = countRounds() {
 		var remainingCount int
 		h.Update(func() { remainingCount = h.drainRound(remainingRounds) })
 		if remainingCount == 0 {

@@ -3,10 +3,20 @@ package hub
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
+
+func TestDrainEndsAtItsDeadline(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		f.joinSwarm("waiting").send(&protocol.GetBalance{})
+		start := time.Now()
+		f.DrainViewers(start.Add(MaxDrainTime / 2))
+		testutil.RequireEqual(t, "duration", time.Since(start), MaxDrainTime/2)
+	})
+}
 
 func TestDrainIsGradualAndWaitsForReplies(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {

@@ -125,3 +125,19 @@ func TestPageOfFrozenAccountsMayExceedOneMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestPageFromAClockThatIsAheadDoesNotHideLaterOnes(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id, alice := deriveTestAccount("alice"), f.joinSwarm("alice")
+		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+		publish := func(readAt time.Time, accounts ...payword.AccountID) {
+			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, readAt)
+			publisher.SendPages()
+			f.fleet.deliverItems()
+		}
+		publish(time.Now().Add(time.Hour))
+		time.Sleep(time.Second)
+		publish(time.Now(), id)
+		alice.expectPeersEnabled(false)
+	})
+}

@@ -90,7 +90,7 @@ type Hub struct {
 // New returns a hub without viewers or trackers.
 func New(options Options) *Hub {
 	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
-	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[uint32]wire.FrozenPage)}
+	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[continuationKey][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}
 	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub = h, h, h, h
