@@ -1,7 +1,7 @@
 package router
 
 import (
-	"hash/maphash"
+	"maps"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
@@ -12,23 +12,22 @@ import (
 
 const (
 	// An account has precedence for precedenceCount requests of up to maxPrecedenceBytes in each minute.
-	precedenceCount     = 6
-	maxPrecedenceBytes  = 1 << 10
-	precedenceSlotCount = 4096
+	precedenceCount    = 6
+	maxPrecedenceBytes = 1 << 10
 )
 
-// A slot admits one request more than its burst.
-var precedenceLimit = ratelimit.NewLimit(precedenceCount, precedenceCount-1)
+var precedenceLimit = ratelimit.NewLimit(precedenceCount, precedenceCount)
 
 // precedenceTable limits how often each account passes held requests, since a viewer can mark any open as urgent.
 type precedenceTable struct {
-	seed      maphash.Seed
 	startTime time.Time
-	slots     [precedenceSlotCount]ratelimit.Slot
+	// buckets holds the accounts whose bucket was not full at prunedAt, and those charged since.
+	buckets  map[payword.AccountID]ratelimit.Bucket
+	prunedAt time.Duration
 }
 
 func newPrecedenceTable() *precedenceTable {
-	return &precedenceTable{seed: maphash.MakeSeed(), startTime: time.Now()}
+	return &precedenceTable{startTime: time.Now(), buckets: make(map[payword.AccountID]ratelimit.Bucket)}
 }
 
 // grantPrecedence reports whether message may pass held requests, and if so charges account.
@@ -36,12 +35,16 @@ func (t *precedenceTable) grantPrecedence(account payword.AccountID, message pro
 	if !isUrgent(message) || len(message) > maxPrecedenceBytes {
 		return false
 	}
-	key, now := maphash.Comparable(t.seed, account), time.Since(t.startTime)
-	slot := &t.slots[key%precedenceSlotCount]
-	if precedenceLimit.FindSlotDelay(slot, key, now) > 0 {
+	now := time.Since(t.startTime)
+	if now-t.prunedAt >= time.Minute/precedenceCount {
+		t.prunedAt = now
+		maps.DeleteFunc(t.buckets, func(_ payword.AccountID, bucket ratelimit.Bucket) bool { return bucket.IsFull(now) })
+	}
+	bucket := t.buckets[account]
+	if precedenceLimit.Take(&bucket, 1, now) > 0 {
 		return false
 	}
-	precedenceLimit.ChargeSlot(slot, key, 1, now)
+	t.buckets[account] = bucket
 	return true
 }
 

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"encoding/binary"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -45,4 +47,21 @@ func TestPrecedenceIsLimitedToWhatAJoinerNeeds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEveryAccountOfACrowdIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accountCount = 10_000
+		table, message, grantedCount := newPrecedenceTable(), protocol.AppendMessage(nil, 1, &protocol.StartSession{}), 0
+		for index := range 3 * precedenceCount * accountCount {
+			var account payword.AccountID
+			if binary.LittleEndian.PutUint32(account[:], uint32(index%accountCount)); table.grantPrecedence(account, message) {
+				grantedCount++
+			}
+		}
+		testutil.RequireEqual(t, "requests with precedence", grantedCount, precedenceCount*accountCount)
+		time.Sleep(time.Minute)
+		table.grantPrecedence(payword.AccountID{}, message)
+		testutil.RequireEqual(t, "accounts in the table after a minute", len(table.buckets), 1)
+	})
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ const (
 	maxPingInterval = time.Second
 	// A ping is slow if it takes slowPingDelay longer than the fastest.
 	slowPingDelay = 5 * time.Millisecond
+	// The fastest ping counts for one to two of these periods. It may have been mistaken for the
+	// answer to a heartbeat, which has the same form, or the route may have changed.
+	minRoundTripPeriod = 30 * time.Second
 	// A broker is saturated if minSlowPingCount of its last pingHistoryLength pings were slow.
 	minSlowPingCount, pingHistoryLength = 2, 8
 )
@@ -23,8 +27,10 @@ type pingHistory struct {
 	// pingedAt is the time of the last ping, and isAwaitingPong is true until its answer.
 	pingedAt       time.Time
 	isAwaitingPong bool
-	minRoundTrip   time.Duration
-	pongCount      int
+	// minRoundTrip is the fastest ping since periodStart, and previousMinRoundTrip that of the period before. 0 means none.
+	minRoundTrip, previousMinRoundTrip time.Duration
+	periodStart                        time.Time
+	pongCount                          int
 	// slowBits has one bit for each of the last pingHistoryLength pings, which is set if it was slow.
 	slowBits uint8
 	// saturatedAt is when slowBits last showed saturation.
@@ -52,11 +58,16 @@ func (h *pingHistory) recordPong(pollDelay time.Duration, now time.Time) {
 		return
 	}
 	roundTrip := now.Sub(h.pingedAt)
+	if now.Sub(h.periodStart) >= minRoundTripPeriod {
+		// After a long pause, the previous period still shows a broker that is not saturated.
+		h.periodStart, h.previousMinRoundTrip, h.minRoundTrip = now, h.minRoundTrip, 0
+	}
 	if h.isAwaitingPong = false; h.minRoundTrip == 0 || roundTrip < h.minRoundTrip {
 		h.minRoundTrip = max(roundTrip, 1)
 	}
 	h.pongCount++
-	if h.slowBits <<= 1; roundTrip-pollDelay >= h.minRoundTrip+slowPingDelay {
+	fastest := min(h.minRoundTrip, cmp.Or(h.previousMinRoundTrip, h.minRoundTrip))
+	if h.slowBits <<= 1; roundTrip-pollDelay >= fastest+slowPingDelay {
 		h.slowBits |= 1
 	}
 	if h.isSaturated() {
