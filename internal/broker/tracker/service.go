@@ -28,6 +28,9 @@ const (
 	// introduced after more than maxListedSilentSweeps, which is 1.2 to 1.6 s, and its session ends after
 	// more than maxSilentSweeps. The limits count sweeps, so a pause of this process does not exceed them.
 	maxListedSilentSweeps, maxSilentSweeps = 3, 9
+	// maxMemberCount and maxTotalSlotCount bound the memory that gateways can claim. They allow
+	// 4 million viewers in the titles of one tracker, and 33 million in a cluster.
+	maxMemberCount, maxTotalSlotCount = 1 << 22, 1 << 25
 	// prefetchDistance is the number of members by which a sweep's memory requests lead.
 	prefetchDistance = 8
 )
@@ -53,6 +56,8 @@ type Service struct {
 	unflushed   []*Session
 	pacer       pacing.Pacer
 	memberCount int
+	// slotCount is the total length of the sessions' members.
+	slotCount int
 	// candidates, outcomes and scratch are reused between items.
 	candidates []protocol.Candidate
 	outcomes   protocol.Outcomes

@@ -69,6 +69,7 @@ func (g *Session) unregister() {
 	for slot := range g.members {
 		g.removeMember(slot)
 	}
+	g.service.slotCount -= len(g.members)
 	if g.members = nil; g.service.routes[g.registration.Route] == g {
 		delete(g.service.routes, g.registration.Route)
 	}
@@ -216,9 +217,12 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 	member := g.findMember(slot)
 	if member == nil || member.Peer != peer {
 		g.removeMember(slot)
-		if slot >= len(g.members) {
-			g.members = append(g.members, make([]*Member, slot+1-len(g.members))...)
+		addedSlotCount := max(slot+1-len(g.members), 0)
+		if g.service.memberCount >= maxMemberCount || g.service.slotCount+addedSlotCount > maxTotalSlotCount {
+			return nil // The viewer gets no candidates, and plays from the origin.
 		}
+		g.members = append(g.members, make([]*Member, addedSlotCount)...)
+		g.service.slotCount += addedSlotCount
 		member = &Member{Peer: peer, session: g}
 		g.members[slot] = member
 		g.service.memberCount++

@@ -175,3 +175,19 @@ func TestBurstOfSearchesDoesNotDisconnectTheirGateway(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "reply count", replyCount, viewerCount*searchesPerViewer)
 }
+
+func TestGatewaysCannotAddMembersWithoutLimit(t *testing.T) {
+	service := newTestService()
+	gateway, member := connectGateway(t, service, 1), &wire.Member{Announce: newAnnounce(0, 1000)}
+	service.memberCount = maxMemberCount - 1
+	for slot := range uint32(2) {
+		gateway.send(wire.BuildPeerID(1, slot, 0), member, false)
+	}
+	testutil.RequireEqual(t, "uploaders at the limit on members", service.tracker.UploaderCount(), 1)
+
+	service.memberCount, service.slotCount = 1, service.slotCount+maxTotalSlotCount-wire.MaxSlotCount/2
+	gateway.send(wire.BuildPeerID(1, wire.MaxSlotCount-1, 0), member, false)
+	testutil.RequireEqual(t, "slots of the gateway at the limit on slots", len(gateway.members), 1)
+	gateway.Session.Close()
+	testutil.RequireEqual(t, "slots of the others", service.slotCount, maxTotalSlotCount-wire.MaxSlotCount/2)
+}
