@@ -133,7 +133,8 @@ func TestProxyCannotReuseTheConnectionOfAnAccount(t *testing.T) {
 			request := testutil.Must(http.NewRequest(http.MethodGet, testCase.scheme+"://"+f.Cluster.Gateways[0].Address+"/v1/account", nil))
 			request.Header.Set("Authorization", "Bearer "+f.IssueToken("alice", time.Hour))
 			request.Header.Set(testCase.field, "192.0.2.1")
-			response := testutil.Must(transport.RoundTrip(request))
+			response, err := transport.RoundTrip(request)
+			testutil.RequireNoError(t, err)
 			if response.Body.Close(); response.StatusCode != http.StatusOK || !response.Close {
 				t.Errorf("%+v: the status is %d and Close is %t, expected 200 and true", testCase, response.StatusCode, response.Close)
 			}
