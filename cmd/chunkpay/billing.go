@@ -71,8 +71,11 @@ func newChargebackCommand() *cobra.Command {
 			}
 			if result.Pending > 0 {
 				text += fmt.Sprintf("\n%d more is in escrow, and is taken when its chains settle.", result.Pending)
-			} else if result.Amount == 0 {
+			} else if result.Amount == 0 && result.Shortfall == 0 {
 				text += "\nThe deposit credited nothing, or corrections have taken it, or a later top-up has paid for it."
+			}
+			if result.Shortfall > 0 {
+				text += fmt.Sprintf("\nShortfall: %d is not taken, because the account's history does not show whether it was used.", result.Shortfall)
 			}
 			return text
 		})

@@ -144,6 +144,10 @@ func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
 	if account.flags&flagInDebt != 0 && class != payword.Promo && amount > 0 {
 		extension := s.ensureExtension(account)
 		repaid := min(amount, extension.debt)
+		if history := s.findBillingHistory(row, class); history != nil {
+			// The debt for deposits in escrow is repaid last, and those then count as deposits again.
+			history.chargedBack -= max(0, repaid-max(0, extension.debt-history.chargedBack))
+		}
 		s.debitAvailable(row, class, repaid)
 		if extension.debt -= repaid; extension.debt == 0 {
 			account.flags &^= flagInDebt

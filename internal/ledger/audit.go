@@ -3,6 +3,10 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // Report holds a shard's counters together with sums that are computed from its
@@ -208,4 +212,29 @@ func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
 	if earlyPayer.SettledTokens == latePayee.RedeemedTokens {
 		checkAtMost("fully settled redeemed value", latePayee.Redeemed, "settled value", earlyPayer.Settled)
 	}
+}
+
+// countInconsistentFunds returns the number of accounts that break an invariant of
+// funds or lot, plus 1 if the funds do not add up to promoEscrow.
+func (s *state) countInconsistentFunds(promoEscrow int64) (count int64) {
+	for index := range s.funds.rowCount {
+		funds := &s.funds.readRow(index).value
+		account := &s.accounts.readRow(funds.accountIndex).value
+		promoEscrow -= funds.promoEscrow
+		var lotSums ClassAmounts
+		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
+			lot := &s.lots.readRow(number - 1).value
+			*lotSums.Of(lot.class) += lot.remaining
+		}
+		if slices.ContainsFunc(Classes[:], func(class payword.Class) bool {
+			deposits := funds.getDeposits(account, class)
+			return deposits > funds.getHoldings(account, class) || *lotSums.Of(class) > deposits
+		}) {
+			count++
+		}
+	}
+	if s.version >= op.Version2 && promoEscrow != 0 {
+		count++
+	}
+	return count
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -10,8 +11,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// From op.Version3, a chargeback leaves an account as if it had preceded the
+// At op.Version3, a chargeback leaves an account as if it had preceded the
 // corrections that followed its deposit, so that no credit is taken back twice.
+// Later versions add nothing to these lists, and read them for earlier deposits.
 // See journal/chargebacks-and-corrections.md.
 
 // correctionList is keyed by account ID. An account gets it with its first
@@ -52,8 +54,11 @@ func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) pro
 	default:
 		record.flags |= flagChargedBack
 		s.deposits.setRow(&s.versions, chargeback.Reference, record)
-		s.recordWrite()
-		s.reverseDeposit(row, &record, chargeback.Reference)
+		if s.recordWrite(); s.version >= op.Version4 {
+			s.replayChargeback(row, &record, chargeback.Reference)
+		} else {
+			s.reverseDeposit(row, &record, chargeback.Reference)
+		}
 	}
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	s.reportLot(chargeback.Reference, result)
@@ -67,8 +72,8 @@ func (s *Shard) reverseDeposit(row *accountRow, record *depositRecord, reference
 		if record.class == payword.Allowance {
 			amount += s.readAssumedAllowance(row, reference)
 		}
-		if amount = s.deductCorrections(row, record, amount); record.class == payword.Allowance {
-			amount = s.deductLaterTopUps(row, reference, amount)
+		if amount, _ = s.deductCorrections(row, record, amount, 0); record.class == payword.Allowance {
+			amount, _ = s.deductLaterTopUps(row, reference, amount)
 			// Taking cash for an allowance in escrow would turn earnings into allowance at the refund.
 			pending = max(0, min(amount, s.computeRetainedAllowance(row))-row.value.available.Allowance)
 			amount -= pending
@@ -111,8 +116,14 @@ func (s *Shard) takeCredit(row *accountRow, amount int64, cause Event) {
 }
 
 // deductCorrections returns amount, which the deposit of record added, less what later corrections have taken
-// of it. What they still await of it in escrow becomes their shortfall, because the chargeback takes it.
-func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount int64) int64 {
+// of it. What they still await of it in escrow is released as their shortfall, because the chargeback takes it,
+// except as far as top-ups have assumed the deposit.
+func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount, assumed int64) (rest, released int64) {
+	type release struct {
+		lotRow *keyedRow[lot]
+		amount int64
+	}
+	var releases []release
 	unmatched := amount
 	for _, later := range s.listLaterCorrections(row, record) {
 		lotRow := s.lots.editRow(&s.versions, later.lotIndex)
@@ -121,17 +132,27 @@ func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount
 			deducted := min(overlap, lot.taken-later.deducted)
 			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
 			amount, unmatched = amount-deducted, unmatched-overlap
-			s.recordLotDebit(row, lotRow, 0, overlap-deducted, false)
+			releases = append(releases, release{lotRow, overlap - deducted})
 		}
 	}
-	return amount
+	for _, next := range releases {
+		part := min(next.amount, max(0, amount-assumed-released))
+		s.recordLotDebit(row, next.lotRow, 0, part, false)
+		released += part
+	}
+	return amount, released
 }
 
 // listLaterCorrections returns the corrections since the deposit of record for writing, oldest first. Their
-// number is known modulo 256, so after more than 255 it omits the oldest, and never includes an earlier one.
+// number is known modulo 256, so after more than 255, op.Version3 omits the oldest. Later versions then include
+// all that may be later, which is in the account's favour.
 func (s *Shard) listLaterCorrections(row *accountRow, record *depositRecord) []*correction {
 	list := s.readCorrectionList(row)
-	corrections := make([]*correction, uint8(list.count)-record.correctionCount)
+	count := uint32(uint8(list.count) - record.correctionCount)
+	if s.version >= op.Version4 {
+		count += (list.count - count) &^ math.MaxUint8
+	}
+	corrections := make([]*correction, count)
 	number := list.lastNumber
 	for index := range slices.Backward(corrections) {
 		corrections[index] = s.corrections.editRow(&s.versions, number-1)

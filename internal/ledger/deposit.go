@@ -26,6 +26,8 @@ type depositRecord struct {
 const (
 	flagDisputable = 1 << iota
 	flagChargedBack
+	// flagInBillingHistory marks a disputable deposit from op.Version4, whose billingRecord may have been dropped since.
+	flagInBillingHistory
 )
 
 // referenceClaim is a fingerprint of the account that a Reference belongs to.
@@ -120,9 +122,16 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 		}
 		record.correctionCount = uint8(s.readCorrectionList(row).count)
 	}
-	if deposit.Class == payword.Allowance && followsDisputable && s.version >= op.Version3 {
-		s.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
+	if deposit.Disputable && s.version >= op.Version4 {
+		record.flags |= flagInBillingHistory
 	}
+	kind := billingAddition
+	if deposit.Class == payword.Allowance {
+		if kind = billingTopUp; followsDisputable && s.version == op.Version3 {
+			s.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
+		}
+	}
+	s.recordBillingOperation(accountIndex, deposit.Class, kind, deposit.Amount, deposit.Reference)
 	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
 	s.emitBilling(EventDeposited, row, deposit.Class, record.credited, deposit.Reference)

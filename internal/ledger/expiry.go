@@ -48,8 +48,11 @@ func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) pro
 func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 	for count := 0; count < maxExpiriesPerOperation && s.expiries.hasDue(s.entry.wallMillis/1000); count++ {
 		lot := &s.lots.editRow(&s.versions, heap.Pop(&s.expiries).(expiry).lotIndex).value
-		lot.isDue = 1
-		s.collectLots(s.accounts.editRow(&s.versions, lot.accountIndex), payword.Promo, 0)
+		row := s.accounts.editRow(&s.versions, lot.accountIndex)
+		if lot.isDue = 1; lot.remaining > 0 {
+			s.prepareDueLot(row, payword.Promo)
+		}
+		s.collectLots(row, payword.Promo, 0)
 	}
 	return protocol.CodeOK
 }

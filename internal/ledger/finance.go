@@ -38,6 +38,7 @@ func (s *Shard) adjustDeposits(adjust *op.Adjust, result *Result) protocol.Code 
 	}
 	record.credited, result.Amount = adjust.Amount, adjust.Amount
 	s.storeRecord(adjust, accountIndex, record)
+	s.recordBillingOperation(accountIndex, adjust.Class, billingAddition, adjust.Amount, adjust.Reference)
 	*s.totals.AdjustedUp.Of(adjust.Class) += adjust.Amount
 	s.emitOperation(Event{Kind: EventAdjusted, Class: adjust.Class, Amount: adjust.Amount}, adjust)
 	s.addDeposit(accountIndex, adjust.Class, adjust.Amount)
@@ -73,9 +74,15 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 		if record.class == payword.Promo {
 			s.reduceExpiringLots(funds, amount, false)
 		}
+		s.prepareDueLot(row, record.class)
+		if cause == causeLowering {
+			s.recordBillingOperation(accountIndex, record.class, billingLowering, record.requested, reference)
+		} else if history := s.updateBillingHistory(accountIndex, record.class); history != nil {
+			s.appendBillingRecord(history, billingAddition, -min(amount, history.deposits), reference)
+		}
 		added := lot{remaining: amount, accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
 		number := s.insertLot(reference, added)
-		if s.collectLots(row, record.class, number); s.version >= op.Version3 {
+		if s.collectLots(row, record.class, number); s.version == op.Version3 {
 			s.recordCorrection(number - 1)
 		}
 	}
@@ -84,10 +91,10 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 }
 
 // reportLot sets the Amount and the Record of result from the lot under reference, if there is one.
-func (s *state) reportLot(reference Reference, result *Result) {
+func (s *Shard) reportLot(reference Reference, result *Result) {
 	if index, found := s.lots.findRow((*[16]byte)(&reference)); found {
 		lot := &s.lots.readRow(index).value
-		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining, Shortfall: lot.shortfall})
+		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining + s.computeAwaitedUse(index), Shortfall: lot.shortfall})
 	}
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -43,7 +42,8 @@ type lot struct {
 	cause         lotCause
 	// isDue is 1 once the lot may be taken.
 	isDue uint8
-	_     uint8
+	// precedesChargeback is 1 if billingHistory.chargedBack has risen since, which then gives way to the lot.
+	precedesChargeback uint8
 }
 
 type lotCause uint8
@@ -156,18 +156,27 @@ func (a *account) tracksClass(class payword.Class) bool {
 func (s *Shard) debitAvailable(row *accountRow, class payword.Class, amount int64) {
 	*row.value.available.Of(class) -= amount
 	if row.value.tracksClass(class) {
-		funds := s.editFunds(row)
-		funds.addDeposits(class, -min(amount, max(0, funds.getDeposits(&row.value, class)-s.sumDueLots(funds, class))))
+		s.useUnclaimedDeposits(row, class, amount)
+	}
+}
+
+// useUnclaimedDeposits lowers the deposits of class by up to amount, except for those of lots that are due.
+func (s *Shard) useUnclaimedDeposits(row *accountRow, class payword.Class, amount int64) {
+	funds := s.editFunds(row)
+	dueSum := s.sumDueLots(funds, class)
+	used := min(amount, max(0, funds.getDeposits(&row.value, class)-dueSum))
+	if funds.addDeposits(class, -used); dueSum > 0 {
+		s.recordLaterUse(row, class, used)
 	}
 }
 
 // recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed.
 func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) {
 	funds := s.editFunds(row)
-	funds.addDeposits(record.class, -consumed)
+	isLater := s.chargeSettledChain(row, funds, record, consumed)
 	if record.class == payword.Promo {
 		funds.promoEscrow -= record.value()
-		s.reduceExpiringLots(funds, consumed, true)
+		s.reduceExpiringLots(funds, consumed, !isLater)
 	}
 }
 
@@ -240,19 +249,18 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 	var expiringSum, dueSum int64
 	for number, lotRow := range s.listLots(funds, class) {
 		lot := &lotRow.value
-		deposits, start := funds.getDeposits(account, class), max(expiringSum, funds.getEscrow(account, class))
+		deposits, start := funds.getDeposits(account, class), max(expiringSum, s.readEarlierEscrow(row, funds, class))
 		var amount, shortfall int64
 		if lot.cause == causeExpiry {
-			amount = int64(lot.isDue) * max(0, expiringSum+lot.remaining-start)
+			amount = int64(lot.isDue) * min(max(0, expiringSum+lot.remaining-start), *account.available.Of(class))
 			expiringSum += lot.remaining - amount
 		} else {
 			unclaimed := deposits - expiringSum - dueSum
-			if class == payword.Cash && s.version >= op.Version3 {
-				// A debtor's deposits are in escrow, and a chargeback has already charged them.
-				unclaimed = max(0, unclaimed-s.readDebt(account))
+			if class == payword.Cash && s.version >= op.Version3 && lot.precedesChargeback == 0 {
+				unclaimed = max(0, unclaimed-s.readChargedBack(row, class))
 			}
 			shortfall = max(0, lot.remaining-unclaimed)
-			amount = max(0, min(lot.remaining-shortfall, deposits-start))
+			amount = max(0, min(lot.remaining-shortfall, deposits-start, *account.available.Of(class)))
 			dueSum += lot.remaining - shortfall - amount
 		}
 		*account.available.Of(class) -= amount
@@ -297,7 +305,9 @@ func (s *Shard) recordLotDebit(account *accountRow, row *keyedRow[lot], amount, 
 		lot.shortfall += shortfall
 		s.totals.Shortfall += shortfall
 		event.Kind, event.Amount = EventShortfall, shortfall
-		s.emitAccountEvent(event)
+		if s.emitAccountEvent(event); !isNew {
+			s.recordLateUse(account, row, shortfall)
+		}
 	}
 }
 
@@ -312,51 +322,4 @@ func (s *Shard) unlinkEmptyLots(account *account, funds *funds) {
 	if funds.firstLot == 0 {
 		account.flags &^= flagHasLots
 	}
-}
-
-// countInconsistentFunds returns the number of accounts that break an invariant of
-// funds or lot, plus 1 if the funds do not add up to promoEscrow.
-func (s *state) countInconsistentFunds(promoEscrow int64) (count int64) {
-	for index := range s.funds.rowCount {
-		funds := &s.funds.readRow(index).value
-		account := &s.accounts.readRow(funds.accountIndex).value
-		promoEscrow -= funds.promoEscrow
-		var lotSums ClassAmounts
-		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
-			lot := &s.lots.readRow(number - 1).value
-			*lotSums.Of(lot.class) += lot.remaining
-		}
-		if slices.ContainsFunc(Classes[:], func(class payword.Class) bool {
-			deposits := funds.getDeposits(account, class)
-			return deposits > funds.getHoldings(account, class) || *lotSums.Of(class) > deposits
-		}) {
-			count++
-		}
-	}
-	if s.version >= op.Version2 && promoEscrow != 0 {
-		count++
-	}
-	return count
-}
-
-// checkFundsStructure verifies the references of funds and lots, and that the lists end.
-func (s *state) checkFundsStructure() error {
-	for index := range s.lots.rowCount {
-		if lot := &s.lots.readRow(index).value; lot.accountIndex >= s.accounts.rowCount || int(lot.operatorIndex) >= len(s.operators) {
-			return fmt.Errorf("lot %d refers to account %d and operator %d", index, lot.accountIndex, lot.operatorIndex)
-		}
-	}
-	var linkedCount uint32
-	for index := range s.funds.rowCount {
-		funds := &s.funds.readRow(index).value
-		if funds.accountIndex >= s.accounts.rowCount {
-			return fmt.Errorf("funds %d refer to account %d of %d", index, funds.accountIndex, s.accounts.rowCount)
-		}
-		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
-			if linkedCount++; max(number, linkedCount) > s.lots.rowCount {
-				return fmt.Errorf("funds %d have an invalid list of lots", index)
-			}
-		}
-	}
-	return nil
 }

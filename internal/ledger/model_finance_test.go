@@ -22,14 +22,14 @@ type financeModel struct {
 	reclaims []op.Operation
 	// chargebacks has the unsent chargeback of each disputable deposit.
 	chargebacks []*op.ChargeBack
-	// isCash is keyed by the reference of a disputable deposit.
-	isCash map[Reference]bool
+	// isLaterChain has the chains that were opened while a correction or an expiry waited for escrow, and so may spend earnings first.
+	isLaterChain map[payword.ChainID]bool
 }
 
 func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
 		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
-		isCash: map[Reference]bool{},
+		isLaterChain: map[payword.ChainID]bool{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
@@ -65,13 +65,18 @@ func (s *simulation) checkEvent(event *Event) {
 	event.ApplyTo(&change)
 	amount := change.Allowance + change.Promo + change.Cash + change.Escrow
 	*holdings += amount
-	if class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && s.finance.isCash[event.Reference]) {
-		s.accounts[event.Account].exchanged += min(event.Amount, s.finance.holdings[event.Account].Cash)
-	}
 	switch event.Kind {
 	case EventEarned:
 		*earnings += amount
+	case EventEscrowed:
+		shard := s.shards[s.findShard(event.Account)]
+		index, _ := shard.accounts.findRow((*[16]byte)(&event.Account))
+		row := shard.accounts.readRow(index)
+		s.finance.isLaterChain[event.Chain] = shard.version >= op.Version4 && row.value.flags&flagHasLots != 0 && shard.sumDueLots(shard.editFunds(row), class) > 0
 	case EventSettled:
+		if s.finance.isLaterChain[event.Chain] {
+			*earnings = max(0, *earnings-event.Amount)
+		}
 		*earnings = min(*earnings, *holdings)
 	case EventPromoExpired:
 		deposit := s.finance.expiring[event.Reference]
@@ -99,7 +104,6 @@ func (s *simulation) stepDeposit() {
 	}
 	if model.addCredit(deposit.Class, result.Amount); deposit.Disputable {
 		model.disputable += result.Amount
-		s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash
 		s.finance.chargebacks = append(s.finance.chargebacks, &op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference})
 	}
 }
@@ -110,7 +114,7 @@ func (s *simulation) stepChargeBack() {
 	}
 	chargeback := drawElement(s.random, s.finance.chargebacks)
 	s.finance.chargebacks = slices.DeleteFunc(s.finance.chargebacks, func(other *op.ChargeBack) bool { return other == chargeback })
-	if s.sendReclaim(chargeback); s.shards[s.findShard(chargeback.Account)].version < op.Version3 {
+	if s.sendReclaim(chargeback); s.shards[s.findShard(chargeback.Account)].version < op.Version4 {
 		s.accounts[chargeback.Account].hasEarlyChargeback = true
 	}
 }
@@ -161,7 +165,8 @@ func (s *simulation) stepPayInvoice() {
 // finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
 // and every disputable deposit is charged back.
 func (s *simulation) finishReclaims() {
-	reclaimed := map[*modelAccount]int64{}
+	// excused is what chargebacks of deposits from before op.Version4 report as shortfall.
+	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	for _, operation := range s.finance.reclaims {
 		result, model, class := s.applyRequest(op.Request{Operation: operation}), s.accounts[*operation.RoutingKey()], payword.Cash
 		var reclaim op.Reclaim
@@ -169,6 +174,9 @@ func (s *simulation) finishReclaims() {
 			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
 		}
 		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
+		if _, isChargeback := operation.(*op.ChargeBack); isChargeback {
+			excused[model] += reclaim.Shortfall
+		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
 			expectEqual(s.t, "taken amount plus shortfall", result.Amount-reclaim.Shortfall, adjust.Amount)
 			class, result.Amount = adjust.Class, -result.Amount
@@ -178,7 +186,7 @@ func (s *simulation) finishReclaims() {
 		}
 	}
 	for _, model := range s.accounts {
-		if amount, maximum := reclaimed[model], model.disputable+model.adjustedUp+model.exchanged; amount < model.disputable || amount > maximum && !model.hasEarlyChargeback {
+		if amount, maximum := reclaimed[model], model.disputable+model.adjustedUp; amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
 			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
 		}
 	}

@@ -32,9 +32,7 @@ type modelAccount struct {
 	modelBalance
 	// These are sums over cash and allowance.
 	invoiced, disputable, adjustedUp int64
-	// exchanged is the allowance that paid for charged-back cash in escrow. Its refund is a deposit again.
-	exchanged int64
-	// hasEarlyChargeback is set by a chargeback before op.Version3, which may overlap a correction.
+	// hasEarlyChargeback is set by a chargeback before op.Version4, which may overlap a correction.
 	hasEarlyChargeback bool
 	isFrozen           bool
 	// name is that in the export of bill credits.

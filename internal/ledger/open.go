@@ -20,6 +20,8 @@ const (
 	toleratedChainCount = 3
 	payeeBucketCount    = 16
 	maxPayeeCounter     = 15
+	// escrowTagShift is the position of the tag in escrowRecord.payeeBucket.
+	escrowTagShift = 5
 	// selfPayeeBucket marks a chain whose payee is its payer. Every version refuses it.
 	selfPayeeBucket = math.MaxUint8
 )
@@ -31,11 +33,16 @@ type escrowRecord struct {
 	length     uint16
 	class      payword.Class
 	// payeeBucket is the payer's counter that includes the chain, or
-	// payeeBucketCount if that counter was full.
+	// payeeBucketCount if that counter was full. Its upper bits hold the tag of laterEscrow.
 	payeeBucket uint8
 }
 
 func (r *escrowRecord) value() int64 { return int64(r.length) * int64(r.price) }
+
+// computeCounterUnit returns 0 for a chain that no counter includes, since the shift is then by 64.
+func (r *escrowRecord) computeCounterUnit() uint64 {
+	return 1 << (4 * (r.payeeBucket % (1 << escrowTagShift)))
+}
 
 func init() { registerHandler((*Shard).openChains) }
 
@@ -148,6 +155,9 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	if record.class == payword.Promo && s.version >= op.Version2 {
 		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
 	}
+	if payer.flags&flagHasLots != 0 {
+		s.tagLaterChain(row, &record)
+	}
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
@@ -194,8 +204,7 @@ func (a *account) addEscrow(record *escrowRecord) {
 	if record.class == payword.Allowance {
 		a.allowanceEscrow += record.value()
 	}
-	// The shift is by 64, and adds nothing, for a chain that no counter includes.
-	a.payeeCounters += 1 << (4 * record.payeeBucket)
+	a.payeeCounters += record.computeCounterUnit()
 	a.recentChainCount++
 }
 
@@ -204,7 +213,7 @@ func (a *account) removeEscrow(record *escrowRecord) {
 	if record.class == payword.Allowance {
 		a.allowanceEscrow -= record.value()
 	}
-	a.payeeCounters -= 1 << (4 * record.payeeBucket)
+	a.payeeCounters -= record.computeCounterUnit()
 	a.recentChainCount -= min(a.recentChainCount, 1)
 }
 
@@ -232,6 +241,14 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	}
 	if row.value.tracksClass(record.class) {
 		s.recordSettlement(row, &record, consumed)
+	}
+	if row.value.flags&flagInDebt != 0 && s.version >= op.Version4 {
+		// The lots that wait for this refund have it before the debt.
+		available := row.value.available.Of(record.class)
+		before := *available
+		*available += refund
+		s.collectLots(row, record.class, 0)
+		refund, *available = max(0, *available-before), min(*available, before)
 	}
 	s.addCredit(row, record.class, refund)
 	s.collectLots(row, record.class, 0)

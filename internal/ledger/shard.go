@@ -128,6 +128,11 @@ type state struct {
 	// appliedWrites and refusedWrites are empty before op.Version4.
 	appliedWrites recentTable[appliedGroup]
 	refusedWrites recentTable[refusal]
+	// So are billingHistories, billingRecords and laterEscrows. freeBillingRecordNumber starts the list of unused records.
+	billingHistories        keyedTable[billingHistory]
+	billingRecords          table[billingRecord]
+	freeBillingRecordNumber uint32
+	laterEscrows            keyedTable[laterEscrow]
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]

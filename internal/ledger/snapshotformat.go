@@ -73,6 +73,7 @@ func (s *state) Transcode(c *codec.Codec) {
 	}
 	if s.version >= op.Version4 {
 		c.Fields(24).Int64((*int64)(&s.writes.rotatedAt)).Int64((*int64)(&s.appliedWrites.rotatedAt)).Int64((*int64)(&s.refusedWrites.rotatedAt)).End()
+		c.Uint32(&s.freeBillingRecordNumber)
 	}
 }
 
@@ -131,7 +132,8 @@ func (s *state) listSections() []section {
 			&s.topUpLists.table, &s.assumedAllowances.table)
 	}
 	if s.version >= op.Version4 {
-		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table)
+		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table,
+			&s.billingHistories.table, &s.billingRecords, &s.laterEscrows.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -297,6 +299,8 @@ func readState(input io.Reader) (*state, error) {
 	s.writes.rebuildIndex()
 	s.appliedWrites.rebuildIndex()
 	s.refusedWrites.rebuildIndex()
+	s.billingHistories.rebuildIndex()
+	s.laterEscrows.rebuildIndex()
 	s.topUpLists.rebuildIndex()
 	s.assumedAllowances.rebuildIndex()
 	s.rebuildSessionIndex()

@@ -59,5 +59,27 @@ func (s *state) checkStructure() error {
 	if requiredCount > uint64(s.accounts.rowCount) {
 		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
 	}
-	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.policy.Validate())
+	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.checkBillingHistoryStructure(), s.policy.Validate())
+}
+
+// checkFundsStructure verifies the references of funds and lots, and that the lists end.
+func (s *state) checkFundsStructure() error {
+	for index := range s.lots.rowCount {
+		if lot := &s.lots.readRow(index).value; lot.accountIndex >= s.accounts.rowCount || int(lot.operatorIndex) >= len(s.operators) {
+			return fmt.Errorf("lot %d refers to account %d and operator %d", index, lot.accountIndex, lot.operatorIndex)
+		}
+	}
+	var linkedCount uint32
+	for index := range s.funds.rowCount {
+		funds := &s.funds.readRow(index).value
+		if funds.accountIndex >= s.accounts.rowCount {
+			return fmt.Errorf("funds %d refer to account %d of %d", index, funds.accountIndex, s.accounts.rowCount)
+		}
+		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
+			if linkedCount++; max(number, linkedCount) > s.lots.rowCount {
+				return fmt.Errorf("funds %d have an invalid list of lots", index)
+			}
+		}
+	}
+	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A top-up pays for a level, and credits only what the allowance lacks of it. If an earlier deposit
+// At op.Version3, a top-up pays for a level, and credits only what the allowance lacks of it. If an earlier deposit
 // is charged back, the top-up assumes the part of that deposit that it counted towards its level, as
 // if the chargeback had come first. See journal/chargebacks-and-corrections.md.
 
@@ -53,10 +53,11 @@ func (s *state) readAssumedAllowance(row *accountRow, reference Reference) int64
 }
 
 // deductLaterTopUps returns the part of amount, from the chargeback of the top-up with reference, that no later top-up assumes.
-func (s *Shard) deductLaterTopUps(row *accountRow, reference Reference, amount int64) int64 {
+// At most unusedLimit of that part was left after the last of them.
+func (s *Shard) deductLaterTopUps(row *accountRow, reference Reference, amount int64) (rest, unusedLimit int64) {
 	listIndex, found := s.topUpLists.findRow(&row.key)
 	if !found {
-		return amount
+		return amount, amount
 	}
 	list := s.topUpLists.editRow(&s.versions, listIndex).value[:]
 	// A deposit that is not listed precedes all that are.
@@ -79,5 +80,13 @@ func (s *Shard) deductLaterTopUps(row *accountRow, reference Reference, amount i
 			*s.assumedAllowances.ensureValue(&s.versions, buildAssumedKey(row, later.fingerprint)) += int64(assumed)
 		}
 	}
-	return amount
+	return amount, int64(unused)
+}
+
+// mayLackLaterTopUps reports whether the list may have dropped top-ups that followed the one with reference.
+func (s *state) mayLackLaterTopUps(row *accountRow, reference Reference) bool {
+	index, found := s.topUpLists.findRow(&row.key)
+	return found && !slices.ContainsFunc(s.topUpLists.readRow(index).value[:], func(listed topUp) bool {
+		return listed.fingerprint == 0 || listed.fingerprint == computeTopUpFingerprint(reference)
+	})
 }

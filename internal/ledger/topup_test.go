@@ -74,7 +74,7 @@ func TestChargebackTakesWhatItsOwnMonthUsed(t *testing.T) {
 	}
 }
 
-func TestChargebacksOfUnlistedTopUpsLeaveNothing(t *testing.T) {
+func TestChargebacksOfManyTopUpsLeaveNothing(t *testing.T) {
 	d := newEarningDevice(t, payword.Cash)
 	var chargebacks []*op.ChargeBack
 	for index := range 3 * topUpCount {

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func TestChargebackIsExactAfterManyTopUpsAndCorrections(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.requireStep(billingStep{"deposit", payword.Allowance, 100})
+	a.requireStep(billingStep{"deposit", payword.Cash, 5000})
+	a.requireStep(billingStep{"adjust", payword.Cash, -5000})
+	for range 300 {
+		a.requireStep(billingStep{"deposit", payword.Allowance, 100})
+		a.requireStep(billingStep{"use", payword.Allowance, 100})
+		a.requireStep(billingStep{"adjust", payword.Cash, -1})
+	}
+	a.requireStep(billingStep{"chargeback", payword.Allowance, 0})
+	a.requireStep(billingStep{"chargeback", payword.Cash, 1})
+	expectEqual(t, "debt", a.getBalance(a.account).Debt, 0)
+}
+
+func TestChargebackOfADroppedRecordTakesLessAndReportsTheRest(t *testing.T) {
+	const monthCount = 24
+	// An allowance of 100 is used in full in the first month, and then by use in each month.
+	for use, expected := range map[int64]op.Reclaim{100: {}, 99: {Shortfall: 16}, 30: {Shortfall: 100}} {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		for month := range monthCount {
+			a.requireStep(billingStep{"deposit", payword.Allowance, 100})
+			a.requireStep(billingStep{"use", payword.Allowance, max(use, 100-100*int64(month))})
+			a.now = a.now.Add(30 * 24 * time.Hour)
+			restoreShard(t, a.shards[0], encodeSnapshot(t, a.shards[0].Snapshot()))
+		}
+		expectEqual(t, "stored records", a.shards[0].billingRecords.rowCount, minBillingRecordCount)
+		a.requireStep(billingStep{"chargeback", payword.Allowance, 2 * (monthCount - minBillingRecordCount)})
+		a.expectReclaim(&op.ChargeBack{Account: a.account, Reference: a.references[0]}, 100-expected.Shortfall, expected)
+		expectEqual(t, "shortfall in the totals", a.expectBalanced().Totals.Shortfall, expected.Shortfall)
+	}
+}
+
+func TestChargebackOfADepositFromVersion3(t *testing.T) {
+	step := func(name string, amount int64) billingStep { return billingStep{name, payword.Allowance, amount} }
+	topUp, use := step("deposit", 100), step("use", 100)
+	// The first step is charged back. The upgrade comes between the two lists.
+	for name, testCase := range map[string]struct {
+		before, after    []billingStep
+		taken, shortfall int64
+	}{
+		"unused":                        {[]billingStep{topUp}, nil, 100, 0},
+		"cancelled later":               {[]billingStep{topUp}, []billingStep{step("use", 30), step("lower", 0)}, 30, 0},
+		"renewed later":                 {[]billingStep{topUp, step("use", 30)}, []billingStep{topUp}, 30, 0},
+		"next month is cancelled later": {[]billingStep{topUp, use, topUp}, []billingStep{step("lower", 0)}, 100, 0},
+		"downgraded at the renewal":     {[]billingStep{topUp, step("deposit", 50), step("lower", 50)}, nil, 0, 50},
+		"five top-ups":                  {[]billingStep{topUp, topUp, use, topUp, use, topUp, use, topUp, use, topUp}, nil, 0, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+			a := newOracleAccount(f, 0)
+			for _, steps := range [][]billingStep{testCase.before, testCase.after} {
+				for _, next := range steps {
+					a.requireStep(next)
+				}
+				f.upgradeShards()
+			}
+			a.expectReclaim(&op.ChargeBack{Account: a.account, Reference: a.references[0]}, testCase.taken, op.Reclaim{Shortfall: testCase.shortfall})
+			expectEqual(t, "amount of the oracle", a.applyStep(step("chargeback", 0)), testCase.taken)
+		})
+	}
+}
+
+func TestChargebackAwaitsTheTokensThatACancellationCannotTake(t *testing.T) {
+	d := newEarningDevice(t, payword.Cash)
+	chargeback := d.depositDisputable(payword.Allowance, 100_000)
+	terms := d.openChain(payee, 100)
+	d.lowerAllowance(0)
+	d.expectReclaim(chargeback, 0, op.Reclaim{Pending: 10_000})
+	d.closeChain(terms, 30)
+	d.expectReclaim(chargeback, 3000, op.Reclaim{})
+}
+
+func TestRefundOfChargedBackCashIsNeitherDepositNorEarnings(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.sendStep(billingStep{"deposit", payword.Cash, 100})
+	terms := a.escrowAmount(100, 1)
+	a.fundAccount(a.account, payword.Allowance, 100)
+	a.sendStep(billingStep{"chargeback", payword.Cash, 0})
+	a.redeemChain(terms, 0, true)
+	a.adjustDeposits(payword.Cash, -100)
+	a.applyOperation(&op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 100})
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Cash: 100})
+}
+
+func TestLaterChainsNeitherUseNorDelayAWaitingLot(t *testing.T) {
+	for name, class := range map[string]payword.Class{"correction": payword.Cash, "expiry": payword.Promo} {
+		t.Run(name, func(t *testing.T) {
+			a := newOracleAccount(newOracleFixture(t), 0)
+			var waiting payword.Terms
+			if class == payword.Cash {
+				a = newOracleAccount(a.fixture, 900)
+				a.fundAccount(a.account, class, 90)
+				waiting = a.escrowAmount(90, 1)
+				a.adjustDeposits(class, -90)
+			} else {
+				a.fundAccount(a.account, class, 900)
+				a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 90, ExpiresAt: a.now.Unix() + 1})
+				waiting, a.now = a.escrowAmount(90, 1), a.now.Add(time.Second)
+				a.expirePromo()
+			}
+			a.redeemChain(a.escrowAmount(90, 1), 1, true)
+			open := a.escrowAmount(100, 1)
+			restoreShard(t, a.shards[0], encodeSnapshot(t, a.shards[0].Snapshot()))
+			a.redeemChain(waiting, 0, true)
+			balance := a.getBalance(a.account)
+			expectEqual(t, "available credit while a later chain is open", *selectClass(&balance, class), 710)
+			a.redeemChain(open, 0, true)
+			expectEqual(t, "shortfall", a.expectBalanced().Totals.Shortfall, 0)
+		})
+	}
+}

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// From op.Version4, a chargeback takes the fall of the deposits, less the use that they do
+// not cover, when the account's billingHistory is replayed without its deposit.
+
+// unrecordedDeposit is what is known of a deposit that precedes the billingHistory.
+type unrecordedDeposit struct {
+	// amount is at least what the deposit added to the start of the history, or had paid for by
+	// then. At most unusedLimit of it was unused.
+	amount, unusedLimit int64
+	// released is in escrow, and a correction has given it up to the chargeback.
+	released int64
+	// shortfall may belong to amount too.
+	shortfall int64
+}
+
+// replayChargeback takes the deposit of record back. A lot under reference has the outcome.
+func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, reference Reference) {
+	class, history := record.class, s.updateBillingHistory(record.accountIndex, record.class)
+	amount, shortfall := s.omitDeposit(row, history, record, reference)
+	inEscrow := max(0, min(amount, s.measureDeposits(row, class, history))-*row.value.available.Of(class))
+	added := lot{taken: amount, shortfall: shortfall, accountIndex: record.accountIndex, class: class, cause: causeChargeback, isDue: 1}
+	if class == payword.Allowance {
+		// Taking cash for an allowance in escrow would turn earnings into allowance at the refund.
+		added.taken, added.remaining = amount-inEscrow, inEscrow
+	}
+	s.ensureFunds(record.accountIndex)
+	event := Event{Class: class, Reference: reference, Operator: s.operator, Note: s.text}
+	if s.takeCredit(row, added.taken, event); class == payword.Cash && inEscrow > 0 {
+		history.chargedBack += inEscrow
+		for _, earlier := range s.listLots(s.editFunds(row), class) {
+			earlier.value.precedesChargeback = 1
+		}
+	}
+	number := s.insertLot(reference, added)
+	if history.chargebackLotNumber = number; added.taken > 0 {
+		number = 0 // The operation has its event.
+	}
+	if s.collectLots(row, class, number); shortfall > 0 {
+		s.totals.Shortfall += shortfall
+		event.Kind, event.Account, event.Amount = EventShortfall, row.key, shortfall
+		s.emitAccountEvent(event)
+	}
+}
+
+// omitDeposit removes the deposit of record from history, and returns what its chargeback takes.
+// If history does not reach back to the deposit, that is a lower bound, and shortfall may be missing.
+func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *depositRecord, reference Reference) (amount, shortfall int64) {
+	records, wasRecorded := s.listBillingRecords(history), record.flags&flagInBillingHistory != 0
+	before, own := history.replayRecords(records), findBillingRecord(records, reference)
+	if own != nil {
+		own.kind, own.amount = billingAddition, 0
+	} else {
+		known := unrecordedDeposit{amount: record.credited, unusedLimit: record.credited}
+		if !wasRecorded {
+			known = s.deductEarlierLists(row, record, reference)
+		}
+		overlap := min(known.amount, history.droppedOverlap)
+		unused := min(known.amount-overlap, known.unusedLimit, history.baseDeposits)
+		history.droppedOverlap, history.baseDeposits = history.droppedOverlap-overlap, history.baseDeposits-unused
+		amount, shortfall = known.amount-overlap-unused+known.released, known.shortfall+overlap
+	}
+	after := history.replayRecords(records)
+	if history.deposits, amount = after.deposits, amount+before.computeFall(after); own == nil && wasRecorded {
+		shortfall = record.credited - amount
+	}
+	return amount, shortfall
+}
+
+// deductEarlierLists applies the corrections and top-ups that op.Version3 listed after the deposit of
+// record. Those lists have no common order, so each is deducted as if it had come first.
+func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, reference Reference) unrecordedDeposit {
+	amount, assumed, unusedLimit := record.credited, int64(0), int64(math.MaxInt64)
+	if record.class == payword.Allowance {
+		amount += s.readAssumedAllowance(row, reference)
+		mayLackTopUps := s.mayLackLaterTopUps(row, reference)
+		var rest int64
+		rest, unusedLimit = s.deductLaterTopUps(row, reference, amount)
+		if assumed = amount - rest; mayLackTopUps {
+			return unrecordedDeposit{shortfall: rest}
+		}
+	}
+	rest, released := s.deductCorrections(row, record, amount, assumed)
+	deducted := min(amount-rest, amount-assumed)
+	return unrecordedDeposit{amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, released: released, shortfall: min(assumed, deducted)}
+}
+
+// recordLateUse records that the chains which the correction of lotRow awaited have paid out amount
+// of it. If a chargeback has since removed the deposit that paid, that chargeback takes the amount.
+func (s *Shard) recordLateUse(row *accountRow, lotRow *keyedRow[lot], amount int64) {
+	history := s.findBillingHistory(row, lotRow.value.class)
+	if history == nil || findBillingRecord(s.listBillingRecords(history), lotRow.key) == nil {
+		return
+	}
+	s.updateBillingHistory(lotRow.value.accountIndex, lotRow.value.class)
+	records := s.listBillingRecords(history)
+	before := history.replayRecords(records)
+	if record := findBillingRecord(records, lotRow.key); record != nil {
+		record.convertToUse(amount)
+	}
+	after := history.replayRecords(records)
+	if history.deposits = after.deposits; history.chargebackLotNumber != 0 {
+		chargeback, owed := s.lots.editRow(&s.versions, history.chargebackLotNumber-1), before.computeFall(after)
+		chargeback.value.taken += owed
+		s.takeCredit(row, owed, Event{Class: chargeback.value.class, Reference: chargeback.key, Operator: s.operators[chargeback.value.operatorIndex]})
+	}
+}
+
+// computeAwaitedUse returns the most that recordLateUse can still add to the lot at lotIndex.
+func (s *Shard) computeAwaitedUse(lotIndex uint32) int64 {
+	if s.version < op.Version4 {
+		return 0
+	}
+	chargeback := &s.lots.readRow(lotIndex).value
+	row := s.accounts.readRow(chargeback.accountIndex)
+	stored := s.findBillingHistory(row, chargeback.class)
+	if stored == nil || stored.chargebackLotNumber != lotIndex+1 {
+		return 0
+	}
+	history, records := *stored, s.listBillingRecords(stored)
+	history.use += history.deposits
+	before := history.replayRecords(records)
+	for _, lotRow := range s.listLots(s.editFunds(row), chargeback.class) {
+		if index := slices.Index(records, findBillingRecord(records, lotRow.key)); index >= 0 && lotRow.value.cause != causeChargeback {
+			records[index] = new(*records[index])
+			records[index].convertToUse(lotRow.value.remaining)
+		}
+	}
+	return before.computeFall(history.replayRecords(records))
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// From op.Version4, a chain that is opened while a lot waits for escrow is funded by other credit. It
+// carries a tag, so that its tokens do not use the lot up, and its escrow does not delay the lot.
+// Allowance needs none, because an account has no other allowance while a lot waits.
+
+// maxEscrowTag is the highest value of the upper bits of escrowRecord.payeeBucket.
+const maxEscrowTag = 0xff >> escrowTagShift
+
+// laterEscrow is keyed by account ID.
+type laterEscrow struct{ promo, cash laterFunds }
+
+// laterFunds is what an account has done in one class while a lot waited.
+type laterFunds struct {
+	// escrow is the value of the chains with the current tag, which epoch selects.
+	escrow int64
+	epoch  uint64
+	// use was charged to deposits since the last correction. Other credit pays for it
+	// instead, as far as earlier chains turn out to have used those deposits.
+	use int64
+}
+
+func (e *laterEscrow) selectClass(class payword.Class) *laterFunds {
+	if class == payword.Promo {
+		return &e.promo
+	}
+	return &e.cash
+}
+
+func (f *laterFunds) computeTag() uint8 { return uint8(f.epoch%maxEscrowTag) + 1 }
+
+// findLaterFunds returns those of class for writing, or nil.
+func (s *Shard) findLaterFunds(row *accountRow, class payword.Class) *laterFunds {
+	if index, found := s.laterEscrows.findRow(&row.key); found && class != payword.Allowance {
+		return s.laterEscrows.editRow(&s.versions, index).value.selectClass(class)
+	}
+	return nil
+}
+
+// tagLaterChain tags the new chain of record, whose payer has flagHasLots, if a lot of its class waits.
+func (s *Shard) tagLaterChain(row *accountRow, record *escrowRecord) {
+	if s.version >= op.Version4 && record.class != payword.Allowance && s.sumDueLots(s.editFunds(row), record.class) > 0 {
+		later := s.laterEscrows.ensureValue(&s.versions, &row.key).selectClass(record.class)
+		later.escrow, record.payeeBucket = later.escrow+record.value(), record.payeeBucket|later.computeTag()<<escrowTagShift
+	}
+}
+
+// recordLaterUse records that amount of the deposits of class was used while a lot of it waited.
+func (s *Shard) recordLaterUse(row *accountRow, class payword.Class, amount int64) {
+	if s.version < op.Version4 || class == payword.Allowance {
+		return
+	}
+	s.laterEscrows.ensureValue(&s.versions, &row.key).selectClass(class).use += amount
+	if history := s.findBillingHistory(row, class); history != nil {
+		s.measureDeposits(row, class, history)
+	}
+}
+
+// chargeSettledChain lowers the deposits by the consumed part of the chain of record. It reports whether the chain has the current tag.
+func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrowRecord, consumed int64) (isLater bool) {
+	class, later := record.class, s.findLaterFunds(row, record.class)
+	if later != nil && record.payeeBucket>>escrowTagShift == later.computeTag() {
+		later.escrow = max(0, later.escrow-record.value()) // A tag recurs after maxEscrowTag epochs.
+		s.useUnclaimedDeposits(row, class, consumed)
+		return true
+	}
+	if later != nil && later.use > 0 {
+		var awaited int64
+		for _, lotRow := range s.listLots(funds, class) {
+			if lotRow.value.cause != causeExpiry {
+				awaited += lotRow.value.remaining
+			}
+		}
+		unclaimed := max(0, funds.getDeposits(&row.value, class)-awaited-s.readChargedBack(row, class))
+		if moved := min(later.use, consumed-unclaimed); awaited > 0 && moved > 0 {
+			later.use, consumed = later.use-moved, consumed-moved
+		}
+	}
+	funds.addDeposits(class, -consumed)
+	return false
+}
+
+// prepareDueLot runs before a further lot of class becomes due, for which all use and all chains are earlier.
+// Cash keeps its tags: a lot of it waits only while all deposits are in escrow, so they fund no tagged chain.
+func (s *Shard) prepareDueLot(row *accountRow, class payword.Class) {
+	if later := s.findLaterFunds(row, class); later != nil {
+		if later.use = 0; class == payword.Promo && later.escrow > 0 {
+			later.escrow, later.epoch = 0, later.epoch+1
+		}
+	}
+}
+
+// readEarlierEscrow returns the escrow of class without its tagged chains.
+func (s *Shard) readEarlierEscrow(row *accountRow, funds *funds, class payword.Class) int64 {
+	escrow := funds.getEscrow(&row.value, class)
+	if later := s.findLaterFunds(row, class); later != nil {
+		escrow -= later.escrow
+	}
+	return escrow
+}

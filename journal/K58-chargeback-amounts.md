@@ -1,0 +1,39 @@
+# K58: Chargebacks and corrections took too much, too little, or one deposit twice
+
+**Found by** a tester, which is a model, in five cases of plain use. A review by a model stated the rule, and K6 is the same bug beyond the lists' limits.
+
+| Symptom | Cause |
+| --- | --- |
+| The chargeback of a spent deposit took nothing after the correction of a later one | The corrections did not record what had been used between deposits |
+| After a downgrade at renewal, the lowered part was taken again. A chargeback undid the pending part of a cancellation | Corrections and top-ups were two lists without a common order, and were deducted in turn |
+| A refund and a chargeback left debt on an account that had used nothing | A correction counted cash in escrow that an earlier chargeback had already charged |
+| The pending part of a correction or an expiry was lost if the viewer went on watching | Every settled chain was charged to it, also one that was opened later |
+
+## Fix
+
+Each local repair of the two lists that the finds suggested had a counterexample. Ledger version 4 therefore stores what the rule needs: one list of the billing operations of each
+class, with the use between them. A chargeback replays it without its deposit, as [the manual](../docs/finance.md#chargebacks-and-corrections) describes. Use is the fall of the deposits from one
+operation to the next, so payments do not touch the list. The lists of version 3 no longer grow, and give a lower bound for deposits from before the upgrade.
+
+A chain that is opened while a lot waits gets a tag in three spare bits of its escrow record. Its tokens spare the lot, and its escrow does not delay it.
+
+## Failed attempts
+
+- Treating charged-back cash in escrow as `pending`, like allowance, is simpler. It was dropped because the manual promises debt at once, and callers may rely on that. A counter
+  now marks that cash. It also removes the exchange for which the model's bound had been widened, and that allowance is gone from the model.
+- The seeded comparison with open chains found four mistakes in the first version. A later chain used up deposits that an earlier one then needed. A refund repaid debt before the
+  correction that had been waiting for it. An earlier correction gave way to a later chargeback. A deposit repaid the debt for escrow before the debt for spent credit.
+
+## What remains
+
+If earnings are in escrow, a chargeback records debt for them, and a deposit that repays this debt counts as used. A later correction then reports a shortfall, in the account's favour.
+
+## Cost
+
+A monthly subscriber with disputable deposits takes about 280 bytes after six months, where it took about 65. That is a projected 5.6 GB over all shards for 20 million.
+
+## Tests
+
+`TestAllShortSequencesMatchTheOracle` compares all 84,624 sequences of six operations that start with a deposit, from six kinds and the possible chargebacks for each class, after every step.
+Three seeded tests compare longer ones: with both classes, with refunded chains, and with a partly redeemed chain. The last two passed with 150,000 accounts each.
+`billinghistory_test.go` covers waiting lots, dropped records and deposits of version 3.
