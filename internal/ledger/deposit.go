@@ -85,10 +85,26 @@ func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record
 	s.recordWrite()
 }
 
+// maxOrdinaryAmount is far above any subscription or payment, and far below one in the wrong unit.
+const maxOrdinaryAmount = 10_000_000_000
+
+// exceedsCounter reports whether amount would raise a cumulative counter with value beyond the shard's part of
+// half the range. From op.Version4, ordinary amounts may use the other half, since no correction lowers a counter.
+func (s *state) exceedsCounter(value, amount int64) bool {
+	limit := math.MaxInt64 / 2 / int64(s.shardCount)
+	if s.version >= op.Version4 && amount <= maxOrdinaryAmount {
+		limit *= 2
+	}
+	return amount > limit-value
+}
+
 // wouldOverflow keeps every balance and every sum of balances in range, because
 // all credit comes from deposits and adjustments.
 func (s *state) wouldOverflow(amount int64) bool {
-	return amount > MaxAmount || amount > math.MaxInt64/2/int64(s.shardCount)-s.totals.Deposited.Sum()-s.totals.AdjustedUp.Sum()
+	totals := &s.totals
+	added := totals.Deposited.Sum() + totals.AdjustedUp.Sum()
+	takenBack := totals.AdjustedDown.Sum() + totals.AllowanceLowered + totals.PromoExpired + totals.ChargedBack.Sum() + totals.DebtRepaid.Sum()
+	return amount > MaxAmount || s.exceedsCounter(added, amount) || amount > math.MaxInt64/2/int64(s.shardCount)-max(0, added-takenBack)
 }
 
 func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code {

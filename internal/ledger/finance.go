@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -65,7 +63,7 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 			return protocol.CodeNotFound
 		}
 		// The shortfall of an adjustment is the only sum that deposits do not bound.
-		if s.version >= op.Version3 && -record.requested > math.MaxInt64/2/int64(s.shardCount)-s.totals.Shortfall {
+		if s.version >= op.Version3 && s.exceedsCounter(s.totals.Shortfall, -record.requested) {
 			return protocol.CodeOverflow
 		}
 		s.storeRecord(operation, accountIndex, record)

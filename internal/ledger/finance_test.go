@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -228,4 +229,35 @@ func TestShortfallCannotOverflow(t *testing.T) {
 	if shortfall := d.expectBalanced().Totals.Shortfall; shortfall <= 0 {
 		t.Errorf("total shortfall is %d, expected a positive amount", shortfall)
 	}
+}
+
+func TestCorrectedImportInTheWrongUnitLeavesRoomForOrdinaryAmounts(t *testing.T) {
+	f := newFixture(t, 16)
+	f.upgradeShards()
+	d := f.startDevice(payer)
+	deposit := func(amount int64) protocol.Code {
+		return f.applyDeposit(op.Deposit{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash}).Code
+	}
+	adjust := func(amount int64) protocol.Code {
+		return f.applyOperation(&op.Adjust{Account: payer, Reference: f.makeReference(), Amount: amount, Class: payword.Cash}).Code
+	}
+	// Amounts of falling size fill the counter of the deposits exactly, and then that of the shortfall.
+	for amount := int64(MaxAmount); amount > 0; amount /= 10 {
+		for deposit(amount) == protocol.CodeOK {
+		}
+	}
+	for f.getBalance(payer).Cash > 0 {
+		d.adjustDeposits(payword.Cash, -min(MaxAmount, f.getBalance(payer).Cash, math.MaxInt64/2/16-f.shards[0].totals.Shortfall))
+	}
+	for amount := int64(MaxAmount); amount > maxOrdinaryAmount; amount /= 10 {
+		for adjust(-amount) == protocol.CodeOK {
+		}
+	}
+	for range 100 {
+		expectEqual(t, "code of an ordinary deposit", deposit(maxOrdinaryAmount), protocol.CodeOK)
+		expectEqual(t, "code of an ordinary correction", adjust(-maxOrdinaryAmount), protocol.CodeOK)
+		expectEqual(t, "code of a correction that falls short", adjust(-maxOrdinaryAmount), protocol.CodeOK)
+	}
+	expectEqual(t, "code of another deposit in the wrong unit", deposit(MaxAmount), protocol.CodeOverflow)
+	f.expectBalanced()
 }
