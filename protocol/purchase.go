@@ -92,7 +92,7 @@ type Purchase struct {
 	// another ExpiresAt yields CodeAlreadyPurchased.
 	QualityPrice uint32 `json:"quality_price"`
 	ExpiresAt    int64  `json:"expires_at"`
-	// For PurposeBill, another BillSpent or BillPeriod yields CodeAlreadyPurchased. A BillPeriod of 0 is not compared.
+	// For PurposeBill, another BillSpent or BillPeriod yields CodeAlreadyPurchased. A BillPeriod of 0 yields CodeInvalidArgument.
 	BillSpent  int64  `json:"bill_spent"`
 	BillPeriod uint32 `json:"bill_period,omitempty"`
 }

@@ -334,7 +334,7 @@ components:
         quality_price: {type: integer, format: int64, description: Per hour.}
         bill_amount: {type: integer, format: int64}
         bill_spent: {type: integer, format: int64}
-        bill_period: {type: integer, format: int64, description: The open period. Absent until every broker runs release 0.4.}
+        bill_period: {type: integer, format: int64, description: The open period.}
         frozen: {type: boolean, description: Present while the account is frozen.}
         balance: {$ref: '#/components/schemas/Balance'}
     Purchase:
@@ -349,7 +349,7 @@ components:
         quality_price: {type: integer, format: int64, description: 'For quality, another price answers price_changed.'}
         expires_at: {type: integer, format: int64, description: 'For quality, another expiry answers already_purchased.'}
         bill_spent: {type: integer, format: int64, description: 'For the bill, another sum answers already_purchased.'}
-        bill_period: {type: integer, format: int64, description: 'For the bill, another period than the open one answers already_purchased.'}
+        bill_period: {type: integer, format: int64, description: 'Required for the bill. Another period than the open one answers already_purchased.'}
     Spent:
       type: object
       additionalProperties: false

@@ -64,6 +64,8 @@ func (s *simulation) stepPurchase(namesPeriod bool) {
 func (s *simulation) sendSpend(d *device, operation op.Operation, spend protocol.Spend, isStale bool) {
 	model, period, balance, expected := s.accounts[d.account], s.getOpenPeriod(d.account), s.getBalance(d.account), protocol.CodeOK
 	switch {
+	case operation.Definition().Name == "purchase" && spend.Purpose == protocol.PurposeBill && s.shards[s.findShard(d.account)].version >= op.Version4:
+		expected = protocol.CodeInvalidArgument
 	case isStale:
 		expected = protocol.CodeAlreadyPurchased
 	case model.isFrozen:

@@ -23,6 +23,10 @@ func (s *Shard) spendCash(spend *op.Spend, result *Result) protocol.Code {
 }
 
 func (s *Shard) makePurchase(purchase *op.Purchase, result *Result) protocol.Code {
+	if purchase.Purpose == protocol.PurposeBill && s.version >= op.Version4 {
+		// The quotes of two periods can be equal but for the period. A retry still gets its first outcome.
+		return s.executeSpend(&purchase.Spend, result, func(*account) protocol.Code { return protocol.CodeInvalidArgument })
+	}
 	return s.executePurchase(purchase, s.openPeriod(), result)
 }
 

@@ -152,3 +152,17 @@ func TestUpgradeThroughVersion2EqualsADirectUpgrade(t *testing.T) {
 		expectEqual(t, "row count of funds", shard.funds.rowCount, direct.shards[index].funds.rowCount)
 	}
 }
+
+func TestBillPurchaseWithoutAPeriodIsRefusedUnlessItIsARetry(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	f.fundAccount(payer, payword.Cash, 1000)
+	f.applyOperation(&op.SetBillAmount{Account: payer, Amount: 1000})
+	purchase := protocol.Purchase{Session: f.startDevice(payer).session, Sequence: 1, Purpose: protocol.PurposeBill, Amount: 300}
+	expectEqual(t, "code at version 3", f.applyOperation(NewPurchase(payer, &purchase)).Code, protocol.CodeOK)
+	f.upgradeShards()
+	expectEqual(t, "code of a retry", f.applyOperation(NewPurchase(payer, &purchase)).Code, protocol.CodeOK)
+	purchase.Sequence, purchase.BillSpent = 2, 300
+	expectEqual(t, "code of a new purchase", f.applyOperation(NewPurchase(payer, &purchase)).Code, protocol.CodeInvalidArgument)
+	expectEqual(t, "cash", f.getBalance(payer).Cash, 700)
+}

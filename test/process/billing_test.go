@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,18 +41,15 @@ func TestBillingRefusesStaleAndMistypedRequests(t *testing.T) {
 		testutil.RequireEqual(t, "cash after one purchase in each period", spent.Balance.Cash, 400)
 	})
 
-	h.runSubtest("quote of a closed period without its number", func(t *testing.T, h *harness) {
+	h.runSubtest("quote without its period", func(t *testing.T, h *harness) {
 		owner := h.connectDevice(h.createAccount(payword.Cash, 1000), 0)
 		h.requireOutput("bill-amount "+owner.subject+" 500", true, "")
 		testutil.Must(owner.GetEntitlement(h.ctx))
-		purchase := protocol.Purchase{Purpose: protocol.PurposeBill, Amount: 300}
-		testutil.Must(owner.Purchase(h.ctx, purchase))
-		h.requireOutput(fmt.Sprint("period close ", testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Period), true, "")
-		h.requireOutput("bill-amount "+owner.subject+" 500", true, "")
-		_, err := owner.Purchase(h.ctx, purchase)
-		requireCode(t, err, protocol.CodeAlreadyPurchased)
-		testutil.Must(owner.GetEntitlement(h.ctx))
-		testutil.RequireEqual(t, "cash after one purchase in each period", testutil.Must(owner.Purchase(h.ctx, purchase)).Balance.Cash, 400)
+		_, err := owner.Purchase(h.ctx, protocol.Purchase{Purpose: protocol.PurposeBill, Amount: 300})
+		if requireCode(t, err, protocol.CodeInvalidArgument); !strings.Contains(err.Error(), "bill_period") {
+			t.Errorf("the refusal %q does not name bill_period", err)
+		}
+		testutil.RequireEqual(t, "cash", h.readBalance(owner).Cash, 1000)
 	})
 
 	h.runSubtest("mistyped account", func(t *testing.T, h *harness) {

@@ -123,7 +123,6 @@ type Pipeline struct {
 type leaderState struct {
 	*shardstate.Shard
 	retirements retirementTable
-	quotes      quoteTable
 	// isHandover is true if the previous leader has handed the shard over.
 	isHandover atomic.Bool
 }

@@ -56,7 +56,9 @@ func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
 		result = &p.results.Operations[r.operation]
 		defer chargeUnpaidWrites(p, r, result, now)
 		if r.failure == nil && result.Code != protocol.CodeOK {
-			r.failure = protocol.NewError(result.Code)
+			if r.failure = protocol.NewError(result.Code); result.Code == protocol.CodeInvalidArgument && p.lacksBillPeriod(r) {
+				r.failure = protocol.Errorf(result.Code, "a purchase for the bill needs the bill_period of its quote")
+			}
 		}
 	}
 	if r.failure == nil {

@@ -85,7 +85,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypeGetEntitlement: {
 		name: "entitlement", replyType: protocol.TypeEntitlementState, needsTariff: true,
-		decode: decodeGetEntitlement, encodeReply: encodeQuote,
+		decode: decodeGetEntitlement, encodeReply: encodeEntitlementState,
 	},
 	protocol.TypeSpend: {
 		name: "spend", replyType: protocol.TypeSpent, needsTariff: true,

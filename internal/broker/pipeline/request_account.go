@@ -77,6 +77,24 @@ func decodePurchase(p *proposal, r *request, c *codec.Codec) (demand, *protocol.
 	return normalDemand, p.finishDecoding(r, c, &r.account)
 }
 
+// lacksBillPeriod reports whether r is a purchase for the bill that names no period.
+func (p *proposal) lacksBillPeriod(r *request) bool {
+	if r.messageType != protocol.TypePurchase {
+		return false
+	}
+	purchase, lacksPeriod := p.operations[r.first].Operation.(*op.Purchase)
+	return lacksPeriod && purchase.Purpose == protocol.PurposeBill
+}
+
+func proposePurchase(p *proposal, r *request) {
+	if p.version < op.Version4 && p.lacksBillPeriod(r) {
+		// The ledger would accept it, and only the ledger knows whether it is a retry.
+		r.failure = protocol.Errorf(protocol.CodeUnavailable, "a purchase for the bill needs bill_period; one without it is answered after the upgrade")
+		return
+	}
+	proposeOperation(p, r)
+}
+
 // encodeSpent also encodes a protocol.Purchased.
 func encodeSpent(w *worker, _ *proposal, r *request, result *ledger.Result, c *codec.Codec) (failure *protocol.Error) {
 	spent := protocol.Spent{Balance: result.Balance}
