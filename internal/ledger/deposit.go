@@ -150,7 +150,11 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	s.recordBillingOperation(accountIndex, deposit.Class, kind, deposit.Amount, deposit.Reference)
 	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
-	s.emitBilling(EventDeposited, row, deposit.Class, record.credited, deposit.Reference)
+	event := Event{Kind: EventDeposited, Class: deposit.Class, Amount: record.credited}
+	if deposit.Class == payword.Allowance {
+		event.Level = deposit.Amount
+	}
+	s.emitBilling(event, deposit)
 	s.addDeposit(accountIndex, deposit.Class, record.credited)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK

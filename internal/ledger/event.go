@@ -50,7 +50,9 @@ type Event struct {
 	Refund     int64             `json:"refund,omitempty"`
 	Fee        int64             `json:"fee,omitempty"`
 	Seconds    int64             `json:"seconds,omitempty"`
-	Chain      payword.ChainID   `json:"chain,omitzero"`
+	// Level is the requested amount of a deposit of allowance.
+	Level int64           `json:"level,omitempty"`
+	Chain payword.ChainID `json:"chain,omitzero"`
 	// Reference is the digest of the billing reference that caused the event, if any.
 	Reference Reference `json:"-"`
 	// Operator is the subject of the admin token that caused the event, if any.
@@ -131,10 +133,10 @@ func (s *Shard) emitMovement(kind EventKind, row *accountRow, class payword.Clas
 	}
 }
 
-// emitBilling is emitMovement for an operation with reference.
-func (s *Shard) emitBilling(kind EventKind, row *accountRow, class payword.Class, amount int64, reference Reference) {
-	if amount != 0 {
-		s.emitAccountEvent(Event{Kind: kind, Account: row.key, Class: class, Amount: amount, Reference: reference, Operator: s.operator, Note: s.text})
+// emitBilling is emitOperation for a deposit or an invoice payment. Before op.Version4, it omits an amount of 0.
+func (s *Shard) emitBilling(event Event, operation op.Referenced) {
+	if event.Amount != 0 || s.version >= op.Version4 {
+		s.emitOperation(event, operation)
 	}
 }
 

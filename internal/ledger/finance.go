@@ -120,7 +120,7 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	s.storeRecord(invoice, accountIndex, record)
 	account.available.Cash -= record.credited
 	s.totals.InvoicesPaid += record.credited
-	s.emitBilling(EventInvoicePaid, row, payword.Cash, record.credited, invoice.Reference)
+	s.emitBilling(Event{Kind: EventInvoicePaid, Class: payword.Cash, Amount: record.credited}, invoice)
 	result.Amount = record.credited
 	return protocol.CodeOK
 }

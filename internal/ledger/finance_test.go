@@ -261,3 +261,18 @@ func TestCorrectedImportInTheWrongUnitLeavesRoomForOrdinaryAmounts(t *testing.T)
 	expectEqual(t, "code of another deposit in the wrong unit", deposit(MaxAmount), protocol.CodeOverflow)
 	f.expectBalanced()
 }
+
+func TestBillingOperationsThatMoveNothingHaveAnEvent(t *testing.T) {
+	d := newOracleFixture(t).startDevice(payer)
+	d.depositDisputable(payword.Allowance, 100)
+	var events []Event
+	d.shards[0].SetObservers(func(event *Event) { events = append(events, *event) }, nil)
+	d.applyOperation(d.depositDisputable(payword.Allowance, 70))
+	d.applyOperation(&op.PayInvoice{Account: payer, Reference: d.makeReference(), Amount: 5})
+	expectEqual(t, "event count", len(events), 3)
+	for index, kind := range []EventKind{EventDeposited, EventChargedBack, EventInvoicePaid} {
+		expectEqual(t, "kind", events[index].Kind, kind)
+		expectEqual(t, "amount", events[index].Amount, 0)
+	}
+	expectEqual(t, "level", events[0].Level, 70)
+}

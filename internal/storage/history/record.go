@@ -52,7 +52,7 @@ type Item struct {
 	Class      payword.Class `json:",omitzero"`
 	// Amount is that of the event, and Change is its effect on the account's total.
 	Amount, Change int64
-	// Seconds is the quality that a grant added.
+	// Seconds is the quality that a grant added. From op.Version4, a deposit has its ledger.Event.Level here.
 	Seconds   int64
 	Reference ledger.Reference
 	Operator  string
@@ -62,7 +62,11 @@ type Item struct {
 
 // BuildEvent returns the event from which the item of account was made, without its note.
 func (i *Item) BuildEvent(account payword.AccountID) ledger.Event {
-	return ledger.Event{Kind: i.Kind, TimeMillis: i.TimeMillis, Account: account, Class: i.Class, Amount: i.Amount, Seconds: i.Seconds, Reference: i.Reference, Operator: i.Operator}
+	event := ledger.Event{Kind: i.Kind, TimeMillis: i.TimeMillis, Account: account, Class: i.Class, Amount: i.Amount, Seconds: i.Seconds, Reference: i.Reference, Operator: i.Operator}
+	if i.Kind == ledger.EventDeposited {
+		event.Level, event.Seconds = i.Seconds, 0
+	}
+	return event
 }
 
 func (i *Item) transcode(c *codec.Codec) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -170,9 +171,13 @@ func (r *Recorder) recordItem(event *ledger.Event) {
 	var change protocol.Balance
 	event.ApplyTo(&change)
 	entryCount := r.catalog.Open.End.EntryCount + 1
+	seconds := event.Seconds
+	if event.Kind == ledger.EventDeposited && r.segmentVersion >= op.Version4 {
+		seconds = event.Level
+	}
 	r.items.add(event.Account, &Item{
 		EntryCount: entryCount, TimeMillis: event.TimeMillis, Kind: event.Kind, Class: event.Class,
-		Amount: event.Amount, Change: SumBalance(change), Seconds: event.Seconds, Reference: event.Reference, Operator: event.Operator, Note: event.Note,
+		Amount: event.Amount, Change: SumBalance(change), Seconds: seconds, Reference: event.Reference, Operator: event.Operator, Note: event.Note,
 	})
 	if event.Kind == ledger.EventErased {
 		r.catalog.Erasures = append(r.catalog.Erasures, Erasure{event.Account, entryCount})

@@ -167,7 +167,7 @@ type Movement struct {
 
 func newMovement(item *Item) Movement {
 	movement := Movement{
-		Time: convertMillis(item.TimeMillis), Kind: item.Kind, Class: item.Class, Change: item.Change, Seconds: item.Seconds,
+		Time: convertMillis(item.TimeMillis), Kind: item.Kind, Class: item.Class, Change: item.Change, Seconds: item.BuildEvent(payword.AccountID{}).Seconds,
 		Attribution: NewAttribution(item.Reference, item.Operator, item.Note),
 	}
 	if item.Kind == ledger.EventShortfall {
