@@ -122,3 +122,15 @@ func TestLaterChainsNeitherUseNorDelayAWaitingLot(t *testing.T) {
 		})
 	}
 }
+
+func TestCancelledMonthsOfVersion3AreNotChargedBack(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	d := f.startDevice(payer)
+	january, february := d.depositDisputable(payword.Allowance, 100), d.depositDisputable(payword.Allowance, 100)
+	d.lowerAllowance(0)
+	f.upgradeShards()
+	d.applyOperation(january)
+	d.applyOperation(february)
+	expectEqual(t, "balance", d.getBalance(payer), protocol.Balance{})
+}

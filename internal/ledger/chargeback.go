@@ -129,10 +129,12 @@ func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount
 		lotRow := s.lots.editRow(&s.versions, later.lotIndex)
 		if lot := &lotRow.value; lot.class == record.class {
 			overlap := min(lot.taken-later.deducted+lot.remaining, max(0, unmatched-later.depositsLeft))
-			deducted := min(overlap, lot.taken-later.deducted)
+			taken := min(overlap, lot.taken-later.deducted)
+			// What a top-up has assumed stays with the correction, for the chargeback of that top-up.
+			deducted := min(taken, amount-assumed)
 			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
 			amount, unmatched = amount-deducted, unmatched-overlap
-			releases = append(releases, release{lotRow, overlap - deducted})
+			releases = append(releases, release{lotRow, overlap - taken})
 		}
 	}
 	for _, next := range releases {

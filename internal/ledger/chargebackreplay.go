@@ -89,7 +89,7 @@ func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, refer
 		}
 	}
 	rest, released := s.deductCorrections(row, record, amount, assumed)
-	deducted := min(amount-rest, amount-assumed)
+	deducted := amount - rest
 	return unrecordedDeposit{amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, released: released, shortfall: min(assumed, deducted)}
 }
 
