@@ -123,7 +123,7 @@ func (p *Payee) Reserve(byteCount int) error {
 		return ErrPayerInDefault
 	case owedCount > p.countFundedTokens(now):
 		return ErrUnfunded
-	case p.countUnpaidBytes(byteCount) > int64(windowSize)*payword.ChunkSize:
+	case p.countUnpaidBytes(byteCount)+p.countOtherUnpaidBytes() > int64(windowSize)*payword.ChunkSize:
 		return ErrWindowFull
 	case e.redeemer.hasPayerReachedLimit(p.payer):
 		return ErrUnredeemedLimit
@@ -151,6 +151,16 @@ func (p *Payee) UnpaidBytes() int64 {
 // countUnpaidBytes returns what would be unpaid after addedBytes more.
 func (p *Payee) countUnpaidBytes(addedBytes int) int64 {
 	return max(p.reservedBytes+int64(addedBytes)-int64(p.paidTokenCount)*payword.ChunkSize, 0)
+}
+
+// countOtherUnpaidBytes returns what the payer owes on its other pairs, which share its window.
+func (p *Payee) countOtherUnpaidBytes() (byteCount int64) {
+	for _, other := range p.earner.payees {
+		if other != p && other.payer == p.payer {
+			byteCount += other.countUnpaidBytes(0)
+		}
+	}
+	return byteCount
 }
 
 // countNewPayerBytes returns the unpaid bytes of a payer that has never paid, else 0.

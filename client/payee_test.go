@@ -191,3 +191,14 @@ func TestUnredeemedTokensSuspendThePayer(t *testing.T) {
 		first.transferChunks(1)
 	})
 }
+
+func TestPairsOfOnePayerShareItsUnpaidWindow(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		first, second := f.startPair(downloader, uploader), f.startPair(downloader, uploader)
+		testutil.RequireNoError(t, first.payee.Reserve(chunkSize))
+		requireError(t, second.payee.Reserve(chunkSize), ErrWindowFull)
+		testutil.Must(first.payee.AcceptPayment(first.revealTokens(chunkSize)[0]))
+		testutil.RequireNoError(t, second.payee.Reserve(chunkSize))
+	})
+}

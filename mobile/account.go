@@ -93,7 +93,8 @@ func (s *Session) ResumeSpend() error {
 func (s *Session) applyEntitlement(entitlement payword.Entitlement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entitlement.ExpiresAt > s.entitlement.ExpiresAt {
+	// At an equal expiry, the ledger's replaces one whose key has been retired.
+	if entitlement.ExpiresAt >= s.entitlement.ExpiresAt {
 		if s.entitlement = entitlement; s.viewer != nil {
 			s.viewer.SetEntitlement(entitlement)
 		}

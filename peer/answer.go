@@ -94,7 +94,8 @@ func (f replayFilter) admitOffer(id peerwire.Nonce, sentAt, serviceTime int64) b
 // acceptOfferLocked starts a sink for an offer from account, or returns the reason to decline it.
 func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountID, respond responder, now time.Time) error {
 	transport := p.findTransport(offer.Transport)
-	isOfAccount := func(s *sink) bool { return s.account == account && s.state != pairDraining }
+	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
+	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
 	switch {
 	case !offer.Standby && len(p.uploader.sinks) >= p.uploader.getMaxSinksLocked():
 		return errors.New("no upload slot is free")
@@ -106,7 +107,7 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 		return fmt.Errorf("transport %d is not supported", offer.Transport)
 	case p.exclusions.isBanned(account, now):
 		return fmt.Errorf("account %v is banned", account)
-	case slices.ContainsFunc(p.uploader.sinks, isOfAccount) || slices.ContainsFunc(p.uploader.standbySinks, isOfAccount):
+	case len(ownSinks) > 1 || len(ownSinks) == 1 && ownSinks[0].state != pairDraining:
 		return fmt.Errorf("account %v already has a pair with this peer", account)
 	}
 	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {

@@ -21,7 +21,15 @@ func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool 
 	if cursor == nil {
 		return false
 	}
-	slack, grace := s.computeSlack(chunk, s.env.window.estimatePlayhead(cursor.Start, now))
+	// The cursor stays while the player is blocked on this read, so it cannot make the read due.
+	playhead := cursor.Start
+	if s.env.window.hasPlayhead(now) {
+		playhead = s.env.window.estimatePlayhead(chunk.Start, now)
+	}
+	slack, grace := s.computeSlack(chunk, playhead)
+	if !s.env.window.hasPlayhead(now) {
+		slack = min(slack, grace-now.Sub(s.cache.blockedSince[id]))
+	}
 	if s.downloader.isRequestedLocked(id) {
 		return slack > -grace
 	}

@@ -18,6 +18,8 @@ type chunkCache struct {
 	*cacheIndex
 	// waiters holds the channel that wakes each blocked read of a chunk.
 	waiters map[manifest.ChunkID][]chan<- error
+	// blockedSince holds when the first of those reads began to wait.
+	blockedSince map[manifest.ChunkID]time.Time
 	// pinCounts counts the reads in progress of each chunk.
 	pinCounts map[manifest.ChunkID]int
 }
@@ -33,6 +35,7 @@ func newChunkCache(env *environment, backend Store) *chunkCache {
 	return &chunkCache{
 		env: env, store: chunkStore{backend: backend}, cacheIndex: newCacheIndex(stored),
 		waiters: make(map[manifest.ChunkID][]chan<- error), pinCounts: make(map[manifest.ChunkID]int),
+		blockedSince: make(map[manifest.ChunkID]time.Time),
 	}
 }
 
@@ -55,6 +58,7 @@ func (c *chunkCache) wakeWaitersLocked(id manifest.ChunkID, err error) {
 		waiter <- err
 	}
 	delete(c.waiters, id)
+	delete(c.blockedSince, id)
 }
 
 // loadChunk fills data with a cached chunk. It removes a chunk that the Store

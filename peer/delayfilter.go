@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const (
 	maxNoise = 40 * time.Millisecond
 	// timerResolution is the lateness that a browser's timer has on an idle device.
 	timerResolution = 4 * time.Millisecond
+	// steadyNoiseFactor allows for the waits of a probe and of its echo on a host that is always late.
+	steadyNoiseFactor = 2
 )
 
 // delayFilter separates queueing delay from the scheduling delay of either host. A queue delays
@@ -28,6 +31,29 @@ type delayFilter struct {
 	shiftedAt time.Time
 	// largestDrop follows the decreases of the filtered delay, and timerLateness this host's pacing timer.
 	largestDrop, timerLateness decayingPeak
+	// lateTimers holds the latest expiries of that timer that were late, oldest first.
+	lateTimers [filterLength]lateTimer
+}
+
+type lateTimer struct {
+	lateness time.Duration
+	firedAt  time.Time
+}
+
+func (f *delayFilter) recordLateness(lateness time.Duration, now time.Time) {
+	if f.timerLateness.record(lateness, now); lateness > timerResolution {
+		copy(f.lateTimers[:], f.lateTimers[1:])
+		f.lateTimers[filterLength-1] = lateTimer{lateness, now}
+	}
+}
+
+// findSteadyLateness returns the least lateness of the last late timers, if they are all recent.
+// Unlike one pause, it shows what every probe waits on this host, so maxNoise does not limit it.
+func (f *delayFilter) findSteadyLateness(now time.Time) time.Duration {
+	if now.Sub(f.lateTimers[0].firedAt) > noiseTimeConstant {
+		return 0
+	}
+	return slices.MinFunc(f.lateTimers[:], func(a, b lateTimer) int { return cmp.Compare(a.lateness, b.lateness) }).lateness
 }
 
 // addSample returns the filtered delay.
@@ -47,7 +73,7 @@ func (f *delayFilter) addSample(delay time.Duration, now time.Time) time.Duratio
 
 // estimateNoise returns the part of the filtered delay that scheduling may have caused.
 func (f *delayFilter) estimateNoise(now time.Time) time.Duration {
-	return noiseFactor * max(f.largestDrop.getValue(now), f.timerLateness.getValue(now))
+	return max(noiseFactor*max(f.largestDrop.getValue(now), f.timerLateness.getValue(now)), steadyNoiseFactor*f.findSteadyLateness(now))
 }
 
 // decayingPeak is a maximum that decays with noiseTimeConstant.

@@ -22,6 +22,9 @@ const (
 	maxDrainTime = drainTimeout + 8*manifest.ChunkSize*time.Second/minRate
 	// maxOutboxSize limits the unsent messages to a peer that does not read.
 	maxOutboxSize = 64 << 10
+	// A pair reads controlMessageRate messages a second that transfer no chunk, after a burst
+	// of controlMessageBurst. An honest peer sends about 30, nearly all of them probes or echoes.
+	controlMessageRate, controlMessageBurst = 200, 400
 )
 
 // pairState is the phase of a pair. It only increases.
@@ -45,7 +48,8 @@ type pair struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// wakeWriter has capacity 1.
-	wakeWriter chan struct{}
+	wakeWriter     chan struct{}
+	controlLimiter *rate.Limiter
 
 	state pairState
 	// stateSince is the time at which state was entered.
@@ -62,7 +66,8 @@ func (p *Peer) newPair(account payword.AccountID, track uint16, now time.Time) p
 	ctx, cancel := context.WithCancelCause(p.ctx)
 	return pair{
 		peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now,
-		neighbour: neighbour{limiter: rate.NewLimiter(neighbourRequestRate, neighbourRequestBurst)},
+		controlLimiter: rate.NewLimiter(controlMessageRate, controlMessageBurst),
+		neighbour:      neighbour{limiter: rate.NewLimiter(neighbourRequestRate, neighbourRequestBurst)},
 	}
 }
 
@@ -71,6 +76,20 @@ var errStopped = errors.New("pair is no longer needed")
 
 func (r *pair) isConnected() bool {
 	return (r.state == pairStandby || r.state == pairActive) && r.ctx.Err() == nil
+}
+
+// paceMessage delays the reader of a pair that floods the Peer with messages, each of which
+// may cost a pass over the window under the mutex.
+func (r *pair) paceMessage(message protocol.Message) error {
+	switch message.Type() {
+	case peerwire.TypeRequest, peerwire.TypeToken, peerwire.TypePiece:
+		return nil
+	default:
+		if r.controlLimiter.Allow() {
+			return nil
+		}
+		return r.controlLimiter.Wait(r.ctx)
+	}
 }
 
 // sendLocked queues message for the writer.

@@ -78,7 +78,9 @@ func (p *Peer) waitForChunk(ctx context.Context, id manifest.ChunkID) error {
 	}
 	var result chan error
 	if !p.cache.contains(id) {
-		result = make(chan error, 1)
+		if result = make(chan error, 1); len(p.cache.waiters[id]) == 0 {
+			p.cache.blockedSince[id] = time.Now()
+		}
 		p.cache.waiters[id] = append(p.cache.waiters[id], result)
 	}
 	p.scheduler.scheduleLocked(time.Now())
@@ -94,7 +96,7 @@ func (p *Peer) waitForChunk(ctx context.Context, id manifest.ChunkID) error {
 		defer p.mutex.Unlock()
 		p.cache.waiters[id] = slices.DeleteFunc(p.cache.waiters[id], func(waiter chan<- error) bool { return waiter == result })
 		if len(p.cache.waiters[id]) == 0 {
-			delete(p.cache.waiters, id)
+			p.cache.wakeWaitersLocked(id, nil)
 		}
 		return ctx.Err()
 	}

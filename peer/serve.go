@@ -3,9 +3,11 @@ package peer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -68,6 +70,25 @@ func (p *Peer) Prefetch(ctx context.Context, id manifest.ChunkID) error {
 		return err
 	}
 	return p.waitForChunk(ctx, id)
+}
+
+// WaitForTicket announces the range at id, and waits until a gateway has confirmed that the login
+// may have the title. A Peer without a gateway returns at once.
+func (p *Peer) WaitForTicket(ctx context.Context, id manifest.ChunkID) error {
+	if p.client == nil {
+		return nil
+	}
+	for p.ServeFrom(id); ; {
+		p.mutex.Lock()
+		hasTicket := p.hasTicketLocked(time.Now())
+		p.mutex.Unlock()
+		if hasTicket {
+			return nil
+		}
+		if err := sleep.For(ctx, tickInterval); err != nil {
+			return fmt.Errorf("no gateway has issued a ticket for title %q: %w", p.title.Name(), err)
+		}
+	}
 }
 
 // ReadCached fills buffer, whose length is the size of the chunk, and reports whether

@@ -45,6 +45,8 @@ type sink struct {
 	// paidAt is the time of the last new token, and owedSince that from which the
 	// next one has been due. owedSince is meaningful only while tokens are owed.
 	paidAt, owedSince time.Time
+	// refusedSince is when the payee first refused a reservation since the last token or transfer, or zero.
+	refusedSince time.Time
 }
 
 func (s *sink) greetLocked(now time.Time) {
@@ -80,6 +82,9 @@ func (s *sink) readMessages(conn Conn) error {
 	reader := peerwire.NewReader(conn)
 	for {
 		message, err := reader.ReadMessage()
+		if err == nil {
+			err = s.paceMessage(message)
+		}
 		if err == nil {
 			err = s.handleMessage(message)
 		}
@@ -166,7 +171,7 @@ func classifyPaymentError(err error) error {
 
 func (s *sink) recordTokensLocked(count int, now time.Time) {
 	if count > 0 {
-		s.tokenCount += int64(count)
+		s.tokenCount, s.refusedSince = s.tokenCount+int64(count), time.Time{}
 		s.paidAt, s.owedSince, s.tradedCount = now, now, s.tradedCount+1
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/protocol"
@@ -68,5 +69,19 @@ func TestSinkEnforcesProtocolLimits(t *testing.T) {
 	}
 	if err := s.subscribeLocked(&peerwire.Interest{Count: peerwire.MaxWindowLength + 1}); !errors.Is(err, peerwire.ErrViolation) {
 		t.Errorf("oversized Interest: error = %v, expected %v", err, peerwire.ErrViolation)
+	}
+}
+
+func TestRequestsThatAreNotPaidForDelayNoOthers(t *testing.T) {
+	now := time.Now()
+	for name, unpaying := range map[string]*sink{"unfunded": {}, "withholding its token": {isFunded: true, refusedSince: now.Add(-tokenWaitTime)}} {
+		paying := newQueueFixture(now)
+		paying.isFunded, unpaying.pair = true, paying.pair
+		for index := range uint32(peerwire.MaxOutstandingRequests) {
+			testutil.RequireNoError(t, unpaying.enqueueRequestLocked(&peerwire.Request{Index: index, TimeoutMillis: 60000, RelayMbps: 255}, now))
+		}
+		testutil.RequireNoError(t, paying.enqueueRequestLocked(&peerwire.Request{TimeoutMillis: 9000}, now))
+		paying.peer.uploader.refuseLateRequestsLocked(now)
+		testutil.RequireEqual(t, "queued requests beside a sink that is "+name, paying.queuedCount, 1)
 	}
 }

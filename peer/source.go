@@ -40,7 +40,7 @@ type source struct {
 	plan *pairing.Pair
 	// nonce is that of the uploader's last Handle.
 	nonce payword.Nonce
-	// price is that of the latest chain.
+	// price is the highest of the pair's chains, since tokens are paid from the oldest.
 	price uint32
 	// have.Bitmap is nil until the first Have.
 	have          peerwire.Have
@@ -139,7 +139,7 @@ func (s *source) sendCommitmentsLocked(now time.Time) {
 		return
 	}
 	for _, commitment := range s.peer.downloader.planner.HandleFunding(s.plan, now) {
-		s.price = commitment.Terms.Price
+		s.price = max(s.price, commitment.Terms.Price)
 		s.sendLocked(&peerwire.Commitment{Commitment: *commitment})
 	}
 }

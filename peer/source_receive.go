@@ -30,6 +30,9 @@ func (s *source) readMessages(conn Conn) error {
 		if err != nil {
 			return s.classifyReadError(err)
 		}
+		if err := s.paceMessage(message); err != nil {
+			return err
+		}
 		if id := reader.RequestID(); id != 0 {
 			s.sendEcho(id)
 		}

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -74,7 +75,10 @@ func (t pipeTransport) Offer(context.Context) ([]byte, func([]byte) (Conn, error
 }
 
 func (t pipeTransport) Answer(ctx context.Context, offer []byte) ([]byte, func() (Conn, error), error) {
-	accepted, _ := t.pipes.Load(string(offer))
+	accepted, isKnown := t.pipes.Load(string(offer))
+	if !isKnown {
+		return nil, nil, errors.New("the offer is not of this transport")
+	}
 	return offer, func() (Conn, error) {
 		select {
 		case conn := <-accepted.(chan Conn):

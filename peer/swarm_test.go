@@ -100,3 +100,18 @@ func TestUploaderThatViolatesTheProtocolGetsNoFurtherOffer(t *testing.T) {
 		testutil.RequireEqual(t, "OfferCount", downloader.Statistics().OfferCount, 1)
 	})
 }
+
+func TestSpendingLimitHoldsAfterAPriceCut(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		const limit = 8*fakeservice.Price - fakeservice.Price/2
+		s.clientPolicy.ChainLength = 8
+		s.startUploader("uploader", heldCount, Config{})
+		downloader := s.startViewer("downloader", Config{Settings: Settings{SpendingLimit: limit}})
+		downloader.waitUntil(0, "the first chain is open", func(Statistics) bool { return s.readBalance("downloader").Escrow > 0 })
+		s.Update(func() { s.ChainPrice = fakeservice.Fee + 1 })
+		downloader.waitUntil(0, "the pair ends", func(s Statistics) bool { return s.Spent > 0 && s.UploaderCount == 0 })
+		if spent := downloader.Statistics().Spent; spent > limit {
+			t.Errorf("%d were spent, expected at most %d", spent, limit)
+		}
+	})
+}

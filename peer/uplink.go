@@ -89,7 +89,9 @@ func (u *Uplink) MeasureRate(limit int64) (rate, spareRate int64) {
 func (u *Uplink) reservePiece(remainingSize int, limit int64, readyAt, now time.Time) (size int, endAt time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, pacingTolerance+u.controller.filter.timerLateness.getValue(now)
+	filter := &u.controller.filter
+	lateness := max(filter.timerLateness.getValue(now), filter.findSteadyLateness(now)/2)
+	rate, duration, tolerance := u.getRateLocked(limit), pieceDuration, pacingTolerance+lateness
 	if u.FixedRate {
 		duration, tolerance = fixedPieceDuration, fixedPacingTolerance
 	}
@@ -114,5 +116,5 @@ func (u *Uplink) recordDelay(queueDelay, roundTrip time.Duration, limit int64, n
 func (u *Uplink) recordLateness(lateness time.Duration, now time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.controller.filter.timerLateness.record(lateness, now)
+	u.controller.filter.recordLateness(lateness, now)
 }

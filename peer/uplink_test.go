@@ -216,3 +216,21 @@ func TestIdleUplinkLeavesItsMinimumRate(t *testing.T) {
 		}
 	}
 }
+
+// Every event of the uploader is late, so each echo waits too, and no sample shows an empty queue.
+func TestSteadySchedulingDelayDoesNotCollapseTheRate(t *testing.T) {
+	for _, lateness := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond} {
+		link, now, sentSize := new(Uplink), time.Unix(1000, 0), 0
+		for start := now; now.Sub(start) < time.Minute; {
+			size, endAt := link.reservePiece(manifest.ChunkSize, 1e9, time.Time{}, now)
+			if sentSize += size; endAt.After(now) {
+				now = endAt.Add(lateness)
+				link.recordLateness(lateness, now)
+				link.recordDelay(lateness, lateness+40*time.Millisecond, 1e9, now)
+			}
+		}
+		if rate := float64(8*sentSize) / 60; rate < 0.9*retryRate {
+			t.Errorf("with a lateness of %v, %.0f bit/s were sent, expected about %v or more", lateness, rate, retryRate)
+		}
+	}
+}

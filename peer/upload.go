@@ -17,6 +17,8 @@ const (
 	// blockedTimeout is how late a piece may be before its writer counts as blocked,
 	// and the next transfer starts beside it.
 	blockedTimeout = 30 * time.Millisecond
+	// tokenWaitTime is how long the requests of a sink that waits for a token keep their link time.
+	tokenWaitTime = 500 * time.Millisecond
 	// A link has minSinkSlots, and one more for each sinkSlotBitsPerSecond.
 	minSinkSlots          = 2
 	maxSinkSlots          = 32
@@ -128,8 +130,11 @@ func (u *uploader) dispatchUploadLocked(now time.Time) {
 			s.cancel(err)
 			continue
 		} else if err != nil {
-			continue // The request waits for a token, a chain or a redemption.
+			// The request waits for a token, a chain or a redemption.
+			s.refusedSince = cmp.Or(s.refusedSince, now)
+			continue
 		}
+		s.refusedSince = time.Time{}
 		s.transfer = &transfer{index: request.index, size: request.size, limit: limit, readyAt: request.arrivedAt, reservedUntil: now}
 		s.queuedCount--
 		s.notifyWriter()
@@ -162,14 +167,24 @@ func (u *uploader) armUplinkTimerLocked(now time.Time) {
 }
 
 // refuseLateRequestsLocked answers Busy to each request that would miss its
-// deadline or wait longer than Policy.MaxQueueDelay.
+// deadline or wait longer than Policy.MaxQueueDelay. The requests of a sink that
+// does not pay for them delay no other sink's, whatever their priority.
 func (u *uploader) refuseLateRequestsLocked(now time.Time) {
 	rate := u.estimateOwnRateLocked(now)
-	start := u.estimateFreeTime(rate, now)
+	payingStart, unpaidTime := u.estimateFreeTime(rate, now), time.Duration(0)
 	u.queue = slices.DeleteFunc(u.queue, func(request queuedRequest) bool {
-		end := start.Add(computeLinkTime(request.size, rate))
+		s, start, linkTime := request.sink, payingStart, computeLinkTime(request.size, rate)
+		isPaying := s.isFunded && (s.refusedSince.IsZero() || now.Sub(s.refusedSince) < tokenWaitTime)
+		if !isPaying {
+			start = start.Add(unpaidTime)
+		}
+		end := start.Add(linkTime)
 		if !end.After(request.deadline) && start.Sub(request.arrivedAt) <= u.env.policy.MaxQueueDelay {
-			start = end
+			if isPaying {
+				payingStart = end
+			} else {
+				unpaidTime += linkTime
+			}
 			return false
 		}
 		request.sink.queuedCount--

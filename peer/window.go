@@ -59,11 +59,13 @@ func (w *window) moveTo(id manifest.ChunkID, track *manifest.Track, readAhead ti
 
 func (w *window) isPlaying(now time.Time) bool { return w.started && now.Sub(w.readAt) < pauseTimeout }
 
+func (w *window) hasPlayhead(now time.Time) bool { return now.Sub(w.playheadSetAt) < playheadTimeout }
+
 // estimatePlayhead returns the play time on screen, given the Start of the chunk
 // at the cursor. It assumes that playback has continued since SetPlayhead.
 func (w *window) estimatePlayhead(cursorStart time.Duration, now time.Time) time.Duration {
-	if elapsed := now.Sub(w.playheadSetAt); elapsed < playheadTimeout {
-		return min(w.playhead+elapsed, cursorStart)
+	if w.hasPlayhead(now) {
+		return min(w.playhead+now.Sub(w.playheadSetAt), cursorStart)
 	}
 	return cursorStart
 }

@@ -3,11 +3,15 @@ package httpsource_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -151,4 +155,45 @@ func TestStatus500IsTransientForFilesOfTheManifest(t *testing.T) {
 		_, err := source.ReadRange(t.Context(), path, 0, make([]byte, 1))
 		testutil.RequireEqual(t, path+" is unavailable", errors.Is(err, manifest.ErrUnavailable), expected)
 	}
+}
+
+func TestUnusableSpoolDirectoryDoesNotFailReads(t *testing.T) {
+	const content = "0123456789"
+	source := newSource("http://cdn.invalid/", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, content) })
+	source.SpoolDirectory = filepath.Join(os.DevNull, "cache")
+	defer source.Close()
+	for offset := range int64(3) {
+		testutil.RequireEqual(t, "range", readText(t, source, 3*offset, 3), content[3*offset:][:3])
+	}
+}
+
+// hangingTransport answers with the name of the host, but for "first" only from recoversAt on.
+type hangingTransport struct{ recoversAt time.Time }
+
+func (h hangingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Host == "first" && time.Now().Before(h.recoversAt) {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: 1, Body: io.NopCloser(strings.NewReader(request.URL.Host[:1]))}, nil
+}
+
+func TestHungHostDelaysOneReadAndReturnsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := testutil.Must(httpsource.New(&http.Client{Transport: hangingTransport{time.Now().Add(2 * time.Minute)}}, "http://first/", nil))
+		source.Locate = func(string) []*url.URL {
+			return []*url.URL{{Scheme: "http", Host: "first", Path: "/file"}, {Scheme: "http", Host: "second", Path: "/file"}}
+		}
+		failureCount, buffer := 0, make([]byte, 1)
+		for range 150 {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			if _, err := source.ReadRange(ctx, "file", 0, buffer); err != nil {
+				failureCount++
+			}
+			cancel()
+			time.Sleep(time.Second)
+		}
+		testutil.RequireEqual(t, "reads that timed out", failureCount, 1)
+		testutil.RequireEqual(t, "host of the last read", string(buffer), "f")
+	})
 }

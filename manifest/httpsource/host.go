@@ -15,7 +15,7 @@ const (
 	minProbeInterval = 125 * time.Millisecond
 	maxProbeInterval = time.Second
 	maxRetryAfter    = 5 * time.Minute
-	// failoverDuration is how long an alternative replaces a host that has failed.
+	// failoverDuration is the time after its failure at which a host that an alternative replaces is checked.
 	failoverDuration = 10 * time.Second
 )
 
@@ -29,6 +29,8 @@ type host struct {
 	// recovered is closed when probeInterval returns to 0.
 	recovered    chan struct{}
 	ignoresRange atomic.Bool
+	// isBeingChecked is set during a background request.
+	isBeingChecked atomic.Bool
 }
 
 // waitForTurn blocks until a request may be sent.
@@ -76,7 +78,14 @@ func (h *host) recordSuccess() {
 	}
 }
 
-// computePenalty returns 0 for a host that should be used, and otherwise the time until it should be.
+// isAvailable reports whether the last request has succeeded, and no Retry-After applies.
+func (h *host) isAvailable() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.probeInterval == 0 && !time.Now().Before(h.retryAt)
+}
+
+// computePenalty returns the time until a host that has failed is worth another request, or 0.
 func (h *host) computePenalty() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,7 @@ import (
 // Set its exported fields before the first read.
 type Source struct {
 	// Locate, if not nil, returns the URLs of the file path. The first is used unless
-	// its host has just failed. With none, the file is read from the title's URL.
+	// its host has failed. With none, the file is read from the title's URL.
 	Locate func(path string) []*url.URL
 	// Authorize, if not nil, may add credentials that depend on the file to a request.
 	Authorize func(request *http.Request, path string) error
@@ -68,16 +67,25 @@ func (s *Source) getHost(target *url.URL) *host {
 // Do sends request once its host may be contacted. If there is no response, or its
 // status asks for a later attempt, the error wraps manifest.ErrUnavailable.
 func (s *Source) Do(request *http.Request) (*http.Response, error) {
-	ctx, host := request.Context(), s.getHost(request.URL)
-	if err := host.waitForTurn(ctx); err != nil {
+	host := s.getHost(request.URL)
+	if err := host.waitForTurn(request.Context()); err != nil {
 		return nil, fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
 	}
+	response, err := s.send(request, host)
+	if err == nil {
+		host.recordSuccess()
+	}
+	return response, err
+}
+
+// send sends request at once, and records a failure of host.
+func (s *Source) send(request *http.Request, host *host) (*http.Response, error) {
 	if s.prepare != nil {
 		s.prepare(request)
 	}
 	response, err := s.sendWithOptionalQuery(request)
 	if err != nil {
-		if !errors.Is(context.Cause(ctx), context.Canceled) {
+		if !errors.Is(context.Cause(request.Context()), context.Canceled) {
 			host.recordFailure(nil)
 		}
 		// A url.Error prints the query, which may hold credentials.
@@ -88,16 +96,7 @@ func (s *Source) Do(request *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
-	host.recordSuccess()
 	return response, nil
-}
-
-// ChooseURL returns the first of candidates whose host has not just failed, or
-// the one that failed longest ago.
-func (s *Source) ChooseURL(candidates []*url.URL) *url.URL {
-	return slices.MinFunc(candidates, func(a, b *url.URL) int {
-		return cmp.Compare(s.getHost(a).computePenalty(), s.getHost(b).computePenalty())
-	})
 }
 
 // ReadRange implements manifest.Source. It also accepts an origin that ignores
@@ -112,6 +111,9 @@ func (s *Source) ReadRange(ctx context.Context, path string, offset int64, buffe
 	}
 	target := s.ChooseURL(candidates)
 	size, err := s.readFrom(ctx, target, path, offset, buffer)
+	if errors.Is(err, errSpoolFile) {
+		size, err = s.requestRanges(ctx, target, path, offset, buffer, nil)
+	}
 	if err == nil {
 		return size, nil
 	}
@@ -138,6 +140,11 @@ func (s *Source) readFrom(ctx context.Context, target *url.URL, path string, off
 			return spool.readRange(ctx, offset, buffer)
 		}
 	}
+	return s.requestRanges(ctx, target, path, offset, buffer, spool)
+}
+
+// requestRanges fills buffer with as many requests as the server needs. spool may be nil.
+func (s *Source) requestRanges(ctx context.Context, target *url.URL, path string, offset int64, buffer []byte, spool *spool) (size int, err error) {
 	for isAtEnd := false; size < len(buffer) && !isAtEnd && err == nil; {
 		var partSize int
 		partSize, isAtEnd, err = s.requestRange(ctx, target, path, offset+int64(size), buffer[size:], spool)
@@ -176,7 +183,11 @@ func (s *Source) requestRange(ctx context.Context, target *url.URL, path string,
 		return 0, false, err
 	}
 	defer response.Body.Close()
-	return readResponse(response, offset, buffer)
+	// A host may also hang after its headers.
+	if size, isAtEnd, err = readResponse(response, offset, buffer); errors.Is(err, manifest.ErrUnavailable) && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		s.getHost(target).recordFailure(nil)
+	}
+	return size, isAtEnd, err
 }
 
 // sendRange requests size bytes of the file path. The response may hold the whole file instead.

@@ -20,6 +20,9 @@ const (
 	spoolStallTimeout = 10 * time.Second
 )
 
+// errSpoolFile reports a temporary file that cannot be used, as on a full disk. The range is then read without it.
+var errSpoolFile = errors.New("the temporary file is unusable")
+
 // spool serves the ranges of one file from one response of a server that ignores
 // Range. It reads the body only as far as ranges need, into a temporary file.
 type spool struct {
@@ -98,9 +101,10 @@ func (s *spoolSet) trim(maxCount int) {
 // adopt makes body, a whole file, the content of an empty spool.
 func (s *spool) adopt(directory string, body io.ReadCloser, cancelBody context.CancelFunc) (err error) {
 	s.body, s.cancelBody, s.servedOffsets = body, cancelBody, map[int64]bool{}
+	_ = os.MkdirAll(directory, 0o700) // The system may have emptied a cache. CreateTemp reports a failure.
 	if s.file, err = os.CreateTemp(directory, "chunkpay-spool-"); err != nil {
 		s.discard()
-		return err
+		return fmt.Errorf("%w: %w", errSpoolFile, err)
 	}
 	// Except on Windows this succeeds, and the file then cannot outlive the process.
 	_ = os.Remove(s.file.Name())
@@ -135,14 +139,15 @@ func (s *spool) readRange(ctx context.Context, offset int64, buffer []byte) (int
 		}
 		if _, err := s.file.Write(buffer[:size]); err != nil {
 			s.discard()
-			return 0, err
+			return 0, fmt.Errorf("%w: %w", errSpoolFile, err)
 		}
 		s.size += int64(size)
 	}
 	s.servedOffsets[offset] = true
 	size, err := s.file.ReadAt(buffer, offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.discard()
+		return 0, fmt.Errorf("%w: %w", errSpoolFile, err)
 	}
-	return size, err
+	return size, nil
 }

@@ -10,7 +10,7 @@ const (
 	uploadsPerFetchedByte = 3
 )
 
-// fetchBudget bounds what the tracker can make a device fetch, whatever demand viewers
+// fetchBudget bounds what the tracker and the list of premieres can make a device fetch, whatever demand viewers
 // report: initialBudget, budgetPerHour, and a part of what those ranges have returned.
 type fetchBudget struct {
 	size       int64

@@ -185,11 +185,7 @@ func (s *Seeder) seedAssignedRange(ctx context.Context, offer rangeOffer) (isAss
 		return true, err
 	}
 	first := manifest.ChunkID{Track: assigned.Rendition, Index: assigned.FirstChunk}
-	fetchedSize, err := s.fetchRange(ctx, h, peer.Range{First: first, Count: count}, time.Time{})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.budget.recordFetch(fetchedSize)
-	return true, err
+	return true, s.fetchRange(ctx, h, peer.Range{First: first, Count: count}, time.Time{})
 }
 
 // replaceHolding is startHolding, after replaced has closed unless it is nil.
@@ -237,24 +233,26 @@ func (s *Seeder) startHolding(ctx context.Context, slot int, title string, size 
 	return h, nil
 }
 
-// fetchRange fetches and announces a range, and protects it
+// fetchRange fetches and announces a range, charges the budget, and protects the range
 // from replacement until keptUntil or for minRetentionTime. On failure it closes h.
-func (s *Seeder) fetchRange(ctx context.Context, h *holding, chunks peer.Range, keptUntil time.Time) (fetchedSize int64, err error) {
+func (s *Seeder) fetchRange(ctx context.Context, h *holding, chunks peer.Range, keptUntil time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
 	s.cancelFetch = cancel
 	s.mutex.Unlock()
-	err = s.fetchChunks(ctx, h.peer, chunks)
+	earlierSize := h.peer.Statistics().OriginBytes
+	err := s.fetchChunks(ctx, h.peer, chunks)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics := h.peer.Statistics()
+	s.budget.recordFetch(statistics.OriginBytes - earlierSize)
 	h.maxSize, h.keptUntil = statistics.CacheBytes, slices.MaxFunc([]time.Time{keptUntil, time.Now().Add(minRetentionTime)}, time.Time.Compare)
 	if err != nil && ctx.Err() == nil {
 		s.closeHoldingLocked(h)
-		return statistics.OriginBytes, fmt.Errorf("fetch %d chunks of title %q: %w", chunks.Count, h.peer.Title().Name(), err)
+		return fmt.Errorf("fetch %d chunks of title %q: %w", chunks.Count, h.peer.Title().Name(), err)
 	}
-	return statistics.OriginBytes, nil
+	return nil
 }
 
 func (s *Seeder) fetchChunks(ctx context.Context, p *peer.Peer, chunks peer.Range) error {

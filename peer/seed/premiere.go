@@ -81,6 +81,12 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 		slot, replaced = h.slot, h
 	}
 	count := min(premiere.ChunkCount, MaxPremiereChunks, uint32(max(s.countFreeBytesLocked(replaced), 0)/manifest.ChunkSize))
+	// The list is not signed, so it gets no more than the tracker does. A budget that is too small for a useful range grows first.
+	if affordableCount := uint32(max(s.budget.getAvailable(time.Now()), 0) / manifest.ChunkSize); affordableCount >= minAnnouncedLength {
+		count = min(count, affordableCount)
+	} else if affordableCount < count {
+		count = 0
+	}
 	if h != nil {
 		h.maxSize = max(h.maxSize, int64(count)*manifest.ChunkSize)
 		s.applySettingsLocked()
@@ -95,11 +101,30 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 		h, err = s.replaceHolding(ctx, slot, replaced, premiere.Title, int64(count)*manifest.ChunkSize)
 	}
 	if err == nil {
-		_, err = s.fetchRange(ctx, h, peer.Range{First: manifest.ChunkID{Track: premiere.Track}, Count: count}, premiere.ReleaseAt.Add(premiereRetention))
+		err = s.fetchPremiere(ctx, state, h, premiere, count)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("a premiere was not fetched", "title", premiere.Title, "error", err)
 	}
+}
+
+// fetchPremiere fetches count chunks into h, if the login may have the title. Without a gateway, it tries again later.
+func (s *Seeder) fetchPremiere(ctx context.Context, state *premiereState, h *holding, premiere pendingPremiere, count uint32) error {
+	first := manifest.ChunkID{Track: premiere.Track}
+	ticketCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := h.peer.WaitForTicket(ticketCtx, first); err != nil {
+		if !h.peer.Client().Connected() {
+			state.pending = append(state.pending, pendingPremiere{premiere.Premiere, time.Now().Add(min(premiereInterval, time.Until(premiere.ReleaseAt)/2))})
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if ctx.Err() == nil && h.peer.Statistics().CacheBytes == 0 {
+			s.closeHoldingLocked(h)
+		}
+		return err
+	}
+	return s.fetchRange(ctx, h, peer.Range{First: first, Count: count}, premiere.ReleaseAt.Add(premiereRetention))
 }
 
 func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {

@@ -10,10 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 // countingOrigin is the origin of one synthetic title. A chunk takes 100 ms.
@@ -190,5 +193,59 @@ func TestReadPremieres(t *testing.T) {
 	expected := Premiere{"finale", time.Date(2030, 1, 1, 20, 0, 0, 0, time.UTC), 2, 9, 0.5}
 	if premieres, err := ReadPremieres(t.Context(), manifest.FileSource{FS: files}); err != nil || !slices.Equal(premieres, []Premiere{expected}) {
 		t.Errorf("(%v, %v), expected %v", premieres, err, expected)
+	}
+}
+
+func TestPremiereObeysTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, premiere := newCountingOrigin(), newPremiere()
+		premiere.ChunkCount = 240
+		seeder := origin.startSeeder(t, consent, premiere)
+		synctest.Wait()
+		seeder.mutex.Lock()
+		seeder.budget.size = 0
+		seeder.mutex.Unlock()
+		time.Sleep(timeToRelease)
+		limit := int64(timeToRelease.Hours() * budgetPerHour)
+		if size := origin.chunkCount.Load() * manifest.ChunkSize; size == 0 || size > limit {
+			t.Errorf("%d bytes were fetched, expected some, and at most %d", size, limit)
+		}
+	})
+}
+
+type fakeDialer struct{ *fakeservice.Service }
+
+func (d fakeDialer) Dial(ctx context.Context, address string) (client.Conn, error) {
+	return d.Connect(context.WithoutCancel(ctx), address)
+}
+
+// idleTransport lets a Peer join a swarm in which nobody offers it a pair.
+type idleTransport struct{ peer.Transport }
+
+func (idleTransport) Kind() peer.TransportKind { return peer.TransportTLS }
+
+func TestPremiereNeedsATicketForItsTitle(t *testing.T) {
+	for isListed, expectedCount := range map[bool]int64{true: 40, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			origin, service, premiere := newCountingOrigin(), fakeservice.New(), newPremiere()
+			service.Intercept = func(message protocol.RawMessage) (*protocol.Error, bool) {
+				if message.Type() == protocol.TypeIssueTicket && !isListed {
+					return protocol.NewError(protocol.CodeForbidden), false
+				}
+				return nil, false
+			}
+			seeder := testutil.Must(New(Config{
+				Uplink: new(peer.Uplink), Settings: consent,
+				ListPremieres: func(context.Context) ([]Premiere, error) { return []Premiere{premiere}, nil },
+				StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+					config.Title, config.Transports = origin.openTitle(ctx), []peer.Transport{idleTransport{}}
+					config.Client = &client.Config{Address: "gateway:1", Login: client.StaticLogin("alice"), Dialer: fakeDialer{service}}
+					return peer.New(config)
+				},
+			}))
+			defer seeder.Abort()
+			time.Sleep(timeToRelease)
+			testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), expectedCount)
+		})
 	}
 }

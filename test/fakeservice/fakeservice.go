@@ -3,6 +3,7 @@ package fakeservice
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -41,6 +42,10 @@ type Service struct {
 	Frames        []Frame
 	Dials         []Dial
 
+	// Entitlement is that of every account. It never expires by the service's clock.
+	Entitlement payword.Entitlement
+	// ChainPrice, unless it is 0, replaces Price in the terms of new chains. Balances still move by Price.
+	ChainPrice uint32
 	// Candidates, if set, is the reply to FindPeers.
 	Candidates []protocol.Candidate
 	// Tracker, if set, receives the announcements and replaces Candidates at each search.
@@ -285,7 +290,7 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 			return &protocol.Spent{Balance: *balance}
 		})
 	case protocol.TypeGetEntitlement:
-		return &protocol.EntitlementState{BillSpent: s.BillSpent, Balance: *balance}
+		return &protocol.EntitlementState{Entitlement: s.Entitlement, ExpiresAt: s.Entitlement.ExpiresAt, BillSpent: s.BillSpent, Balance: *balance}
 	case protocol.TypePurchase:
 		purchase := DecodeMessage[protocol.Purchase](message)
 		return s.applyOnce(purchase.Session, purchase.Sequence, message, func() protocol.Message {
@@ -351,7 +356,7 @@ func (s *Service) applyOpen(payer payword.AccountID, open *protocol.Open) protoc
 		balance.Escrow += length * Price
 		terms := payword.Terms{
 			Chain: payword.ChainID{Sequence: uint64(len(s.Chains))}, Salt: payword.DeriveSalt(open.Session, open.Sequence, uint8(position)),
-			Length: uint16(length), Price: Price, Fee: Fee, Class: payword.Allowance, Payer: payer, Payee: request.Payee, KeyID: 1,
+			Length: uint16(length), Price: cmp.Or(s.ChainPrice, Price), Fee: Fee, Class: payword.Allowance, Payer: payer, Payee: request.Payee, KeyID: 1,
 		}
 		s.Chains = append(s.Chains, &Chain{Terms: terms})
 		commitments := []payword.Commitment{{Terms: terms, Anchor: s.authenticator.IssueAnchor(&terms, 0, request.Root)}}

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,18 +27,21 @@ type Content struct {
 	bandwidthRank int
 }
 
+// positionalSchemePattern matches the descriptors whose values name other elements or segments, and so vary between periods.
+var positionalSchemePattern = regexp.MustCompile(`period-continuity|period-connectivity|period_continuity|adaptation-set-switching|last-segment-number`)
+
 func describeRepresentation(levels inheritance, periodNumber int) *Representation {
 	format := []string{classifyContent(levels).String()}
-	for _, name := range []string{"width", "height", "lang", "codecs"} {
-		// The profile and level of a codec follow a dot, and may vary with the bandwidth.
+	for _, name := range []string{"width", "height", "lang", "codecs", "supplementalCodecs", "frameRate", "scanType", "audioSamplingRate"} {
 		if value, found := levels.findAttribute(name); found {
-			prefix, _, _ := strings.Cut(value, ".")
-			format = append(format, name+"="+prefix)
+			format = append(format, name+"="+value)
 		}
 	}
-	for _, name := range []string{"Role", "Viewpoint", "AudioChannelConfiguration"} {
-		for _, descriptor := range levels.listInnermost(name) {
-			format = append(format, name+"="+descriptor.getAttribute("value"))
+	for _, name := range []string{"Role", "Viewpoint", "AudioChannelConfiguration", "Accessibility", "EssentialProperty", "SupplementalProperty"} {
+		for _, descriptor := range levels[1:].listChildren(name) {
+			if scheme := descriptor.getAttribute("schemeIdUri"); !positionalSchemePattern.MatchString(scheme) {
+				format = append(format, name+"="+descriptor.getAttribute("value"))
+			}
 		}
 	}
 	element := levels[len(levels)-1]

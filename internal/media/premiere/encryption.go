@@ -1,8 +1,10 @@
 package premiere
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path"
@@ -22,44 +24,66 @@ var (
 	keyFormatPattern = regexp.MustCompile(`KEYFORMAT="([^"]*)"`)
 )
 
-// listWithheldKeys returns the URIs of the title's keys. It fails if any video or audio
-// could be played with what the origin serves: the list reveals the title's name to anyone.
-func listWithheldKeys(originDirectory string, title *manifest.Title) (keys []string, err error) {
+// listWithheldKeys returns the URIs of the title's keys. It fails if any of its media could
+// be played with what the origin serves: the list reveals the title's name to anyone.
+func listWithheldKeys(ctx context.Context, originDirectory string, title *manifest.Title) (keys []string, err error) {
 	titles := os.DirFS(originDirectory)
-	readPlaylist := func(name string, imports map[string]string) (*playlist.Document, string, error) {
-		if !playlist.IsHLSPath(name) {
-			return nil, "", fmt.Errorf("%s is no HLS playlist, and only those show whether every segment is encrypted", name)
-		}
+	paths, err := listPlaylists(ctx, title)
+	if err != nil {
+		return nil, err
+	}
+	// The top playlists come first, so that the others can import their variables.
+	imports := map[string]string{}
+	for _, name := range paths {
 		data, err := fs.ReadFile(titles, title.Name()+"/"+name)
-		if err != nil {
-			return nil, "", err
-		}
-		document, err := playlist.Parse(name, data, playlist.Environment{Imports: imports})
-		return document, string(data), err
-	}
-	var imports map[string]string
-	if entry, _, err := readPlaylist(title.Entry(), nil); err == nil {
-		imports = entry.Variables
-	}
-	for _, track := range title.Tracks() {
-		if track.Kind != manifest.Video && track.Kind != manifest.Audio {
-			continue
-		}
-		document, text, err := readPlaylist(track.Name, imports)
 		if err != nil {
 			return nil, err
 		}
-		trackKeys, err := checkEncryption(titles, path.Join(title.Name(), track.Name), document, text)
+		document, err := playlist.Parse(name, data, playlist.Environment{Imports: imports})
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", track.Name, err)
+			return nil, err
 		}
-		keys = append(keys, trackKeys...)
+		if document.IsMultivariant {
+			maps.Copy(imports, document.Variables)
+		}
+		playlistKeys, err := checkEncryption(titles, path.Join(title.Name(), name), document, string(data))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		keys = append(keys, playlistKeys...)
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil
 }
 
-// checkEncryption returns the key URIs of the media playlist at playlistPath in titles.
+// listPlaylists returns the paths of all HLS playlists of the title, in the order in which publish has read them.
+func listPlaylists(ctx context.Context, title *manifest.Title) (paths []string, err error) {
+	addPath := func(name string) {
+		if playlist.IsHLSPath(name) && !slices.Contains(paths, name) {
+			paths = append(paths, name)
+		}
+	}
+	for index, track := range title.Tracks() {
+		if track.Kind != manifest.Auxiliary && !playlist.IsHLSPath(track.Name) {
+			return nil, fmt.Errorf("%s is no HLS playlist, and only those show whether every segment is encrypted", track.Name)
+		}
+		for id := (manifest.ChunkID{Track: uint16(index)}); track.Kind == manifest.Auxiliary && title.Contains(id); id.Index++ {
+			chunk, err := title.LoadChunk(ctx, id)
+			if err != nil {
+				return nil, err
+			}
+			addPath(chunk.Path)
+		}
+	}
+	for _, track := range title.Tracks() {
+		if track.Kind != manifest.Auxiliary {
+			addPath(track.Name)
+		}
+	}
+	return paths, nil
+}
+
+// checkEncryption returns the key URIs of the playlist at playlistPath in titles.
 func checkEncryption(titles fs.FS, playlistPath string, document *playlist.Document, text string) (keys []string, err error) {
 	if clearPattern.MatchString(text) {
 		return nil, fmt.Errorf("%s switches encryption off", strings.TrimSpace(clearPattern.FindString(text)))
@@ -69,13 +93,14 @@ func checkEncryption(titles fs.FS, playlistPath string, document *playlist.Docum
 		if reference.IsPlaceholder {
 			continue
 		}
-		if reference.Role == playlist.Segment && !isEncrypted {
+		// An optional Init is an EXT-X-PART.
+		if (reference.Role == playlist.Segment || reference.Role == playlist.Init && reference.IsOptional) && !isEncrypted {
 			return nil, fmt.Errorf("the segment on line %d is not encrypted", reference.Line)
 		}
 		if reference.Role != playlist.Key {
 			continue
 		}
-		isEncrypted = true
+		isEncrypted = isEncrypted || !strings.Contains(lines[min(reference.Line, len(lines))-1], "#EXT-X-SESSION-KEY")
 		if reference.URL.Scheme == "data" {
 			if format := keyFormatPattern.FindStringSubmatch(lines[min(reference.Line, len(lines))-1]); format == nil || format[1] == "identity" {
 				return nil, fmt.Errorf("line %d holds the key itself", reference.Line)

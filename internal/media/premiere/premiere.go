@@ -61,7 +61,7 @@ func Add(ctx context.Context, originDirectory string, publisherKey ed25519.Publi
 		Premiere:  seed.Premiere{Title: request.Title, ReleaseAt: request.ReleaseAt.UTC(), Track: track, Share: request.Share},
 		Rendition: title.Tracks()[track].Name,
 	}
-	if placement.Keys, err = listWithheldKeys(originDirectory, title); err != nil {
+	if placement.Keys, err = listWithheldKeys(ctx, originDirectory, title); err != nil {
 		return nil, fmt.Errorf("title %q cannot be placed before its release: %w", request.Title, err)
 	}
 	for id := (manifest.ChunkID{Track: track}); title.Contains(id) && id.Index < seed.MaxPremiereChunks; id.Index++ {

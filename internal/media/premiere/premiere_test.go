@@ -67,3 +67,27 @@ func TestOnlyCiphertextIsPlaced(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryPlaylistOfTheTitleIsChecked(t *testing.T) {
+	formatMedia := func(tags, path string) string {
+		return "#EXTM3U\n" + tags + "#EXTINF:4,\n" + path + "\n#EXT-X-ENDLIST\n"
+	}
+	const iFrames = `#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI="other.m3u8"`
+	for _, testCase := range []struct{ topTag, otherTags, expectedError string }{
+		{iFrames, remoteKey, ""},
+		{iFrames, "", "other.m3u8: the segment on line 3 is not encrypted"},
+		{iFrames, `#EXT-X-PART:DURATION=1,URI="other.ts"` + "\n" + remoteKey, "other.m3u8: the segment on line 2 is not encrypted"},
+		{`#EXT-X-MEDIA:TYPE=SUBTITLES,URI="other.m3u8"`, "", "other.m3u8: the segment on line 3 is not encrypted"},
+		{`#EXT-X-SESSION-KEY:METHOD=AES-128,URI="data:;base64,AAAAAAAAAAAAAAAAAAAAAA=="`, "", "master.m3u8: line 2 holds the key itself"},
+	} {
+		directory := t.TempDir()
+		publishtest.Publish(t, publishtest.WriteFiles(t, map[string]string{
+			"master.m3u8": "#EXTM3U\n" + testCase.topTag + "\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvideo.m3u8\n",
+			"video.m3u8":  formatMedia(remoteKey, "video.ts"), "video.ts": "video", "other.m3u8": formatMedia(testCase.otherTags, "other.ts"), "other.ts": "other",
+		}), "finale", directory)
+		_, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest())
+		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("%s: error is %v, expected %q", testCase.topTag, err, testCase.expectedError)
+		}
+	}
+}

@@ -15,6 +15,9 @@ import (
 // because reading one after a rendition switch would look like a seek to 0.
 const auxiliaryTrackName = "(playlists and init sections)"
 
+// premiumPartsTrackName names the track of the EXT-X-PART files of premium renditions.
+const premiumPartsTrackName = "(parts of premium renditions)"
+
 // Layout assigns every byte of a title's files to a track. Its size grows with
 // the number of segments, not with their bytes.
 type Layout struct {
@@ -26,6 +29,8 @@ type Layout struct {
 	auxiliary    []span
 	auxiliarySet map[byteRange]bool
 	fileSizes    map[string]int64
+	// parts holds the spans of auxiliary that an EXT-X-PART tag lists, each with its playlist.
+	parts []span
 
 	baseURLs            []baseURL
 	hasExplicitBaseURLs bool
@@ -112,6 +117,14 @@ func (l *Layout) assignTracks() error {
 	if err := l.separatePremiumFiles(); err != nil {
 		return err
 	}
+	isPremium := map[string]bool{}
+	for _, track := range l.tracks {
+		isPremium[track.name] = track.premium
+	}
+	for _, label := range labels {
+		isPremium[label.name] = true
+	}
+	l.separatePremiumParts(isPremium)
 	l.addUnlistedRanges()
 	l.tracks = append(l.tracks, &trackLayout{name: auxiliaryTrackName, kind: manifest.Auxiliary, spans: l.auxiliary})
 	for _, label := range labels {

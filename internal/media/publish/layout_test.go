@@ -36,9 +36,9 @@ func TestManifestOfHLSTitleIsUnchanged(t *testing.T) {
 
 func TestHLSAndDASHShareTracksAndPremiumFiles(t *testing.T) {
 	files := maps.Clone(twoRenditions)
-	files["a.mpd"] = `<MPD><Period duration="PT2S"><AdaptationSet><BaseURL>advert</BaseURL><Representation id="sd"/><Representation id="hd"/></AdaptationSet></Period>
+	files["a.mpd"] = `<MPD><Period duration="PT2S"><AdaptationSet><BaseURL>advert</BaseURL><Representation id="sd" bandwidth="1"/><Representation id="hd" bandwidth="2"/></AdaptationSet></Period>
 		<Period duration="PT4S"><AdaptationSet><SegmentTemplate media="$RepresentationID$$Number$" duration="2"/>
-		<Representation id="sd"/><Representation id="hd"/><Representation id="only"/></AdaptationSet></Period></MPD>`
+		<Representation id="sd" bandwidth="1"/><Representation id="hd" bandwidth="2"/><Representation id="only" bandwidth="3"/></AdaptationSet></Period></MPD>`
 	files["only1"], files["only2"] = "e", "f"
 	for _, premium := range []string{"hd.m3u8", "./a.mpd#hd"} {
 		title := signTitle(t, files, publish.Options{Premium: []string{premium}})

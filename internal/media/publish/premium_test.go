@@ -45,6 +45,10 @@ func TestAmbiguousPremiumIDIsRefused(t *testing.T) {
 		"swapped languages": {
 			buildPeriods([2]string{`id="1" lang="en"`, `id="2" lang="de"`}, [2]string{`id="2" lang="en"`, `id="1" lang="de"`}), "a.mpd#1 period=2",
 		},
+		"swapped codec profiles": {
+			buildPeriods([2]string{`id="1" codecs="hvc1.1" bandwidth="1"`, `id="2" codecs="hvc1.2" bandwidth="2"`}, [2]string{`id="2" codecs="hvc1.1" bandwidth="2"`, `id="1" codecs="hvc1.2" bandwidth="1"`}), "a.mpd#1 period=2",
+		},
+		"no difference":                 {buildPeriods([2]string{`id="1"`, `id="2"`}, [2]string{`id="2"`, `id="1"`}), "a.mpd#1 period=2"},
 		"audio and video in one period": {buildPeriods([2]string{`id="2" mimeType="audio/mp4"`, `id="2"`}), "distinct IDs"},
 		"two sizes in one period":       {buildPeriods([2]string{`id="2" height="360"`, `id="2" height="720"`}), "distinct IDs"},
 	} {
@@ -85,5 +89,19 @@ func TestPremiumRenditionIsLockedInEveryPeriod(t *testing.T) {
 				testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path[0] == 'h')
 			}
 		})
+	}
+}
+
+func TestPartsOfAPremiumRenditionArePremium(t *testing.T) {
+	formatPart := func(path string) string { return `#EXT-X-PART:DURATION=1,URI="` + path + `"` }
+	title := signTitle(t, map[string]string{
+		"master.m3u8": twoRenditions["master.m3u8"],
+		"sd.m3u8":     formatMedia(formatPart("sd.0"), formatPart("shared"), "#EXTINF:2,", "sd"),
+		"hd.m3u8":     formatMedia(`#EXT-X-MAP:URI="init"`, formatPart("hd.0"), formatPart("shared"), "#EXTINF:2,", "hd"),
+		"sd":          "a", "sd.0": "b", "hd": "c", "hd.0": "d", "shared": "e", "init": "f",
+	}, publish.Options{Premium: []string{"hd.m3u8"}})
+	for _, path := range []string{"sd", "sd.0", "hd", "hd.0", "shared", "init"} {
+		testutil.Must(title.LocateChunk(t.Context(), path, 0))
+		testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path[0] == 'h')
 	}
 }

@@ -192,7 +192,9 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 		case err != nil:
 			return fmt.Errorf("%v: %w", listed.source, err)
 		case reference.Role == playlist.Init:
-			l.addAuxiliary(listed)
+			if l.addAuxiliary(listed); reference.IsOptional && !added.IsMPD() {
+				l.parts = append(l.parts, listed)
+			}
 		case kind != manifest.Auxiliary:
 			// Trick play repeats bytes of other tracks. Any bytes that it alone lists are added with the unlisted ranges.
 			if err := l.addSegment(name, kind, listed, reference.IsIndexed); err != nil {

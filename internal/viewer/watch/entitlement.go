@@ -8,10 +8,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
@@ -32,73 +31,117 @@ const (
 	entitlementReadInterval = 10 * time.Second
 	// renewalMargin is how long before its expiry an entitlement in use is read again.
 	renewalMargin = 30 * time.Second
+	// entitlementWaitTimeout is how long after its start a read may delay the player.
+	entitlementWaitTimeout = 2 * time.Second
 )
 
 type entitlementHolder struct {
 	carrier Carrier
-	current atomic.Pointer[payword.Entitlement]
-	// readRequests holds a signal if the player has needed an entitlement that is absent or about to expire.
-	readRequests chan struct{}
+
+	mutex   sync.Mutex
+	current *payword.Entitlement
+	// isConfirmed is set if the ledger has returned current although it has expired by the device's clock.
+	isConfirmed bool
+	// readStartedAt is zero before the first read. readDone is closed at the end of that read, and then nil.
+	readStartedAt time.Time
+	readDone      chan struct{}
+	hasRead       bool
 }
 
-func newEntitlementHolder(initial *payword.Entitlement, carrier Carrier) (*entitlementHolder, error) {
-	holder := &entitlementHolder{carrier: cmp.Or(carrier, CarrierQuery), readRequests: make(chan struct{}, 1)}
+func newEntitlementHolder(carrier Carrier) (*entitlementHolder, error) {
+	holder := &entitlementHolder{carrier: cmp.Or(carrier, CarrierQuery)}
 	if !slices.Contains([]Carrier{CarrierQuery, CarrierHeader, CarrierCookie}, holder.carrier) {
 		return nil, fmt.Errorf("entitlement carrier is %q, expected query, header or cookie", carrier)
 	}
-	holder.current.Store(initial)
 	return holder, nil
 }
 
-// getValid returns the entitlement, or nil if there is none that has not expired.
-func (h *entitlementHolder) getValid() *payword.Entitlement {
-	entitlement := h.current.Load()
-	if entitlement == nil || time.Now().Add(renewalMargin).Unix() >= entitlement.ExpiresAt {
-		select {
-		case h.readRequests <- struct{}{}:
-		default:
-		}
+// SetEntitlement unlocks premium renditions, unless the current entitlement lasts longer, or as long with a newer key.
+func (v *Viewer) SetEntitlement(entitlement payword.Entitlement) {
+	h := v.entitlements
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if current := cmp.Or(h.current, new(payword.Entitlement)); cmp.Or(cmp.Compare(entitlement.ExpiresAt, current.ExpiresAt), cmp.Compare(entitlement.KeyID, current.KeyID)) > 0 {
+		// If the device's clock says that it has expired, the next use asks the ledger.
+		h.current, h.isConfirmed, h.hasRead = &entitlement, false, h.hasRead && time.Now().Unix() < entitlement.ExpiresAt
+		v.Peer.SetEntitlement(entitlement)
 	}
-	if entitlement == nil || time.Now().Unix() >= entitlement.ExpiresAt {
+}
+
+// getEntitlement returns the entitlement, or nil if there is none that has not expired. It reads the ledger
+// in the background while there is none or it is about to expire, so that a purchase on another device counts.
+// It waits briefly only for the first read, and for the one that shows whether the device's clock is fast.
+func (v *Viewer) getEntitlement(ctx context.Context) *payword.Entitlement {
+	h, now := v.entitlements, time.Now()
+	h.mutex.Lock()
+	isValid := h.isValidLocked(now)
+	isUndecided := !isValid && (!h.hasRead || h.current != nil)
+	needsRead := h.current == nil || now.Add(renewalMargin).Unix() >= h.current.ExpiresAt
+	h.mutex.Unlock()
+	if isUndecided {
+		v.waitForEntitlementRead(ctx, 0)
+	} else if needsRead {
+		v.startEntitlementRead(entitlementReadInterval)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.isValidLocked(time.Now()) {
 		return nil
 	}
-	return entitlement
+	return h.current
 }
 
-// SetEntitlement unlocks premium renditions, unless the current entitlement lasts longer.
-func (v *Viewer) SetEntitlement(entitlement payword.Entitlement) {
-	if entitlement.ExpiresAt <= time.Now().Unix() {
+func (h *entitlementHolder) isValidLocked(now time.Time) bool {
+	return h.current != nil && (h.isConfirmed || now.Unix() < h.current.ExpiresAt)
+}
+
+// startEntitlementRead starts a read, unless one is in progress or has started within minInterval.
+func (v *Viewer) startEntitlementRead(minInterval time.Duration) {
+	h := v.entitlements
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.readDone != nil || time.Since(h.readStartedAt) < minInterval ||
+		v.Client() == nil || !slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium }) {
 		return
 	}
-	for current := v.entitlements.current.Load(); current == nil || current.ExpiresAt < entitlement.ExpiresAt; current = v.entitlements.current.Load() {
-		if v.entitlements.current.CompareAndSwap(current, &entitlement) {
-			v.Peer.SetEntitlement(entitlement)
+	h.readStartedAt, h.readDone = time.Now(), make(chan struct{})
+	go func() {
+		state, err := v.Client().GetEntitlement(v.lifetime)
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		close(h.readDone)
+		h.readDone, h.hasRead = nil, true
+		switch isCurrent := h.current == nil || h.current.ExpiresAt <= state.ExpiresAt; {
+		case err == nil && isCurrent && state.Entitlement.ExpiresAt != 0:
+			// At an equal expiry, it replaces one whose key has been retired.
+			h.current, h.isConfirmed = &state.Entitlement, time.Now().Unix() >= state.ExpiresAt
+			v.Peer.SetEntitlement(state.Entitlement)
+		case err == nil && isCurrent, !h.isValidLocked(time.Now()):
+			h.current, h.isConfirmed = nil, false
 		}
-	}
+	}()
 }
 
-// refreshEntitlement reads the account's entitlement whenever the player needs
-// one, so that a purchase on another device counts. Playback never waits for it.
-func (v *Viewer) refreshEntitlement(ctx context.Context) {
-	if v.Client() == nil || !slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium }) {
-		return
-	}
-	for ctx.Err() == nil {
+// waitForEntitlementRead is startEntitlementRead, and waits for at most entitlementWaitTimeout from the start of the read.
+func (v *Viewer) waitForEntitlementRead(ctx context.Context, minInterval time.Duration) {
+	v.startEntitlementRead(minInterval)
+	h := v.entitlements
+	h.mutex.Lock()
+	done, deadline := h.readDone, h.readStartedAt.Add(entitlementWaitTimeout)
+	h.mutex.Unlock()
+	if done != nil {
 		select {
+		case <-done:
 		case <-ctx.Done():
-		case <-v.entitlements.readRequests:
-			if state, err := v.Client().GetEntitlement(ctx); err == nil {
-				v.SetEntitlement(state.Entitlement)
-			}
-			_ = sleep.For(ctx, entitlementReadInterval) // The loop's condition handles the error.
+		case <-time.After(time.Until(deadline)):
 		}
 	}
 }
 
 // isLocked reports whether name is a premium rendition that the viewer may not play.
-func (v *Viewer) isLocked(name string) bool {
+func (v *Viewer) isLocked(ctx context.Context, name string) bool {
 	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
-		v.entitlements.getValid() == nil
+		v.getEntitlement(ctx) == nil
 }
 
 // findLockedRepresentations returns whether each Representation of an MPD is locked. A stitcher
@@ -114,12 +157,12 @@ func (v *Viewer) findLockedRepresentations(served *servedPlaylist) (map[*playlis
 	for representation, segmentURL := range lastSegments {
 		if !served.isStitched {
 			name := manifest.FormatRepresentationName(served.titlePath, representation.ID)
-			locked[representation] = v.isLocked(name) || v.isLocked(manifest.FormatPeriodName(name, representation.PeriodNumber))
+			locked[representation] = v.isLocked(ctx, name) || v.isLocked(ctx, manifest.FormatPeriodName(name, representation.PeriodNumber))
 			continue
 		}
 		err := retryWhileUnavailable(ctx, outageTimeout, func() error {
 			isPremium, err := v.Title.IsPremiumFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(segmentURL)))
-			locked[representation] = isPremium && v.entitlements.getValid() == nil
+			locked[representation] = isPremium && v.getEntitlement(ctx) == nil
 			return err
 		})
 		if err != nil {
@@ -138,7 +181,7 @@ func (v *Viewer) authorizeRequest(request *http.Request, titlePath string) error
 	if isPremium, err := v.Title.IsPremiumFile(request.Context(), titlePath); err != nil || !isPremium {
 		return err
 	}
-	entitlement := v.entitlements.getValid()
+	entitlement := v.getEntitlement(request.Context())
 	if entitlement == nil {
 		return nil
 	}

@@ -120,7 +120,7 @@ func (v *Viewer) serveVerified(current *exchange) error {
 		return err
 	}
 	v.routes.setRequestedURL(current.titlePath, current.upstream)
-	reader := &retryingReader{ReadSeeker: file, ctx: ctx}
+	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v}
 	current.serveContent(origin.FindContentType(current.titlePath), reader)
 	return reader.err
 }
@@ -157,8 +157,9 @@ func (e *exchange) serveContent(contentType string, content io.ReadSeeker) {
 // retryingReader waits for the end of an outage, and keeps the read error that http.ServeContent discards.
 type retryingReader struct {
 	io.ReadSeeker
-	ctx context.Context
-	err error
+	ctx    context.Context
+	viewer *Viewer
+	err    error
 }
 
 func (r *retryingReader) Read(buffer []byte) (size int, err error) {
@@ -168,6 +169,10 @@ func (r *retryingReader) Read(buffer []byte) (size int, err error) {
 	}
 	// The read may have joined a prefetch, whose URL can differ from the player's.
 	if err = retryWhileUnavailable(r.ctx, outageTimeout, read); errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, manifest.ErrForbidden) {
+			// The entitlement's key may have been retired.
+			r.viewer.waitForEntitlementRead(r.ctx, entitlementWaitTimeout)
+		}
 		err = retryWhileUnavailable(r.ctx, outageTimeout, read)
 	}
 	if err != nil && err != io.EOF { //nolint:errorlint // The error of a closed connection wraps io.EOF.

@@ -32,7 +32,7 @@ type servedPlaylist struct {
 func (v *Viewer) servePlaylist(current *exchange) error {
 	// Refusing the playlist, rather than the first segment, makes ffmpeg skip the
 	// rendition and play the others.
-	if v.isLocked(current.titlePath) {
+	if v.isLocked(current.request.Context(), current.titlePath) {
 		return fmt.Errorf("%s is a premium rendition, which needs an entitlement that has not expired: %w", current.titlePath, manifest.ErrForbidden)
 	}
 	served := &servedPlaylist{exchange: current}

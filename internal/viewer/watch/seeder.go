@@ -59,9 +59,7 @@ func StartSeeder(options SeederOptions) (s *Seeder, err error) {
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.ResponseHeaderTimeout = responseHeaderTimeout
-	if s.origin, err = httpsource.New(&http.Client{Transport: transport}, options.TitlesURL, nil); err != nil {
+	if s.origin, err = httpsource.New(&http.Client{Transport: newOriginTransport()}, options.TitlesURL, nil); err != nil {
 		return nil, fmt.Errorf("titles URL: %w", err)
 	}
 	s.origin.SpoolDirectory = options.CacheDirectory

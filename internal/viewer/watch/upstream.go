@@ -12,8 +12,24 @@ import (
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
-// textTimeout bounds one attempt to fetch a playlist or a steering manifest.
-const textTimeout = time.Minute
+const (
+	// textTimeout bounds one attempt to fetch a playlist or a steering manifest.
+	textTimeout = time.Minute
+	// responseHeaderTimeout ends a request on a connection that an outage has broken.
+	responseHeaderTimeout = 15 * time.Second
+	// An HTTP/2 connection gets a ping after pingInterval of silence, and is closed if no frame follows within
+	// pingTimeout. A request's timeout resets only its stream, so every retry would use that connection again.
+	pingInterval, pingTimeout = 10 * time.Second, 10 * time.Second
+	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
+	originConnectionCount = 8
+)
+
+func newOriginTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = originConnectionCount, responseHeaderTimeout
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
+	return transport
+}
 
 // plainResponseHeaders are copied from the origin's response to a file that is not verified.
 var plainResponseHeaders = []string{"Accept-Ranges", "Content-Encoding", "Content-Length", "Content-Range", "Content-Type", "ETag", "Last-Modified"}

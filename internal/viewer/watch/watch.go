@@ -33,12 +33,8 @@ const (
 	manifestTimeout = 30 * time.Second
 	// manifestRetryTimeout bounds the repeats of the first request for the manifest.
 	manifestRetryTimeout = 3 * time.Second
-	// responseHeaderTimeout ends a request on a connection that an outage has broken.
-	responseHeaderTimeout = 15 * time.Second
 	// retryDelay spaces the failures that the Source cannot see, such as a truncated playlist.
 	retryDelay = 100 * time.Millisecond
-	// originConnectionCount covers the peer's prefetches and a player's parallel tracks.
-	originConnectionCount = 8
 )
 
 // Options configures a Viewer.
@@ -85,7 +81,9 @@ type Viewer struct {
 	pathPrefix   string
 	entitlements *entitlementHolder
 	logger       *slog.Logger
-	stop         func()
+	// lifetime ends with stop.
+	lifetime context.Context
+	stop     func()
 }
 
 // Start verifies the title's manifest and starts the peer. With a valid manifest,
@@ -99,21 +97,21 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 		routes: newRouteTable(titleURL), stitching: options.Stitching, entryURL: entryURL, pathPrefix: options.PathPrefix,
 		logger: cmp.Or(options.Peer.Logger, slog.Default()),
 	}
-	if viewer.entitlements, err = newEntitlementHolder(options.Entitlement, options.EntitlementCarrier); err != nil {
+	if viewer.entitlements, err = newEntitlementHolder(options.EntitlementCarrier); err != nil {
 		return nil, err
 	}
 	if err := viewer.applyStitching(); err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = originConnectionCount, responseHeaderTimeout
+	transport := newOriginTransport()
 	// Some CDNs answer the first signed URL with a cookie that admits the others.
 	jar, _ := cookiejar.New(&cookiejar.Options{PublicSuffixList: publicsuffix.List}) // It cannot fail.
 	if viewer.source, err = httpsource.New(&http.Client{Transport: transport, Jar: jar}, titleURL.String(), nil); err != nil {
 		return nil, err
 	}
 	viewer.source.Locate, viewer.source.Authorize = viewer.routes.listCandidates, viewer.authorizeRequest
-	backgroundCtx, cancel := context.WithCancel(context.Background())
+	var cancel context.CancelFunc
+	viewer.lifetime, cancel = context.WithCancel(context.Background())
 	viewer.stop = func() {
 		cancel()
 		viewer.source.Close()
@@ -123,7 +121,7 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 		viewer.stop()
 		return nil, err
 	}
-	go viewer.refreshEntitlement(backgroundCtx)
+	viewer.startEntitlementRead(0)
 	entry := resource{role: playlist.Rendition, logicalURL: viewer.entryURL, titlePath: viewer.routes.findPath(viewer.entryURL)}
 	_ = viewer.routes.addResource(viewer.entryURL, entry) // The table is empty, so nothing conflicts.
 	return viewer, nil
@@ -187,8 +185,8 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	if v.Peer, err = peer.New(config); err != nil {
 		return err
 	}
-	if entitlement := v.entitlements.getValid(); entitlement != nil {
-		v.Peer.SetEntitlement(*entitlement)
+	if options.Entitlement != nil {
+		v.SetEntitlement(*options.Entitlement)
 	}
 	return nil
 }
