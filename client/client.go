@@ -147,6 +147,8 @@ func (c *Client) Close(ctx context.Context) error {
 	if c.closePairs(now, false); !c.connection.isLoggedIn() && !c.redeemer.isEmpty() {
 		// A back-off of minutes would outlast ctx. The next process would dial for these tokens anyway.
 		c.connection.restartDials(now)
+	} else if !c.redeemer.isEmpty() && !c.connection.link.hasQueueDelay() {
+		c.connection.restartReplacements(now)
 	}
 	c.schedule(now)
 	err := c.connection.waitUntil(ctx, c.isDrained)

@@ -15,6 +15,8 @@ const (
 	congestedReplyDelay = 250 * time.Millisecond
 	// uncongestedReplyTime ends the pause of a backlog.
 	uncongestedReplyTime = time.Second
+	// maxProbeDelay spreads the probes of clients whose late replies arrive together.
+	maxProbeDelay = 3 * time.Second
 	// pairingPauseFactor converts that excess to a pause, of at most maxPairingPause.
 	pairingPauseFactor = 16
 	maxPairingPause    = 30 * time.Second
@@ -52,20 +54,22 @@ func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 		// The host is alive, so until the next timely reply, a silence is probably congestion too.
 		n.replacer.notBefore = findLatest(n.replacer.notBefore, now.Add(drawJitteredDelay(replacementBackoff.limit, 0)))
 	}
-	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && now.Sub(link.openedAt) >= stableConnectionAge {
+	// A link that has recovered from a late reply has proved as much as an old one.
+	isStable := now.Sub(link.openedAt) >= stableConnectionAge || !link.probeAt.IsZero() && replyTime < uncongestedReplyTime
+	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && isStable {
 		n.resetBackoff()
 	}
 }
 
 // paceBacklog skips the period that a very late reply has made the client miss, since catching
 // up would prolong the congestion. Unless TCP has measured a long queue, one small request shows
-// whether that has already ended.
+// whether that has already ended, which also allows speculative dials again.
 func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
 	if replyTime < uncongestedReplyTime {
 		n.env.backlogNotBefore = time.Time{}
 	} else if replyTime >= requestFailoverDelay && !n.env.isBacklogPaused(now) && !n.env.closing {
 		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
-		n.link.needsProbe = !n.link.hasQueueDelay()
+		n.link.needsProbe, n.link.probeAt = !n.link.hasQueueDelay(), now.Add(drawJitteredDelay(maxProbeDelay, 0))
 	}
 }
 

@@ -32,8 +32,9 @@ type Conn interface {
 
 // link is the state that ends with one connection.
 type link struct {
-	conn                    Conn
-	address                 string
+	conn Conn
+	// host is the one of address that a TLSDialer has reached, or empty.
+	address, host           string
 	openedAt, loginDeadline time.Time
 	// receivedAt and sentAt are the times of the last frame in each direction.
 	receivedAt, sentAt time.Time
@@ -47,6 +48,8 @@ type link struct {
 	refreshingLogin             bool
 	// needsProbe is set from the start of a backlog's pause until the request that may end it.
 	needsProbe bool
+	// probeAt is when that request leaves if no backlog is due earlier. It is zero before the first late reply.
+	probeAt time.Time
 	// writing is set while a frame is being written with mutex released.
 	writing bool
 	outage  outage

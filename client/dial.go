@@ -24,6 +24,8 @@ type dialAttempt struct {
 	// TLSDialer uses it and tcpTimeout, and leaves the address that has accepted in address.
 	address, fallbackAddress string
 	tcpTimeout               time.Duration
+	// A TLSDialer tries linkHost, that of the failing link, last, and sets host to the one that has accepted.
+	linkHost, host string
 	// timeout limits the dial and its login.
 	timeout   time.Duration
 	startedAt time.Time
@@ -102,7 +104,7 @@ func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start f
 		if opened.conn, err = dialGateway(ctx, n.env.config.Dialer, attempt); err != nil {
 			return err
 		}
-		opened.address = attempt.address
+		opened.address, opened.host = attempt.address, attempt.host
 		defer context.AfterFunc(ctx, func() { _ = opened.conn.Close() })()
 		if err = start(opened); err != nil {
 			_ = opened.conn.Close()

@@ -145,6 +145,9 @@ func (n *connection) startDueReplacement(now time.Time) {
 // replaceLink makes one speculative dial, and returns the least time until the next.
 func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Duration {
 	attempt := &dialAttempt{tcpTimeout: singleSYNTimeout}
+	if n.link != nil {
+		attempt.linkHost = n.link.host
+	}
 	opened, err := n.openVerifiedLink(ctx, attempt, checksLedger)
 	if err == nil && checksLedger {
 		// The ledger may just have recovered, so the old link has another attempt.
@@ -183,15 +186,28 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		// The other dial is still waiting, so the cause is overload rather than one host.
 		return drawJitteredDelay(replacementBackoff.limit, 0)
 	} else if failure.isSlow {
-		return max(delay, replacementBackoff.drawDelay(n.replacer.pacer.failureCount, 0))
+		ceiling := replacementBackoff.findCeiling(n.replacer.pacer.failureCount)
+		if !failure.isAccepted {
+			// The link's own host may be dead, so this costs what it would for a client without a link.
+			ceiling = min(ceiling, findRetryLimit(unacceptedDialPackets))
+		}
+		return max(delay, drawJitteredDelay(ceiling, 0))
 	}
 	return delay
+}
+
+// restartReplacements is restartDials for a client whose link may be to a dead host.
+func (n *connection) restartReplacements(now time.Time) {
+	n.replacer.pacer = dialPacer{}
+	n.replacer.notBefore = slices.MinFunc([]time.Time{n.replacer.notBefore, now.Add(drawJitteredDelay(reconnectBackoff.limit, 0))}, time.Time.Compare)
 }
 
 // openVerifiedLink returns a link whose gateway has accepted the login and, with checksLedger,
 // has read the balance. It releases mutex meanwhile.
 func (n *connection) openVerifiedLink(ctx context.Context, attempt *dialAttempt, checksLedger bool) (*link, error) {
-	if err := n.prepareAttempt(ctx, attempt, false); err != nil {
+	// Before its first login, a client knows no other gateway than the one that is failing.
+	fetchesDirectory := !n.gateways.isConfirmed && n.gateways.directory == nil
+	if err := n.prepareAttempt(ctx, attempt, fetchesDirectory); err != nil {
 		return nil, err
 	}
 	helloID := n.env.requests.allocateRequestID()

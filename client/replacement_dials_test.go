@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -46,4 +47,48 @@ func TestLeavingAGatewayWithoutTheLedgerCostsOneDial(t *testing.T) {
 			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 		})
 	}
+}
+
+func TestOneLateReplyDoesNotBlockALaterFailover(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
+		f.setDialDelay(time.Hour)
+		f.setReplyDelay(requestFailoverDelay + time.Second/2)
+		requireBalanceRead(t, client)
+		f.setDialDelay(0)
+		f.setReplyDelay(0)
+		advanceTime(5 * time.Second)
+		pool.fault.Store(hostHung)
+		ctx, cancel := context.WithTimeout(t.Context(), failoverTarget)
+		defer cancel()
+		testutil.Must(client.GetBalance(ctx))
+	})
+}
+
+func TestFirstLoginLeavesAHungAddress(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		pool.fault.Store(hostHung)
+		client := f.startClient("alice", func(config *Config) { config.Address, config.Dialer = "a:1", pool })
+		ctx, cancel := context.WithTimeout(t.Context(), failoverTarget)
+		defer cancel()
+		testutil.RequireNoError(t, client.WaitConnected(ctx))
+	})
+}
+
+func TestCloseLeavesADeadHostDespiteTheBackoff(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		uploader := f.startClient("uploader", func(config *Config) { config.Dialer = pool })
+		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
+		pool.fault.Store(hostDead)
+		f.setDialDelay(time.Hour)
+		// The dial after 57 s for the redemption and 3 s of silence has timed out.
+		advanceTime(time.Minute + replacementTimeout + time.Second)
+		f.setDialDelay(0)
+		ctx, cancel := context.WithTimeout(t.Context(), reconnectBackoff.limit+time.Second)
+		defer cancel()
+		testutil.RequireNoError(t, uploader.Close(ctx))
+	})
 }

@@ -31,6 +31,9 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 			messageAt = n.env.backlogNotBefore
 		}
 	}
+	if link.needsProbe && n.env.isBacklogPaused(now) {
+		messageAt = findEarliest(messageAt, link.probeAt)
+	}
 	return findEarliest(n.env.requests.findRequestDeadline(), messageAt)
 }
 

@@ -33,8 +33,8 @@ type dialResult struct {
 	err    error
 }
 
-// resolveAddress returns the hosts of address, the least recently dialed first.
-func (d *TLSDialer) resolveAddress(ctx context.Context, address string) ([]destination, error) {
+// resolveAddress returns the hosts of address, the least recently dialed first, and lastHost last.
+func (d *TLSDialer) resolveAddress(ctx context.Context, address, lastHost string) ([]destination, error) {
 	lookupHost := d.LookupHost
 	if lookupHost == nil && d.DialTCP != nil {
 		return []destination{{address, address}}, nil
@@ -55,9 +55,13 @@ func (d *TLSDialer) resolveAddress(ctx context.Context, address string) ([]desti
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	slices.SortStableFunc(destinations, func(a, b destination) int {
-		return slices.Index(d.recentHosts, a.host) - slices.Index(d.recentHosts, b.host)
-	})
+	getRank := func(ranked destination) int {
+		if ranked.host == lastHost {
+			return len(d.recentHosts)
+		}
+		return slices.Index(d.recentHosts, ranked.host)
+	}
+	slices.SortStableFunc(destinations, func(a, b destination) int { return getRank(a) - getRank(b) })
 	return destinations, nil
 }
 
@@ -72,7 +76,7 @@ func (d *TLSDialer) recordHost(host string) {
 // attempt.fallbackAddress. It returns the first connection, or the error of attempt.address. No
 // TLS handshake is wasted.
 func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialResult {
-	destinations, err := d.resolveAddress(ctx, attempt.address)
+	destinations, err := d.resolveAddress(ctx, attempt.address, attempt.linkHost)
 	if err != nil {
 		return dialResult{err: err}
 	}
@@ -85,7 +89,7 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 	}
 	fallbackResult := make(chan dialResult)
 	timer := time.AfterFunc(fallbackDelay, func() {
-		fallback := d.connectFallback(ctx, attempt.fallbackAddress)
+		fallback := d.connectFallback(ctx, attempt)
 		if fallback.err == nil {
 			cancel()
 		}
@@ -105,10 +109,10 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 	return result
 }
 
-func (d *TLSDialer) connectFallback(ctx context.Context, address string) dialResult {
+func (d *TLSDialer) connectFallback(ctx context.Context, attempt *dialAttempt) dialResult {
 	ctx, cancel := context.WithTimeout(ctx, singleSYNTimeout)
 	defer cancel()
-	destinations, err := d.resolveAddress(ctx, address)
+	destinations, err := d.resolveAddress(ctx, attempt.fallbackAddress, attempt.linkHost)
 	if err != nil {
 		return dialResult{err: err}
 	}

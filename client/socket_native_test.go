@@ -64,3 +64,17 @@ func TestDialsUseTheHostsOfOneNameInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestSpeculativeDialsSkipTheHostOfTheLink(t *testing.T) {
+	dialer := &TLSDialer{
+		LookupHost: func(context.Context, string) ([]string, error) { return []string{"dead", "first", "second"}, nil },
+		DialTCP: func(context.Context, string, string) (net.Conn, error) {
+			socket, _ := net.Pipe()
+			return socket, nil
+		},
+	}
+	for _, expectedHost := range []string{"first:1", "second:1", "first:1"} {
+		result := dialer.connectAny(t.Context(), &dialAttempt{address: "pool:1", linkHost: "dead:1", tcpTimeout: time.Minute})
+		testutil.RequireEqual(t, "host", result.host, expectedHost)
+	}
+}

@@ -64,7 +64,7 @@ func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (Conn
 		return nil, dialed.err
 	}
 	tlsDialer.recordHost(dialed.host) // A later dial prefers even a fallback that has lost.
-	attempt.address, attempt.isAccepted = dialed.address, true
+	attempt.address, attempt.host, attempt.isAccepted = dialed.address, dialed.host, true
 	return tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
 }
 

@@ -1,0 +1,16 @@
+# K18: a client stayed on a hung gateway for minutes
+
+Known from a review by a model. Testers (models) showed its forms on real processes.
+
+**After one late reply.** A late reply suppresses speculative dials for 77 to 307 s, since it shows congestion, and only a timely reply on a link older than 10 s lifted that. An idle client
+got none, so a later hang of its gateway went unanswered. The balance read that probes a paused backlog now leaves within 3 s even without a backlog, and a timely answer lifts the
+suppression at any age of the link. Allowing a second dial outright was rejected: in a congestion every client has late replies, and a dial costs dozens of requests.
+The read is still omitted where TCP has measured a queue.
+
+**Before the first login.** The speculative dial did not fetch the directory, so a client with a hung `Address` dialed that address again. It now fetches the directory if it has none.
+
+**Behind nginx.** A balancer without health checks can pass the speculative dial to the hung host again. The client cannot tell that from an overloaded pool, so it still backs off.
+
+**Cost.** One small request after a late reply. A first login that takes over 2 s causes one fetch of the directory, of at most 0.9 s, before its speculative dial.
+
+**Tests.** `TestOneLateReplyDoesNotBlockALaterFailover` and `TestFirstLoginLeavesAHungAddress`.
