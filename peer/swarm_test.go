@@ -103,15 +103,18 @@ func TestUploaderThatViolatesTheProtocolGetsNoFurtherOffer(t *testing.T) {
 
 func TestSpendingLimitHoldsAfterAPriceCut(t *testing.T) {
 	runSwarm(t, func(t *testing.T, s *swarm) {
-		const limit = 8*fakeservice.Price - fakeservice.Price/2
-		s.clientPolicy.ChainLength = 8
+		const limit = 31*fakeservice.Price - fakeservice.Price/2
+		s.clientPolicy.ChainLength = 32
 		s.startUploader("uploader", heldCount, Config{})
 		downloader := s.startViewer("downloader", Config{Settings: Settings{SpendingLimit: limit}})
 		downloader.waitUntil(0, "the first chain is open", func(Statistics) bool { return s.readBalance("downloader").Escrow > 0 })
 		s.Update(func() { s.ChainPrice = fakeservice.Fee + 1 })
 		downloader.waitUntil(0, "the pair ends", func(s Statistics) bool { return s.Spent > 0 && s.UploaderCount == 0 })
-		if spent := downloader.Statistics().Spent; spent > limit {
-			t.Errorf("%d were spent, expected at most %d", spent, limit)
+		if spent := downloader.Statistics().Spent; spent != limit-fakeservice.Price/2 {
+			t.Errorf("%d were spent, expected the last multiple of the first price below %d", spent, limit)
 		}
+		s.Update(func() {
+			testutil.RequireEqual(t, "price of the last chain", s.Chains[len(s.Chains)-1].Terms.Price, s.ChainPrice)
+		})
 	})
 }
