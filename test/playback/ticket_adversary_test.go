@@ -187,8 +187,8 @@ func testLowOrderSenderKeyIsRefused(t *testing.T, f *fixture) {
 	link := f.startRawDownloader(t, "downloader").connectStandby(n.buyer)
 	for _, sender := range []protocol.PeerKey{{}, {1}} {
 		link.send(&peerwire.SealedOffer{Sender: sender, Receiver: link.remote.Key})
-		if answer := readMessage[*peerwire.SealedAnswer](link); len(answer.Envelope.Box) != 0 {
-			t.Errorf("the offer of sender %x got an answer of %d bytes, expected an empty one", sender, len(answer.Envelope.Box))
+		if answer := readMessage[*peerwire.SealedAnswer](link); len(answer.Box) != 0 {
+			t.Errorf("the offer of sender %x got an answer of %d bytes, expected an empty one", sender, len(answer.Box))
 		}
 	}
 }
