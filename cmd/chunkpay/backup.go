@@ -53,6 +53,7 @@ func updateArchive(command *cobra.Command, update func(*archive.Writer) error) e
 	if err != nil {
 		return err
 	}
+	writer.RestoreID = settings.Restore.ID
 	return errors.Join(update(writer), writer.Close())
 }
 
@@ -72,6 +73,8 @@ func newBackupCommand() *cobra.Command {
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
 		"delete the entries and snapshots that are older, or 0 to keep them; the archive stores the value for later runs; statements keep all days")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "follow brokers that have lost archived entries, although a restore then loses those too")
+	command.MarkFlagsMutuallyExclusive("follow", "accept-data-loss")
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
@@ -88,7 +91,10 @@ func newBackupCommand() *cobra.Command {
 			} else if !writer.HasRetention() {
 				slog.Warn("an earlier release kept this archive for longer than the default, so nothing is deleted from it until you pass --retain")
 			}
-			if err := writer.Fetch(ctx, source); err != nil {
+			writer.AcceptsRollback = *acceptsDataLoss
+			if err := writer.Fetch(ctx, source); *follow && archive.IsClusterFailure(err) && ctx.Err() == nil {
+				slog.Error("archive is falling behind", "error", err)
+			} else if err != nil {
 				return err
 			}
 			if *follow {

@@ -56,6 +56,10 @@ type manifest struct {
 	// Incomplete is true while a snapshot may depend on entries of other shards
 	// that are not archived.
 	Incomplete bool `json:"incomplete"`
+	// HasSeenRollback is true from the refusal of a shard that has gone backwards until the next complete fetch.
+	HasSeenRollback bool `json:"has_seen_rollback,omitempty"`
+	// FollowedRestoreID is [Writer.RestoreID] at the last complete fetch.
+	FollowedRestoreID string `json:"followed_restore_id,omitempty"`
 	// RestoredGeneration is the highest generation that a restore has started.
 	RestoredGeneration uint16 `json:"restored_generation"`
 	// ShardEnds holds a cursor that each shard has reached. It is replaced, never modified.
@@ -148,6 +152,10 @@ type Writer struct {
 	// Retention, unless it is 0, makes Summarize delete the entries and snapshots
 	// that no state of the last Retention needs. OpenWriter sets the stored value.
 	Retention time.Duration
+	// RestoreID is that of the cluster's last restore, or empty. After it has changed, shards may go backwards.
+	RestoreID string
+	// AcceptsRollback follows shards that have gone backwards without a restore.
+	AcceptsRollback bool
 	// Logger receives gaps, damage and failures. OpenWriter sets the default.
 	Logger *slog.Logger
 

@@ -14,21 +14,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/retry"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
-	// fetchInterval is how far Follow lets the archive lag.
-	fetchInterval = time.Second
 	// shortRoundDuration is about the time from an open to its first redemption.
 	shortRoundDuration = 100 * time.Millisecond
-	// Follow updates the history at most a tenth of the time, within these intervals.
-	minSummaryInterval, maxSummaryInterval = 5 * time.Second, time.Minute
 	// fetchRetryTimeout is long enough for an election.
 	fetchRetryTimeout = 10 * time.Second
 	fetchRetryDelay   = 200 * time.Millisecond
@@ -47,6 +41,11 @@ type Source interface {
 
 // Fetch archives, durably, every entry that was committed before the call.
 func (w *Writer) Fetch(ctx context.Context, source Source) error {
+	return w.fetchAllShards(ctx, source, make([]error, len(w.shards)))
+}
+
+// fetchAllShards is Fetch, and stores the result of each shard in shardErrors.
+func (w *Writer) fetchAllShards(ctx context.Context, source Source, shardErrors []error) error {
 	// A downloaded snapshot needs one more round, for the entries of other shards
 	// that it depends on. The shards end up to a round apart, so rounds also
 	// repeat for as long as they are slow and become faster.
@@ -55,10 +54,14 @@ func (w *Writer) Fetch(ctx context.Context, source Source) error {
 		start := time.Now()
 		var startCount int
 		_ = w.editManifest(func(*manifest) { startCount = w.downloadEventCount }) // changes nothing, so it cannot fail
-		if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.fetchShard(ctx, source, shard) }); err != nil {
+		err := forEachShard(w.shards, func(shard *shardArchive) error {
+			shardErrors[shard.id] = w.fetchShard(ctx, source, shard)
+			return shardErrors[shard.id]
+		})
+		if err != nil {
 			return err
 		}
-		err := w.editManifest(func(content *manifest) {
+		err = w.editManifest(func(content *manifest) {
 			complete = w.downloadEventCount == startCount
 			content.Incomplete = content.Incomplete && !complete
 		})
@@ -150,9 +153,6 @@ func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after
 // startTimeline downloads a snapshot, and returns its position.
 func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (start *ledger.Position, err error) {
 	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
-	if err := w.editManifest(markIncomplete); err != nil {
-		return nil, err
-	}
 	last, end := shard.findReadableEnd()
 	next, err := shard.openTimeline(last.number + 1)
 	if err == nil {
@@ -162,49 +162,27 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	if err != nil {
 		return nil, err
 	}
+	var refusal error
 	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
+		// The source would answer an error with a request to another broker.
+		if refusal = w.checkRollback(shard, position); refusal != nil {
+			return nil
+		}
+		if err := w.editManifest(markIncomplete); err != nil {
+			return err
+		}
 		start = &position
 		return shard.addSnapshot(next, position, func(output io.Writer) error {
 			_, err := io.Copy(output, input)
 			return err
 		})
 	})
+	if err = cmp.Or(refusal, err); start == nil {
+		return nil, err
+	}
 	if err == nil {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)
 	}
 	return start, errors.Join(err, w.editManifest(markIncomplete))
-}
-
-// Follow keeps the archive current until ctx ends. It logs failures and retries,
-// but returns the error if the brokers refuse its token, which no retry changes.
-func (w *Writer) Follow(ctx context.Context, source Source) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	repeatTask := func(findDelay func(lastDuration time.Duration) time.Duration, task func() error) {
-		tasks.Go(func() error {
-			for delay := findDelay(0); sleep.For(ctx, delay) == nil; {
-				start := time.Now()
-				err := task()
-				if hasCode(err, protocol.CodeLoginExpired, protocol.CodeUnauthenticated, protocol.CodeForbidden) {
-					return err
-				}
-				if err != nil && ctx.Err() == nil {
-					w.Logger.Error("archive is falling behind", "error", err)
-				}
-				delay = findDelay(time.Since(start))
-			}
-			return nil
-		})
-	}
-	// No shard waits for another, but all are fetched at the same times, so that
-	// they almost always end at a consistent cut.
-	findFetchDelay := func(time.Duration) time.Duration { return pacing.FindAlignedDelay(time.Now(), fetchInterval) }
-	for _, shard := range w.shards {
-		repeatTask(findFetchDelay, func() error { return w.fetchShard(ctx, source, shard) })
-	}
-	findSummaryDelay := func(lastDuration time.Duration) time.Duration {
-		return min(max(10*lastDuration, minSummaryInterval), maxSummaryInterval)
-	}
-	repeatTask(findSummaryDelay, func() error { return w.Summarize(ctx, source) })
-	return tasks.Wait()
 }

@@ -56,7 +56,7 @@ func (i *indexer) checkStateFiles() (damage []error) {
 		isLast := index == len(snapshots)-1
 		err := i.checkStateFile(file.getPath(), isLast, func() error { return file.read(func(io.Reader) error { return nil }) })
 		if err != nil && isLast {
-			i.snapshotDistance = 0
+			i.needsRepair = true
 		}
 		// The entries from an earlier state of the timeline lead to the same state.
 		isRedundant := !isLast && (index > 0 && snapshots[index-1].timeline == file.timeline || file.timeline.number == 0 && retainedFrom == Cursor{})
@@ -70,7 +70,7 @@ func (i *indexer) checkStateFiles() (damage []error) {
 			end := Cursor{t.number, span.EndCount}
 			if err := i.checkSpan(span, end.isAfter(restoreStart)); err != nil && end.isAfter(retainedFrom) {
 				if damage = append(damage, err); end.isAfter(restoreStart) {
-					i.snapshotDistance = 0
+					i.needsRepair = true
 				}
 			}
 		}

@@ -182,7 +182,10 @@ func (w *Writer) storeShardEnds() error {
 		ends[id], _ = s.findEnd()
 		s.inventoryMutex.Unlock()
 	}
-	return w.editManifest(func(content *manifest) { content.ShardEnds, content.AwaitsFirstFetch = &ends, false })
+	return w.editManifest(func(content *manifest) {
+		content.ShardEnds, content.AwaitsFirstFetch = &ends, false
+		content.HasSeenRollback, content.FollowedRestoreID = false, w.RestoreID
+	})
 }
 
 // checkShardEnds detects a shard directory from an older copy of the archive, which is consistent in itself.

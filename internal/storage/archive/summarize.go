@@ -35,6 +35,10 @@ type indexer struct {
 	files        fileChecker
 	// damagedPaths holds the snapshots and files of entries that have failed their last check.
 	damagedPaths map[string]bool
+	// needsRepair is true if a restore needs a damaged file, which a snapshot would replace.
+	needsRepair bool
+	// erasureCount is the number of erasures that all files of the history reflect.
+	erasureCount uint64
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
 	// spillErrors holds, by index, the spills that the archive lacks.
@@ -51,26 +55,31 @@ type notesVersion struct {
 	itemCount, erasureCount int
 }
 
-// Summarize brings the history up to the archived entries, adds snapshots where
-// they are due, and applies w.Retention. Calls must not be concurrent.
+// Summarize brings the history up to the archived entries, adds snapshots where they are due, and applies
+// w.Retention. A shard that cannot be fetched does not hold back the others. Calls must not be concurrent.
 func (w *Writer) Summarize(ctx context.Context, source Source) error {
 	if err := w.storeInventories(); err != nil {
 		return err
 	}
-	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexOrRestart(ctx, source, shard) }); err != nil {
+	restartErrors, fetchErrors := make([]error, len(w.shards)), make([]error, len(w.shards))
+	err := forEachShard(w.shards, func(shard *shardArchive) error {
+		err := w.indexOrRestart(ctx, source, shard)
+		if IsClusterFailure(err) {
+			restartErrors[shard.id], err = err, nil
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	// A restore starts from the last snapshots, so the entries of other shards
 	// that they depend on are archived first.
-	if err := w.Fetch(ctx, source); err != nil {
-		return err
+	fetchErr := w.fetchAllShards(ctx, source, fetchErrors)
+	if fetchErr != nil && !IsClusterFailure(fetchErr) {
+		return fetchErr
 	}
-	for _, shard := range w.shards {
-		if shard.indexer.replayedSize >= shard.indexer.snapshotDistance {
-			if err := shard.indexer.writeSnapshot(); err != nil {
-				return err
-			}
-		}
+	if err := w.writeDueSnapshots(fetchErr == nil); err != nil {
+		return err
 	}
 	if err := forEachShard(w.shards, func(shard *shardArchive) error { return w.indexEntries(ctx, shard) }); err != nil {
 		return err
@@ -78,15 +87,36 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 	if err := w.updateGraphs(); err != nil {
 		return err
 	}
-	return forEachShard(w.shards, func(shard *shardArchive) error {
+	err = forEachShard(w.shards, func(shard *shardArchive) error {
 		// An idle shard does not write its inventory, which may have been damaged.
-		err := errors.Join(shard.editInventory(func() {}), shard.indexer.updateHistory(ctx, source))
-		err = errors.Join(err, shard.deletePlainNames(w.Logger))
+		err := errors.Join(restartErrors[shard.id], shard.editInventory(func() {}))
+		if fetchErrors[shard.id] == nil {
+			err = errors.Join(err, shard.indexer.updateHistory(ctx, source))
+		}
+		err = errors.Join(err, shard.indexer.applyErasures(), shard.deletePlainNames(w.Logger))
 		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
 			return err
 		}
 		return shard.deleteFilesBefore(time.Now().Add(-w.Retention))
 	})
+	return errors.Join(fetchErr, err)
+}
+
+// writeDueSnapshots writes only those that replace a damaged file, unless all shards are fetched.
+func (w *Writer) writeDueSnapshots(isFetched bool) error {
+	for _, shard := range w.shards {
+		i := shard.indexer
+		if !i.needsRepair && (!isFetched || i.replayedSize < i.snapshotDistance) {
+			continue
+		}
+		if err := w.editManifest(func(content *manifest) { content.Incomplete = content.Incomplete || !isFetched }); err != nil {
+			return err
+		}
+		if err := i.writeSnapshot(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // indexOrRestart starts a new timeline if damage keeps a replay from the end,
@@ -96,7 +126,7 @@ func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shard
 	if err := w.indexEntries(ctx, shard); err != nil {
 		return err
 	}
-	if shard.indexer.hasReachedEnd(end) {
+	if shard.indexer.needsRepair = false; shard.indexer.hasReachedEnd(end) {
 		shard.indexer.checkStateFiles() // publishFindings reports the damage that remains.
 		return w.prepareDeletionOfPlainNames(ctx, shard)
 	}
@@ -197,7 +227,7 @@ func (i *indexer) storeCatalog() error {
 	return i.archive.storeCatalog(&content)
 }
 
-// updateHistory fetches the files and notes that entries do not yield, and applies erasures.
+// updateHistory fetches the files and notes that entries do not yield.
 func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	s, current := i.archive, i.recorder.GetCatalog()
 	segments := s.getCatalog().listSegments()
@@ -218,8 +248,21 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	if fetchErr == nil {
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
-	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(),
-		s.store.DeleteOthers(segments, current.Open.Start), s.store.ApplyErasures(segments, current.Erasures))
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(), s.store.DeleteOthers(segments, current.Open.Start))
+}
+
+// applyErasures also covers the files that the catalog does not list, such as those of an abandoned restore.
+func (i *indexer) applyErasures() error {
+	store, erasures := i.archive.store, i.recorder.GetCatalog().Erasures
+	segments := i.archive.getCatalog().listSegments()
+	if i.state.Status().ErasureCount != i.erasureCount {
+		segments = append(segments, slices.DeleteFunc(store.ListSegments(), func(segment history.Segment) bool { return slices.Contains(segments, segment) })...)
+	}
+	err := store.ApplyErasures(segments, erasures)
+	if err == nil {
+		i.erasureCount = i.state.Status().ErasureCount
+	}
+	return err
 }
 
 func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.Segment, erasures []history.Erasure) error {

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// captureDisks returns a function that rolls every shard back to its present state.
+func (c *testCluster) captureDisks() (rollBack func()) {
+	var disks [testShardCount]bytes.Buffer
+	for id, keeper := range c.keepers {
+		snapshot := keeper.Snapshot()
+		testutil.Must(snapshot.WriteTo(&disks[id]))
+		snapshot.Release()
+	}
+	return func() {
+		c.dropRecords()
+		for id, keeper := range c.keepers {
+			testutil.RequireNoError(c.t, keeper.Restore(&disks[id]))
+		}
+	}
+}
+
+func TestBackupRefusesARolledBackCluster(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	c.runSteps(100)
+	rollBack := c.captureDisks()
+	c.runSteps(100)
+	c.writeTexts(c.accounts[0], "archived")
+	c.backUp(directory)
+	expected := testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{}))
+	rollBack()
+	// The second backup meets shards whose entry counts have passed the archive's.
+	for _, stepCount := range []int{0, 1000} {
+		c.runSteps(stepCount)
+		c.dropRecords()
+		c.updateArchive(directory, func(writer *Writer) {
+			if err := writer.Summarize(t.Context(), c); !errors.Is(err, ErrRolledBack) {
+				t.Fatalf("Summarize returned %v after %d steps, expected %v", err, stepCount, ErrRolledBack)
+			}
+		})
+	}
+	testutil.RequireNoError(t, tryAudit(t, directory))
+	for index, content := range testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{})) {
+		testutil.RequireEqual(t, "restored balance", content.Balance, expected[index].Balance)
+	}
+
+	c.updateArchive(copyArchive(t, directory), func(writer *Writer) {
+		writer.AcceptsRollback = true
+		testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
+	})
+	c.restore(directory, RestoreOptions{})
+	c.backUp(directory)
+	c.runSteps(100)
+	c.dropRecords()
+	c.backUp(directory)
+}
+
+// partialSource is a cluster whose last shard is down.
+type partialSource struct{ *testCluster }
+
+func (s partialSource) ReadEntries(ctx context.Context, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
+	if shard == testShardCount-1 {
+		return nil, nil, protocol.NewError(protocol.CodeUnavailable)
+	}
+	return s.testCluster.ReadEntries(ctx, shard, after)
+}
+
+func (c *testCluster) eraseAccount(account payword.AccountID) {
+	c.applyBatch(account.Shard(testShardCount), func(b *ledger.Batch) { b.Append(&op.Erase{Account: account}) })
+}
+
+func TestErasureWaitsForNoOtherShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, directory := newTestCluster(t, 1), t.TempDir()
+		c.upgradeShards()
+		c.writeTexts(testPayer, "private")
+		c.backUp(directory)
+		c.eraseAccount(testPayer)
+		c.updateArchive(directory, func(writer *Writer) {
+			if err := writer.Summarize(t.Context(), partialSource{c}); !IsClusterFailure(err) {
+				t.Errorf("Summarize returned %v, expected the failure of one shard", err)
+			}
+		})
+		if paths := findText(directory, "private"); len(paths) > 0 {
+			t.Errorf("%v still hold the erased text", paths)
+		}
+	})
+}
+
+func TestErasureReachesTheFileOfAnAbandonedRestore(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	c.writeTexts(testPayer, "private")
+	c.backUp(directory)
+	testutil.Must(c.tryRestore(t, directory, RestoreOptions{}))
+	c.eraseAccount(testPayer)
+	c.backUp(directory)
+	if paths := findText(directory, "private"); len(paths) > 0 {
+		t.Errorf("%v still hold the erased text", paths)
+	}
+}
+
+func TestStoppedBackupHasTheLatestNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, directory := newTestCluster(t, 1), t.TempDir()
+		c.upgradeShards()
+		c.backUp(directory)
+		c.writeTexts(testPayer, "name")
+		c.updateArchive(directory, func(writer *Writer) {
+			ctx, cancel := context.WithTimeout(t.Context(), fetchInterval+100*time.Millisecond)
+			defer cancel()
+			testutil.RequireNoError(t, writer.Follow(ctx, c))
+		})
+		testutil.RequireEqual(t, "HasOutdatedNames", c.restore(directory, RestoreOptions{}).HasOutdatedNames, false)
+	})
+}

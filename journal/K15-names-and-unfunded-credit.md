@@ -1,0 +1,24 @@
+# K15: a planned restore lost names, and a restore leaves unfunded credit
+
+A review by a model listed both, and a tester, which is a model, showed them on real processes.
+
+## Names: fixed
+
+Entries hold no names, so that an erasure can remove them. Only the periodic summary fetched the file of names, every 5 to 60 s, and a stop did not. After a planned restore the export
+of a bill credit therefore had `id:…` for the account.
+
+`backup --follow` now fetches and summarizes once more when it stops, and a planned restore stops it before the brokers. It gives up after 2 s if no broker answers. The shortest interval
+between summaries is 2 s in place of 5, which narrows the loss in an unplanned restore. The cost is a stop that takes up to a minute under load.
+`TestStoppedBackupHasTheLatestNames` shows it, and the tester's script passes.
+
+## Unfunded credit: no fix exists
+
+If the payee's shard keeps a redemption and the payer's shard loses the chain's open, the accounts hold more than was deposited. There are three ways to balance that:
+
+| Way | Why not |
+| --- | --- |
+| Take the credit back | Acknowledged credit is never reversed. `restore --stop-at-cut` does this on request |
+| Debit the payer again | The entry of a redemption does not name the payer, and the deposit that funded the chain may be lost too. A payer is never debited more than its funded balance |
+| Let the platform pay | This is what `restore` does: it takes `unfunded_credit` from the fees, and prints the sum |
+
+The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail.
