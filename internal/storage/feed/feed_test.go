@@ -162,3 +162,14 @@ func TestFilesOfFailedWritesHideNoRecord(t *testing.T) {
 		expectRecords(t, spool, record.Position, history[index+1:])
 	}
 }
+
+func TestSpoolSurvivesEveryBitFlipInAVersion(t *testing.T) {
+	history := buildHistory(ledger.Position{}, 4, "main")
+	for bit := range 8 {
+		directory := t.TempDir()
+		data := append([]byte(segmentMagic), encodeRecords(history[:2])...)
+		data[len(segmentMagicPrefix)] ^= 1 << bit
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf(segmentNameFormat, 0, 0)), data, 0o600))
+		expectRecords(t, writeSpool(t, directory, 1<<20, history), ledger.Position{}, history)
+	}
+}

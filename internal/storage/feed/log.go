@@ -30,6 +30,8 @@ type LogOptions struct {
 	SegmentSize int64
 	// MaxSize is the total size beyond which the oldest files are deleted, or 0.
 	MaxSize int64
+	// IsExpendable takes a file of an unknown version for a damaged one. No checksum covers the version.
+	IsExpendable bool
 }
 
 // Log is a directory of segment files. Each holds a run of consecutive records;
@@ -93,7 +95,13 @@ func (l *Log) getPath(s segment) string {
 }
 
 // readSegment returns no records for a segment that is deleted or has a damaged header.
-func (l *Log) readSegment(s segment) ([]byte, error) { return readSegmentFile(l.getPath(s)) }
+func (l *Log) readSegment(s segment) ([]byte, error) {
+	data, err := readSegmentFile(l.getPath(s))
+	if l.options.IsExpendable && errors.Is(err, ledger.ErrUnsupportedVersion) {
+		return nil, nil
+	}
+	return data, err
+}
 
 func readSegmentFile(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)

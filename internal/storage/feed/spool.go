@@ -37,7 +37,7 @@ type Spool struct {
 
 // OpenSpool opens the spool in directory, which keeps about maxSize bytes.
 func OpenSpool(directory string, maxSize int64) (*Spool, error) {
-	log, err := OpenLog(directory, LogOptions{SegmentSize: min(spoolSegmentSize, maxSize/4), MaxSize: maxSize})
+	log, err := OpenLog(directory, LogOptions{SegmentSize: min(spoolSegmentSize, maxSize/4), MaxSize: maxSize, IsExpendable: true})
 	if err != nil {
 		return nil, err
 	}
