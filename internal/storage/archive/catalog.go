@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/storage/history"
 )
@@ -119,4 +120,19 @@ func appendError(list []error, more ...error) []error {
 		}
 	}
 	return list
+}
+
+// adoptArchivedSegments gives the replayed state the archive's segments where it lists others for the same
+// entries. A broker that was upgraded from release 0.2 began its history at its own last snapshot.
+func (r *replayer) adoptArchivedSegments() {
+	current := r.recorder.GetCatalog()
+	if !slices.ContainsFunc(current.Closed, func(segment history.Segment) bool { return !r.archive.store.HasFile(segment) }) {
+		return
+	}
+	merged := history.Merge(r.archive.getCatalog().listSegments(), append(slices.Clip(current.Closed), current.Open))
+	if merged[len(merged)-1] == current.Open {
+		r.recorder.ReplaceClosedSegments(slices.DeleteFunc(merged[:len(merged)-1], func(segment history.Segment) bool {
+			return segment.End.EntryCount <= current.Closed[0].Start.EntryCount
+		}))
+	}
 }

@@ -161,6 +161,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 			shard.state.MarkSpillLost(index)
 			historyErr = errors.Join(historyErr, err)
 		})
+		shard.adoptArchivedSegments()
 		for _, segment := range shard.recorder.GetCatalog().Closed {
 			_, err := s.store.Read(segment)
 			historyErr = errors.Join(historyErr, err)

@@ -274,3 +274,23 @@ func TestInterruptedFirstBackupIsRefused(t *testing.T) {
 		testutil.Must(c.tryRestore(t, directory, RestoreOptions{}))
 	}
 }
+
+func TestRestoreAfterBrokersDividedTheirHistoryDifferently(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runSteps(100)
+	// A replay of the entries has no boundary here, as after an upgrade from release 0.2.
+	for _, keeper := range c.keepers {
+		keeper.CloseSegment()
+	}
+	c.runSteps(100)
+	c.upgradeShards()
+	c.backUp(directory)
+	c.runSteps(100)
+	c.dropRecords()
+	c.backUp(directory)
+	testutil.RequireNoError(t, tryAudit(t, directory))
+	testutil.RequireEqual(t, "damage count", len(c.restore(directory, RestoreOptions{}).Damage), 0)
+	c.backUp(directory)
+	c.expectStatements(directory)
+	c.expectStatements("")
+}

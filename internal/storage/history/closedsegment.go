@@ -63,3 +63,11 @@ func (s *ClosedSegment) BuildRecords() []Record {
 	}
 	return records
 }
+
+// ReplaceClosedSegments replaces the list of closed segments with another division of the same
+// entries. It is no log entry: a restore calls it before it writes the snapshots of all replicas.
+func (r *Recorder) ReplaceClosedSegments(segments []Segment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.catalog.Closed = segments
+}
