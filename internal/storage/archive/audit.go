@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -47,6 +49,7 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]protocol.Balance{}}
 		r.recorder.SetObserver(auditors[id].applyEvent)
 		r.onGap = auditors[id].crossGap
+		r.recordPendingSpills()
 	}
 	if err := advanceToCut(ctx, replayers); err != nil {
 		return nil, err
@@ -91,10 +94,14 @@ func (r *replayer) verifyRemainingFiles() []error {
 			r.addDamage(file, func() error { return err })
 		}
 	}
-	r.verifySpills(func(_ int, err error) { r.damage = append(r.damage, err) })
+	r.verifySpills(func(index int, err error) {
+		if !r.pendingSpills[index] || !errors.Is(err, fs.ErrNotExist) {
+			r.damage = append(r.damage, err)
+		}
+	})
 	_, notesErr := s.readOpenNotes()
 	_, namesErr := s.readNames()
-	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyHistory(func(history.Segment) bool { return true }))
+	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(), s.verifyHistory(func(history.Segment) bool { return true }))
 }
 
 // isStillListed is false for a snapshot that a running backup has superseded.

@@ -2,7 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -131,6 +135,23 @@ func (s *shardArchive) readUnfiledNotes(segment history.Segment) noteIndex {
 		}
 	}
 	return index
+}
+
+// verifyRecentNotes returns the damage of the files that a running backup has not deleted meanwhile.
+func (s *shardArchive) verifyRecentNotes() []error {
+	names, err := listNames(s.recentNotes.Directory)
+	damage := appendError(nil, err)
+	for _, name := range slices.DeleteFunc(names, isTemporaryName) {
+		path := filepath.Join(s.recentNotes.Directory, name)
+		data, err := os.ReadFile(path)
+		if err == nil {
+			_, _, err = history.DecodeFile(data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			damage = append(damage, fmt.Errorf("%s is damaged, so the text of the latest references and reasons is lost: %w", path, err))
+		}
+	}
+	return damage
 }
 
 // findFirstLostNote returns the time of the first item of records, which belong to

@@ -34,6 +34,8 @@ type replayer struct {
 	damagedAt map[any]bool
 	// newSpills holds, by index, the files of the entry being applied.
 	newSpills map[int][]byte
+	// pendingSpills holds the indexes of those that the backup has yet to derive from its entries.
+	pendingSpills map[int]bool
 	// beforeGap and onGap, if set, are called on both sides of each gap, and
 	// afterEntry after each entry.
 	beforeGap  func()

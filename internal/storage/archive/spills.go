@@ -18,6 +18,12 @@ func (r *replayer) storeSpills() {
 	r.recorder.OnSpill = func(index int, file []byte) { r.newSpills[index] = file }
 }
 
+// recordPendingSpills makes the replay fill r.pendingSpills.
+func (r *replayer) recordPendingSpills() {
+	r.pendingSpills = map[int]bool{}
+	r.recorder.OnSpill = func(index int, _ []byte) { r.pendingSpills[index] = r.cursor.isAfter(r.archive.getCatalog().Indexed) }
+}
+
 func (r *replayer) writeSpills() (err error) {
 	for index, file := range r.newSpills {
 		if spills := r.state.ListSpills(); r.archive.spills.IsMissing(spills, index) {
