@@ -15,14 +15,14 @@ func init() { registerCommand(newEventsCommand) }
 
 func newEventsCommand() *cobra.Command {
 	var shard uint16
-	var after archive.Cursor
+	var after archive.EventCursor
 	command := &cobra.Command{
 		Use:     "events",
 		GroupID: groupMoney,
 		Short:   "Print the archived movements of credit as JSON lines",
 		Long: "Print the archived movements of credit as JSON lines, shard by shard and in order.\n" +
 			"The events of one log entry share a cursor. To resume, pass the last cursor whose events are all stored.",
-		Example: "  chunkpay backup && chunkpay events\n  chunkpay events --shard 3 --after 0-18250",
+		Example: "  chunkpay backup && chunkpay events\n  chunkpay events --shard 3 --after 0-18250-5f0c3e9a17b2d846",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			oneShard := command.Flags().Changed("shard")
@@ -45,11 +45,11 @@ func newEventsCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	command.Flags().Uint16Var(&shard, "shard", 0, "print only this shard")
-	command.Flags().TextVar(&after, "after", archive.Cursor{}, "print only the events after this `cursor`")
+	command.Flags().TextVar(&after, "after", archive.EventCursor{}, "print only the events after this `cursor`")
 	return command
 }
 
-func printEvents(command *cobra.Command, stored *archive.Archive, shard uint16, after archive.Cursor) error {
+func printEvents(command *cobra.Command, stored *archive.Archive, shard uint16, after archive.EventCursor) error {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	output := bufio.NewWriter(command.OutOrStdout())

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ func newReconcileCommand() *cobra.Command {
 
 // printReconciliation returns an error if summary has findings.
 func printReconciliation(command *cobra.Command, summary reconcile.Summary) error {
+	command.PrintErrf("The comparison ends at %s.\n", summary.Until.UTC().Format(time.RFC3339))
 	if summary.Earliest.IsZero() {
 		command.PrintErrln("The archive has no admin operation to compare.")
 		return nil
@@ -103,8 +105,13 @@ func addDepositFile(reconciler *reconcile.Reconciler, path string) error {
 }
 
 func addSubjectFile(reconciler *reconcile.Reconciler, path string) error {
-	text, err := os.ReadFile(path)
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+	input, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	text, err := io.ReadAll(depositcsv.DecodeText(input))
+	for line := range strings.Lines(string(text)) {
 		reconciler.AddSubject(strings.TrimRight(line, "\r\n"))
 	}
 	return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -37,15 +38,16 @@ func newRingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		graph, err := stored.ReadPayments(command.Context(), time.Now().Add(-*window))
+		since := time.Now().Add(-*window)
+		payments, err := stored.ReadPayments(command.Context(), since)
 		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(stored.ListReports(), func(report archive.ShardReport) bool { return report.EntryGapCount > 0 }) {
 			command.PrintErrln("The archive's entries have gaps, whose payments this report lacks.")
 		}
-		found := graph.FindRings(int64(*price))
-		return printResult(command, found, func(output io.Writer) {
+		found := payments.FindRings(int64(*price))
+		err = printResult(command, found, func(output io.Writer) {
 			for _, ring := range found {
 				fmt.Fprintf(output, "%d accounts paid each other %d micro-credits, %.0f%% of all their payments: %s.\n",
 					len(ring.Accounts), ring.Internal.Sum(), 100*ring.Closure, strings.Join(ring.Evidence, "; "))
@@ -55,6 +57,22 @@ func newRingsCommand() *cobra.Command {
 			}
 			fmt.Fprintf(output, "Suspected rings: %d.\n", len(found))
 		})
+		return errors.Join(err, printCoverage(command, payments, since))
 	}
 	return command
+}
+
+// printCoverage returns an error if payments lack the start of the window that begins at since.
+func printCoverage(command *cobra.Command, payments *archive.Payments, since time.Time) error {
+	formatTime := func(value time.Time) string { return value.UTC().Format(time.RFC3339) }
+	switch {
+	case payments.Since.After(since):
+		return fmt.Errorf("the report lacks the payments before %s, which `backup --retain` has deleted; shorten --window", formatTime(payments.Since))
+	case payments.Until.IsZero():
+	case payments.Until.Before(since):
+		return fmt.Errorf("the archive ends at %s, before the window; run `chunkpay backup`", formatTime(payments.Until))
+	default:
+		command.PrintErrf("The report covers %s to %s.\n", formatTime(since), formatTime(payments.Until))
+	}
+	return nil
 }

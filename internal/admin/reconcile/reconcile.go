@@ -46,6 +46,8 @@ type Summary struct {
 	MatchedCount, FindingCount int
 	// Earliest is the time of the oldest event, or zero if there is none.
 	Earliest time.Time
+	// Until is the time up to which every shard is compared.
+	Until time.Time
 }
 
 type expectedDeposit struct {
@@ -79,7 +81,7 @@ func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
 // damage and times without history, and then returns them as an error.
 func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
 	for _, shard := range stored.ListReports() {
-		damage := stored.ReplayShard(ctx, shard.Shard, archive.Cursor{}, func(event *archive.Event) {
+		end, damage := stored.ReplayWholeShard(ctx, shard.Shard, func(event *archive.Event) {
 			err = errors.Join(err, checkHistoryGaps(event, since))
 			eventTime := time.UnixMilli(event.TimeMillis).UTC()
 			if !slices.Contains(adminEventKinds, event.Kind) || eventTime.Before(since) {
@@ -95,7 +97,12 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 				report(Finding{cause, r.subjects[event.Account], event})
 			}
 		})
-		err = errors.Join(err, damage)
+		if err = errors.Join(err, damage); shard.Shard == 0 || end.Before(summary.Until) {
+			summary.Until = end
+		}
+	}
+	if summary.Until.Before(since) {
+		err = errors.Join(err, fmt.Errorf("the archive ends at %s, before since (%s)", summary.Until.Format(time.RFC3339), since.Format(time.RFC3339)))
 	}
 	return summary, err
 }

@@ -139,7 +139,7 @@ func (c *testCluster) listReports(directory string) (reports []ShardReport) {
 
 func (c *testCluster) sumDepositEvents(directory string) (sum int64) {
 	for shard := range uint16(testShardCount) {
-		testutil.RequireNoError(c.t, c.openArchive(directory).ReplayShard(c.t.Context(), shard, Cursor{}, func(event *Event) {
+		testutil.RequireNoError(c.t, c.openArchive(directory).ReplayShard(c.t.Context(), shard, EventCursor{}, func(event *Event) {
 			if event.Kind == ledger.EventDeposited {
 				sum += event.Amount
 			}
@@ -237,14 +237,14 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 
 func TestEventsResumeAtACursor(t *testing.T) {
 	c, directory := newTestCluster(t, 3), t.TempDir()
-	listEvents := func(after Cursor) (events []ledger.Event, last Cursor) {
+	listEvents := func(after EventCursor) (events []ledger.Event, last EventCursor) {
 		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(event *Event) {
 			events, last = append(events, event.Event), event.Cursor
 		}))
 		return events, last
 	}
 	var resumed []ledger.Event
-	var cursor Cursor
+	var cursor EventCursor
 	for round := range 4 {
 		if c.runSteps(200); round == 2 {
 			c.dropRecords()
@@ -255,7 +255,7 @@ func TestEventsResumeAtACursor(t *testing.T) {
 		events, cursor = listEvents(cursor)
 		resumed = append(resumed, events...)
 	}
-	all, _ := listEvents(Cursor{})
+	all, _ := listEvents(EventCursor{})
 	if !reflect.DeepEqual(resumed, all) || !slices.ContainsFunc(all, func(event ledger.Event) bool { return event.Kind == EventGap }) {
 		t.Fatalf("resuming gave %d events, expected the same %d as one pass, with a gap", len(resumed), len(all))
 	}

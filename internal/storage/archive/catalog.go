@@ -18,6 +18,8 @@ type catalog struct {
 	Segments []catalogSegment `json:"segments"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
+	// Fetched is the state up to which the files and notes have been fetched, or nil in a catalog of release 0.3 or 0.4.
+	Fetched *Cursor `json:"fetched,omitempty"`
 	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.
 	FileRevisions map[string]uint64 `json:"file_revisions"`
 	// NameRevision is that of the ledger when the file namesName was fetched, or 0 if there is none.
@@ -75,6 +77,13 @@ func (s *shardArchive) loadCatalog() {
 	for _, segment := range s.store.ListSegments() {
 		s.catalog.Segments = history.Merge(s.catalog.Segments, []catalogSegment{{Segment: segment}})
 	}
+}
+
+func (c *catalog) getFetched() Cursor {
+	if c.Fetched == nil {
+		return c.Indexed
+	}
+	return *c.Fetched
 }
 
 func (c *catalog) listSegments() (segments []history.Segment) {

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 )
 
@@ -23,4 +25,63 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 		return fmt.Errorf("cursor %q is not TIMELINE-COUNT: %w", text, err)
 	}
 	return nil
+}
+
+// EventCursor is the position at which a reader of events resumes. Two copies of an archive that
+// continue after a restore have the same Cursor values, so it also identifies the entry.
+type EventCursor struct {
+	Cursor
+	// Hash is that of the shard's position, or 0 in a cursor of a release before 0.5.0.
+	Hash uint64
+}
+
+// MarshalText returns TIMELINE-COUNT-HASH, or TIMELINE-COUNT if Hash is 0.
+func (c EventCursor) MarshalText() ([]byte, error) {
+	text, err := c.Cursor.MarshalText()
+	if c.Hash != 0 {
+		text = fmt.Appendf(text, "-%016x", c.Hash)
+	}
+	return text, err
+}
+
+// UnmarshalText parses both results of MarshalText.
+func (c *EventCursor) UnmarshalText(text []byte) error {
+	if c.Hash = 0; bytes.Count(text, []byte("-")) < 2 {
+		return c.Cursor.UnmarshalText(text)
+	}
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d-%d-%x\n", &c.Timeline, &c.EntryCount, &c.Hash); err != nil {
+		return fmt.Errorf("cursor %q is not TIMELINE-COUNT-HASH: %w", text, err)
+	}
+	return nil
+}
+
+// ErrForeignCursor reports a cursor from entries that the archive has never had.
+var ErrForeignCursor = errors.New("the cursor is from another copy of the archive, and a restore has discarded its entry")
+
+// checkCursor refuses a cursor beyond the end of a timeline that has ended, or in a timeline that does not exist.
+func (s *shardArchive) checkCursor(cursor Cursor) error {
+	last := s.timelines[len(s.timelines)-1]
+	for _, t := range s.timelines {
+		if t.number == cursor.Timeline && t != last && cursor.EntryCount > t.end.EntryCount {
+			return describeForeignCursor(Cursor{t.number, t.end.EntryCount})
+		}
+	}
+	if cursor.Timeline > last.number {
+		return describeForeignCursor(Cursor{last.number, last.end.EntryCount})
+	}
+	return nil
+}
+
+// findPrecedingEnd returns the end of the timeline before the one with number.
+func (s *shardArchive) findPrecedingEnd(number uint64) (end Cursor) {
+	for _, t := range s.timelines {
+		if t.number < number {
+			end = Cursor{t.number, t.end.EntryCount}
+		}
+	}
+	return end
+}
+
+func describeForeignCursor(resume Cursor) error {
+	return fmt.Errorf("%w; discard the stored events after the cursor %d-%d, and resume there", ErrForeignCursor, resume.Timeline, resume.EntryCount)
 }

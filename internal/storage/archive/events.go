@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -18,15 +19,15 @@ import (
 // The events of those entries that concern no chain follow it.
 const EventGap ledger.EventKind = "gap"
 
-// noteTimeout is how long an entry is withheld while its notes are not archived.
+// noteTimeout is the time without a write to the archive after which missing notes are an error.
 const noteTimeout = 2 * maxSummaryInterval
 
-var errAwaitsNotes = errors.New("the notes of the entry are not archived yet")
+var errAwaitsNotes = errors.New("the references and reasons of the later events are not archived yet; run `chunkpay backup`")
 
 // Event is one line of the archive's events.
 type Event struct {
-	Shard  uint16 `json:"shard"`
-	Cursor Cursor `json:"cursor"`
+	Shard  uint16      `json:"shard"`
+	Cursor EventCursor `json:"cursor"`
 	ledger.Event
 	// Chain replaces that of the ledger.Event, which JSON would omit for the cluster's first chain.
 	Chain           *payword.ChainID `json:"chain,omitempty"`
@@ -40,51 +41,92 @@ type Event struct {
 // eventReader adds the notes to the events of a replay.
 type eventReader struct {
 	*replayer
-	after   Cursor
-	observe func(*Event)
+	after EventCursor
+	// waitsForNotes ends the replay before the first entry whose notes the backup has yet to fetch.
+	waitsForNotes bool
+	observe       func(*Event)
+	// failure ends the replay at a gap.
+	failure error
 	// entryEvents holds the events of the entry being applied.
 	entryEvents []Event
 	// openNotes is the file openNotesName, and closedNotes the history file last read.
 	openNotes, closedNotes noteIndex
+	// closedAwaitsNotes is true if closedNotes is from a file that a broker's copy has yet to replace.
+	closedAwaitsNotes bool
+	// recentNotes holds the notes that no summary has filed yet.
+	recentNotes noteIndex
 	// cursorBeforeGap and closedBeforeGap describe the replay before the last gap.
 	cursorBeforeGap Cursor
 	closedBeforeGap []history.Segment
 }
 
-// ReplayShard passes to observe the events of shard that come after the cursor
-// after, in order. It continues past damage, and then returns it as an error.
-func (a *Archive) ReplayShard(ctx context.Context, shard uint16, after Cursor, observe func(*Event)) error {
+// ReplayShard passes to observe the events of shard that come after the cursor after, in order. It continues
+// past damage, and then returns it as an error. It ends before an entry whose notes the backup has yet to fetch.
+func (a *Archive) ReplayShard(ctx context.Context, shard uint16, after EventCursor, observe func(*Event)) error {
+	_, err := a.replayEvents(ctx, shard, &eventReader{after: after, observe: observe, waitsForNotes: true})
+	return err
+}
+
+// ReplayWholeShard is ReplayShard for every archived entry, also those without their notes. It returns the time of the last one.
+func (a *Archive) ReplayWholeShard(ctx context.Context, shard uint16, observe func(*Event)) (end time.Time, err error) {
+	return a.replayEvents(ctx, shard, &eventReader{observe: observe})
+}
+
+func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader) (end time.Time, err error) {
 	if int(shard) >= len(a.shards) {
-		return fmt.Errorf("shard %d is not between 0 and %d", shard, len(a.shards)-1)
+		return end, fmt.Errorf("shard %d is not between 0 and %d", shard, len(a.shards)-1)
 	}
 	s := a.shards[shard]
-	// A running backup lists a closed segment before it replaces the open notes.
-	openNotes, notesErr := s.readOpenNotes()
+	if err := s.checkCursor(r.after.Cursor); err != nil {
+		return end, errors.Join(s.inventoryErr, err)
+	}
+	// A running backup deletes recent notes after it has replaced the open ones, and that after it has listed a closed segment.
+	s.addRecentNotes(&r.recentNotes, history.Segment{End: ledger.Position{EntryCount: math.MaxUint64}})
+	var notesErr error
+	r.openNotes, notesErr = s.readOpenNotes()
 	s.loadCatalog()
-	r := &eventReader{after: after, observe: observe, openNotes: openNotes}
-	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(after) })
+	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(r.after.Cursor) })
 	r.recorder.SetObserver(func(event *ledger.Event) {
-		if r.cursor.isAfter(after) {
-			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Cursor: r.cursor, Event: *event})
+		if r.cursor.isAfter(r.after.Cursor) {
+			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Event: *event})
 		}
 	})
 	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
 	r.beforeGap = func() { r.cursorBeforeGap, r.closedBeforeGap = r.cursor, slices.Clone(r.recorder.GetCatalog().Closed) }
-	err := r.advance(ctx, nil)
-	if errors.Is(err, errAwaitsNotes) {
+	if err = r.checkHash(); err == nil {
+		err = r.advance(ctx, nil)
+		err = cmp.Or(r.failure, err)
+	}
+	if info, statErr := os.Stat(s.getInventoryPath()); errors.Is(err, errAwaitsNotes) && statErr == nil && time.Since(info.ModTime()) < noteTimeout {
 		err = nil
 	}
-	return errors.Join(appendError(r.damage, s.catalogErr, notesErr, err)...)
+	return findEarliestTime([]*ledger.Shard{r.state}), errors.Join(appendError(r.damage, s.catalogErr, notesErr, err)...)
+}
+
+func (r *eventReader) getEventCursor() EventCursor {
+	return EventCursor{r.cursor, r.state.Position().Hash}
+}
+
+// checkHash fails if the replay is at the cursor r.after, and has another entry there.
+func (r *eventReader) checkHash() error {
+	if r.cursor == r.after.Cursor && r.after.Hash != 0 && r.after != r.getEventCursor() {
+		return describeForeignCursor(r.archive.findPrecedingEnd(r.cursor.Timeline))
+	}
+	return nil
 }
 
 func (r *eventReader) emitEntry() error {
+	if err := cmp.Or(r.failure, r.checkHash()); err != nil {
+		return err
+	}
 	for index := range r.entryEvents {
-		if event := &r.entryEvents[index]; event.Event.Reference != (ledger.Reference{}) {
-			notes := r.findNotes(r.cursor.EntryCount)
-			if notes == nil && time.Since(time.UnixMilli(event.TimeMillis)).Abs() < noteTimeout {
+		event := &r.entryEvents[index]
+		if event.Cursor = r.getEventCursor(); event.Event.Reference != (ledger.Reference{}) {
+			note, isFinal := r.findNote(noteKey{r.cursor.EntryCount, event.Account, event.Event.Reference})
+			if !isFinal && r.mayWaitForNotes() {
 				return errAwaitsNotes
 			}
-			event.setNote(notes[noteKey{r.cursor.EntryCount, event.Account, event.Event.Reference}])
+			event.setNote(note)
 		}
 	}
 	for index := range r.entryEvents {
@@ -103,24 +145,36 @@ func (e *Event) setNote(note []byte) {
 	e.Reference, e.ReferenceDigest, e.Reason = attribution.Reference, attribution.ReferenceDigest, attribution.Reason
 }
 
-// findNotes returns the notes of the segment with the entry at entryCount, or nil.
-func (r *eventReader) findNotes(entryCount uint64) map[noteKey][]byte {
+// mayWaitForNotes is false where no backup will fetch them: in a timeline that the history has left, and in an archive of release 0.2.
+func (r *eventReader) mayWaitForNotes() bool {
+	s := r.archive
+	return r.waitsForNotes && s.manifest.HasInventories && s.catalogErr == nil && r.cursor.Timeline >= s.getCatalog().Indexed.Timeline
+}
+
+// findNote returns the note of an item, and whether the backup has fetched the notes of its entry.
+func (r *eventReader) findNote(key noteKey) (note []byte, isFinal bool) {
 	hasEntry := func(segment history.Segment) bool {
-		return segment.Start.EntryCount < entryCount && entryCount <= segment.End.EntryCount
+		return segment.Start.EntryCount < key.entryCount && key.entryCount <= segment.End.EntryCount
 	}
-	if hasEntry(r.closedNotes.segment) {
-		return r.closedNotes.notes
-	}
-	for _, segment := range slices.Backward(r.archive.getCatalog().Segments) {
-		if hasEntry(segment.Segment) {
-			r.closedNotes = newNoteIndex(segment.Segment, r.readRecords(segment.Segment))
-			return r.closedNotes.notes
+	if !hasEntry(r.closedNotes.segment) {
+		for _, segment := range slices.Backward(r.archive.getCatalog().Segments) {
+			if hasEntry(segment.Segment) {
+				r.closedNotes, r.closedAwaitsNotes = newNoteIndex(segment.Segment, r.readRecords(segment.Segment)), segment.AwaitsNotes
+				break
+			}
 		}
 	}
-	if entryCount <= r.openNotes.segment.End.EntryCount {
-		return r.openNotes.notes
+	switch {
+	case hasEntry(r.closedNotes.segment):
+		note = r.closedNotes.notes[key]
+		if isFinal = len(note) > 0 || !r.closedAwaitsNotes; isFinal {
+			return note, true
+		}
+	case key.entryCount <= r.openNotes.segment.End.EntryCount:
+		return r.openNotes.notes[key], true
 	}
-	return nil
+	note, isFinal = r.recentNotes.notes[key]
+	return note, isFinal
 }
 
 func (r *eventReader) readRecords(segment history.Segment) []history.Record {
@@ -132,7 +186,12 @@ func (r *eventReader) readRecords(segment history.Segment) []history.Record {
 }
 
 func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
-	if !r.cursor.isAfter(r.after) {
+	if r.failure = cmp.Or(r.failure, r.checkHash()); r.failure != nil || !r.cursor.isAfter(r.after.Cursor) {
+		return
+	}
+	// The items of the gap are in files and notes that the next summary fetches.
+	if r.mayWaitForNotes() && r.cursor.isAfter(r.archive.getCatalog().getFetched()) {
+		r.failure = errAwaitsNotes
 		return
 	}
 	open, openRecords := r.recorder.ListOpenItems()
@@ -149,7 +208,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		endCount = min(endCount, countSharedEntries(closed, recent))
 	}
 	segments := history.Merge(listed, append(slices.Clip(closed), open))
-	event := Event{Shard: r.archive.id, Cursor: r.cursor, Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}}
+	event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}}
 	for index, segment := range segments {
 		gap, found := history.FindGapBefore(segments, index)
 		if found && segment.Start.EntryCount > startCount && (index == 0 || segments[index-1].End.EntryCount < endCount) {
@@ -197,8 +256,9 @@ func (r *eventReader) emitItems(records []history.Record, startCount uint64) {
 	for _, record := range records {
 		for _, item := range record.Items {
 			if item.EntryCount > startCount && item.EntryCount <= r.cursor.EntryCount {
-				event := Event{Shard: r.archive.id, Cursor: r.cursor, Event: item.BuildEvent(record.Account)}
-				event.setNote(r.findNotes(item.EntryCount)[noteKey{item.EntryCount, record.Account, item.Reference}])
+				event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: item.BuildEvent(record.Account)}
+				note, _ := r.findNote(noteKey{item.EntryCount, record.Account, item.Reference})
+				event.setNote(note)
 				events = append(events, countedEvent{item.EntryCount, event})
 			}
 		}

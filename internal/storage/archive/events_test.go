@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -38,7 +40,7 @@ func TestEventsHaveEachDepositOnceAcrossRestoresFromAnOlderCopy(t *testing.T) {
 	depositAndBackUp(2)
 
 	var events []Event
-	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), shard, Cursor{}, func(event *Event) {
+	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), shard, EventCursor{}, func(event *Event) {
 		if event.Kind == ledger.EventDeposited {
 			events = append(events, *event)
 		}
@@ -59,9 +61,77 @@ func TestGapEventListsTheTimesWithoutHistory(t *testing.T) {
 		c.dropRecords()
 		c.backUp(directory)
 		var gaps []history.Gap
-		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) { gaps = append(gaps, event.HistoryGaps...) }))
+		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, EventCursor{}, func(event *Event) { gaps = append(gaps, event.HistoryGaps...) }))
 		if len(gaps) != expectedGapCount {
 			t.Errorf("an outage of %d days has the gaps %v, expected %d", outageDayCount, gaps, expectedGapCount)
 		}
+	}
+}
+
+func (c *testCluster) listEvents(directory string, after EventCursor) (events []Event, err error) {
+	err = c.openArchive(directory).ReplayShard(c.t.Context(), 0, after, func(event *Event) { events = append(events, *event) })
+	return events, err
+}
+
+func TestCursorOfADiscardedHistoryIsRefused(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runSteps(100)
+	c.backUp(directory)
+	older := copyArchive(t, directory)
+	// The first round's cursor is beyond the copy's first timeline, and the second round's within its second one.
+	for _, stepCount := range []int{100, 400} {
+		c.runSteps(50)
+		c.backUp(directory)
+		events := testutil.Must(c.listEvents(directory, EventCursor{}))
+		var cursor EventCursor
+		testutil.RequireNoError(t, cursor.UnmarshalText(testutil.Must(events[len(events)-1].Cursor.MarshalText())))
+		testutil.RequireEqual(t, "event count after the cursor", len(testutil.Must(c.listEvents(directory, cursor))), 0)
+
+		directory = copyArchive(t, older)
+		c.restore(directory, RestoreOptions{})
+		c.backUp(directory)
+		c.runSteps(stepCount)
+		c.backUp(directory)
+		if events, err := c.listEvents(directory, cursor); !errors.Is(err, ErrForeignCursor) || len(events) > 0 {
+			t.Fatalf("the cursor %v yields %d events and %v, expected %v", cursor, len(events), err, ErrForeignCursor)
+		}
+	}
+}
+
+func TestEventsWaitForTheirReferences(t *testing.T) {
+	for name, interrupt := range map[string]func(*testCluster){
+		"the feed has the entries": func(*testCluster) {},
+		"the feed has run out":     (*testCluster).dropRecords,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, directory := newTestCluster(t, 1), t.TempDir()
+			c.upgradeShards()
+			c.backUp(directory)
+			c.writeTexts(testPayer, "invoice")
+			interrupt(c)
+			c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+			comparedCount := 0
+			end := testutil.Must(c.openArchive(directory).ReplayWholeShard(t.Context(), 0, func(event *Event) {
+				if event.Kind == ledger.EventDeposited {
+					comparedCount++
+				}
+			}))
+			if comparedCount != 1 || !end.Equal(c.now) {
+				t.Errorf("ReplayWholeShard has %d deposits and ends at %v, expected 1 and %v", comparedCount, end, c.now)
+			}
+			var cursor EventCursor
+			var references []string
+			for range 2 {
+				for _, event := range testutil.Must(c.listEvents(directory, cursor)) {
+					if cursor = event.Cursor; event.Kind == ledger.EventDeposited {
+						references = append(references, event.Reference)
+					}
+				}
+				c.backUp(directory)
+			}
+			if len(references) != 1 || !strings.HasPrefix(references[0], "invoice") {
+				t.Errorf("a resuming reader has the references %q, expected that of one deposit", references)
+			}
+		})
 	}
 }

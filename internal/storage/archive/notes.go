@@ -128,13 +128,17 @@ func (s *shardArchive) deleteRecentNotes(position ledger.Position) error {
 // The callers report damage of the former, and findFirstLostNote that of the latter.
 func (s *shardArchive) readUnfiledNotes(segment history.Segment) noteIndex {
 	index, _ := s.readOpenNotes()
+	s.addRecentNotes(&index, segment)
+	return index
+}
+
+func (s *shardArchive) addRecentNotes(index *noteIndex, segment history.Segment) {
 	for _, recent := range s.recentNotes.ListSegments() {
 		if recent.End.EntryCount > segment.Start.EntryCount && recent.Start.EntryCount < segment.End.EntryCount {
 			records, _ := s.recentNotes.Read(recent)
 			index.addRecords(records)
 		}
 	}
-	return index
 }
 
 // verifyRecentNotes returns the damage of the files that a running backup has not deleted meanwhile.

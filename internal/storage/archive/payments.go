@@ -34,6 +34,10 @@ type graphCatalog struct {
 	Cursors []Cursor `json:"cursors"`
 	// Since is the time from which the files have every archived payment.
 	Since time.Time `json:"since"`
+	// RetainedFrom is the end of the last hour that the retention has deleted.
+	RetainedFrom time.Time `json:"retained_from,omitzero"`
+	// Until is the time up to which the files include every shard, or zero before release 0.5.0.
+	Until time.Time `json:"until,omitzero"`
 }
 
 type graphRecord struct {
@@ -146,11 +150,11 @@ func (w *Writer) updateGraphs() error {
 // writeGraph stores the open graph if it has changed, and applies the retention.
 func (w *Writer) writeGraph() error {
 	b, start, content := &w.graphs, time.Now(), w.getGraphCatalog()
-	if !b.isChanged && content.Cursors != nil {
-		return nil
-	}
 	previous := content.Files
-	for _, shard := range w.shards {
+	for id, shard := range w.shards {
+		if end := time.UnixMilli(shard.indexer.recorder.GetCatalog().Open.EndMillis).UTC(); id == 0 || end.Before(content.Until) {
+			content.Until = end
+		}
 		if shard.indexer.startTime.After(content.Since) {
 			content.Since = shard.indexer.startTime
 		}
@@ -167,7 +171,11 @@ func (w *Writer) writeGraph() error {
 			return err
 		}
 		content.Files = append(slices.DeleteFunc(content.Files, func(other graphRecord) bool {
-			return other == b.stored || w.Retention > 0 && time.Since(other.Hour) > w.Retention+graphSpan
+			isExpired := other != b.stored && w.Retention > 0 && time.Since(other.Hour) > w.Retention+graphSpan
+			if end := other.Hour.Add(graphSpan); isExpired && end.After(content.RetainedFrom) {
+				content.RetainedFrom = end
+			}
+			return other == b.stored || isExpired
 		}), record)
 	}
 	if err := w.editManifest(func(edited *manifest) { edited.Graphs = &content }); err != nil {
@@ -225,13 +233,27 @@ func (a *Archive) visitGraphs(since time.Time, visit func(data []byte) error) (d
 	return damage
 }
 
-// ReadPayments returns who paid whom from since on. For more than an hour, it
+// Payments is who paid whom between Since and Until.
+type Payments struct {
+	*rings.Graph
+	// Since is later than requested if the retention has deleted payments. Until is zero if it is unknown.
+	Since, Until time.Time
+}
+
+// ReadPayments returns the payments from since on. For more than an hour, it
 // begins at the full hour. Otherwise, or if the backup has not summed that time, it
 // replays the entries, which is far slower.
-func (a *Archive) ReadPayments(ctx context.Context, since time.Time) (*rings.Graph, error) {
-	graph, content := rings.NewGraph(), a.manifest.getGraphs()
+func (a *Archive) ReadPayments(ctx context.Context, since time.Time) (*Payments, error) {
+	payments, content := &Payments{Graph: rings.NewGraph(), Since: since}, a.manifest.getGraphs()
 	if content.Cursors == nil || content.Since.After(since) || time.Since(since) < graphSpan {
-		return graph, a.replayCluster(ctx, since, graph.AddEvent)
+		return payments, a.replayPayments(ctx, payments)
 	}
-	return graph, a.visitGraphs(since, func(data []byte) error { return codec.Decode(data, graph) })
+	if payments.Until = content.Until; content.RetainedFrom.After(since) {
+		payments.Since = content.RetainedFrom
+	}
+	var damage error
+	for _, s := range a.shards {
+		damage = errors.Join(damage, s.inventoryErr)
+	}
+	return payments, errors.Join(damage, a.visitGraphs(since, func(data []byte) error { return codec.Decode(data, payments.Graph) }))
 }

@@ -20,7 +20,7 @@ func TestFirstChainAppearsInEvents(t *testing.T) {
 	c.openChain(testPayer, payword.AccountID{testShardCount})
 	c.backUp(directory)
 	var lines []byte
-	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, Cursor{}, func(event *Event) {
+	testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, EventCursor{}, func(event *Event) {
 		lines = append(lines, testutil.Must(json.Marshal(event))...)
 	}))
 	testutil.RequireEqual(t, "events with a chain", bytes.Count(lines, []byte(`"chain":{"payer_shard":0,`)), 1)
@@ -59,5 +59,25 @@ func TestRingIsFoundWithoutEntries(t *testing.T) {
 	found := testutil.Must(c.openArchive(directory).ReadPayments(t.Context(), time.Now().Add(-24*time.Hour))).FindRings(100)
 	if len(found) != 1 || len(found[0].Accounts) != 3 || found[0].Internal.Promo != roundCount*chainCount*3*50*100 {
 		t.Fatalf("rings are %+v, expected one of %v with all its payments", found, slices.Collect(maps.Keys(members)))
+	}
+}
+
+func TestPaymentsStateWhatTheRetentionHasDeleted(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	start := time.Now().Add(-72 * time.Hour)
+	for _, now := range []time.Time{start, time.Now()} {
+		c.now = now
+		terms, _ := c.openChain(testPayer, testPayee)
+		c.redeemChain(terms, 5, true)
+		c.deliverAllSettlement()
+		c.applyBatch(2, func(b *ledger.Batch) { b.Append(&op.Tick{}) })
+		c.backUp(directory)
+	}
+	for window, expectsLoss := range map[time.Duration]bool{96 * time.Hour: true, DefaultRetention: false} {
+		since := time.Now().Add(-window)
+		payments := testutil.Must(c.openArchive(directory).ReadPayments(t.Context(), since))
+		if payments.Since.After(since) != expectsLoss || payments.Since.Before(start) || payments.Until.UnixMilli() != c.now.UnixMilli() {
+			t.Errorf("a window of %v covers %v to %v, expected a later start: %t", window, payments.Since, payments.Until, expectsLoss)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
@@ -238,23 +237,34 @@ func advanceToCut(ctx context.Context, replayers []*replayer) error {
 	}
 }
 
-// replayCluster passes to observe the events of all shards from since on, one
-// at a time, each after the events that caused it. It reports damage at the end.
-func (a *Archive) replayCluster(ctx context.Context, since time.Time, observe func(*ledger.Event)) error {
+// replayPayments adds to payments the events of all shards from payments.Since on, each after the
+// events that caused it, and sets the span that they cover. It reports damage at the end.
+func (a *Archive) replayPayments(ctx context.Context, payments *Payments) error {
+	since := payments.Since
 	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	var mutex sync.Mutex
+	var ledgers []*ledger.Shard
 	for _, r := range replayers {
+		ledgers = append(ledgers, r.state)
 		r.recorder.SetObserver(func(event *ledger.Event) {
 			if event.TimeMillis >= since.UnixMilli() {
 				mutex.Lock()
 				defer mutex.Unlock()
-				observe(event)
+				payments.AddEvent(event)
 			}
 		})
+		r.onGap = func(_, after *ledger.Snapshot) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if r.cursor == r.archive.retainedFrom && after.Time().After(payments.Since) {
+				payments.Since = after.Time()
+			}
+		}
 	}
 	err := advanceToCut(ctx, replayers)
 	for _, r := range replayers {
 		err = errors.Join(err, errors.Join(r.damage...))
 	}
+	payments.Until = findEarliestTime(ledgers)
 	return err
 }

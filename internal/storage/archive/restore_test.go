@@ -263,7 +263,7 @@ func TestInterruptedFirstBackupIsRefused(t *testing.T) {
 			c.fetchOneShard(directory, 2)
 		}
 		_, restoreErr := c.tryRestore(t, directory, RestoreOptions{})
-		for _, err := range []error{restoreErr, tryAudit(t, directory), c.openArchive(directory).ReplayShard(t.Context(), 1, Cursor{}, func(*Event) {})} {
+		for _, err := range []error{restoreErr, tryAudit(t, directory), c.openArchive(directory).ReplayShard(t.Context(), 1, EventCursor{}, func(*Event) {})} {
 			if err == nil || !strings.Contains(err.Error(), "no backup into") {
 				t.Errorf("with isMarked=%t, the error is %v, expected it to name the unfinished backup", isMarked, err)
 			}

@@ -30,6 +30,8 @@ type indexer struct {
 	// awaitsNotes and fileErrors hold what is known about single files.
 	awaitsNotes map[history.Segment]bool
 	fileErrors  map[history.Segment]error
+	// fetched is the cursor at the last complete fetch of files and notes.
+	fetched Cursor
 	// notesVersion identifies the items for which the open notes were fetched.
 	notesVersion notesVersion
 	files        fileChecker
@@ -217,7 +219,10 @@ func (i *indexer) mergeSegments() {
 
 func (i *indexer) storeCatalog() error {
 	content := *i.archive.getCatalog()
-	content.Segments = slices.Clone(i.segments)
+	content.Segments, content.Fetched = slices.Clone(i.segments), new(content.getFetched())
+	if i.fetched.isAfter(*content.Fetched) {
+		content.Fetched = new(i.fetched)
+	}
 	if i.cursor.isAfter(content.Indexed) {
 		content.Indexed = i.cursor
 	}
@@ -285,6 +290,7 @@ func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.
 func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *history.Catalog) error {
 	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
 	if version == i.notesVersion && i.checkOpenNotes() == nil {
+		i.fetched = i.cursor
 		return i.archive.deleteRecentNotes(current.Open.End)
 	}
 	segment, records := current.Open, []history.Record(nil)
@@ -304,7 +310,7 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 	if err := i.archive.writeOpenNotes(segment, records); err != nil {
 		return err
 	}
-	i.notesVersion = version
+	i.notesVersion, i.fetched = version, i.cursor
 	return i.archive.deleteRecentNotes(current.Open.End)
 }
 
