@@ -125,8 +125,11 @@ var adminEventKinds = []ledger.EventKind{
 // classifyEvent returns "" if event is the first of a deposit of the files.
 func (r *Reconciler) classifyEvent(event *ledger.Event) Cause {
 	if expected, found := r.deposits[event.Reference]; found && event.Kind == ledger.EventDeposited {
-		// The amount of an allowance is a level, so its deposit may credit less.
-		hasAmount := event.Amount == expected.amount || expected.class == payword.Allowance && event.Amount < expected.amount
+		hasAmount := event.Amount == expected.amount
+		if event.Class == payword.Allowance {
+			// The amount of an allowance is a level, so its deposit may credit less. History from before op.Version4 lacks the level.
+			hasAmount = event.Level == expected.amount || event.Level == 0 && event.Amount <= expected.amount
+		}
 		switch {
 		case !hasAmount || event.Account != expected.account || event.Class != expected.class:
 			return DiffersFromFile

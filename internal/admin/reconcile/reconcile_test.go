@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,4 +30,14 @@ func TestRowOfAFileExplainsOneDeposit(t *testing.T) {
 	event := &ledger.Event{Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Amount: 5, Class: payword.Cash, Reference: op.HashReference("invoice")}
 	testutil.RequireEqual(t, "cause of the first event", r.classifyEvent(event), "")
 	testutil.RequireEqual(t, "cause of the second event", r.classifyEvent(event), Repeated)
+}
+
+func TestTopUpMustHaveTheLevelOfItsRow(t *testing.T) {
+	for event, expected := range map[[2]int64]Cause{{100, 40}: "", {100, 0}: "", {200, 100}: DiffersFromFile, {50, 50}: DiffersFromFile, {0, 40}: "", {0, 101}: DiffersFromFile} {
+		r := New([]byte("key"))
+		r.AddDeposit(admin.Deposit{Account: "alice", Amount: 100, Class: payword.Allowance, Reference: "march"})
+		testutil.RequireEqual(t, fmt.Sprint("cause for the level and amount ", event), r.classifyEvent(&ledger.Event{
+			Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Class: payword.Allowance, Reference: op.HashReference("march"), Level: event[0], Amount: event[1],
+		}), expected)
+	}
 }
