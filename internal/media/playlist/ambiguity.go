@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -10,6 +11,8 @@ import (
 var urlElements = []string{
 	"Period", "AdaptationSet", "Representation", "BaseURL", "SegmentBase", "SegmentList", "SegmentTemplate", "SegmentURL", "Initialization",
 }
+
+var quotedPattern = regexp.MustCompile(`"[^"]*"`)
 
 // CheckUnambiguous returns an error if a player could load a URI that References lacks,
 // because players parse the text in different ways. Call it for text that is not signed.
@@ -43,7 +46,9 @@ func (d *Document) checkHLSLines(name string) error {
 		for tag, attributes := range uriAttributes {
 			// Some players match only the start of a tag, and take the first of two equal attributes.
 			if strings.HasPrefix(remainder, tag) && slices.ContainsFunc(attributes, func(attribute uriAttribute) bool {
-				return attribute.role != Key && strings.Contains(remainder, attribute.name+"=")
+				// A quoted value, such as a tracking URL, may contain the name, but no quote after it.
+				return attribute.role != Key &&
+					(strings.Contains(remainder, attribute.name+`="`) || strings.Contains(quotedPattern.ReplaceAllString(remainder, ""), attribute.name+"="))
 			}) {
 				return fmt.Errorf("%s:%d: the line has a repeated URI attribute, or one in an unknown variant of %s", name, index+1, tag)
 			}

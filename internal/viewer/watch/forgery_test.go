@@ -105,6 +105,7 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 		"NUL":                  formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
 		"preload hint":         formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
 		"repeated attribute":   formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
+		"unquoted attribute":   formatMedia(`#EXT-X-MAP:URI=OTHER0.ts,URI="CDN0.ts"`),
 		"similar attribute":    formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
 		"similar tag":          formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
 		"variant and segment":  formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
@@ -127,7 +128,7 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	}
 	content.setIntercept(nil)
 	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
-	honest := formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="CDNkey?id=1"`, `#EXT-X-MAP:URI="CDN0.ts?URI=1"`, "CDN1.ts")
+	honest := formatMedia(`#EXT-X-SESSION-DATA:DATA-ID="a",VALUE="/track?uri=1"`, `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey?id=1"`, `#EXT-X-MAP:URI="CDN0.ts?URI=1"`, "CDN1.ts")
 	testutil.RequireEqual(t, "honest playlist", strings.Join(loadAll(t, startStitched(honest)), " "), titleFiles["key"]+" 0 1")
 }
 
