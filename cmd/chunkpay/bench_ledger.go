@@ -25,8 +25,9 @@ func newBenchLedgerCommand() *cobra.Command {
 			"redemption of 32 tokens, in equal numbers. Payees are Zipf-distributed.\n\n" +
 			"Without --dir, it starts 3 brokers with default settings, except that accounts have no rate limit.\n" +
 			"With --dir, it drives that running cluster, and does not measure CPU time.",
-		Example: "  chunkpay bench ledger\n  chunkpay bench ledger --rate 500000 --hot-fraction 0.1 --json",
-		Args:    cobra.NoArgs,
+		Example:     "  chunkpay bench ledger\n  chunkpay bench ledger --rate 500000 --hot-fraction 0.1 --json",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{createsCreditAnnotation: ""},
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := options.Validate(); err != nil {
 				return err

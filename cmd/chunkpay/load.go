@@ -33,9 +33,10 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 		Short: short,
 		Long: short + ".\n\nWithout --dir, the command starts its own cluster of real processes. With --dir, it drives\n" +
 			"that running cluster. It exits non-zero on any violation.\n\nBuilt-in workloads: " + strings.Join(workload.ListReferenceNames(), ", "),
-		Example: example,
-		GroupID: groupLoad,
-		Args:    cobra.MaximumNArgs(1),
+		Example:     example,
+		GroupID:     groupLoad,
+		Annotations: map[string]string{createsCreditAnnotation: ""},
+		Args:        cobra.MaximumNArgs(1),
 	}
 	flags := command.Flags()
 	flags.Float64Var(&options.Scale, "scale", 1, "factor on every viewer count and on the title count")

@@ -41,7 +41,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return applyEnvironment(command.Flags())
+			return applyEnvironment(command)
 		},
 	}
 	root.PersistentFlags().String("dir", ".chunkpay", "cluster directory")
@@ -70,12 +70,20 @@ func readVersion() string {
 	return releaseVersion
 }
 
+// createsCreditAnnotation marks a command that funds invented accounts. An operator's
+// shell has CHUNKPAY_DIR set to production, which such a command must not use.
+const createsCreditAnnotation = "creates-credit"
+
 // applyEnvironment sets each flag that the command line omits from its variable.
-func applyEnvironment(flags *pflag.FlagSet) (err error) {
+func applyEnvironment(command *cobra.Command) (err error) {
+	flags := command.Flags()
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := "CHUNKPAY_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value, exists := os.LookupEnv(name); exists && !flag.Changed && err == nil {
-			if err = flags.Set(flag.Name, value); err != nil {
+			if _, createsCredit := command.Annotations[createsCreditAnnotation]; createsCredit && flag.Name == "dir" {
+				command.PrintErrf("%s is ignored, because this command creates credit. Only --dir makes it use a running cluster.\n", name)
+				err = os.Unsetenv(name) // for the processes that the command starts
+			} else if err = flags.Set(flag.Name, value); err != nil {
 				err = fmt.Errorf("%s: %w", name, err)
 			}
 		}
