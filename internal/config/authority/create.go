@@ -44,10 +44,19 @@ func CreateCluster(cluster *config.Cluster, directory string) (err error) {
 // AddNode lists node in the configuration file and issues its certificate.
 // Repeating it with the same node has no further effect.
 func AddNode(cluster *config.Cluster, role config.Role, node config.Node) error {
+	identity := config.Identity{Role: role, ID: node.ID}
+	// A removed node with this ID has left its key, which its host still has, and a certificate for that host.
+	if _, err := cluster.FindNode(identity); err != nil {
+		if _, _, err := loadIssuingAuthority(cluster); err == nil {
+			if err := renameKeyPair(cluster, identity.String()); err != nil {
+				return err
+			}
+		}
+	}
 	if err := cluster.ListNode(role, node); err != nil {
 		return err
 	}
-	return EnsureNodeCertificate(cluster, config.Identity{Role: role, ID: node.ID})
+	return EnsureNodeCertificate(cluster, identity)
 }
 
 // EnsureNodeCertificate issues the certificate of a node, unless it has one.
@@ -83,11 +92,19 @@ func RenewCertificate(cluster *config.Cluster, name string) error {
 	if _, _, err := loadIssuingAuthority(cluster); err != nil {
 		return err
 	}
+	if err := renameKeyPair(cluster, name); err != nil {
+		return err
+	}
+	return issue()
+}
+
+// renameKeyPair gives the key and the certificate with name, if they exist, the suffix ".old".
+func renameKeyPair(cluster *config.Cluster, name string) error {
 	for _, extension := range []string{".key", ".crt"} {
 		path := cluster.KeyFiles().ResolvePath(name + extension)
 		if err := os.Rename(path, path+".old"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return issue()
+	return nil
 }
