@@ -9,11 +9,11 @@ groups:
           summary: A broker or gateway does not answer.
           runbook: docs/what-do-i-do-when.md#nodedown
       - alert: ShardUnserved
-        expr: min(chunkpay_broker_unserved_shards) > 0
+        expr: min(chunkpay_broker_unserved_shards) > 0 or max(chunkpay_replica_writes_stopped) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No broker reaches a leader of some shard.
+          summary: Some shard has no leader, or completes no write.
           runbook: docs/what-do-i-do-when.md#shardunserved
       - alert: ShardAtMinimumQuorum
         expr: max(chunkpay_replica_at_minimum_quorum) > 0
@@ -122,10 +122,16 @@ groups:
         annotations:
           summary: Host {{ $labels.instance }} uses more than 90% of its {{ $labels.resource }}.
           runbook: docs/what-do-i-do-when.md#resourcenearlyfull
+      # A host without login keys keeps its own viewers, and takes no others.
+      - record: chunkpay:movable_utilization_ratio
+        expr: chunkpay_utilization_ratio{zone!=""} unless on (instance) chunkpay_gateway_lacks_login_keys > 0
+      # A host without the ledger passes its viewers to the others.
+      - record: chunkpay:usable_utilization_ratio
+        expr: chunkpay:movable_utilization_ratio unless on (instance) chunkpay_gateway_lacks_ledger > 0
       - alert: ZoneLossWouldNotFit
         expr: >-
-          sum by (resource) (chunkpay_utilization_ratio{zone!=""})
-          / (count by (resource) (chunkpay_utilization_ratio{zone!=""}) - max by (resource) (count by (resource, zone) (chunkpay_utilization_ratio{zone!=""})) > 0)
+          sum by (resource) (chunkpay:movable_utilization_ratio)
+          / (count by (resource) (chunkpay:usable_utilization_ratio) - max by (resource) (count by (resource, zone) (chunkpay:usable_utilization_ratio)) > 0)
           > 0.9
         for: 5m
         labels: {severity: warning}

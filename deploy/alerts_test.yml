@@ -24,7 +24,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: No broker reaches a leader of some shard.
+              summary: Some shard has no leader, or completes no write.
               runbook: docs/what-do-i-do-when.md#shardunserved
   - interval: 1m
     input_series:
@@ -241,3 +241,31 @@ tests:
             exp_annotations:
               summary: Without their largest zone, the gateways would use more than 90% of their cpu.
               runbook: docs/what-do-i-do-when.md#zonelosswouldnotfit
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_utilization_ratio{instance="edge1",zone="a",resource="cpu"}', values: 0.55x30}
+      - {series: 'chunkpay_utilization_ratio{instance="edge2",zone="b",resource="cpu"}', values: 0.55x30}
+      - {series: 'chunkpay_utilization_ratio{instance="edge3",zone="c",resource="cpu"}', values: 0.55x30}
+      - {series: 'chunkpay_gateway_lacks_login_keys{instance="edge3",process="1"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ZoneLossWouldNotFit}
+      - eval_time: 25m
+        alertname: ZoneLossWouldNotFit
+        exp_alerts:
+          - exp_labels: {resource: cpu, severity: warning}
+            exp_annotations:
+              summary: Without their largest zone, the gateways would use more than 90% of their cpu.
+              runbook: docs/what-do-i-do-when.md#zonelosswouldnotfit
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_unserved_shards', values: 0x30}
+      - {series: 'chunkpay_replica_writes_stopped{group="3"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ShardUnserved}
+      - eval_time: 25m
+        alertname: ShardUnserved
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some shard has no leader, or completes no write.
+              runbook: docs/what-do-i-do-when.md#shardunserved

@@ -27,7 +27,7 @@ func newBrokerCommand() *cobra.Command {
 				return err
 			}
 			options.DataDirectory = cmp.Or(options.DataDirectory, options.Cluster.DataDirectory(options.ID))
-			options.Logger = slog.Default()
+			options.Logger, options.LogOutput = slog.Default(), logOutput
 			broker.TuneRuntime(command.Context(), options.Logger)
 			return broker.Run(command.Context(), options)
 		},

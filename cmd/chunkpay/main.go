@@ -5,12 +5,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/novellastream/chunkpay/internal/base/logwriter"
 )
 
+// logOutput is the output of the default logger.
+var logOutput = logwriter.New(os.Stderr)
+
 func main() {
+	log.SetOutput(logOutput)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal starts a clean stop, a second one ends the process.
 	context.AfterFunc(ctx, stop)

@@ -33,13 +33,13 @@ func newBrokerOverrideCommand() *cobra.Command {
 	command.Flags().UintSliceVar(&shards, "shards", nil, "shards to override (default: every waiting shard with a replica on the broker)")
 	accepted := command.Flags().Bool("accept-data-loss", false, "carry out the override")
 	return configureNodeCommand(command, func(client *adminclient.Client, _ *config.Cluster, id uint16) (string, error) {
-		status, err := client.GetStatus(command.Context())
+		status, err := client.GetBestStatus(command.Context())
 		if err != nil {
 			return "", err
 		}
 		losslessRecovery := status.DescribeLosslessRecovery()
 		selected := slices.DeleteFunc(status.Shards, func(shard admin.ShardStatus) bool {
-			return shard.Serving || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
+			return shard.Leader != 0 || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
 				!slices.ContainsFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == id })
 		})
 		if len(selected) == 0 {

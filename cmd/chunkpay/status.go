@@ -37,8 +37,9 @@ func newStatusCommand() *cobra.Command {
 	}
 	pageAddress := command.Flags().String("page", "", "serve a live status page, without login, at this `address`")
 	waitTimeout := command.Flags().Duration("wait", 0, "wait this long for the problems that should stop a rolling restart to end, and fail if any remains")
+	acceptsLostHistory := command.Flags().Bool("accept-lost-history", false, "let --wait succeed although files of history exist on no broker")
 	return configureAdminCommand(command, func(*adminclient.Client, []string) error {
-		monitor := &health.Monitor{Directory: getDirectory(command), Token: command.Flag("admin-token").Value.String()}
+		monitor := &health.Monitor{Directory: getDirectory(command), Token: command.Flag("admin-token").Value.String(), AcceptsLostHistory: *acceptsLostHistory}
 		if *pageAddress != "" {
 			return serveStatusPage(command, monitor, *pageAddress)
 		}

@@ -670,7 +670,7 @@ components:
       required: [shard, serving, leader, replicas, generation, period, account_count, open_chain_count, outbox_length]
       properties:
         shard: {type: integer, format: int64}
-        serving: {type: boolean}
+        serving: {type: boolean, description: 'The shard has a leader, and that leader completes writes.'}
         leader: {type: integer, format: int64, description: 'A broker ID, or 0.'}
         wait_reason: {type: string}
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}

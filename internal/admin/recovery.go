@@ -13,6 +13,9 @@ func (s *Status) DescribeLosslessRecovery() string {
 		if shard.Serving {
 			continue
 		}
+		if shard.Leader != 0 {
+			return "" // Its disks are full or stalled, and so may be those of the majority.
+		}
 		intactCount := 0
 		for _, replica := range shard.Replicas {
 			switch replica.Role {

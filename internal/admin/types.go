@@ -44,7 +44,7 @@ type Account struct {
 
 // Status describes the cluster as one broker sees it.
 type Status struct {
-	// Serving reports whether every shard has a serving leader.
+	// Serving reports whether every shard is serving.
 	Serving bool           `json:"serving"`
 	Brokers []BrokerStatus `json:"brokers"`
 	Shards  []ShardStatus  `json:"shards"`
@@ -86,9 +86,10 @@ type BrokerChange struct {
 
 // ShardStatus describes one shard.
 type ShardStatus struct {
-	Shard   uint16 `json:"shard"`
-	Serving bool   `json:"serving"`
-	// Leader is the ID of the serving broker, or 0.
+	Shard uint16 `json:"shard"`
+	// Serving reports whether the shard has a leader, and that leader completes writes.
+	Serving bool `json:"serving"`
+	// Leader is the ID of the broker that leads the shard, or 0.
 	Leader uint16 `json:"leader"`
 	// WaitReason says why the shard is not serving.
 	WaitReason string          `json:"wait_reason,omitempty"`

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminserver"
+	"github.com/novellastream/chunkpay/internal/base/logwriter"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/broker/control"
@@ -59,17 +60,20 @@ type Options struct {
 	// DataDirectory holds the broker's log and snapshots.
 	DataDirectory string
 	Logger        *slog.Logger
+	// LogOutput is as in adminserver.Options.
+	LogOutput *logwriter.Writer
 	// ReadClock returns the wall time of the host. The default is time.Now.
 	ReadClock func() time.Time
 }
 
 // broker is the state of one broker process.
 type broker struct {
-	cluster *config.Cluster
-	id      uint16
-	logger  *slog.Logger
-	network *mtls.Network
-	clock   *clusterclock.Clock
+	cluster   *config.Cluster
+	id        uint16
+	logger    *slog.Logger
+	logOutput *logwriter.Writer
+	network   *mtls.Network
+	clock     *clusterclock.Clock
 
 	shards   []*shardstate.Shard
 	node     *replica.Node
@@ -190,7 +194,7 @@ func Run(ctx context.Context, options Options) error {
 
 func newBroker(options Options) (*broker, error) {
 	cluster := options.Cluster
-	b := &broker{cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID), clock: clusterclock.New(options.ReadClock)}
+	b := &broker{cluster: cluster, id: options.ID, logger: options.Logger.With("broker", options.ID), logOutput: options.LogOutput, clock: clusterclock.New(options.ReadClock)}
 	b.dataDirectory, b.superseded, b.refusalLog.Interval = options.DataDirectory, make(chan error, 1), refusalLogInterval
 	identity := config.Identity{Role: config.RoleBroker, ID: options.ID}
 	_, err := cluster.FindNode(identity)
@@ -232,7 +236,7 @@ func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Rout
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	return adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b.control, Logger: b.logger,
+		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b.control, Logger: b.logger, LogOutput: b.logOutput,
 		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: dataDirectory},
 	})
 }

@@ -107,6 +107,11 @@ func FormatWithState(directory string, id NodeID, layout Layout, getState func(G
 	return nil
 }
 
+// CheckMember returns the reason why Node.SetMember refuses member in a cluster of members, or nil.
+func CheckMember(members []Member, member Member, replicaCount int) error {
+	return core.CheckMember(members, member, replicaCount)
+}
+
 // DefaultRuntimeDirectory returns the system's tmpfs, or "" if it has none.
 func DefaultRuntimeDirectory() string {
 	const directory = "/dev/shm"

@@ -82,6 +82,9 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// MarkDegraded makes the node hand its groups to a healthy one, and decline them for a while.
+func (n *Node) MarkDegraded(reason string) { n.step(func() { n.core.MarkDegraded(reason) }) }
+
 // IsCatchingUp reports whether the node still loads, replays or receives the state of
 // some group that it should host. It is true for a stopped node.
 func (n *Node) IsCatchingUp() bool {

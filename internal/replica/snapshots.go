@@ -56,7 +56,9 @@ func (n *Node) receiveSnapshot(conn *connection) error {
 	}
 	expected := offer.Snapshot.File
 	if freeSpace, err := n.store.GetFreeSpace(); err == nil && (freeSpace < expected.Size || freeSpace-expected.Size < n.config.MinFreeSpace) {
-		return fmt.Errorf("snapshot of group %d has %d bytes, and the disk has %d free", offer.Group, expected.Size, freeSpace)
+		err = fmt.Errorf("snapshot of group %d needs %d free bytes, and the disk has %d", offer.Group, expected.Size+n.config.MinFreeSpace, freeSpace)
+		n.step(func() { n.core.RecordSnapshotFailure(offer.Group, err) })
+		return err
 	}
 	file, err := n.store.SaveSnapshot(limitedSource{conn, int64(expected.Size)})
 	if err != nil {

@@ -20,7 +20,7 @@ func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {
 	t.Parallel()
 	const viewerCount, serving = 48, "48 viewers in 3 processes"
 	p := startPool(t)
-	if output := p.requireCommand("status"); !strings.Contains(output, "No gateway has registered") {
+	if output, err := p.runCommand("status"); err == nil || !strings.Contains(output, "No gateway has registered") {
 		t.Errorf("status of a cluster without gateways:\n%s", output)
 	}
 	h := p.startHost(p.Config.GatewayPool.Address, 3)

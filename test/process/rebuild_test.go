@@ -126,7 +126,8 @@ func TestLostHistoryIsReportedAndStopsNothing(t *testing.T) {
 	testutil.RequireNoError(t, h.WipeDisk(cluster.Broker(1)))
 	h.restartBrokers()
 	h.createAccount(payword.Cash, 777)
-	h.requireOutput("status --wait 1m", true, "exist on no broker")
+	h.requireOutput("status --wait 1m --accept-lost-history", true, "exist on no broker")
+	h.requireOutput("status --wait 1s", false, "exist on no broker")
 	h.requireOutput("statement --json alice", true, `"cause": "unreadable"`)
 
 	source := os.DirFS(filepath.Join(h.Config.Directory, "copy", "shard-0000", "history"))

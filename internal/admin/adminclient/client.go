@@ -221,6 +221,12 @@ func (c *Client) RemoveBroker(ctx context.Context, id uint16) error {
 
 // OverrideShard forces a shard that waits for lost replicas to serve again.
 func (c *Client) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, error) {
+	// A broker that is cut off cannot know that the others serve the shard.
+	for _, view := range c.ListStatusViews(ctx) {
+		if view.Status != nil && int(override.Shard) < len(view.Status.Shards) && view.Status.Shards[override.Shard].Leader != 0 {
+			return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, view.Status.Shards[override.Shard].Leader)
+		}
+	}
 	return Call[admin.OverrideResult](ctx, c, http.MethodPost, admin.PathOverrides, override)
 }
 

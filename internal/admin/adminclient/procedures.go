@@ -20,9 +20,12 @@ const pollInterval = 250 * time.Millisecond
 
 // SetDraining starts or cancels the draining of a broker, and keeps its other settings.
 func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) error {
-	status, err := c.GetStatus(ctx)
+	status, err := c.GetBestStatus(ctx)
 	if err != nil {
 		return err
+	}
+	if shard := status.Shards[0]; shard.Leader == 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "shard 0, which has the list of members, does not serve: %s", shard.WaitReason)
 	}
 	broker, err := status.FindBroker(id)
 	if err != nil {
@@ -36,7 +39,7 @@ func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) erro
 // reportProgress whenever the number of its replicas changes.
 func (c *Client) WaitUntilDrained(ctx context.Context, id uint16, reportProgress func(replicaCount int)) error {
 	for reportedCount := -1; ; {
-		status, err := c.GetStatus(ctx)
+		status, err := c.GetBestStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -74,7 +77,7 @@ func (c *Client) RotateKey(ctx context.Context, cluster *config.Cluster, propaga
 		return 0, err
 	}
 	if isNew {
-		status, err := c.GetStatus(ctx)
+		status, err := c.GetBestStatus(ctx)
 		if err != nil {
 			return 0, err
 		}
@@ -116,7 +119,7 @@ func prepareKey(cluster *config.Cluster, activeID uint16) (key protocol.PublicKe
 // were acknowledged before the call. With an error, it lists the other brokers.
 func (c *Client) WaitUntilErased(ctx context.Context) (pendingIDs []uint16, err error) {
 	for {
-		status, err := c.GetStatus(ctx)
+		status, err := c.GetBestStatus(ctx)
 		if err != nil {
 			return pendingIDs, cmp.Or(ctx.Err(), err)
 		}

@@ -4,6 +4,7 @@ package adminserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/logwriter"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -70,6 +72,8 @@ type Options struct {
 	Metrics  prometheus.Gatherer
 	// Logger receives one record for each write, with its actor.
 	Logger *slog.Logger
+	// LogOutput is the output of Logger, or nil if that blocks until a record is written.
+	LogOutput *logwriter.Writer
 }
 
 // Server serves the admin API, for all shards, and the broker's monitoring endpoints.
@@ -149,7 +153,9 @@ func New(options Options) (*Server, error) {
 }
 
 func (s *Server) addMonitoring() {
-	httpserver.AddMonitoringRoutes(s.mux, s.options.Metrics, func() (string, error) { return "ok", s.options.Backend.CheckReadiness() })
+	httpserver.AddMonitoringRoutes(s.mux, s.options.Metrics, func() (string, error) {
+		return "ok", errors.Join(s.options.LogOutput.CheckOutput(), s.options.Backend.CheckReadiness())
+	})
 	s.mux.HandleFunc("GET /targets", s.serveTargets)
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		s.mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
@@ -200,13 +206,18 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	if failure != nil {
 		return nil, failure
 	}
+	// A write would wait for its log record, and keep a slot from the reads meanwhile.
+	isRead := request.Method == http.MethodGet || request.URL.Path == admin.PathBalances || request.URL.Path == admin.PathAudit
+	if err := s.options.LogOutput.CheckOutput(); err != nil && !isRead {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+	}
 	select {
 	case s.slots <- struct{}{}:
 		defer func() { <-s.slots }()
 	case <-request.Context().Done():
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
-	log := writeLog{actor: claims.Subject, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
+	log := writeLog{actor: claims.Subject, output: s.options.LogOutput, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
 	// The leader of each shard verifies the token again.
 	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
 	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
@@ -218,12 +229,14 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 type writeLog struct {
 	actor   string
 	logger  *slog.Logger
+	output  *logwriter.Writer
 	started bool
 }
 
 func (l *writeLog) recordStart(attributes ...any) {
 	l.started = true
 	l.logger.Info("admin write started", attributes...)
+	l.output.Flush()
 }
 
 // recordOutcome returns the failure for the response. After the start of a write, it replaces each

@@ -46,8 +46,9 @@ func (r *Report) evaluateCluster(o *observation, audit *auditOutcome) {
 		r.evaluateBrokerProbes(o)
 	} else {
 		r.Status = *o.status
-		r.evaluateBrokers()
+		r.evaluateBrokers(o)
 		r.evaluateShards()
+		r.reportLostFiles(o.acceptsLostHistory)
 	}
 	r.evaluateGateways(o)
 	r.evaluateOrigin(o.origin)
@@ -60,7 +61,7 @@ func (r *Report) evaluateCluster(o *observation, audit *auditOutcome) {
 }
 
 func (r *Report) evaluateGateways(o *observation) {
-	var unreachable, lackingLedger, lackingKeys, unready, nearlyFull, throttled failures
+	var unreachable, lackingLedger, lackingKeys, unready, nearlyFull, throttled, lackingShards failures
 	dead := failures{isAdvisory: true}
 	answerCount := 0
 	for _, gateway := range o.gateways {
@@ -79,6 +80,7 @@ func (r *Report) evaluateGateways(o *observation) {
 			state += fmt.Sprintf(", rollout %.0f%%", percent)
 		}
 		admittedPercent, isThrottled := gateway.metrics.findMeanPercent("chunkpay_gateway_admitted_percent")
+		shardSum, shardProcessCount := gateway.metrics.sumValues("chunkpay_gateway_served_shards")
 		switch {
 		case gateway.err != nil && gateway.isDead:
 			level, state = Critical, "unreachable"
@@ -95,6 +97,9 @@ func (r *Report) evaluateGateways(o *observation) {
 		case gateway.readinessErr != nil:
 			level, state = Warning, "not ready"
 			unready.add(gateway.name, gateway.readinessErr.Error())
+		case r.Serving && shardProcessCount > 0 && int(shardSum) < shardProcessCount*len(r.Shards):
+			level, state = Warning, state+", lacks shards"
+			lackingShards.add(gateway.name, fmt.Sprintf("reaches %d of %d shards", int(shardSum)/shardProcessCount, len(r.Shards)))
 		case connectionCount > maxConnectionShare*connectionLimit:
 			level, state = Warning, state+", nearly full"
 			nearlyFull.add(gateway.name, fmt.Sprintf("%.0f of %.0f connections", connectionCount, connectionLimit))
@@ -110,8 +115,8 @@ func (r *Report) evaluateGateways(o *observation) {
 		unreachable.report(r, Warning, "No answer from %s.", advice)
 		dead.report(r, Warning, "No answer from %s.", advice+" If the host will not return, run `chunkpay gateway remove ADDRESS` with its address from the list of components.")
 	case len(o.hosts) == 0 && o.status != nil:
-		// A cluster that is being set up has brokers first.
-		r.addProblem(Warning, "No gateway has registered with the brokers.", strings.Join(unreachable.details, "; "), "Start `chunkpay gateway` on the gateway hosts.")
+		// The list is also empty after a restore, and an hour after the last gateway has failed.
+		r.addProblem(Critical, "No gateway has registered with the brokers.", strings.Join(unreachable.details, "; "), "Start `chunkpay gateway` on the gateway hosts.")
 	case o.status == nil && len(o.hosts) == 0 && o.pool != nil && o.pool.err == nil:
 		r.addComponent(config.RoleGateway, "gateway hosts", "", Unknown, "not checked: only a broker can list the hosts of the pool")
 	default:
@@ -127,6 +132,8 @@ func (r *Report) evaluateGateways(o *observation) {
 	lackingKeys.report(r, keysLevel, "No current login keys on %s.", "Repair its access to the URL in login.jwks. It takes no new viewers, and returns by itself.")
 	if shardSum, processCount := mergeScrapes(o.gateways).sumValues("chunkpay_gateway_served_shards"); r.Serving && processCount > 0 && shardSum == 0 {
 		r.addProblem(Warning, "No gateway reaches the ledger, although it serves.", "", "If it lasts, repair the network from the gateways to the brokers.")
+	} else {
+		lackingShards.report(r, Warning, "Not every shard is reached by %s.", "If it lasts, repair its network to the brokers, and check that its chunkpay.toml lists them.")
 	}
 	throttled.report(r, Warning, "New connections are throttled on %s.", "Its CPU or its network is full. Connected viewers are served. If it lasts, add a gateway host.")
 	unready.report(r, Warning, "Not ready for viewers: %s.", "A gateway needs a broker and the login keys. A host restarts a failed process by itself.")

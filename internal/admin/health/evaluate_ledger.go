@@ -62,26 +62,28 @@ func (r *Report) evaluateShards() {
 		}
 	}
 	if len(waiting) > 0 {
+		advice := "Bring back the brokers that the shards wait for, with their disks; nothing is lost then."
+		if waiting[0].Leader != 0 {
+			advice = "The shard has a leader, but too few replicas store its writes. Free the full disks, and replace stalled ones; nothing is lost then."
+		}
 		r.addProblem(Critical, fmt.Sprintf("Payments have stopped on %s.", r.formatShardCount(len(waiting))),
 			fmt.Sprintf("Shard %d: %s", waiting[0].Shard, waiting[0].WaitReason),
-			cmp.Or(r.DescribeLosslessRecovery(), "Bring back the brokers that the shards wait for, with their disks; nothing is lost then.")+
-				" Playback continues, and uploaders keep their tokens.")
+			cmp.Or(r.DescribeLosslessRecovery(), advice)+" Playback continues, and uploaders keep their tokens.")
 	}
 	if minimumQuorumCount > 0 {
 		r.addProblem(Warning, fmt.Sprintf("No replica is spare, so one more reboot would stop %s.", r.formatShardCount(minimumQuorumCount)), "",
 			"Until every broker is back, do not reboot or stop another one.")
 	}
-	r.reportLostFiles()
 	if outboxLength > maxOutboxLength {
 		r.addProblem(Warning, fmt.Sprintf("%d refunds wait for another shard.", outboxLength), "",
 			"Repair the network between the brokers. The refunds are replicated, and resume by themselves.")
 	}
 }
 
-// reportLostFiles makes lost history a component and not a problem, since it may be
-// irreparable, and a problem would block every rolling restart for 100 days.
-func (r *Report) reportLostFiles() {
-	var history, references failures
+// reportLostFiles lets the operator accept lost history, since it may be irreparable,
+// and would then block every rolling restart for 100 days.
+func (r *Report) reportLostFiles(acceptsLostHistory bool) {
+	history, references := failures{isAdvisory: acceptsLostHistory}, failures{}
 	for _, shard := range r.Shards {
 		name := fmt.Sprint("shard ", shard.Shard)
 		if count := shard.LostFiles.HistoryCount; count > 0 {
@@ -95,6 +97,8 @@ func (r *Report) reportLostFiles() {
 		r.addComponent(roleHistory, "history", "", Warning, fmt.Sprintf(
 			"statements have gaps: files exist on no broker (%s); copy them from the archive to one", strings.Join(history.details, ", ")))
 	}
+	history.report(r, Warning, "Files of history of %s exist on no broker, so statements have gaps.",
+		"Copy them from the archive to one broker. If it lacks them too, `chunkpay status --wait` needs --accept-lost-history.")
 	references.report(r, Warning, "Files of billing references of %s exist on no broker.",
 		"Copy them from the archive to one broker. A broker that has not indexed them refuses deposits, which could otherwise be credited twice.")
 }
@@ -106,11 +110,11 @@ func (r *Report) formatShardCount(count int) string {
 	return fmt.Sprintf("%d of %d shards", count, len(r.Shards))
 }
 
-// findWaitReason returns why a replica of the broker takes no part in a serving shard, or "".
+// findWaitReason returns why a replica of the broker takes no part in a shard that has a leader, or "".
 func (r *Report) findWaitReason(brokerID uint16) string {
 	for _, shard := range r.Shards {
 		for _, replica := range shard.Replicas {
-			if shard.Serving && replica.Broker == brokerID && replica.WaitReason != "" {
+			if shard.Leader != 0 && replica.Broker == brokerID && replica.WaitReason != "" {
 				return fmt.Sprintf("shard %d: %s", shard.Shard, replica.WaitReason)
 			}
 		}
@@ -118,22 +122,47 @@ func (r *Report) findWaitReason(brokerID uint16) string {
 	return ""
 }
 
-func (r *Report) evaluateBrokers() {
-	var unreachable, waiting failures
+// evaluateBrokers combines the status, which is one broker's view of the others, with their own answers.
+func (r *Report) evaluateBrokers(o *observation) {
+	var unreachable, cutOff, waiting, unready, stalled failures
+	unchecked := failures{isAdvisory: true}
 	for _, broker := range r.Brokers {
 		name := config.Identity{Role: config.RoleBroker, ID: broker.ID}.String()
 		level, state := OK, fmt.Sprintf("%s, leads %d of its %s", broker.DescribeState(), broker.LeaderCount, formatCount(broker.ReplicaCount, "shard"))
-		if reason := r.findWaitReason(broker.ID); !broker.Reachable {
+		// A member that the operator's configuration file lacks has no probe.
+		own, isProbed := new(probe), false
+		if index := slices.IndexFunc(o.brokers, func(p *probe) bool { return p.name == name }); index >= 0 {
+			own, isProbed = o.brokers[index], true
+		}
+		reason, viewErr := r.findWaitReason(broker.ID), o.viewFailures[own.address]
+		switch {
+		case !broker.Reachable && isProbed && own.err == nil && viewErr == nil:
+			level, state = Critical, "running, but cut off from other brokers"
+			cutOff.add(name, broker.Error)
+		case !broker.Reachable:
 			level, state = Critical, "unreachable"
 			unreachable.add(name, broker.Error)
-		} else if reason != "" {
+		case reason != "":
 			level, state = Warning, reason
 			waiting.add(name, reason)
+		case own.err != nil:
+			level, state = Warning, state+"; its admin address does not answer from here"
+			unchecked.add(name, own.err.Error())
+		case own.readinessErr != nil && r.Serving:
+			level, state = Warning, "not ready"
+			unready.add(name, own.readinessErr.Error())
+		case viewErr != nil:
+			level, state = Warning, "its admin API fails"
+			stalled.add(name, viewErr.Error())
 		}
 		r.addComponent(config.RoleBroker, name, broker.Address, level, state)
 	}
 	unreachable.report(r, Warning, "No answer from %s.", "Read its log and restart it, with its own disk if that has survived. It catches up by itself.")
+	cutOff.report(r, Warning, "Running, but cut off from other brokers: %s.", "Repair the network between the brokers, and check their certificates and clocks. Restart none of them.")
 	waiting.report(r, Warning, "Replicas are waiting on %s.", "A replica that catches up needs only time. Free a full disk, and replace a stalled one.")
+	unready.report(r, Warning, "Not ready: %s.", "If it lasts, remove the cause below. Until then, do not stop another broker.")
+	stalled.report(r, Warning, "The admin API of %s fails.", "Read its log. Commands use the other brokers, but a billing system with only its address cannot.")
+	unchecked.report(r, Warning, "The admin address of %s does not answer from here.", "The other brokers reach it. Check its admin_address, and the network to that port.")
 }
 
 func (r *Report) evaluateAudit(outcome *auditOutcome) {

@@ -27,7 +27,7 @@ func TestRatesIgnoreRestartedAndNewProcesses(t *testing.T) {
 		`chunkpay_count{process="1",code="a"} 30`, `chunkpay_count{process="1",code="b"} 4`,
 		`chunkpay_count{process="2",code="a"} 5`, `chunkpay_count{process="3",code="a"} 7000`,
 	}, "\n"))
-	testutil.RequireEqual(t, "rate", computeRates(before, after).sumRates("chunkpay_count"), 12)
+	testutil.RequireEqual(t, "rate", computeRates(before, after, 0).sumRates("chunkpay_count"), 12)
 }
 
 func TestLatencyIsShownAsABound(t *testing.T) {
@@ -39,7 +39,7 @@ func TestLatencyIsShownAsABound(t *testing.T) {
 		formatBuckets("90", "100", "100"): "≤ 1,000 ms", formatBuckets("90", "90", "100"): "> 1,000 ms",
 	} {
 		var r Rates
-		r.LatencyP99Seconds, r.LatencyIsAbove = computeRates(parseAt(0, formatBuckets("0", "0", "0")), parseAt(2, text)).findQuantileBound("chunkpay_time", 0.99)
+		r.LatencyP99Seconds, r.LatencyIsAbove = computeRates(parseAt(0, formatBuckets("0", "0", "0")), parseAt(2, text), 0).findQuantileBound("chunkpay_time", 0.99)
 		indicators := r.ListIndicators()
 		testutil.RequireEqual(t, "latency", indicators[len(indicators)-1].Text, expected)
 	}
@@ -138,4 +138,10 @@ func TestPeerShareNamesTheTimeThatItCovers(t *testing.T) {
 
 func TestTextFromANodeCannotControlTheTerminal(t *testing.T) {
 	testutil.RequireEqual(t, "text", removeControlCharacters("not\x1b[2J\nready\n"), "not [2J ready")
+}
+
+func TestScrapesThatEndTogetherGiveNoFalseRate(t *testing.T) {
+	before, after := parseAt(5, "chunkpay_count 1000"), parseAt(5, "chunkpay_count 1600")
+	after["host"] = processMetrics{time.Unix(5, 10e6), after["host"].values}
+	testutil.RequireEqual(t, "rate", computeRates(before, after, time.Second).sumRates("chunkpay_count"), 600)
 }

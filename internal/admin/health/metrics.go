@@ -80,11 +80,12 @@ type rates map[series]float64
 
 // computeRates covers the processes that answered both scrapes. A counter that a
 // restart has reset adds nothing.
-func computeRates(before, after scrape) rates {
+func computeRates(before, after scrape, minInterval time.Duration) rates {
 	result := rates{}
 	for process, current := range after {
 		if previous, exists := before[process]; exists {
-			seconds := current.time.Sub(previous.time).Seconds()
+			// A process that resumes answers two scrapes at once, while it works through its backlog.
+			seconds := max(current.time.Sub(previous.time), minInterval).Seconds()
 			for key, value := range current.values {
 				result[key] += max(0, value-previous.values[key]) / seconds
 			}

@@ -17,6 +17,8 @@ const (
 	maxRateInterval = 15 * time.Second
 	// checkRateInterval is the time over which Check measures rates.
 	checkRateInterval = time.Second
+	// outageMargin covers the time from an observation to the next one of the page.
+	outageMargin = 2 * time.Second
 	// reportWindow covers one report of each player.
 	reportWindow = time.Minute
 )
@@ -28,12 +30,16 @@ type Monitor struct {
 	Directory string
 	// Token is as in [adminclient.New].
 	Token string
+	// AcceptsLostHistory makes the warning about lost files of history advisory.
+	AcceptsLostHistory bool
 
 	audit atomic.Pointer[auditOutcome]
 
 	hosts        []registry.Host
 	previous     *observation
 	previousTime time.Time
+	// outageTime is when the ledger was last seen not serving.
+	outageTime time.Time
 	// recentReports holds what players have reported within reportWindow.
 	recentReports []playerTotals
 }
@@ -43,6 +49,8 @@ type auditOutcome struct {
 	result     *admin.Audit
 	resultTime time.Time
 	err        error
+	// attemptTime is the start of the last attempt.
+	attemptTime time.Time
 }
 
 type playerTotals struct {
@@ -68,6 +76,7 @@ func (m *Monitor) RunAudit(ctx context.Context) error {
 	if previous := m.audit.Load(); previous != nil {
 		outcome = *previous
 	}
+	outcome.attemptTime = time.Now()
 	_, client, err := m.connect()
 	var result *admin.Audit
 	if err == nil {
@@ -111,7 +120,8 @@ func (m *Monitor) Check(ctx context.Context) (*Report, error) {
 	if err != nil || !report.Serving {
 		return report, err
 	}
-	_ = m.RunAudit(ctx) // The report describes a failure.
+	m.outageTime = time.Time{} // The ledger serves, so no outage explains a failure of this audit.
+	_ = m.RunAudit(ctx)        // The report describes a failure.
 	if viewerCount := report.Rates.ViewerCount; viewerCount == nil || *viewerCount == 0 {
 		endDelay()
 	}
@@ -136,23 +146,33 @@ func (m *Monitor) evaluateObservation(current *observation) *Report {
 		m.previous = new(observation)
 	}
 	report := &Report{ClusterID: current.clusterID, Time: current.startTime, Level: OK, Problems: []Problem{}, Rates: m.computeRates(current, startTime)}
+	audit, isServing := m.audit.Load(), current.status != nil && current.status.Serving
+	if !isServing {
+		m.outageTime = time.Now()
+	} else if audit != nil && audit.err != nil && audit.attemptTime.Before(m.outageTime.Add(outageMargin)) {
+		// The outage explains the failure, and it has ended.
+		if audit = (&auditOutcome{result: audit.result, resultTime: audit.resultTime}); audit.result == nil {
+			audit = nil
+		}
+	}
 	m.hosts, m.previous, m.previousTime = current.hosts, current, startTime
-	report.evaluateCluster(current, m.audit.Load())
+	current.acceptsLostHistory = m.AcceptsLostHistory
+	report.evaluateCluster(current, audit)
 	return report
 }
 
 func (m *Monitor) computeRates(current *observation, now time.Time) (result Rates) {
 	result.GatewayHeadroom, result.BrokerHeadroom = measureHeadroom(current.gateways, "connections", "cpu", "memory"), measureHeadroom(current.brokers, "cpu")
-	gatewayScrape := mergeScrapes(current.gateways)
+	gatewayScrape, minInterval := mergeScrapes(current.gateways), now.Sub(m.previousTime)/2
 	if viewerCount, processCount := gatewayScrape.sumValues(viewersMetric); processCount > 0 {
 		result.ViewerCount = &viewerCount
 	}
-	if brokers := computeRates(mergeScrapes(m.previous.brokers), mergeScrapes(current.brokers)); len(brokers) > 0 {
+	if brokers := computeRates(mergeScrapes(m.previous.brokers), mergeScrapes(current.brokers), minInterval); len(brokers) > 0 {
 		result.RequestsPerSecond = new(brokers.sumRates("chunkpay_broker_chains_total") + brokers.sumRates("chunkpay_broker_redemptions_total"))
 		result.TokensPerSecond = new(brokers.sumRates("chunkpay_broker_credited_tokens_total"))
 		result.LedgerLatencyP99Seconds, _ = brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99)
 	}
-	gateways := computeRates(mergeScrapes(m.previous.gateways), gatewayScrape)
+	gateways := computeRates(mergeScrapes(m.previous.gateways), gatewayScrape, minInterval)
 	if len(gateways) == 0 {
 		return result
 	}

@@ -19,12 +19,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const (
-	// statusTimeout lets the query pass a few paused brokers.
-	statusTimeout = 6 * time.Second
-	// deadHostSilence is the time of three heartbeats.
-	deadHostSilence = 15 * time.Second
-)
+// deadHostSilence is the time of three heartbeats.
+const deadHostSilence = 15 * time.Second
 
 // observation is what the cluster has answered at one time.
 type observation struct {
@@ -33,9 +29,13 @@ type observation struct {
 	// status is nil if statusErr is set.
 	status    *admin.Status
 	statusErr error
+	// viewFailures has, by admin address, the brokers that have not returned a status.
+	viewFailures map[string]error
 	// hosts holds the latest registrations that a broker has listed.
 	hosts             []registry.Host
 	brokers, gateways []*probe
+	// acceptsLostHistory is Monitor.AcceptsLostHistory.
+	acceptsLostHistory bool
 	// These are nil if the configuration names no such thing.
 	pool, origin, backup *probe
 }
@@ -47,7 +47,7 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 	if err := errors.Join(adminErr, viewerErr); err != nil {
 		return nil, err
 	}
-	o := &observation{clusterID: cluster.ID, startTime: time.Now(), hosts: knownHosts}
+	o := &observation{clusterID: cluster.ID, startTime: time.Now(), hosts: knownHosts, viewFailures: map[string]error{}}
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	startProbe := func(name, address string, settings *tls.Config, send func(prober) error) *probe {
@@ -81,10 +81,16 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 		o.backup = startProbe("backup", address, nil, func(p prober) error { return p.scrapeNode("http://" + address) })
 	}
 
-	query, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	if o.status, o.statusErr = client.GetStatus(query); o.statusErr == nil {
+	views := client.ListStatusViews(ctx)
+	if o.status = views[0].Status; o.status != nil {
 		o.hosts = slices.Clone(o.status.Gateways)
+	} else {
+		o.statusErr = views[0].Failure
+	}
+	for _, view := range views {
+		if view.Failure != nil {
+			o.viewFailures[view.AdminAddress] = view.Failure
+		}
 	}
 	slices.SortStableFunc(o.hosts, func(a, b registry.Host) int { return cmp.Compare(a.Name, b.Name) })
 	for _, host := range o.hosts {

@@ -54,3 +54,11 @@ func TestPlotCoversFiveMinutesAndShowsGaps(t *testing.T) {
 	}
 	requireContent(t, page, `<b id="viewers">500</b>`, "peak 2,000", `d="M200.0 0.0L200.0 0.0L202.0 20.0M206.0 40.0L206.0 40.0M300.0 30.0L300.0 30.0"`)
 }
+
+func TestPeakAboveTheLastBucketIsNoUpperBound(t *testing.T) {
+	page := New(nil)
+	for _, isAbove := range []bool{false, true, false} {
+		page.recordReport(&health.Report{Time: time.Now(), Rates: health.Rates{LatencyP99Seconds: new(10.0), LatencyIsAbove: isAbove}}, nil)
+	}
+	requireContent(t, page, "peak &gt; 10,000 ms")
+}

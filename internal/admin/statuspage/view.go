@@ -53,7 +53,8 @@ func buildTile(history []sample, index int) tile {
 	latest := history[len(history)-1]
 	result, peak := tile{Indicator: latest.indicators[index]}, 0.0
 	for _, s := range history {
-		if indicator := s.indicators[index]; indicator.Value != nil && *indicator.Value > peak {
+		// A latency above the last bucket has that bucket's bound as its value.
+		if indicator := s.indicators[index]; indicator.Value != nil && (*indicator.Value > peak || *indicator.Value == peak && strings.HasPrefix(indicator.Text, ">")) {
 			peak, result.Peak = *indicator.Value, indicator.Text
 		}
 	}

@@ -29,6 +29,9 @@ func (c *Service) maintainHistory(ctx context.Context) {
 	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(c.Shards))
 	for sleep.For(ctx, historyInterval) == nil {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
+		if active := c.Settings.GetActive(); active != nil && c.Settings.Keys.FindKey(active.KeyID) == nil {
+			c.Node.MarkDegraded(fmt.Sprintf("the file of ledger key %d is missing", active.KeyID))
+		}
 		for _, s := range c.Shards {
 			if verifies {
 				s.History.VerifyNextFile()

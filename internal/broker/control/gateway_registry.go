@@ -115,9 +115,12 @@ var removeGatewayHostMethod = defineControlMethod("ForgetGatewayHost", func(_ co
 
 // RemoveGatewayHost implements adminserver.Backend.
 func (c *Service) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
-	hosts := c.GetStatus(ctx).Gateways
+	status := c.GetStatus(ctx)
+	hosts := status.Gateways
 	index := slices.IndexFunc(hosts, func(host registry.Host) bool { return host.AdminAddress == adminAddress })
-	if index < 0 {
+	if index < 0 && status.Shards[0].Leader == 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "broker %d knows no gateway host with the admin address %q, but may be cut off from the others", c.BrokerID, adminAddress)
+	} else if index < 0 {
 		return protocol.Errorf(protocol.CodeNotFound, "no gateway host has the admin address %q", adminAddress)
 	}
 	for _, answer := range removeGatewayHostMethod.callEach(ctx, c, c.listMembers(), hosts[index]) {

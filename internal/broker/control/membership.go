@@ -7,9 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
-	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -29,35 +27,53 @@ func (c *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerC
 	if change.Address == "" && len(others) == len(current.Brokers) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is not known, so it needs an address", id)
 	}
-	if change.Address != "" && (current.Revision == 0 || !slices.Contains(current.Brokers, address)) {
-		current.Brokers = append(others, address)
-		if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
-			return failure
-		}
+	leaderID, members, failure := c.readMembers(ctx)
+	if failure != nil {
+		return failure
 	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	return changeOnBroker(ctx, c, c.getLeader(settings.ShardID), setMemberMethod, member)
+	if err := replica.CheckMember(members, member, c.Cluster.ReplicaCount); err != nil {
+		return protocol.Errorf(protocol.CodeConflict, "%v", err)
+	}
+	if change.Address == "" || current.Revision > 0 && slices.Contains(current.Brokers, address) {
+		return changeOnBroker(ctx, c, leaderID, setMemberMethod, member)
+	}
+	current.Brokers = append(others, address)
+	if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
+		return failure
+	}
+	if failure := changeOnBroker(ctx, c, leaderID, setMemberMethod, member); failure != nil {
+		return protocol.Errorf(protocol.CodeUnknown, "the address of broker %d is stored, but the members may be unchanged: %v", id, failure)
+	}
+	return nil
 }
 
-// RemoveBroker implements adminserver.Backend.
+// RemoveBroker implements adminserver.Backend. The address leaves the settings last, so that
+// every service can reach the broker for as long as it is a member.
 func (c *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
-	if findMember(c.Node.Status().Members, id) != nil {
-		if failure := c.waitUntilFilesAreFetched(ctx, id); failure != nil {
-			return failure
-		}
-		if failure := changeOnBroker(ctx, c, c.getLeader(settings.ShardID), removeMemberMethod, replica.NodeID(id)); failure != nil {
-			return failure
-		}
-	}
 	current, failure := c.GetSettings(ctx)
 	if failure != nil {
 		return failure
 	}
+	leaderID, members, failure := c.readMembers(ctx)
+	if failure != nil {
+		return failure
+	}
+	if findMember(members, id) != nil {
+		if failure := c.waitUntilFilesAreFetched(ctx, id); failure != nil {
+			return failure
+		}
+		if failure := changeOnBroker(ctx, c, leaderID, removeMemberMethod, replica.NodeID(id)); failure != nil {
+			return failure
+		}
+	}
 	if others := removeBrokerAddress(current.Brokers, id); len(others) < len(current.Brokers) {
 		current.Brokers = others
-		_, failure = c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current})
+		if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
+			return protocol.Errorf(protocol.CodeUnknown, "broker %d is no member, but its address may still be stored: %v", id, failure)
+		}
 	}
-	return failure
+	return nil
 }
 
 func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerAddress {
@@ -68,7 +84,7 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
 	answers := c.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
-	if status.Serving {
+	if status.Leader != 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
 	}
 	if !slices.ContainsFunc(status.Replicas, func(r admin.ReplicaStatus) bool {
@@ -134,23 +150,4 @@ func changeOnBroker[Argument any](ctx context.Context, c *Service, id uint16, me
 		return &outcome
 	}
 	return failure
-}
-
-// listMembers returns the brokers that are members, as far as this broker knows.
-func (c *Service) listMembers() []config.Node {
-	members := c.Node.Status().Members
-	return slices.DeleteFunc(c.Settings.ListBrokers(), func(node config.Node) bool {
-		return len(members) > 0 && node.ID != c.BrokerID && findMember(members, node.ID) == nil
-	})
-}
-
-func (c *Service) listOtherMembers() []config.Node {
-	return slices.DeleteFunc(c.listMembers(), func(node config.Node) bool { return node.ID == c.BrokerID })
-}
-
-func findMember(members []replica.Member, id uint16) *replica.Member {
-	if index := slices.IndexFunc(members, func(m replica.Member) bool { return uint16(m.ID) == id }); index >= 0 {
-		return &members[index]
-	}
-	return nil
 }

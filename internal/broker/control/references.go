@@ -88,6 +88,11 @@ func (c *Service) lookUpLocally(query lookupQuery) (answer wire.ControlAnswer[[]
 		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", c.BrokerID, s.ID)
 		return answer
 	}
+	// The ledger refuses an answer that covers too few spills, however often it is repeated.
+	if groups := c.Node.Status().Groups; !s.IsServing() && len(groups) > 0 && groups[s.ID].WaitReason != "" {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "the replica of shard %d on broker %d waits: %s", s.ID, c.BrokerID, groups[s.ID].WaitReason)
+		return answer
+	}
 	lookups := make([]op.SpillLookup, len(query.Keys))
 	answer.Result = make([]*op.SpillLookup, len(lookups))
 	for index, key := range query.Keys {

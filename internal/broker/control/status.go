@@ -51,11 +51,6 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, c *
 	return result
 })
 
-// describeBrokers asks every member of the cluster.
-func (c *Service) describeBrokers(ctx context.Context) []controlAnswer[description] {
-	return describeMethod.callEach(ctx, c, c.listMembers(), struct{}{})
-}
-
 // CheckReadiness implements adminserver.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
@@ -66,8 +61,9 @@ func (c *Service) CheckReadiness() error {
 	if served := c.Router.CountServedShards(); served < len(c.Shards) {
 		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(c.Shards))
 	}
-	if c.Settings.GetActive() == nil {
-		return errors.New("settings have not been read yet")
+	// Without the settings or their signing key, the broker's shards open no chain.
+	if _, failure := c.Settings.GetTariff(); failure != nil {
+		return errors.New(failure.Message)
 	}
 	return c.finishUpgrade(context.Background())
 }
@@ -92,7 +88,11 @@ func checkReplicas(status replica.Status, replicaCount int) error {
 // GetStatus implements adminserver.Backend.
 func (c *Service) GetStatus(ctx context.Context) *admin.Status {
 	return waitForHandovers(ctx, func() *admin.Status {
-		return buildStatus(c.describeBrokers(ctx), c.Node.Status().Members, c.Cluster.ShardCount)
+		answers, members, _ := c.describeMembers(ctx)
+		for index := range answers {
+			answers[index].node.Address = c.Network.SelectAddress(answers[index].node)
+		}
+		return buildStatus(answers, members, c.Cluster.ShardCount)
 	})
 }
 
@@ -174,8 +174,9 @@ func buildShardStatus(answers []controlAnswer[description], shard uint16) admin.
 		}
 		if authority = group; group.Serving {
 			state := answer.result.Ledgers[shard]
-			status.Serving, status.Leader, status.Generation, status.Period = true, answer.node.ID, state.Generation, state.Period
+			status.Serving, status.Leader, status.Generation, status.Period = group.WriteFailure == "", answer.node.ID, state.Generation, state.Period
 			status.AtMinimumQuorum, status.LostFiles = group.AtMinimumQuorum, answer.result.LostFiles[shard]
+			status.WaitReason = group.WriteFailure
 			status.LedgerVersion = max(state.Version, op.Version1)
 			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
 		}
@@ -193,11 +194,13 @@ func buildShardStatus(answers []controlAnswer[description], shard uint16) admin.
 			continue
 		}
 		status.Replicas = append(status.Replicas, entry)
-		if group == nil || group.WaitReason != "" {
+		if group == nil || group.WaitReason != "" && group.WaitReason != status.WaitReason {
 			reasons = append(reasons, fmt.Sprintf("broker %d: %s", entry.Broker, cmp.Or(entry.WaitReason, roleUnreachable)))
 		}
 	}
-	if !status.Serving {
+	if status.WaitReason != "" {
+		status.WaitReason = strings.Join(slices.Insert(reasons, 0, status.WaitReason), "; ")
+	} else if !status.Serving {
 		status.WaitReason = cmp.Or(strings.Join(reasons, "; "), "no leader is elected yet")
 	}
 	return status

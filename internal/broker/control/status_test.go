@@ -7,6 +7,9 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/replica"
 )
 
 func TestStatusReportsAnOutageButNoHandover(t *testing.T) {
@@ -32,4 +35,20 @@ func TestStatusReportsAnOutageButNoHandover(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShardWhoseLeaderCompletesNoWriteIsNotServing(t *testing.T) {
+	const failure = "no write has completed for 3 s"
+	var answers []controlAnswer[description]
+	for index, group := range []replica.GroupStatus{
+		{Role: "leader", Serving: true, WriteFailure: failure, WaitReason: failure, Voters: []replica.NodeID{1, 2}},
+		{Role: "follower", WaitReason: "the disk is full"},
+	} {
+		result := description{Replicas: replica.Status{Groups: []replica.GroupStatus{group}}, Ledgers: []ledger.Status{{}}}
+		answers = append(answers, controlAnswer[description]{node: config.Node{ID: uint16(index + 1)}, result: result})
+	}
+	status := buildStatus(answers, nil, 1)
+	testutil.RequireEqual(t, "serving", status.Serving, false)
+	testutil.RequireEqual(t, "leader", status.Shards[0].Leader, 1)
+	testutil.RequireEqual(t, "wait reason", status.Shards[0].WaitReason, failure+"; broker 2: the disk is full")
 }

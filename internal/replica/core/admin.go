@@ -10,13 +10,21 @@ import (
 // SetMember adds member to the cluster, or replaces the member with its ID. It
 // works on the leader of group 0. If it returns an error, done is not called.
 func (c *Core) SetMember(member Member, done func(error)) error {
-	members := slices.Clone(c.members())
+	return c.proposeMembers(replaceMember(c.members(), member), done)
+}
+
+// CheckMember returns the reason why SetMember refuses member in a cluster of members, or nil.
+func CheckMember(members []Member, member Member, replicaCount int) error {
+	return validateMembers(replaceMember(members, member), replicaCount)
+}
+
+func replaceMember(members []Member, member Member) []Member {
+	members = slices.Clone(members)
 	if index := findMember(members, member.ID); index >= 0 {
 		members[index] = member
-	} else {
-		members = append(members, member)
+		return members
 	}
-	return c.proposeMembers(members, done)
+	return append(members, member)
 }
 
 // RemoveMember removes a node that hosts no replica, and is otherwise like SetMember.

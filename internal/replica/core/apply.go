@@ -150,7 +150,7 @@ func (r *replica) getApplyBacklogSize() int {
 
 // isCurrent reports whether the replica could serve soon after an election.
 func (r *replica) isCurrent() bool {
-	return r.node != nil && r.canCampaign() && !r.applier.isStalled() && r.getApplyBacklogSize() <= maxCurrentBacklogSize && !r.lacksFiles()
+	return r.node != nil && r.canCampaign() && !r.isLagging() && !r.applier.isStalled() && r.getApplyBacklogSize() <= maxCurrentBacklogSize && !r.lacksFiles()
 }
 
 // lacksFiles is also true for an empty learner, whose first snapshot may list files.

@@ -38,6 +38,7 @@ type leadership struct {
 	startTick     int
 	responseTicks map[NodeID]int
 
+	writes  writeProgress
 	markers []recoveryMarker
 	// change is the uncommitted membership change, or nil.
 	change *membershipChange
@@ -170,6 +171,7 @@ func (l *leadership) tick() {
 		l.stepDown()
 		return
 	}
+	l.tickWriteProgress()
 	// All groups tick Raft in the same phase, so their heartbeats share a frame.
 	if l.core.tickCount%heartbeatTicks == 0 {
 		l.node.Tick()

@@ -42,6 +42,7 @@ type replica struct {
 	// damage is the error that made the snapshot unusable, or nil.
 	damage error
 	match  leaderMatch
+	lag    followerLag
 
 	election  electionTimer
 	applier   applyProgress
@@ -108,6 +109,7 @@ func (r *replica) stopRaft() {
 func (r *replica) tick() {
 	r.tickRecovery()
 	r.applier.tick()
+	r.tickLag()
 	// The groups apply in different ticks, so that no round is delayed by all of them.
 	r.applier.due = (r.core.tickCount+int(r.group.id))%followerApplyTicks == 0
 	if r.leadership != nil {
@@ -148,6 +150,7 @@ func (r *replica) receiveRaftMessage(message *raftMessage) {
 		r.election.isHandover = true
 	case pb.MsgHeartbeat:
 		r.recordLeaderContact(message.term)
+		r.recordLeaderCommitIndex(message.getLeaderCommitIndex())
 		message = r.match.limitCommitIndex(message)
 	case pb.MsgHeartbeatResp:
 		if r.leadership != nil {
@@ -155,6 +158,7 @@ func (r *replica) receiveRaftMessage(message *raftMessage) {
 		}
 	case pb.MsgApp:
 		r.recordLeaderContact(message.term)
+		r.recordLeaderCommitIndex(message.getLeaderCommitIndex())
 		if !r.core.writer.isUsable() || r.getApplyBacklogSize() > maxApplyBacklogSize {
 			return
 		}
@@ -293,5 +297,9 @@ func (r *replica) deliver(messages []*pb.Message, followsWrite bool) {
 }
 
 func (r *replica) sendRaftMessage(message *pb.Message, deferrable bool) {
-	r.core.send(ReplicaID(message.GetTo()).Node(), newRaftMessage(r.group.id, r.group.membership.Epoch, message), deferrable)
+	sent := newRaftMessage(r.group.id, r.group.membership.Epoch, message)
+	if sent.messageType == pb.MsgHeartbeat {
+		sent.index = r.state.CommitIndex // see getLeaderCommitIndex
+	}
+	r.core.send(ReplicaID(message.GetTo()).Node(), sent, deferrable)
 }

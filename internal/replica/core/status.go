@@ -15,6 +15,8 @@ type GroupStatus struct {
 	Leader NodeID `json:"leader"`
 	// Serving reports whether this node accepts proposals for the group.
 	Serving bool `json:"serving"`
+	// WriteFailure says why a serving leader completes no write, or is empty.
+	WriteFailure string `json:"write_failure,omitempty"`
 	// AtMinimumQuorum is set by a leader that has no voter to spare. If another
 	// voter's host then reboots, the group stops until every replica answers.
 	AtMinimumQuorum bool `json:"at_minimum_quorum"`
@@ -59,6 +61,7 @@ func (g *group) getStatus() GroupStatus {
 		return status
 	}
 	status.Role, status.Serving, status.WaitReason = r.getRole(), r.leadership.isServing(), r.getWaitReason()
+	status.WriteFailure = r.leadership.describeWriteFailure()
 	status.AtMinimumQuorum = status.Serving && r.isAtMinimumQuorum(len(status.Voters))
 	status.Term, status.LastTerm, status.LastIndex = r.state.Term, r.log.lastPosition().Term, r.state.LastIndex
 	status.CommitIndex, status.AppliedIndex, status.SnapshotIndex = r.state.CommitIndex, r.applier.appliedIndex, r.state.Snapshot.Index
@@ -125,6 +128,8 @@ func (r *replica) getWaitReason() string {
 		return "catching up as a learner"
 	case r.leadership != nil && !r.leadership.isServing():
 		return "leadership is changing"
+	case r.isLagging():
+		return r.describeLag()
 	}
-	return ""
+	return r.leadership.describeWriteFailure()
 }

@@ -65,6 +65,9 @@ func (c *Core) SetDiskFull(full bool) {
 	}
 }
 
+// MarkDegraded makes the node hand its groups to a healthy one, for a cause outside replication.
+func (c *Core) MarkDegraded(reason string) { c.markDegraded(reason) }
+
 // HoldWrites delays the next sync while held is true, so that it covers more
 // writes. No timeout applies to the delay: the host must end it within a tick.
 func (c *Core) HoldWrites(held bool) { c.writer.held = held }

@@ -33,6 +33,7 @@ type Network struct {
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
 	getRestore func() config.Restore
+	addresses  *addressSelector
 }
 
 func loadNodeTLS(cluster *config.Cluster, identity config.Identity) (*tls.Config, error) {
@@ -59,7 +60,10 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: followRestore(cluster, identity)}
+	network := &Network{
+		Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: followRestore(cluster, identity),
+		addresses: &addressSelector{prefersReplicated: map[uint16]bool{}},
+	}
 	if address := os.Getenv(ProxyVariable); address != "" {
 		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
 		if err != nil {
@@ -72,9 +76,14 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 
 // DialBroker connects to a broker and verifies its identity. The ALPN name
 // protocol selects one of the services on the broker's port.
-func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol string) (*tls.Conn, error) {
-	identity := config.Identity{Role: config.RoleBroker, ID: broker.ID}
-	raw, err := n.dialer.DialContext(ctx, "tcp", broker.Address)
+func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol string) (_ *tls.Conn, err error) {
+	identity, address := config.Identity{Role: config.RoleBroker, ID: broker.ID}, n.SelectAddress(broker)
+	defer func() {
+		if err != nil {
+			n.addresses.recordFailure(broker, address)
+		}
+	}()
+	raw, err := n.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", identity, err)
 	}

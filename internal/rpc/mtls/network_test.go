@@ -5,9 +5,11 @@ import (
 	"net"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/authority/authoritytest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 func loadNetwork(t *testing.T, cluster *config.Cluster, role config.Role) *mtls.Network {
@@ -68,5 +70,39 @@ func TestMutualTLS(t *testing.T) {
 				t.Errorf("AcceptNode = (%v, %v), expected accepted = %t", identity, err, testCase.accepted)
 			}
 		})
+	}
+}
+
+func TestDialFindsTheBrokerAtEitherAddress(t *testing.T) {
+	cluster := authoritytest.CreateCluster(t)
+	broker := loadNetwork(t, cluster, config.RoleBroker)
+	listener, outdated := testutil.Must(net.Listen("tcp", "127.0.0.1:0")), testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	defer outdated.Close()
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			_, _, _ = broker.AcceptNode(t.Context(), raw, "test")
+			raw.Close()
+		}
+	}()
+	go func() {
+		for raw, err := outdated.Accept(); err == nil; raw, err = outdated.Accept() {
+			raw.Close()
+		}
+	}()
+	for _, testCase := range []struct {
+		configured, replicated net.Listener
+		expectedFailureCount   int
+	}{{listener, outdated, 0}, {outdated, listener, 1}} {
+		gateway, failureCount := loadNetwork(t, cluster, config.RoleGateway), 0
+		gateway.SetBrokerAddresses([]wire.BrokerAddress{{ID: 1, Address: testCase.replicated.Addr().String()}})
+		for range 4 {
+			if connection, err := gateway.DialBroker(t.Context(), config.Node{ID: 1, Address: testCase.configured.Addr().String()}, "test"); err == nil {
+				connection.Close()
+			} else {
+				failureCount++
+			}
+		}
+		testutil.RequireEqual(t, "count of failed dials", failureCount, testCase.expectedFailureCount)
 	}
 }

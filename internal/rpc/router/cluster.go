@@ -27,6 +27,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
 	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
+		network.SetBrokerAddresses(brokers)
 		var addresses []string
 		for _, broker := range brokers {
 			node := ResolveBroker(cluster, broker)
@@ -42,6 +43,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 
 // ResolveBroker returns the node to dial for broker. The configuration file
 // takes precedence, so an operator can move brokers while no shard serves.
+// If that address fails, mtls.Network dials the replicated one.
 func ResolveBroker(cluster *config.Cluster, broker wire.BrokerAddress) config.Node {
 	if node, err := cluster.FindNode(config.Identity{Role: config.RoleBroker, ID: broker.ID}); err == nil {
 		return node

@@ -1,0 +1,72 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/broker/settings"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// listMembers returns the brokers that are members, as far as this broker knows.
+func (c *Service) listMembers() []config.Node {
+	members := c.Node.Status().Members
+	return slices.DeleteFunc(c.Settings.ListBrokers(), func(node config.Node) bool {
+		return len(members) > 0 && node.ID != c.BrokerID && findMember(members, node.ID) == nil
+	})
+}
+
+func (c *Service) listOtherMembers() []config.Node {
+	return slices.DeleteFunc(c.listMembers(), func(node config.Node) bool { return node.ID == c.BrokerID })
+}
+
+func findMember(members []replica.Member, id uint16) *replica.Member {
+	if index := slices.IndexFunc(members, func(m replica.Member) bool { return uint16(m.ID) == id }); index >= 0 {
+		return &members[index]
+	}
+	return nil
+}
+
+// describeBrokers asks every member of the cluster.
+func (c *Service) describeBrokers(ctx context.Context) []controlAnswer[description] {
+	answers, _, _ := c.describeMembers(ctx)
+	return answers
+}
+
+// describeMembers returns the members, and the answer of each and of this broker. A broker learns of
+// members only from connections to it, so the list is that of the leader of shard 0, unless leaderID is 0.
+func (c *Service) describeMembers(ctx context.Context) (answers []controlAnswer[description], members []replica.Member, leaderID uint16) {
+	members, active := c.Node.Status().Members, c.Settings.GetActive()
+	// The settings have the address of a broker for as long as it is a member.
+	nodes := slices.DeleteFunc(c.Settings.ListBrokers(), func(node config.Node) bool {
+		hasAddress := active != nil && len(removeBrokerAddress(active.Brokers, node.ID)) < len(active.Brokers)
+		return len(members) > 0 && node.ID != c.BrokerID && findMember(members, node.ID) == nil && !hasAddress
+	})
+	answers = describeMethod.callEach(ctx, c, nodes, struct{}{})
+	var leaderTerm uint64
+	for _, answer := range answers {
+		if group := answer.result.findGroup(settings.ShardID); group != nil && group.Serving && group.Term > leaderTerm {
+			members, leaderID, leaderTerm = answer.result.Replicas.Members, answer.node.ID, group.Term
+		}
+	}
+	answers = slices.DeleteFunc(answers, func(answer controlAnswer[description]) bool {
+		return len(members) > 0 && answer.node.ID != c.BrokerID && findMember(members, answer.node.ID) == nil
+	})
+	for _, member := range members {
+		if id := uint16(member.ID); !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.ID == id }) {
+			answers = append(answers, controlAnswer[description]{node: config.Node{ID: id}, err: fmt.Errorf("the address of broker %d is not known", id)})
+		}
+	}
+	return answers, members, leaderID
+}
+
+// readMembers returns the leader of shard 0, and the members according to it.
+func (c *Service) readMembers(ctx context.Context) (leaderID uint16, members []replica.Member, _ *protocol.Error) {
+	if _, members, leaderID = c.describeMembers(ctx); leaderID == 0 {
+		return 0, nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d reaches no leader of shard %d, which has the list of members", c.BrokerID, settings.ShardID)
+	}
+	return leaderID, members, nil
+}

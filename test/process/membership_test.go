@@ -1,0 +1,104 @@
+package process_test
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// connectToBroker returns an admin client that knows only the broker with id.
+func (h *harness) connectToBroker(id uint16) *adminclient.Client {
+	settings := *h.Config
+	settings.Brokers = []config.Node{testutil.Must(h.Config.FindNode(cluster.Broker(id)))}
+	return testutil.Must(adminclient.New(&settings, ""))
+}
+
+// refuseConnectionsTo restarts the other brokers with a wrong address for the last one, whose ID is id.
+// That broker still calls them, but receives no entries and no change of the members.
+func (h *harness) refuseConnectionsTo(id uint16) {
+	h.t.Helper()
+	changed := *h.Config
+	changed.Brokers = slices.Clone(changed.Brokers)
+	changed.Brokers[id-1].Address = testutil.Must(h.ReserveAddresses(1))[0]
+	testutil.RequireNoError(h.t, changed.Save())
+	for other := uint16(1); other < id; other++ {
+		testutil.RequireNoError(h.t, errors.Join(h.Kill(cluster.Broker(other)), h.Restart(cluster.Broker(other))))
+	}
+	h.waitUntil("another broker leads", func() bool {
+		shard := testutil.Must(h.connectToBroker(1).GetStatus(h.ctx)).Shards[0]
+		return shard.Serving && shard.Leader != id
+	})
+}
+
+func TestDepositThroughABrokerWhoseReplicaLags(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	h.refuseConnectionsTo(3)
+	// The references spill twice, so the leader has the first ones only on its disk.
+	h.requireOutput("deposit --csv "+h.writeMonth(1, 50_000), true, "")
+	results, err := h.connectToBroker(3).Deposit(h.ctx, []admin.Deposit{{Account: "alice", Amount: 1, Class: payword.Cash, Reference: "late"}})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, results[0].Err())
+}
+
+func TestRefusedBrokerChangeHasNoEffect(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	before := testutil.Must(h.admin.GetSettings(h.ctx))
+	err := h.admin.SetBroker(h.ctx, 3, admin.BrokerChange{Address: "127.0.0.1:1", Member: admin.Member{Draining: true}})
+	requireCode(t, err, protocol.CodeConflict)
+	if after := testutil.Must(h.admin.GetSettings(h.ctx)); !reflect.DeepEqual(after, before) {
+		t.Errorf("the settings are %+v, expected %+v", after, before)
+	}
+}
+
+func TestBrokerWithAnOldMemberListAnswersAsTheLeaderDoes(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	h.refuseConnectionsTo(4)
+	current, stale, address := h.connectToBroker(1), h.connectToBroker(4), testutil.Must(h.ReserveAddresses(1))[0]
+	testutil.RequireNoError(t, current.SetBroker(h.ctx, 5, admin.BrokerChange{Address: address, Member: admin.Member{Zone: "east", Spare: true}}))
+	listsBroker := func(client *adminclient.Client) bool {
+		broker, err := testutil.Must(client.GetStatus(h.ctx)).FindBroker(5)
+		return err == nil && broker.Zone == "east"
+	}
+	testutil.Must(stale.GetSettings(h.ctx))
+	if !listsBroker(stale) {
+		t.Error("broker 4 does not list the new member")
+	}
+	testutil.RequireNoError(t, stale.RemoveBroker(h.ctx, 5))
+	if listsBroker(current) {
+		t.Error("broker 5 is a member after its removal")
+	}
+}
+
+func TestCommandsDoNotTrustAnIsolatedBroker(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Partitionable: true, Configure: func(settings *config.Cluster) { settings.ShardCount = 2 }})
+	testutil.RequireNoError(t, h.Isolate(cluster.Broker(3)))
+	isolated := h.connectToBroker(3)
+	h.waitUntil("broker 3 reaches no leader, and the others serve", func() bool {
+		shards := testutil.Must(isolated.GetStatus(h.ctx)).Shards
+		return !shards[0].Serving && !shards[1].Serving && testutil.Must(h.connectToBroker(1).GetStatus(h.ctx)).Serving
+	})
+	address := testutil.Must(h.ReserveAddresses(1))[0]
+	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 4, admin.BrokerChange{Address: address, Member: admin.Member{Spare: true}}))
+	h.waitForOutput("status", "Running, but cut off from other brokers: broker-3.")
+	// Each command starts at a random broker.
+	for range 6 {
+		h.requireOutput("broker drain 4 --cancel", true, "may host replicas")
+	}
+	views := h.admin.ListStatusViews(h.ctx)
+	testutil.RequireEqual(t, "admin address of the worst view", views[len(views)-1].AdminAddress, h.Config.Brokers[2].AdminAddress)
+	_, err := h.admin.OverrideShard(h.ctx, admin.Override{Shard: 0, Broker: 3, AcceptDataLoss: true})
+	requireCode(t, err, protocol.CodeConflict)
+}
