@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/novellastream/chunkpay/internal/broker"
+	brokersettings "github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 )
@@ -38,6 +39,7 @@ func newRestoreCommand() *cobra.Command {
 			}
 			previous := settings.Restore
 			options.MinGeneration = max(options.MinGeneration, previous.Generation+1)
+			options.EditMetadata = func(record []byte) ([]byte, error) { return brokersettings.AdaptToRestore(record, settings) }
 			return updateArchive(command, func(writer *archive.Writer) error {
 				restored, err := writer.Restore(command.Context(), options)
 				if err == nil {

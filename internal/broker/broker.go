@@ -233,6 +233,7 @@ func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Rout
 	}); err != nil {
 		return nil, err
 	}
+	b.settings.GetOrder, b.settings.ReadSealRange = b.control.GetRolloutOrder, b.control.ReadSealRange
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	return adminserver.New(adminserver.Options{

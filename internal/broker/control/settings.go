@@ -3,8 +3,11 @@ package control
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -15,7 +18,7 @@ func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.E
 		return nil, failure
 	}
 	settings := current.Settings
-	settings.RolloutLimit = c.gateways.findRolloutLimit(&settings)
+	settings.RolloutLimit = c.findRolloutLimit(&settings)
 	return &settings, nil
 }
 
@@ -24,9 +27,56 @@ func (c *Service) ReplaceSettings(ctx context.Context, next admin.SettingsReques
 	next.RolloutLimit = nil
 	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkKeyChange)
 	if stored != nil {
-		stored.RolloutLimit = c.gateways.findRolloutLimit(stored)
+		stored.RolloutLimit = c.findRolloutLimit(stored)
 	}
 	return stored, failure
+}
+
+// GetRolloutOrder returns the latest signed order that this broker has verified.
+func (c *Service) GetRolloutOrder() auth.RolloutOrder { return c.gateways.getOrder() }
+
+// findRolloutLimit also covers the order that the settings hold, whose admin key may be retired.
+func (c *Service) findRolloutLimit(settings *admin.Settings) *uint8 {
+	stored := c.Settings.GetActive().Order
+	switch {
+	case stored.IssuedAtMillis <= c.gateways.getOrder().IssuedAtMillis:
+		return c.gateways.findRolloutLimit(settings)
+	case stored.IssuedAtMillis > settings.RolloutSetAtMillis && stored.MaxPercent < settings.RolloutPercent:
+		return &stored.MaxPercent
+	}
+	return nil
+}
+
+var listSealRangesMethod = defineControlMethod("ListSealRanges", func(_ context.Context, c *Service, _ struct{}) map[uint16]ledger.SealRange {
+	var mutex sync.Mutex
+	var reads sync.WaitGroup
+	ranges := map[uint16]ledger.SealRange{}
+	for _, s := range c.Shards {
+		reads.Go(func() {
+			// It fails for the shards that another broker leads.
+			_ = c.readLinearizably(s.ID, func(state *ledger.Shard) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				ranges[s.ID] = state.ReadSealRange()
+			})
+		})
+	}
+	reads.Wait()
+	return ranges
+})
+
+// ReadSealRange returns the union of the ranges of all shards.
+func (c *Service) ReadSealRange(ctx context.Context) (ledger.SealRange, *protocol.Error) {
+	union, isRead := ledger.SealRange{Earliest: ledger.NoUnsealedChain}, make([]bool, len(c.Shards))
+	for _, answer := range listSealRangesMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
+		for shard, next := range answer.result {
+			union, isRead[shard] = ledger.SealRange{Earliest: min(union.Earliest, next.Earliest), Latest: max(union.Latest, next.Latest)}, true
+		}
+	}
+	if shard := slices.Index(isRead, false); shard >= 0 {
+		return union, protocol.Errorf(protocol.CodeUnavailable, "no upgraded leader of shard %d reports which chains are sealed", shard)
+	}
+	return union, nil
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that

@@ -1,12 +1,18 @@
 package settings
 
 import (
+	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
 )
+
+// propagationTime is the time after a change in which a broker may still sign with the previous key.
+const propagationTime = 3 * pollInterval
 
 // computeSealTimes returns the SealTimes of the record that replaces s at now. Every change
 // advances the signing key's time, because a chain keeps the windows with which it was opened.
@@ -28,6 +34,60 @@ func (s *storedSettings) checkRetirement(next *admin.Settings, now time.Time) *p
 		if !next.HasKey(id) && now.Before(sealTime) {
 			return protocol.Errorf(protocol.CodeInvalidArgument, "key %d can have redeemable chains until %s; retire it after that, or with force if it has leaked",
 				id, sealTime.Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+// needsSealDeadline reports whether key has signed chains, and no longer does. Release 0.3 stored no SealTimes.
+func (s *storedSettings) needsSealDeadline(key protocol.PublicKey) bool {
+	_, hasSigned := s.SealTimes[key.ID]
+	return key.ID < s.KeyID || hasSigned && key.ID != s.KeyID
+}
+
+// retainSealDeadlines returns those that hold under next. A longer window also delays the seal of the current epoch.
+func (s *storedSettings) retainSealDeadlines(next *admin.Settings) map[uint16]time.Duration {
+	deadlines := maps.Clone(s.SealDeadlines)
+	maps.DeleteFunc(deadlines, func(id uint16, _ time.Duration) bool {
+		return id == next.KeyID || !next.HasKey(id) || next.Windows != s.Windows
+	})
+	return deadlines
+}
+
+// recordSealDeadlines adds the missing ones to next, whose signing key is unchanged since activatedAt.
+func (s *Store) recordSealDeadlines(ctx context.Context, next *storedSettings, activatedAt time.Time) {
+	keys := slices.DeleteFunc(slices.Clone(next.PublicKeys), func(key protocol.PublicKey) bool {
+		return next.SealDeadlines[key.ID] != 0 || !next.needsSealDeadline(key)
+	})
+	if len(keys) == 0 || time.Since(activatedAt) < propagationTime {
+		return
+	}
+	sealRange, failure := s.ReadSealRange(ctx)
+	if failure != nil {
+		return // The next poll repeats it.
+	}
+	deadlines := map[uint16]time.Duration{}
+	maps.Copy(deadlines, next.SealDeadlines)
+	for _, key := range keys {
+		deadlines[key.ID] = sealRange.Latest
+	}
+	next.SealDeadlines = deadlines
+}
+
+// checkChainsSealed refuses next if it removes a key whose chains the shards may not have sealed. Unlike
+// the clock of checkRetirement, their serving time stands still during an outage.
+func (s *Store) checkChainsSealed(ctx context.Context, current *storedSettings, next *admin.Settings) *protocol.Error {
+	for _, key := range current.PublicKeys {
+		if next.HasKey(key.ID) || !current.needsSealDeadline(key) {
+			continue
+		}
+		sealRange, failure := s.ReadSealRange(ctx)
+		if failure != nil {
+			return failure
+		}
+		if deadline := current.SealDeadlines[key.ID]; sealRange.Earliest != ledger.NoUnsealedChain && (deadline == 0 || sealRange.Earliest <= deadline) {
+			return protocol.Errorf(protocol.CodeInvalidArgument,
+				"key %d can have redeemable chains, because not all chains from before its replacement are sealed; retire it later, or with force if it has leaked", key.ID)
 		}
 	}
 	return nil

@@ -47,17 +47,24 @@ type storedSettings struct {
 	Transition windowTransition `json:"window_transition,omitzero"`
 	// SealTimes has, by key ID, the time by which the key's chains are sealed if the ledger has no outage.
 	SealTimes map[uint16]time.Time `json:"seal_times,omitempty"`
+	// SealDeadlines has, by the ID of a key that no longer signs, a ledger.SealRange.Latest from after its last chain.
+	SealDeadlines map[uint16]time.Duration `json:"seal_deadlines,omitempty"`
+	// Order is the latest signed order, without its token. It thus outlasts the admin key that signed it.
+	Order auth.RolloutOrder `json:"rollout_order,omitzero"`
+	// AwaitsKeyCheck is true from a restore, which has no keys, until the signing key is known to be installed.
+	AwaitsKeyCheck bool `json:"awaits_key_check,omitempty"`
 }
 
 // Active is an immutable version of the settings.
 type Active struct {
 	storedSettings
-	// HasWindows is false until maintainWindows has first stored them.
+	// HasWindows is false until maintainRecord has first stored them.
 	HasWindows bool
 	policy     ledger.Policy
 	// Stamp is the Number of an op.GetMetadata.
 	Stamp          uint64
 	MetadataPacket []byte
+	activatedAt    time.Time
 }
 
 // Options holds the dependencies of a Store.
@@ -72,6 +79,10 @@ type Options struct {
 	Router *router.Router
 	// OnChange is called after each change of the result of GetActive.
 	OnChange func()
+	// GetOrder returns the latest signed order that this broker has verified. It and ReadSealRange may be set like Router.
+	GetOrder func() auth.RolloutOrder
+	// ReadSealRange returns the union of the ranges of all shards, as their leaders have them.
+	ReadSealRange func(context.Context) (ledger.SealRange, *protocol.Error)
 }
 
 // Store is a broker's view of the settings. Its methods are safe for concurrent use.
@@ -82,7 +93,7 @@ type Store struct {
 	// mutex orders the changes of active.
 	mutex  sync.Mutex
 	active atomic.Pointer[Active]
-	// windowsRecord is the record that maintainWindows is storing, or nil.
+	// windowsRecord is the record that maintainRecord is storing, or nil.
 	windowsRecord atomic.Pointer[[]byte]
 }
 
@@ -113,13 +124,10 @@ func (s *Store) buildDefaultSettings() *admin.Settings {
 	payments, publicKeys := s.Cluster.Payments, s.Keys.ListPublicKeys()
 	settings := &admin.Settings{
 		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
-		RolloutPercent: 100, Windows: s.readFileWindows(), Gateways: s.Cluster.ListPublicAddresses(),
+		RolloutPercent: 100, Windows: s.readFileWindows(), Gateways: s.Cluster.ListPublicAddresses(), Brokers: listBrokerAddresses(s.Cluster),
 	}
 	if len(publicKeys) > 0 {
 		settings.KeyID, settings.PublicKeys = publicKeys[0].ID, publicKeys[:1]
-	}
-	for _, node := range s.Cluster.Brokers {
-		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
 	}
 	return settings
 }
@@ -203,7 +211,7 @@ func (s *Store) loadMissingKeys(publicKeys []protocol.PublicKey) {
 
 func (s *Store) Refresh(ctx context.Context) {
 	if _, failure := s.Read(ctx); failure == nil {
-		s.maintainWindows(ctx)
+		s.maintainRecord(ctx)
 	} else if !failure.Reason.Retryable() {
 		s.Logger.Error("settings cannot be read", "error", failure)
 	}
@@ -229,7 +237,7 @@ func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
 	if current := s.active.Load(); current != nil && current.Stamp >= stamp {
 		return nil
 	}
-	settings := &Active{Stamp: stamp}
+	settings := &Active{Stamp: stamp, activatedAt: time.Now()}
 	if err := settings.decode(record); err != nil {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
 	}
@@ -247,7 +255,7 @@ func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
 	spendWindowSeconds, _ := settings.getSpendWindowRange()
 	s.loadMissingKeys(settings.PublicKeys)
 	metadata := wire.Metadata{
-		Revision: stamp, RolloutPercent: settings.RolloutPercent, Brokers: settings.Brokers,
+		Revision: stamp, RolloutPercent: settings.computeRollout(), Brokers: settings.Brokers,
 		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways},
 		Parameters: protocol.Parameters{
 			ShardCount: s.Cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
@@ -311,11 +319,14 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 		if failure == nil && !request.Force {
 			failure = current.checkRetirement(&settings, s.Clock.Now())
 		}
+		if failure == nil && !request.Force {
+			failure = s.checkChainsSealed(ctx, &current.storedSettings, &settings)
+		}
 		if failure == nil {
 			failure = checkKeys(ctx, &current.Settings, &settings)
 		}
 		if failure == nil {
-			// A conflict here may be with an earlier attempt, or with maintainWindows.
+			// A conflict here may be with an earlier attempt, or with maintainRecord.
 			if failure = s.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
 				continue
 			}
@@ -333,10 +344,14 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
 	}
 	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
-		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis)
+		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis, current.Order.IssuedAtMillis)
 	}
 	next := &storedSettings{Settings: *settings, SealTimes: current.computeSealTimes(s.Clock.Now())}
-	next.Windows = admin.Windows{}
+	next.Windows, next.SealDeadlines = admin.Windows{}, current.retainSealDeadlines(settings)
+	next.AwaitsKeyCheck = current.AwaitsKeyCheck && settings.KeyID == current.KeyID
+	if settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
+		next.Order = current.Order
+	}
 	now, isTimeAgreed := s.Clock.Read()
 	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")

@@ -2,7 +2,6 @@ package settings
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -70,25 +69,13 @@ func (s *Store) adoptFileWindows(settings *storedSettings) {
 	settings.changeWindows(s.readFileWindows(), s.Clock.Now())
 }
 
-// maintainWindows stores the windows if the settings have none, and ends a
-// transition that is due. Only the leader of the settings shard does so.
-func (s *Store) maintainWindows(ctx context.Context) {
-	current := s.active.Load()
-	now, isAgreed := s.Clock.Read()
-	if current == nil || !isAgreed || !s.Shard.IsServing() {
-		return
-	}
-	next := current.storedSettings
+// maintainWindows gives next windows if it has none, and ends a transition that is due.
+func (s *Store) maintainWindows(next *storedSettings, hasWindows bool, now time.Time) {
 	switch {
-	case !current.HasWindows:
+	case !hasWindows:
 		next.Transition = windowTransition{}
-		s.adoptFileWindows(&next)
+		s.adoptFileWindows(next)
 	case next.Transition != windowTransition{} && now.After(next.Transition.EndsAt):
 		next.Transition = windowTransition{}
-	default:
-		return
 	}
-	s.windowsRecord.Store(new(encodeSettings(&next)))
-	defer s.windowsRecord.Store(nil)
-	_ = s.storeSettings(ctx, current, &next) // The next poll repeats it.
 }

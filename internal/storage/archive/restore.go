@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/internal/storage/references"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ErrDamaged reports an archive that has lost data.
@@ -31,6 +32,8 @@ type RestoreOptions struct {
 	MinGeneration uint16
 	// AcceptDataLoss restores what is readable of a damaged archive.
 	AcceptDataLoss bool
+	// EditMetadata, if set, returns the record that replaces the one of a shard.
+	EditMetadata func(record []byte) ([]byte, error)
 }
 
 // Restored is the state from which a restored cluster starts.
@@ -115,7 +118,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		return nil, fmt.Errorf("the cluster has reached generation %d", newestGeneration)
 	}
 	restored.Generation = max(newestGeneration+1, options.MinGeneration)
-	if err := errors.Join(restored.startGeneration(), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
+	if err := errors.Join(restored.startGeneration(options.EditMetadata), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
 		return nil, err
 	}
 	for id, r := range replayers {
@@ -222,7 +225,7 @@ func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
 
 // startGeneration also delivers all settlement, so that every shard knows which
 // chains survived before any shard serves.
-func (r *Restored) startGeneration() error {
+func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) error {
 	batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
 	applyBatch := func(shard *history.Recorder) error {
 		defer batch.Reset()
@@ -235,8 +238,18 @@ func (r *Restored) startGeneration() error {
 	for _, shard := range r.Shards {
 		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})
 		batch.Append(&op.Upgrade{Version: op.LatestVersion})
+		if stored := shard.Ledger.Read(&op.GetMetadata{}); editMetadata != nil && len(stored.Record) > 0 {
+			record, err := editMetadata(stored.Record)
+			if err != nil {
+				return fmt.Errorf("restore the settings: %w", err)
+			}
+			batch.Append(&op.SetMetadata{ExpectedVersion: uint64(uint32(stored.Number)), Record: record})
+		}
 		if err := applyBatch(shard); err != nil {
 			return err
+		}
+		if index := slices.IndexFunc(results.Operations, func(result ledger.Result) bool { return result.Code != protocol.CodeOK }); index >= 0 {
+			return fmt.Errorf("operation %d of the entry that starts generation %d has code %v", index, r.Generation, results.Operations[index].Code)
 		}
 		shard.Ledger.MarkRestored(restoreID, incarnation)
 	}

@@ -1,0 +1,80 @@
+package settings
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// maintainRecord stores the changes of the record that need no operator. Only the leader of the settings shard does so.
+func (s *Store) maintainRecord(ctx context.Context) {
+	current := s.active.Load()
+	now, isAgreed := s.Clock.Read()
+	if current == nil || !isAgreed || !s.Shard.IsServing() {
+		return
+	}
+	next := current.storedSettings
+	s.maintainWindows(&next, current.HasWindows, now)
+	s.adoptInstalledKey(&next)
+	s.recordSealDeadlines(ctx, &next, current.activatedAt)
+	if order := s.GetOrder(); order.IssuedAtMillis > max(next.RolloutSetAtMillis, next.Order.IssuedAtMillis) {
+		next.Order = auth.RolloutOrder{MaxPercent: order.MaxPercent, IssuedAtMillis: order.IssuedAtMillis}
+	}
+	record := encodeSettings(&next)
+	if current.HasWindows && bytes.Equal(record, encodeSettings(&current.storedSettings)) {
+		return
+	}
+	s.windowsRecord.Store(&record)
+	defer s.windowsRecord.Store(nil)
+	_ = s.storeSettings(ctx, current, &next) // The next poll repeats it.
+}
+
+// computeRollout returns the rollout within the limit of the stored order.
+func (s *storedSettings) computeRollout() uint8 {
+	if s.Order.IssuedAtMillis > s.RolloutSetAtMillis {
+		return min(s.RolloutPercent, s.Order.MaxPercent)
+	}
+	return s.RolloutPercent
+}
+
+// AdaptToRestore returns the record with which a restored cluster starts. The archived one
+// may be from before brokers were added or removed, or the signing key was replaced.
+func AdaptToRestore(record []byte, cluster *config.Cluster) ([]byte, error) {
+	var stored storedSettings
+	if err := stored.decode(record); err != nil || stored.Revision == 0 {
+		return record, err
+	}
+	stored.Brokers, stored.AwaitsKeyCheck = listBrokerAddresses(cluster), true
+	return encodeSettings(&stored), nil
+}
+
+func listBrokerAddresses(cluster *config.Cluster) (addresses []wire.BrokerAddress) {
+	for _, node := range cluster.Brokers {
+		addresses = append(addresses, wire.BrokerAddress{ID: node.ID, Address: node.Address})
+	}
+	return addresses
+}
+
+// adoptInstalledKey repeats the rotations that a restore has lost, if they have deleted the restored signing key.
+// It never returns to an earlier key, which may have leaked.
+func (s *Store) adoptInstalledKey(next *storedSettings) {
+	if !next.AwaitsKeyCheck {
+		return
+	}
+	if s.Keys.FindKey(next.KeyID) == nil {
+		later := slices.DeleteFunc(s.Keys.ListPublicKeys(), func(key protocol.PublicKey) bool { return key.ID < next.KeyID })
+		if len(later) == 0 {
+			return
+		}
+		s.Logger.Warn("the restored signing key is deleted, so a later one replaces it", "deleted_key", next.KeyID, "key", later[0].ID)
+		published := slices.DeleteFunc(slices.Clone(next.PublicKeys), func(key protocol.PublicKey) bool { return key.ID == later[0].ID || s.Keys.FindKey(key.ID) == nil })
+		next.KeyID, next.PublicKeys, next.Revision = later[0].ID, append(published, later[0]), next.Revision+1
+		next.SealDeadlines = next.retainSealDeadlines(&next.Settings)
+	}
+	next.AwaitsKeyCheck = false
+}

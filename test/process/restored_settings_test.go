@@ -1,0 +1,137 @@
+package process_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// connectRouter returns a router like that of a gateway, which keeps running through restores.
+func (h *harness) connectRouter() *router.Router {
+	connected := router.Connect(h.Config, testutil.Must(mtls.LoadNetwork(h.Config, cluster.Gateway(1))), router.Options{Logger: slog.New(slog.DiscardHandler)})
+	h.t.Cleanup(connected.Close)
+	return connected
+}
+
+func (h *harness) waitForMetadata(connected *router.Router, description string, condition func(*wire.Metadata) bool) {
+	h.t.Helper()
+	h.waitUntil("the router has "+description, func() bool { return connected.Metadata() != nil && condition(connected.Metadata()) })
+}
+
+// changePrice sets the price, and waits until connected has it.
+func (h *harness) changePrice(connected *router.Router, newPrice uint32) {
+	h.t.Helper()
+	h.requireOutput(fmt.Sprint("settings --price ", newPrice), true, "")
+	h.waitForMetadata(connected, fmt.Sprint("price ", newPrice), func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == newPrice })
+}
+
+func TestGatewayFollowsTwoRestoresFromOneCopy(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	surviving, archiveCopy := h.connectRouter(), t.TempDir()
+	h.requireOutput("backup", true, "Archived")
+	copyPaths(t, archiveCopy, os.DirFS(h.Config.Directory), "archive")
+	for _, prices := range [][]uint32{{110, 120, 130}, {150}} {
+		copyPaths(t, h.Config.Directory, os.DirFS(archiveCopy), "archive")
+		h.restoreFromArchive()
+		for _, newPrice := range prices {
+			h.changePrice(surviving, newPrice)
+		}
+	}
+}
+
+func TestRestoreFollowsTheCurrentBrokersAndKeys(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	payer, payee := h.connectPair()
+	// Only changed settings have their own list of brokers and keys.
+	h.requireOutput("settings --quality-price 7", true, "")
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("rotate-key --delay 0s", true, "Key 2 signs")
+	h.requireOutput("settings --retire-key 1 --force", true, "")
+	testutil.RequireNoError(t, os.Remove(h.Config.ResolvePath("keys/ledger-1.key")))
+	addresses := testutil.Must(h.ReserveAddresses(2))
+	h.requireOutput(fmt.Sprintf("broker add 4 --address %s --admin-address %s", addresses[0], addresses[1]), true, "")
+	h.applyToBrokers(h.Kill)
+	h.Config.Brokers = testutil.Must(config.Load(h.Config.Directory)).Brokers
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore", true, "Restored")
+	h.restartBrokers()
+
+	var settings *admin.Settings
+	h.waitUntil("key 2 signs", func() bool {
+		settings = testutil.Must(h.admin.GetSettings(h.ctx))
+		return settings.KeyID == 2
+	})
+	if len(settings.Brokers) != 4 || settings.HasKey(1) || settings.QualityPrice != 7 {
+		t.Errorf("settings are %+v, expected 4 brokers, only key 2, and the archived quality price", settings)
+	}
+	chain := buildChain(h.startSession(payer), 1, payee.Handle(), 100)
+	h.waitUntil("a chain opens", func() bool { return chain.requestCommitment(h.ctx, payer) == nil })
+	testutil.RequireEqual(t, "code of a new chain", h.redeemUntilFinal(payee, chain.buildRedeem(5, true)).Code, protocol.CodeOK)
+}
+
+func TestKillSwitchOutlastsItsAdminKey(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.waitUntil("the gateway has the admin keys", func() bool {
+		_, err := os.Stat(h.Config.ResolvePath("state/gateway-1/notice.json"))
+		return err == nil
+	})
+	h.applyToBrokers(h.Kill)
+	h.requireOutput("settings --rollout 0", true, "A signed order limits the rollout to 0%")
+	h.restartBrokers()
+	// A router has no order, like a gateway that has missed it.
+	hasRollout := func(expected uint8) func(*wire.Metadata) bool {
+		return func(metadata *wire.Metadata) bool { return metadata.RolloutPercent == expected }
+	}
+	h.waitForMetadata(h.connectRouter(), "rollout 0", hasRollout(0))
+	h.requireOutput("rotate-admin-key", true, "")
+	h.requireOutput("rotate-admin-key --retire-others", true, "")
+	h.applyToBrokers(h.Terminate)
+	h.restartBrokers()
+	h.requireOutput("settings --price 110", true, "rollout limit  0%")
+	late := h.connectRouter()
+	h.waitForMetadata(late, "price 110", func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == 110 })
+	testutil.RequireEqual(t, "rollout after the rotation", late.Metadata().RolloutPercent, 0)
+	h.requireOutput("settings --rollout 100", true, "")
+	h.waitForMetadata(late, "rollout 100", hasRollout(100))
+}
+
+func TestKeyIsNotRetiredWhileAnOutageDelaysItsSeal(t *testing.T) {
+	t.Parallel()
+	const redemptionWindow = 20 * time.Second
+	h := startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 2
+		settings.Payments = config.Payments{
+			Price: price, Fee: fee, QualityPricePerHour: 1, AllowShortWindows: true, SpendWindow: time.Second, RedemptionWindow: redemptionWindow, EpochLength: time.Second,
+		}
+	}})
+	payer, payee := h.connectPair()
+	h.openChain(payer, payee, 100)
+	h.requireOutput("rotate-key --delay 0s", true, "Key 2 signs")
+	h.applyToBrokers(h.Kill)
+	time.Sleep(redemptionWindow + 3*time.Second)
+	h.restartBrokers()
+	// Chains of the new key keep later epochs unsealed throughout.
+	other := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
+	h.waitUntil("the key is retired", func() bool {
+		h.openChain(other, payee, 1)
+		time.Sleep(200 * time.Millisecond)
+		_, err := h.admin.UpdateSettings(h.ctx, func(s *admin.Settings) { s.RemoveKey(1) })
+		return err == nil
+	})
+	testutil.RequireEqual(t, "escrow of the old key's chain at its retirement", h.readBalance(payer).Escrow, 0)
+}
