@@ -1,9 +1,11 @@
 // The player-neutral core of loading (journal/player-loading.md). Whatever comes from the origin is loaded by the
 // player's own loader, in response to the player's own request, so that URLs, retries, timeouts and errors are its own.
+import { AdvertUrls } from "./adverts.js";
 import type { PeerCache } from "./cache.js";
 import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
 import { convertError, ManifestUnavailableError, OriginError } from "./errors.js";
+import { removeUnlistedInterstitials } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, Manifest, verifyChunk } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -24,6 +26,8 @@ const WHOLE_FILE = { start: 0, end: Infinity };
 /** The longest that a player's request waits for an unavailable file of the manifest. It exceeds any Retry-After that is obeyed. */
 const MANIFEST_OUTAGE_TIMEOUT_MS = 120_000;
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
+/** The longest URI in an error message. One with the scheme `data` may have any length. */
+const MAX_URI_LENGTH = 1000;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
 const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 
@@ -46,6 +50,7 @@ export class TitleLoader {
   readonly #options: Options;
   readonly #publisherKeys: Bytes[];
   readonly #locations: TitleLocations;
+  readonly #adverts = new AdvertUrls();
   readonly #assembler: SegmentAssembler;
   #manifest: Manifest | undefined;
   /** Undefined after a failure, so that the next caller tries again. */
@@ -113,7 +118,9 @@ export class TitleLoader {
     };
     let response: HttpResponse;
     try {
-      response = await (request.kind === "playlist" ? this.#loadPlaylist(request) : this.#loadSegment(request));
+      // Unless playlists are rewritten, only a signed one or the page can have named an interstitial.
+      if (request.isInterstitial && !this.#options.rewrittenPlaylists) response = await this.#send(request);
+      else response = await (request.kind === "playlist" ? this.#loadPlaylist(request) : this.#loadSegment(request));
       if (!isSuccess(response) && !request.signal.aborted)
         this.#host.reportError(new OriginError(request.url, response.status));
     } catch (cause) {
@@ -161,29 +168,41 @@ export class TitleLoader {
     });
     if (!this.#hasPlaylist && manifest.hasPremiumTrack) this.#findPremiumBitrate(manifest, url, response);
     this.#hasPlaylist = true;
-    return response;
+    const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
+    return advertHosts ? this.#removeUnlistedInterstitials(response, advertHosts) : response;
+  }
+
+  #removeUnlistedInterstitials(response: HttpResponse, advertHosts: string[]): HttpResponse {
+    const { text, removedUris } = removeUnlistedInterstitials(decodeText(response.data), response.url, advertHosts);
+    for (const uri of new Set(removedUris)) {
+      const message = `the interstitial ${uri.replace(/\?.*/, "").slice(0, MAX_URI_LENGTH)} is on none of advertHosts`;
+      this.#host.reportError(new ChunkpayError("not_listed", message));
+    }
+    if (removedUris.length === 0) return response;
+    return { status: response.status, url: response.url, data: new TextEncoder().encode(text).buffer };
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
     const url = new URL(request.url);
-    // The page may open the title on any of its CDNs. Later URLs come from signed playlists, so they may be of adverts.
-    // The exception is a rendition's URL from a steering manifest, which nobody has signed.
+    const text = decodeText(response.data);
+    // The page may open the title on any of its CDNs, and a steering manifest may replace a rendition's whole URI.
     const isSteered = request.isRendition && this.#steeredPlaylist?.includes(`//${url.host}${url.pathname}`) === false;
-    const mustBeListed = isSteered || !this.#hasPlaylist;
-    const paths = [...this.#locations.listPaths(url), ...(mustBeListed ? listSuffixes(url) : [])];
-    const chunks = await this.#findChunks(paths, WHOLE_FILE);
-    if (!chunks && !mustBeListed) return;
+    const mayBeNewLocation = isSteered || !this.#hasPlaylist;
+    const listed = await this.#findChunks(this.#locations.listPaths(url), WHOLE_FILE);
+    if (!listed && request.isRendition !== false && this.#adverts.has(url))
+      return this.#adverts.addAdvertPlaylist(text, url, new URL(response.url));
+    const chunks = listed ?? (await this.#findChunks(listSuffixes(url), WHOLE_FILE));
     if (!chunks) throw this.#createUnlistedError(url);
     const data = new Uint8Array(response.data);
     // The last chunk takes the rest, so that appended text is detected.
     const getPart = (index: number) => data.subarray(chunks[index]?.offset, chunks[index + 1]?.offset);
     await this.#watchIntegrity(request, Promise.all(chunks.map((chunk, index) => verifyChunk(chunk, getPart(index)))));
-    this.#recordLocations(url, response, chunks[0].path);
-  }
-
-  #recordLocations(url: URL, response: HttpResponse, path: string): void {
-    for (const location of [url, new URL(response.url)]) this.#locations.addFile(location, path);
-    const text = decodeText(response.data);
+    const responseUrl = new URL(response.url);
+    const titleUrls = (this.#manifest?.baseUrls ?? []).map((base) => new URL(base, responseUrl));
+    this.#adverts.addSignedPlaylist(text, responseUrl, titleUrls);
+    // Any other directory may hold another title with an equal playlist, whose segments must not come from the cache.
+    if (!listed && !mayBeNewLocation) return;
+    for (const location of [url, responseUrl]) this.#locations.addFile(location, chunks[0].path);
     this.#locations.addNamedHosts(text);
     if (text.includes("#EXT-X-CONTENT-STEERING:")) this.#steeredPlaylist = text;
   }
@@ -215,13 +234,19 @@ export class TitleLoader {
     const send: SendRequest = (headers) => (!headers && early) || sendNow(headers);
 
     const verified = await this.#retryDuringOutage(request, async () => {
-      const chunks = await this.#findChunks(this.#locations.listPaths(url), parseRange(request) ?? WHOLE_FILE);
+      const range = parseRange(request) ?? WHOLE_FILE;
+      // The manifest may add locations.
+      await this.loadManifest();
+      const chunks = await this.#findChunks(this.#locations.listPaths(url), range);
       if (chunks) return this.#readChunks(request, chunks, send);
-      // A signed playlist vouches for the URLs in it, and the page for its advert hosts.
       const { rewrittenPlaylists } = this.#options;
-      if (rewrittenPlaylists && !rewrittenPlaylists.advertHosts.includes(url.host))
-        throw this.#createUnlistedError(url);
-      return undefined;
+      if (rewrittenPlaylists ? rewrittenPlaylists.advertHosts.includes(url.host) : this.#adverts.has(url))
+        return undefined;
+      // A steering manifest or a hook of the page may move a file anywhere. Its name alone does not show that it is of
+      // this title, so only the origin's bytes can.
+      const moved = rewrittenPlaylists ? undefined : await this.#findChunks(listSuffixes(url), range);
+      if (!moved) throw this.#createUnlistedError(url, request.headers.Range);
+      return this.#watchIntegrity(request, this.#assembler.assemble(request, moved, [], send));
     });
     return verified ?? send();
   }
@@ -266,10 +291,8 @@ export class TitleLoader {
     }
   }
 
-  #createUnlistedError({ origin, pathname }: URL): ChunkpayError {
-    return new ChunkpayError(
-      "not_listed",
-      `${origin}${pathname} is not listed in the manifest of title ${this.#options.title}`,
-    );
+  #createUnlistedError({ href }: URL, range?: string): ChunkpayError {
+    const name = `${href.replace(/[?#].*/, "").slice(0, MAX_URI_LENGTH)}${range ? ` with ${range}` : ""}`;
+    return new ChunkpayError("not_listed", `${name} is not listed in the manifest of title ${this.#options.title}`);
   }
 }

@@ -49,8 +49,9 @@ export class TitleLocations {
 
   /** Returns the paths that `url` may have in the manifest, the most specific first. */
   listPaths(url: URL): string[] {
+    if (!isHttp(url)) return [];
     const mappedPath = this.mapUrl?.(url);
-    if (mappedPath !== undefined) return [mappedPath];
+    if (mappedPath !== undefined) return [mappedPath.replace(/\/+/g, "/")];
     const segments = decodeSegments(url);
     // Content steering moves the title to hosts that nobody has named, and keeps the path.
     const isBase = (base: Base) =>
@@ -70,9 +71,19 @@ export class TitleLocations {
 
 /** Returns every path with which `url` ends, the longest first. */
 export function listSuffixes(url: URL): string[] {
-  return decodeSegments(url).map((_, index, segments) => segments.slice(index).join("/"));
+  return isHttp(url) ? decodeSegments(url).map((_, index, segments) => segments.slice(index).join("/")) : [];
 }
 
+/** Returns what identifies the file at `url`, whatever its signature and escapes are. */
+export function formatLocation(url: URL): string {
+  return isHttp(url) ? `//${url.host}/${decodeSegments(url).join("/")}` : url.href;
+}
+
+export function isHttp({ protocol }: URL): boolean {
+  return protocol === "http:" || protocol === "https:";
+}
+
+/** Like `publish`, it reads consecutive slashes as one. */
 function decodeSegments({ pathname }: URL): string[] {
   const decodeSegment = (segment: string) => {
     try {
@@ -81,5 +92,5 @@ function decodeSegments({ pathname }: URL): string[] {
       return segment; // A CDN's token may hold a "%" that is not an escape.
     }
   };
-  return pathname.split("/").slice(1).map(decodeSegment);
+  return pathname.split(/\/+/).slice(1).map(decodeSegment);
 }

@@ -24,6 +24,8 @@ export interface PlayerRequest extends HttpRequest {
   kind: "playlist" | "segment";
   /** Whether a playlist is a rendition of the current source. A player that lets steering replace its whole URI tells. */
   isRendition?: boolean;
+  /** Whether the request is of the separate player of an interstitial, which a playlist or the page has named. */
+  isInterstitial?: boolean;
   /** The start of a media segment on the player's timeline, if the player tells. */
   startSeconds?: number;
   /** Aborts when the player abandons the request. */

@@ -122,10 +122,7 @@ describe(
       });
     }
 
-    for (const [config, title] of [
-      ...PLAYERS.slice(1).map((config) => [config, "cloned"]),
-      [PLAYERS.at(-1), undefined],
-    ]) {
+    for (const [config, title] of [...PLAYERS.map((config) => [config, "cloned"]), [PLAYERS.at(-1), undefined]]) {
       test(`player ${config.player} verifies ${title ? "the next title" : "a source that is set again"}`, async (t) => {
         const viewer = await openViewer(t, config);
         await viewer.waitForPosition(1);

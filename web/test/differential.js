@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import {
   ADD_CLONE,
+  addInterstitial,
   addSecondCdn,
   awaitSteering,
   insertAdvert,
@@ -221,11 +222,7 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome") }
   before(async () => {
     [site, adverts] = await Promise.all([Site.start(), startAdvertServer()]);
     browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
-    const interstitial =
-      '#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:00Z\n#EXT-X-DATERANGE:ID="advert",CLASS="com.apple.hls.interstitial",' +
-      `START-DATE="2026-01-01T00:00:04Z",X-ASSET-URI="${adverts.url}/master.m3u8",X-PLAYOUT-LIMIT=3,X-RESUME-OFFSET=0\n#EXTINF`;
-    const addInterstitial = (text) =>
-      text.replace(/#EXT-X-PROGRAM-DATE-TIME.*\n/g, "").replace("#EXTINF", interstitial);
+    const addAdvert = (text) => addInterstitial(text, `X-ASSET-URI="${adverts.url}/master.m3u8"`, 4);
     const titles = {
       simple: {},
       ladder: { form: "ladder" },
@@ -234,7 +231,7 @@ describe("chunkpay against the plain player", { skip: findSkipReason("chrome") }
       encrypted: { form: "encrypted" },
       signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
       cloned: { edits: ADD_CLONE },
-      interstitial: { edits: { "media_0.m3u8": addInterstitial, "media_1.m3u8": addInterstitial } },
+      interstitial: { edits: { "media_0.m3u8": addAdvert, "media_1.m3u8": addAdvert } },
     };
     await Promise.all(Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, title)));
   });

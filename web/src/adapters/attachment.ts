@@ -1,9 +1,15 @@
-import type { Chunkpay } from "../chunkpay.js";
 import type { Player } from "../player.js";
+
+/** The part of `Chunkpay` that this module uses. That class imports this module. */
+export interface Attachable {
+  readonly isSupported: boolean;
+  attachPlayer(player: Player): void;
+  close(): Promise<void>;
+}
 
 /** A player's hooks cannot be removed, so they are installed once, and read the title that is current from this. */
 interface Attachment {
-  chunkpay: Chunkpay;
+  chunkpay: Attachable;
   hooks?: Player;
 }
 
@@ -13,7 +19,7 @@ const attachments = new WeakMap<object, Attachment>();
  * Makes `chunkpay` the current one of `player`, and closes the previous one. `installHooks` runs only for the first,
  * and is given the function that returns the current one.
  */
-export function attachTo(
+export function attachTo<Chunkpay extends Attachable>(
   player: object,
   chunkpay: Chunkpay,
   installHooks: (getChunkpay: () => Chunkpay) => Player,
@@ -26,5 +32,5 @@ export function attachTo(
     attachment.hooks?.limitBitrate(undefined);
     attachment.chunkpay = chunkpay;
   }
-  chunkpay.attachPlayer((attachment.hooks ??= installHooks(() => attachment.chunkpay)));
+  chunkpay.attachPlayer((attachment.hooks ??= installHooks(() => attachment.chunkpay as Chunkpay)));
 }

@@ -1,6 +1,7 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
+import { formatLocation } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { isSuccess, type Player, type PlayerRequest } from "../player.js";
 import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
@@ -15,7 +16,7 @@ interface DashRequest {
   credentials: string;
   timeout: number;
   customData: {
-    request: { type: string; startTime: number };
+    request: { type: string; mediaType?: string; startTime: number };
     onprogress?: (event: { lengthComputable: boolean; loaded: number; total: number; time: number }) => void;
     onloadend?: () => void;
     onabort?: () => void;
@@ -30,12 +31,9 @@ interface DashLoader {
   resetInitialSettings(): void;
 }
 
-const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
-  MPD: "playlist",
-  InitializationSegment: "segment",
-  IndexSegment: "segment",
-  MediaSegment: "segment",
-};
+/** The requests that carry no media. Every other type is verified. */
+const UNVERIFIED_TYPES = ["ContentSteering", "license", "licenseCertificate", "DVBReporting", "CmcdEvent"];
+const PLAYLIST_TYPES = ["MPD", "XLinkExpansion"];
 
 /** Routes the MPD and segments of `player` through `chunkpay`. Call it before `player.initialize`. */
 export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
@@ -43,14 +41,22 @@ export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
 }
 
 function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Player {
-  player.extend(
-    "XHRLoader",
-    function (this: { parent: DashLoader }) {
-      // dash.js copies the returned methods into `parent`, so this keeps the original ones.
-      return createLoader(getChunkpay, { ...this.parent });
-    },
-    true,
-  );
+  const isPageSubtitle = (url: string) =>
+    Array.from(player.getExternalSubtitles() as Iterable<{ url: string }>).some(
+      (subtitle) =>
+        formatLocation(new URL(subtitle.url, document.baseURI)) === formatLocation(new URL(url, document.baseURI)),
+    );
+  // dash.js uses the second for the segments of a low-latency MPD.
+  for (const name of ["XHRLoader", "FetchLoader"]) {
+    player.extend(
+      name,
+      function (this: { parent: DashLoader }) {
+        // dash.js copies the returned methods into `parent`, so this keeps the original ones.
+        return createLoader(getChunkpay, isPageSubtitle, { ...this.parent });
+      },
+      true,
+    );
+  }
   let pageLimitKbps: number | undefined;
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
@@ -78,7 +84,11 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
   };
 }
 
-function createLoader(getChunkpay: () => Chunkpay, parent: DashLoader): DashLoader {
+function createLoader(
+  getChunkpay: () => Chunkpay,
+  isPageSubtitle: (url: string) => boolean,
+  parent: DashLoader,
+): DashLoader {
   /** The abort functions of the pending requests. */
   const pending = new Set<() => void>();
   const abortThen = (method: keyof Omit<DashLoader, "load">) => () => {
@@ -88,8 +98,10 @@ function createLoader(getChunkpay: () => Chunkpay, parent: DashLoader): DashLoad
 
   function load(request: DashRequest, response: object): boolean {
     const { url, headers, customData } = request;
-    const kind = KINDS_BY_TYPE[customData.request.type];
-    if (!kind || request.method !== "GET") return parent.load(request, response);
+    const { type, mediaType } = customData.request;
+    if (UNVERIFIED_TYPES.includes(type) || request.method !== "GET" || (mediaType === "text" && isPageSubtitle(url)))
+      return parent.load(request, response);
+    const kind = PLAYLIST_TYPES.includes(type) ? "playlist" : "segment";
     const controller = new AbortController();
     const { signal } = controller;
     const abort = (customData.abort = () => {

@@ -21,15 +21,17 @@ import {
   type PlayerResponse,
 } from "../player.js";
 import type { Entitlement } from "../types.js";
+import { type Attachable, attachTo } from "./attachment.js";
 
 /** The part of `Chunkpay` that this adapter uses. That class imports this module. */
-interface Chunkpay {
+interface Chunkpay extends Attachable {
   readonly entitlement: Entitlement | undefined;
   isPremium(level: { uri: string }): boolean;
-  attachPlayer(player: Player): void;
   load(request: PlayerRequest): Promise<PlayerResponse>;
-  close(): Promise<void>;
 }
+
+/** The loaders cannot be replaced, since the CMCD controller wraps them. So they find the current title in this. */
+type AttachedConfig = HlsConfig & { getChunkpay?: () => Chunkpay };
 
 type LoaderClass = new (config: HlsConfig) => Loader<LoaderContext>;
 
@@ -40,31 +42,39 @@ export function createHlsConfig(chunkpay: Chunkpay): Partial<HlsConfig> {
 }
 
 export function attachHls(chunkpay: Chunkpay, hls: Hls): void {
+  attachTo(hls, chunkpay, (getChunkpay) => installHooks(getChunkpay, hls));
+}
+
+function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
+  Object.assign(hls.config, { getChunkpay });
+  // The players of interstitials start from `userConfig`, which is the page's own object.
+  Object.assign(hls, { userConfig: { ...hls.userConfig, getChunkpay } });
   // Reading the names from the instance's class lets this package import only types from hls.js.
   const { Events } = hls.constructor as typeof Hls;
   /** The cap of the page or of `capLevelToPlayerSize`, and the value that this adapter last wrote. */
   let [otherCap, writtenCap] = [hls.autoLevelCapping, hls.autoLevelCapping];
   const updateLevelCap = () => {
     if (hls.autoLevelCapping !== writtenCap) otherCap = hls.autoLevelCapping;
+    const chunkpay = getChunkpay();
     const firstLocked = chunkpay.entitlement ? -1 : hls.levels.findIndex((level) => chunkpay.isPremium(level));
     const caps = [otherCap, firstLocked - 1].filter((cap) => cap >= 0);
     hls.autoLevelCapping = writtenCap = caps.length > 0 ? Math.min(...caps) : -1;
   };
-  chunkpay.attachPlayer({ getMedia: () => hls.media, limitBitrate: updateLevelCap });
   hls.on(Events.MANIFEST_PARSED, updateLevelCap);
   hls.on(Events.LEVELS_UPDATED, updateLevelCap);
   hls.on(Events.MAX_AUTO_LEVEL_UPDATED, updateLevelCap);
-  hls.on(Events.DESTROYING, () => void chunkpay.close());
+  hls.on(Events.DESTROYING, () => void getChunkpay().close());
+  return { getMedia: () => hls.media, limitBitrate: updateLevelCap };
 }
 
-function createLoaderClass(chunkpay: Chunkpay, kind: PlayerRequest["kind"]): LoaderClass {
+function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"]): LoaderClass {
   /** The time to the first byte of the last fragment from the origin. */
   let latencyMs = 0;
 
   return class implements Loader<LoaderContext> {
     context: LoaderContext | null = null;
     readonly stats: Loader<LoaderContext>["stats"];
-    readonly #hlsConfig: HlsConfig;
+    readonly #hlsConfig: AttachedConfig;
     readonly #controller = new AbortController();
     /** The loader of hls.js that made the last request. */
     #inner: Loader<LoaderContext>;
@@ -77,9 +87,6 @@ function createLoaderClass(chunkpay: Chunkpay, kind: PlayerRequest["kind"]): Loa
       this.#hlsConfig = hlsConfig;
       this.#inner = new hlsConfig.loader(hlsConfig);
       this.stats = this.#inner.stats;
-      // hls.js plays each interstitial in another instance with this configuration. It is not part of the title.
-      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- hls.js needs only a Loader.
-      if (hlsConfig.assetPlayerId) return this.#inner as this;
     }
 
     load(context: LoaderContext, config: LoaderConfiguration, callbacks: LoaderCallbacks<LoaderContext>): void {
@@ -94,10 +101,13 @@ function createLoaderClass(chunkpay: Chunkpay, kind: PlayerRequest["kind"]): Loa
         url: context.url,
         headers,
         isRendition: String((context as Partial<PlaylistLoaderContext>).type) !== "manifest",
+        // hls.js plays each interstitial in another instance with this configuration.
+        isInterstitial: Boolean(this.#hlsConfig.assetPlayerId),
         startSeconds: frag?.start,
         signal: this.#controller.signal,
         send: (request) => this.#send(request, context, config),
       };
+      const chunkpay = this.#hlsConfig.getChunkpay?.() ?? firstChunkpay;
       void chunkpay.load(request).then((response) => this.#deliver(response, context));
     }
 

@@ -2,6 +2,7 @@ import type shaka from "shaka-player";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
+import { isHttp } from "../locations.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type Player, type PlayerRequest } from "../player.js";
 
 type Shaka = typeof shaka;
@@ -17,6 +18,26 @@ interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
 
 /** Shaka has one plugin for each scheme in the whole page. It sends the requests that are not in this map as usual. */
 const routes = new WeakMap<ShakaRequest, Route>();
+/** The requests of Shaka's separate player for interstitials, which has copies of the attached player's filters. */
+const interstitialRequests = new WeakSet<ShakaRequest>();
+
+/** The requests that carry no media. Every other type is verified. */
+const UNVERIFIED_TYPES = [
+  "LICENSE",
+  "APP",
+  "TIMING",
+  "SERVER_CERTIFICATE",
+  "KEY",
+  "ADS",
+  "CONTENT_STEERING",
+  "CMCD",
+  "SESSION_DATA",
+  "FINGERPRINT",
+  "PLAYLIST",
+  "EVENT_CALLBACK",
+] as const;
+/** One of these events precedes the first request for an interstitial. */
+const INTERSTITIAL_EVENTS = ["ad-cue-points-changed", "ad-interstitial-preload", "ad-break-started", "ad-started"];
 
 /** Routes the manifests and segments of `player` through `chunkpay`. Call it after `configure` and before `load`. */
 export function attachShaka(chunkpay: Chunkpay, player: shaka.Player, library: Shaka): void {
@@ -30,10 +51,15 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     NetworkingEngine.registerScheme(scheme, createPlugin(library), PluginPriority.APPLICATION, true);
   }
   const engine = player.getNetworkingEngine();
-  engine?.registerRequestFilter((type, request, context) => {
-    const isMedia = type === RequestType.MANIFEST || type === RequestType.SEGMENT;
-    if (!isMedia || request.method !== "GET" || routes.has(request)) return;
+  engine?.registerRequestFilter(async (type, request, context) => {
+    // These are the subtitles, thumbnails and chapters that the page has added.
+    const isOfPage = type === RequestType.SEGMENT && (!context || context.stream?.external);
+    if (UNVERIFIED_TYPES.some((name) => RequestType[name] === type) || isOfPage || request.method !== "GET") return;
     const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
+    for (const url of request.uris) {
+      if (!isHttp(new URL(url, document.baseURI))) await checkOtherScheme(getChunkpay(), kind, url, request);
+    }
+    if (routes.has(request)) return;
     const { connectionTimeout: connectionTimeoutMs, stallTimeout: stallTimeoutMs } = request.retryParameters;
     routes.set(request, {
       chunkpay: getChunkpay(),
@@ -46,6 +72,24 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     // request to the origin.
     request.retryParameters.connectionTimeout = request.retryParameters.stallTimeout = 0;
   });
+  // For a URL without a known extension, the CDN's media type could make Shaka pass it to the media element as it is.
+  engine?.registerResponseFilter((type, { originalRequest, headers }) => {
+    const isSourceProbe =
+      type === RequestType.MANIFEST &&
+      originalRequest.method === "HEAD" &&
+      !interstitialRequests.has(originalRequest) &&
+      player.getLoadMode() !== library.Player.LoadMode.MEDIA_SOURCE;
+    const mediaType = headers["content-type"] ?? "";
+    if (isSourceProbe && !/^[^;]*(mpegurl|dash)/i.test(mediaType))
+      throw new Error(`the source has the media type "${mediaType}", expected that of HLS or DASH`);
+  });
+  const adManager = player.getAdManager();
+  const markRequest: shaka.extern.RequestFilter = (_, request) => void interstitialRequests.add(request);
+  for (const type of INTERSTITIAL_EVENTS) {
+    adManager?.addEventListener(type, () =>
+      adManager.getInterstitialPlayer()?.getNetworkingEngine()?.registerRequestFilter(markRequest),
+    );
+  }
 
   // Shaka makes its first choice with a copy of the configuration from before the playlist, so the limit cannot go there.
   let maxBandwidth = Infinity;
@@ -61,6 +105,29 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     getMedia: () => player.getMediaElement(),
     limitBitrate: (lockedBitsPerSecond = Infinity) => void (maxBandwidth = lockedBitsPerSecond - 1),
   };
+}
+
+/** Only HTTP reaches the plugin. So this rejects unless chunkpay passes the response to `url` unchanged. */
+async function checkOtherScheme(
+  chunkpay: Chunkpay,
+  kind: PlayerRequest["kind"],
+  url: string,
+  request: ShakaRequest,
+): Promise<void> {
+  const response = await chunkpay.load({
+    kind,
+    url,
+    headers: {},
+    isInterstitial: interstitialRequests.has(request),
+    signal: new AbortController().signal,
+    // No segment at such a URL is verified, so its bytes do not matter.
+    send: async () => ({
+      status: 200,
+      url,
+      data: kind === "playlist" ? await (await fetch(url)).arrayBuffer() : new ArrayBuffer(0),
+    }),
+  });
+  if (!response.original) throw new Error(`chunkpay refused a ${kind} with the scheme ${new URL(url).protocol}`);
 }
 
 function limitBandwidth(manager: shaka.extern.AbrManager, getMaxBandwidth: () => number): shaka.extern.AbrManager {
@@ -125,7 +192,15 @@ function createPlugin({ net, util }: Shaka): Plugin {
 
     const { kind, startSeconds, chunkpay } = route;
     const loading = chunkpay
-      .load({ kind, startSeconds, url: uri, headers: request.headers, signal: controller.signal, send })
+      .load({
+        kind,
+        startSeconds,
+        isInterstitial: interstitialRequests.has(request),
+        url: uri,
+        headers: request.headers,
+        signal: controller.signal,
+        send,
+      })
       .then((response): shaka.extern.Response => {
         const { status, url, data, original, durationMs } = response;
         if (controller.signal.aborted) throw createError(Code.OPERATION_ABORTED, uri, type);

@@ -3,7 +3,7 @@ import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { decodeText } from "../manifest.js";
-import type { Player, PlayerRequest } from "../player.js";
+import { formatRange, type Player, type PlayerRequest } from "../player.js";
 import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
 
 // video.js publishes no types for its streaming engine, VHS.
@@ -23,13 +23,11 @@ interface Vhs {
 /** The timeout that VHS gives a request that names none. */
 const DEFAULT_TIMEOUT_MS = 45_000;
 
-const KINDS_BY_TYPE: Partial<Record<string, PlayerRequest["kind"]>> = {
-  "hls-playlist": "playlist",
-  "dash-manifest": "playlist",
-  "dash-sidx": "segment",
-  "segment-media-initialization": "segment",
-  segment: "segment",
-};
+/** The requests that carry no media. Every other type is verified. */
+const UNVERIFIED_TYPES = ["segment-key", "content-steering-manifest", "dash-clock-sync"];
+const PLAYLIST_TYPES = ["hls-playlist", "dash-manifest"];
+/** The most bytes that VHS needs to detect a container. */
+const CONTAINER_PROBE_BYTES = 376;
 
 /** Routes the playlists and segments of `player` through `chunkpay`. Call it before `player.src`. */
 export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof videojs>): void {
@@ -69,8 +67,9 @@ function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vh
   // The page's hooks on this player are properties of the function, which a Proxy passes on.
   return new Proxy(sendRequest, {
     apply(_target, _this, [options, callback]: Parameters<Vhs["xhr"]>) {
-      const kind = KINDS_BY_TYPE[options.requestType ?? ""];
-      if (!kind) return sendRequest(options, callback);
+      const { requestType = "" } = options;
+      if (UNVERIFIED_TYPES.includes(requestType)) return sendRequest(options, callback);
+      const kind = PLAYLIST_TYPES.includes(requestType) ? "playlist" : "segment";
       // The timeout must not run during a wait for peers, so it applies to each request to the origin.
       const xhr = createXhr(getChunkpay(), kind, "timeout" in options ? (options.timeout ?? 0) : DEFAULT_TIMEOUT_MS);
       const request = sendRequest({ ...options, timeout: 0, xhr }, callback);
@@ -102,6 +101,7 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
   const { signal } = controller;
   const request = { kind, url: "", headers: {} as Record<string, string>, signal };
   let headerText = "";
+  let isContainerProbe = false;
   /** The time of the last request to the origin, without the verification that follows it. */
   let originMs = 0;
 
@@ -134,6 +134,11 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
     ontimeout: undefined as ((error: Error) => void) | undefined,
     open: (_method: string, url: string) => void (request.url = url),
     setRequestHeader: (name: string, value: string) => void (request.headers[name] = value),
+    /** VHS calls this only to read the start of a whole file as text, and takes the index from what it gets. */
+    overrideMimeType(): void {
+      isContainerProbe = true;
+      request.headers.Range = formatRange({ start: 0, end: CONTAINER_PROBE_BYTES });
+    },
     getAllResponseHeaders: () => headerText,
     getResponseHeader: (name: string) => parseHeaders(headerText)[name.toLowerCase()] ?? null,
     abort(): void {
@@ -146,7 +151,9 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
         if (signal.aborted) return;
         xhr.requestTime = Date.now() - (original ? originMs : Math.ceil(durationMs));
         headerText = (original as XhrResponse | undefined)?.headerText ?? "";
-        const text = xhr.responseType === "arraybuffer" ? undefined : decodeText(data);
+        const decodeProbe = () => String.fromCharCode(...new Uint8Array(data.slice(0, CONTAINER_PROBE_BYTES)));
+        const text =
+          xhr.responseType === "arraybuffer" ? undefined : isContainerProbe ? decodeProbe() : decodeText(data);
         Object.assign(xhr, {
           readyState: 4,
           status,
@@ -154,6 +161,9 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
           response: text ?? data,
           responseText: text ?? "",
         });
+        // VHS reads a probe in this event, and aborts it. It takes the end of one for a failure.
+        if (isContainerProbe && data.byteLength > 0) xhr.dispatchEvent(new ProgressEvent("progress"));
+        if (controller.signal.aborted) return;
         if (status !== TIMEOUT_STATUS) xhr.onload();
         else xhr.ontimeout?.(Object.assign(new Error("XMLHttpRequest timeout"), { code: "ETIMEDOUT" }));
         xhr.dispatchEvent(new ProgressEvent("loadend"));

@@ -81,3 +81,11 @@ export function insertAdvert(text, path, advertUrl, repeatCount = 1) {
     .replace(/#EXT-X-PROGRAM-DATE-TIME.*\n/g, "")
     .replace(/.*-00002\.m4s.*\n/, `$&${advert.repeat(repeatCount)}${resumption}`);
 }
+
+/** Adds an interstitial at `startSeconds`, below 10, to a media playlist. `asset` is the attribute that names it. */
+export function addInterstitial(text, asset, startSeconds = 2) {
+  const tags =
+    '#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:00Z\n#EXT-X-DATERANGE:ID="advert",CLASS="com.apple.hls.interstitial",' +
+    `START-DATE="2026-01-01T00:00:0${startSeconds}Z",${asset},X-PLAYOUT-LIMIT=3,X-RESUME-OFFSET=0\n#EXTINF`;
+  return text.replace(/#EXT-X-PROGRAM-DATE-TIME.*\n/g, "").replace("#EXTINF", tags);
+}

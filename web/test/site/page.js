@@ -20,7 +20,7 @@ const PLAYERS = {
     return () => hls.destroy();
   },
 
-  shaka(chunkpay, { attachShaka }, { url, bufferSeconds, shakaConfig }) {
+  shaka(chunkpay, { attachShaka }, { url, bufferSeconds, shakaConfig, subtitlesUrl }) {
     window.shaka.polyfill.installAll();
     const player = (window.player = new window.shaka.Player());
     const recordError = ({ severity, code }) => severity === 2 && state.fatalErrors.push(`Shaka ${code}`);
@@ -31,11 +31,15 @@ const PLAYERS = {
     player
       .attach(video)
       .then(() => player.load(url))
+      .then(
+        async () =>
+          subtitlesUrl && player.selectTextTrack(await player.addTextTrackAsync(subtitlesUrl, "en", "subtitles")),
+      )
       .catch(recordError);
     return () => player.destroy();
   },
 
-  dash(chunkpay, { attachDash }, { url, bufferSeconds: seconds, dashConfig }) {
+  dash(chunkpay, { attachDash }, { url, bufferSeconds: seconds, dashConfig, subtitlesUrl }) {
     const player = (window.player = window.dashjs.MediaPlayer().create());
     const buffer = {
       bufferTimeDefault: seconds,
@@ -46,6 +50,10 @@ const PLAYERS = {
     if (dashConfig) player.updateSettings(dashConfig);
     if (chunkpay) attachDash(chunkpay, player);
     player.on("error", ({ error }) => state.fatalErrors.push(error.message));
+    if (subtitlesUrl) {
+      const subtitle = { id: "page", url: subtitlesUrl, language: "en", mimeType: "text/vtt", bandwidth: 256 };
+      player.addExternalSubtitle(new window.dashjs.ExternalSubtitle(subtitle));
+    }
     player.initialize(video, url, true);
     return () => player.destroy();
   },
@@ -122,6 +130,16 @@ function measureStalls() {
   video.addEventListener("timeupdate", () => (isPlaying ||= video.currentTime > 0.1));
 }
 
+/** Counts the buffers with `marker` that reach the decoder. */
+function countForgedAppends(marker) {
+  const { appendBuffer } = SourceBuffer.prototype;
+  state.forgedAppendCount = 0;
+  SourceBuffer.prototype.appendBuffer = function (data) {
+    if (new TextDecoder("latin1").decode(data).includes(marker)) state.forgedAppendCount++;
+    return appendBuffer.call(this, data);
+  };
+}
+
 async function start() {
   const config = await (await fetch(`config${location.search}`)).json();
   if (!config.hasOwnNetwork) instrumentWebRtc();
@@ -129,6 +147,7 @@ async function start() {
   await loadScript(SCRIPTS[config.player]);
   const library = config.options ? await loadLibrary(config) : {};
   if (config.hasHooks) addHooks(config);
+  if (config.forgeryMarker) countForgedAppends(config.forgeryMarker);
   measureStalls();
   if (config.connectsFirst) {
     const { swarm } = config.options;
@@ -146,14 +165,19 @@ async function start() {
     /** Plays `url` in the same player, with a new Chunkpay if `title` is set. */
     loadNext({ url, title }) {
       const { player } = window;
-      const attach = { shaka: library.attachShaka, dash: library.attachDash, videojs: library.attachVideojs }[
-        config.player
-      ];
+      const attachHls = (chunkpay, hls) => chunkpay.attach(hls);
+      const attach = {
+        hls: attachHls,
+        shaka: library.attachShaka,
+        dash: library.attachDash,
+        videojs: library.attachVideojs,
+      }[config.player];
       if (title) {
         chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
         attach(chunkpay, player, window.shaka);
       }
-      if (config.player === "shaka") player.load(url);
+      if (config.player === "hls") (player.loadSource(url), video.play().catch(() => undefined));
+      if (config.player === "shaka") player.load(url).catch(() => undefined);
       if (config.player === "dash") player.attachSource(url);
       if (config.player === "videojs") player.src({ src: url, type: player.currentType() });
     },

@@ -13,6 +13,9 @@ const FORMS = {
   ladder: { kilobitRates: { 36: 400, 54: 1500, 72: 4000 } },
   "single-file": { kilobitRates: { 54: 1500 }, flags: ["-single_file", "1"] },
   "8-mbit": { kilobitRates: { 54: 8000 } },
+  short: { kilobitRates: { 54: 400 }, seconds: 12 },
+  "short-single-file": { kilobitRates: { 54: 400 }, seconds: 12, flags: ["-single_file", "1"] },
+  numbered: { kilobitRates: { 54: 400 }, seconds: 6, flags: ["-use_timeline", "0"] },
   advert: { kilobitRates: { 90: 200 }, seconds: 4 },
 };
 
